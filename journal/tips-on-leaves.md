@@ -48,6 +48,7 @@ A leaf scoped to `main` said "Already merged" although a reviewer had pushed to 
 
 The same question lets `--new-branch` refuse a name that has someone else's open work. Refusing every name whose head is not an ancestor broke the history checker's agents in its first
 run: they reuse their own name after a handoff. The author cannot tell the two cases apart, since a fleet may share one. So a working tree remembers the last 64 names that it chose.
+It forgets one when it lands or closes that branch; before that rule, a tree that had once used `fix` joined the next agent's `fix`.
 Two agents that choose one name at the same moment still share it, because names have no consensus.
 
 A name of four or more hexadecimal digits is refused. Preferring the branch is not enough: until its first commit arrives, the name silently means some commit with that prefix.
@@ -62,5 +63,17 @@ Merges of more than two heads, and paths on which several bases differ, still de
 
 It must land the tree's own commits on `main`, and never a fork that was only handed to it. "The open heads that I authored" fails twice: agents share author names, and a deposed leader's
 proposal is a child of its source, so the source stops being a head without having landed. Each tree therefore keeps a directory of its unlanded commits.
+
+The first version added every manifest at which a command ended on a protected branch, and removed only the parents of such a manifest. Trying it through the command line showed five faults:
+
+| Commands | What `push` did | Rule now |
+|---|---|---|
+| A conflicted `land`, `commit`, a second commit with a fix, perhaps `close` | Landed the resolution without the fix, or although it was abandoned | A child on its branch removes it. Letting the child inherit the target was rejected: every later draft would land with its `--push` |
+| `merge ID` on `main`, fast-forwarding to another agent's fork | Landed that fork | A merge that ends at one of its inputs records nothing without `--push` |
+| A conflicted `land`, `commit --branch draft --push` | Landed the draft | Only a commit on the source's branch finishes a `land` |
+| Two imports, and `close` of the second | Landed the first | An import removes the entries that are no longer heads |
+| An offline commit on a branch that was protected meanwhile | Exited 0, and left an unreported fork | Commits made without a feed go in a second directory, which is not synced, and `push` decides once it is connected |
+
+`status` lists only entries that are still heads beside the tip. An ancestry test would be exact, but it walks every landing since the fork, in each `status`.
 
 The commit that finishes a conflicted `land` does not check out the landing. A repeated `commit --push` then finds its own commit, with no further record, and `commit` still changes no file when it succeeds.

@@ -1,6 +1,7 @@
 //! `branch list`, and the steps that bring a branch up to date before its name is used.
 
 use std::fs;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MIN_ID_PREFIX_LENGTH;
@@ -104,14 +105,7 @@ pub(super) fn check_branch_choice(
     {
         return Ok(());
     }
-    let path = session
-        .tree_root
-        .join(LEAF_DIRECTORY)
-        .join(OWN_BRANCHES_FILE);
-    let content = allow_absence(fs::read(&path))
-        .with_path(&path)?
-        .unwrap_or_default();
-    let content = String::from_utf8_lossy(&content);
+    let (path, content) = read_own_branches(session)?;
     let line = format!("{branch}\n");
     let mut lines: Vec<&str> = content.split_inclusive('\n').collect();
     if lines.contains(&line.as_str()) {
@@ -121,6 +115,39 @@ pub(super) fn check_branch_choice(
     lines.insert(0, &line);
     lines.truncate(OWN_BRANCH_COUNT);
     fs::write(&path, lines.concat()).with_path(&path)
+}
+
+/// Forgets that the tree chose the branch of `head_id`, which it has landed or closed, unless that branch has another
+/// open head. Any agent may choose the name next.
+pub(super) fn release_branch_name(head_id: Id, session: &Session) -> ApiResult<()> {
+    let queries = &session.leaf.queries;
+    let manifest = queries.history().read_manifest(head_id)?;
+    let branch = &manifest.header().branch;
+    let (path, content) = read_own_branches(session)?;
+    let line = format!("{branch}\n");
+    let mut lines: Vec<&str> = content.split_inclusive('\n').collect();
+    if !lines.contains(&line.as_str())
+        || queries
+            .list_open_heads(branch)?
+            .iter()
+            .any(|&id| id != head_id)
+    {
+        return Ok(());
+    }
+    lines.retain(|other| *other != line);
+    fs::write(&path, lines.concat()).with_path(&path)
+}
+
+/// Returns the path and the content of [`OWN_BRANCHES_FILE`].
+fn read_own_branches(session: &Session) -> ApiResult<(PathBuf, String)> {
+    let path = session
+        .tree_root
+        .join(LEAF_DIRECTORY)
+        .join(OWN_BRANCHES_FILE);
+    let content = allow_absence(fs::read(&path))
+        .with_path(&path)?
+        .unwrap_or_default();
+    Ok((path, String::from_utf8_lossy(&content).into_owned()))
 }
 
 fn check_branch_is_free(

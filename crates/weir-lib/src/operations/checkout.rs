@@ -8,7 +8,7 @@ use weir_format::Id;
 use super::branch::check_branch_choice;
 use super::record::OperationRecord;
 use super::revision::{CURRENT_REVISION, is_relative_to_current, wait_for_revision};
-use super::unlanded::UnlandedSet;
+use super::unlanded::list_unlanded_commits;
 use super::{Access, Operation, build_usage_error};
 use crate::context::Context;
 use crate::leaf::Session;
@@ -99,11 +99,13 @@ impl Operation for CheckoutRequest {
         };
         if let Some(id) = previous_id
             && id != revision.id
-            && let Some(target) = UnlandedSet::of_tree(session).find_branch(id)?
+            && let Some(commit) = list_unlanded_commits(session, context)?
+                .iter()
+                .find(|commit| commit.id == id)
         {
             context.report_notice(&format!(
                 "{id:.12} has not landed, so it is not in {}; `weir push` lands it",
-                escape_text(&target)
+                escape_text(&commit.branch)
             ));
         }
         let stages = [

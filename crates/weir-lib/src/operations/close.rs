@@ -7,7 +7,7 @@ use weir_format::{Id, ManifestHeader};
 use weir_history::RecordSink;
 use weir_sync::is_landing_head;
 
-use super::branch::refresh_branch;
+use super::branch::{refresh_branch, release_branch_name};
 use super::outcome::{CommitOutcome, CommitResult};
 use super::record::{Attempt, OperationRecord};
 use super::revision::{CURRENT_REVISION, wait_for_revision};
@@ -56,6 +56,7 @@ impl Operation for CloseRequest {
         CommitOutcome {
             id,
             changed_file_count: 0,
+            is_merge_input: false,
             start_time,
         }
         .finish(self.push, session, context)
@@ -152,6 +153,7 @@ fn close_head(
     match queries.find_closing_manifest(revision.id)? {
         Some(id) => Ok(id),
         None if queries.store().is_head(revision.id)? => {
+            release_branch_name(revision.id, session)?;
             write_closing_manifest(revision.id, branch, time_microseconds, session, context)
         }
         None => {

@@ -122,6 +122,7 @@ impl Operation for CommitRequest {
         CommitOutcome {
             id,
             changed_file_count,
+            is_merge_input: false,
             start_time,
         }
         .finish(self.push, session, context)

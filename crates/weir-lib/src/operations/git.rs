@@ -99,6 +99,7 @@ impl Operation for FinishImportRequest {
         for head in &self.report.branches {
             if session.leaf.is_protected(&head.branch, context)? {
                 unlanded.insert(head.id, &head.branch)?;
+                unlanded.remove_superseded(&head.branch, head.id, session)?;
                 unlanded.sync()?;
             }
         }

@@ -7,7 +7,7 @@ use weir_format::Id;
 use weir_protocol::{BranchRecord, LandingOutcome, LandingRequest, RefusalReason};
 use weir_worktree::{MergeCommit, MergeRequest};
 
-use super::branch::check_branch_name;
+use super::branch::{check_branch_name, release_branch_name};
 use super::checkout::update_tree;
 use super::history::merge_with_history;
 use super::merge::build_conflict_error;
@@ -153,7 +153,6 @@ pub(super) fn land_or_merge(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Landing> {
-    let first_source = request.source;
     loop {
         let outcome = session
             .leaf
@@ -166,13 +165,11 @@ pub(super) fn land_or_merge(
                 record,
             } => {
                 context.get_caller().announce_commit(id);
-                UnlandedSet::of_tree(session)
-                    .remove(first_source)
-                    .map_err(|error| {
-                        error
-                            .with_context(format!("landed as {id}"))
-                            .with_detail("id", id)
-                    })?;
+                record_landing(request.source, &request.branch, session).map_err(|error| {
+                    error
+                        .with_context(format!("landed as {id}"))
+                        .with_detail("id", id)
+                })?;
                 return Ok(Landing {
                     id,
                     already_landed,
@@ -209,6 +206,16 @@ pub(super) fn land_or_merge(
             .push_manifest(outcome.id, context)
             .map_err(add_retry_hint)?;
     }
+}
+
+/// Forgets what the working tree remembered about `source`, which has landed on `branch`.
+fn record_landing(source: Id, branch: &str, session: &Session) -> ApiResult<()> {
+    let unlanded = UnlandedSet::of_tree(session);
+    // If the source was committed on another protected branch, `land --into` has replaced that target.
+    unlanded.remove(source)?;
+    unlanded.remove_ancestors(source, branch, session)?;
+    UnlandedSet::of_offline_commits(session).remove(source)?;
+    release_branch_name(source, session)
 }
 
 fn require_tip(record: &BranchRecord) -> ApiResult<Id> {

@@ -95,7 +95,7 @@ impl Operation for MergeRequest {
         }
         check_message(self.message.as_deref())?;
         if let Some(outcome) = find_pending_outcome(record, session, context)? {
-            return self.build_result(outcome, None, Instant::now(), session, context);
+            return self.build_result(outcome, None, &[], Instant::now(), session, context);
         }
         let resolve = |text: &String| Ok(wait_for_revision(text, session, context)?.id);
         let mut others = self
@@ -112,6 +112,11 @@ impl Operation for MergeRequest {
         }
         let start_time = Instant::now();
         let previous_id = session.get_current_id(context)?;
+        // A retry may start at the merge that its first attempt made.
+        let start_id = record
+            .read_attempt()?
+            .map_or(previous_id, |attempt| attempt.start_id);
+        let input_ids = [&others, start_id.as_slice()].concat();
         let outcome = record.run_attempt(None, session, context, |attempt| {
             let commit = match &self.message {
                 Some(message) => MergeCommit::Described(attempt.describe_commit(message, context)),
@@ -127,7 +132,14 @@ impl Operation for MergeRequest {
             };
             merge_with_history(request, session, context)
         })?;
-        self.build_result(outcome, previous_id, start_time, session, context)
+        self.build_result(
+            outcome,
+            previous_id,
+            &input_ids,
+            start_time,
+            session,
+            context,
+        )
     }
 }
 
@@ -136,6 +148,7 @@ impl MergeRequest {
         &self,
         outcome: MergeOutcome,
         previous_id: Option<Id>,
+        input_ids: &[Id],
         start_time: Instant,
         session: &Session,
         context: &Context,
@@ -147,9 +160,14 @@ impl MergeRequest {
                 changed_file_count: outcome.changed_file_count,
             }));
         }
+        let already_merged = previous_id == Some(outcome.id);
+        let commit = CommitOutcome {
+            is_merge_input: input_ids.contains(&outcome.id),
+            ..require_commit(outcome, start_time, self.push)?
+        };
         Ok(MergeResult::Committed {
-            already_merged: previous_id == Some(outcome.id),
-            commit: finish_merge(outcome, start_time, self.push, session, context)?,
+            already_merged,
+            commit: commit.finish(self.push, session, context)?,
         })
     }
 }
@@ -205,14 +223,11 @@ pub(super) fn find_pending_outcome(
 }
 
 /// Returns `outcome` as a commit, or its conflicts as an error.
-pub(super) fn finish_merge(
+pub(super) fn require_commit(
     outcome: MergeOutcome,
-
     start_time: Instant,
     push: bool,
-    session: &Session,
-    context: &Context,
-) -> ApiResult<CommitResult> {
+) -> ApiResult<CommitOutcome> {
     let MergeOutcome {
         id,
         is_pending,
@@ -225,12 +240,12 @@ pub(super) fn finish_merge(
     if is_pending {
         return Err(weir_worktree::Error::MergeInProgress("do this").into());
     }
-    CommitOutcome {
+    Ok(CommitOutcome {
         id,
         changed_file_count,
+        is_merge_input: false,
         start_time,
-    }
-    .finish(push, session, context)
+    })
 }
 
 /// Returns the error for a merge that is in the working tree with `conflicts`.

@@ -5,6 +5,7 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Manifest};
 use weir_protocol::LandingRequest;
+use weir_sync::NodeState;
 
 use super::land::land_or_merge;
 use super::push::{LandingRecord, LandingReport, land_pushed_commit};
@@ -13,6 +14,7 @@ use super::unlanded::{UnlandedCommit, UnlandedSet};
 use crate::context::Context;
 use crate::leaf::Session;
 use crate::records::to_microseconds;
+use crate::text::escape_text;
 use crate::{ApiError, ApiResult, ErrorCode, Timings};
 
 /// The manifest that an operation has committed.
@@ -40,6 +42,8 @@ pub struct CommitResult {
 pub(crate) struct CommitOutcome {
     pub id: Id,
     pub changed_file_count: usize,
+    /// Whether a merge ended at one of its own inputs, which may be another agent's fork.
+    pub is_merge_input: bool,
     /// When the command's local work began.
     pub start_time: Instant,
 }
@@ -55,6 +59,7 @@ impl CommitOutcome {
         let CommitOutcome {
             id,
             changed_file_count,
+            is_merge_input,
             start_time,
         } = self;
         let local_duration = start_time.elapsed();
@@ -62,8 +67,12 @@ impl CommitOutcome {
         context.get_caller().announce_commit(id);
         let manifest = session.leaf.queries.history().read_manifest(id)?;
         let unlanded = UnlandedSet::of_tree(session);
-        let target = record_unlanded(&manifest, &unlanded, push, session, context)
-            .map_err(|error| describe_push_error(error, id))?;
+        let target = if is_merge_input && !push {
+            None
+        } else {
+            record_unlanded(&manifest, &unlanded, push, session, context)
+                .map_err(|error| describe_push_error(error, id))?
+        };
         let mut timings = session.build_timings(&[
             ("scan", local_duration.saturating_sub(flush_duration)),
             ("durable", flush_duration),
@@ -170,10 +179,31 @@ fn record_unlanded(
         unlanded.insert(manifest.id(), branch)?;
         needs_sync = !push;
     }
-    if target.is_some() || manifest.header().closed {
-        for &parent in &manifest.header().parents {
-            needs_sync |= unlanded.remove(parent)?;
+    let header = manifest.header();
+    let is_ordinary_commit = target.is_none() && !header.closed;
+    let offline_commits = UnlandedSet::of_offline_commits(session);
+    if is_ordinary_commit && !push && session.leaf.node.shared().get_state() != NodeState::Serving {
+        offline_commits.insert(manifest.id(), &header.branch)?;
+    }
+    for &parent in &header.parents {
+        offline_commits.remove(parent)?;
+    }
+    for parent in unlanded.list()? {
+        if !header.parents.contains(&parent.id) {
+            continue;
         }
+        if is_ordinary_commit {
+            let parent_manifest = session.leaf.queries.history().read_manifest(parent.id)?;
+            if parent_manifest.header().branch != header.branch {
+                continue;
+            }
+            // The parent resolved the conflicts of a `land`, and must not land without this commit.
+            context.report_notice(&escape_text(&format!(
+                "{} has not landed; `weir land --into {}` lands it",
+                header.branch, parent.branch
+            )));
+        }
+        needs_sync |= unlanded.remove(parent.id)?;
     }
     if needs_sync {
         unlanded.sync()?;

@@ -62,10 +62,7 @@ impl Operation for PushRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<PushResult> {
-        let sets = [
-            UnlandedSet::of_imports(session),
-            UnlandedSet::of_tree(session),
-        ];
+        let sets = UnlandedSet::list_sets(session);
         let records = OperationRecord::list_awaiting_push(session.tree_root)?;
         let result = push_and_land(&sets, session, context)?;
         for record in records {
@@ -88,11 +85,12 @@ pub(super) fn push_and_land(
     let acknowledged_by = session.leaf.push(context)?;
     let mut landings = Vec::new();
     for (set, commit) in commits {
-        if session
-            .leaf
-            .queries
-            .find_closing_manifest(commit.id)?
-            .is_some()
+        if !set.needs_landing(&commit, session, context)?
+            || session
+                .leaf
+                .queries
+                .find_closing_manifest(commit.id)?
+                .is_some()
         {
             set.remove(commit.id)?;
         } else {

@@ -3,12 +3,12 @@
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
-use weir_format::Id;
+use weir_format::{Id, Manifest};
 use weir_history::PickDirection;
 use weir_worktree::Description;
 
 use super::history::run_with_history;
-use super::merge::{find_pending_outcome, finish_merge};
+use super::merge::{find_pending_outcome, require_commit};
 use super::outcome::{CommitOutcome, CommitResult};
 use super::record::{Attempt, OperationRecord};
 use super::revision::wait_for_revision;
@@ -121,7 +121,8 @@ impl Pick<'_> {
         let start_time = Instant::now();
         let start_id = session.get_current_id(context)?;
         if let Some(outcome) = find_pending_outcome(record, session, context)? {
-            return finish_merge(outcome, start_time, self.push, session, context);
+            return require_commit(outcome, start_time, self.push)?
+                .finish(self.push, session, context);
         }
         if let Some(Attempt {
             start_id: earlier_start_id,
@@ -145,6 +146,7 @@ impl Pick<'_> {
                     return CommitOutcome {
                         id,
                         changed_file_count,
+                        is_merge_input: false,
                         start_time,
                     }
                     .finish(self.push, session, context);
@@ -153,6 +155,9 @@ impl Pick<'_> {
         }
         let message = self.format_message(target_id, session)?;
         let target = session.leaf.queries.history().read_manifest(target_id)?;
+        if self.direction == PickDirection::Reverse {
+            check_revert_target(&target, session, context)?;
+        }
         let outcome = record.run_attempt(Some(target_id), session, context, |attempt| {
             let description = attempt.describe_commit(&message, context);
             run_with_history(session, context, |tree, tree_context| {
@@ -188,7 +193,7 @@ impl Pick<'_> {
             .with_hint("run `weir log` to see whether they are reverted already"),
             _ => error,
         })?;
-        finish_merge(outcome, start_time, self.push, session, context)
+        require_commit(outcome, start_time, self.push)?.finish(self.push, session, context)
     }
 
     fn format_message(&self, target_id: Id, session: &Session) -> ApiResult<String> {
@@ -203,4 +208,35 @@ impl Pick<'_> {
             }
         })
     }
+}
+
+/// Fails if `target` merged a protected branch into a task branch, as the commit after a conflicted `land` does.
+/// Its revert undoes other agents' landings, and landing that would remove them from the protected branch.
+fn check_revert_target(target: &Manifest, session: &Session, context: &Context) -> ApiResult<()> {
+    let queries = &session.leaf.queries;
+    let header = target.header();
+    if header.parents.len() < 2 || queries.is_protected(&header.branch)? {
+        return Ok(());
+    }
+    for &parent_id in &header.parents {
+        session.leaf.wait_until_visible(parent_id, context)?;
+        let parent = queries.history().read_manifest(parent_id)?;
+        let branch = &parent.header().branch;
+        // Any other head is a fork.
+        if let Some(tip) = queries.find_tip(branch)?
+            && (tip == parent_id || !queries.store().is_head(parent_id)?)
+        {
+            let message = format!(
+                "{:.12} merged {branch} into {}, so its revert would undo work that has landed on {branch}",
+                target.id(),
+                header.branch
+            );
+            return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
+                "to undo a landing, revert its id, which `weir log {branch} --first-parent` lists; \
+                 to continue without the merge, check out {:.12}~1",
+                target.id()
+            )));
+        }
+    }
+    Ok(())
 }

@@ -7,7 +7,7 @@ use weir_node::Connectivity;
 use weir_sync::{NodeState, Scope};
 use weir_worktree::{PathChange, Status, Warning, WarningKind};
 
-use super::unlanded::{UnlandedCommit, UnlandedSet};
+use super::unlanded::{UnlandedCommit, list_unlanded_commits};
 use super::{Access, Operation};
 use crate::text::{escape_text, format_count};
 use crate::{ApiError, ApiResult, Context, ErrorCode, HubStatus, Session, VisibleSummary};
@@ -170,11 +170,7 @@ impl Operation for StatusRequest {
                 .map(WarningRecord::from)
                 .collect(),
             merge_parents: state.merge.map(|merge| merge.parents),
-            unlanded: [
-                UnlandedSet::of_imports(session).list()?,
-                UnlandedSet::of_tree(session).list()?,
-            ]
-            .concat(),
+            unlanded: list_unlanded_commits(session, context)?,
             repaired_file_count: session.get_repaired_file_count(),
             summary: VisibleSummary::from(&store_status),
             unacknowledged_count: node.unacknowledged_count,

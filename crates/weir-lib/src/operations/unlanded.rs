@@ -2,7 +2,7 @@
 //!
 //! `push` lands these and no others: a fork that another agent made must stay a fork.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
@@ -16,10 +16,14 @@ use weir_store::{HeadQuery, Store};
 use weir_sync::read_branch_record;
 
 use super::DEFAULT_BRANCH;
-use crate::{ApiResult, PathContext, Session};
+use crate::{ApiResult, Context, PathContext, Session};
 
 /// The directory of the commits that a `push` in any of the leaf's trees lands.
 const LEAF_SET_DIRECTORY: &str = "unlanded-imports";
+/// The directory, in a tree's `.weir`, of [`UnlandedSet::of_offline_commits`].
+const OFFLINE_SET_DIRECTORY: &str = "offline-commits";
+/// How many of a landed source's nearest ancestors are searched for commits that landed with it.
+const SEARCHED_ANCESTOR_COUNT: usize = 1024;
 /// How many of its latest writes a leaf of version 0.3.0 searches for heads of `main`.
 const MIGRATED_WRITE_COUNT: u64 = 256;
 
@@ -30,6 +34,30 @@ pub struct UnlandedCommit {
     pub branch: String,
     /// The commit.
     pub id: Id,
+}
+
+impl UnlandedCommit {
+    /// Returns whether the commit is still a head beside the tip. Anyone may have landed or closed it.
+    fn is_fork(&self, session: &Session) -> ApiResult<bool> {
+        let queries = &session.leaf.queries;
+        Ok(queries.store().is_head(self.id)? && queries.find_tip(&self.branch)? != Some(self.id))
+    }
+}
+
+/// Lists the commits that a `push` would land, without those that the leaf knows to be landed or closed.
+pub(super) fn list_unlanded_commits(
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Vec<UnlandedCommit>> {
+    let mut commits = Vec::new();
+    for set in UnlandedSet::list_sets(session) {
+        for commit in set.list()? {
+            if commit.is_fork(session)? && set.needs_landing(&commit, session, context)? {
+                commits.push(commit);
+            }
+        }
+    }
+    Ok(commits)
 }
 
 /// A directory with a symlink for each commit, from its id to the branch name. Creating a symlink is
@@ -43,6 +71,77 @@ impl UnlandedSet {
 
     pub(super) fn of_imports(session: &Session) -> Self {
         Self(session.leaf.directory.join(LEAF_SET_DIRECTORY))
+    }
+
+    /// The commits that the tree made without a feed, on branches that may have become protected meanwhile.
+    pub(super) fn of_offline_commits(session: &Session) -> Self {
+        let state_directory = session.tree_root.join(LEAF_DIRECTORY);
+        Self(state_directory.join(OFFLINE_SET_DIRECTORY))
+    }
+
+    /// Returns the sets whose commits a `push` in the session's tree lands.
+    pub(super) fn list_sets(session: &Session) -> [Self; 3] {
+        [
+            Self::of_imports(session),
+            Self::of_tree(session),
+            Self::of_offline_commits(session),
+        ]
+    }
+
+    /// Returns whether the branch of `commit`, which is in this set, is known to be protected.
+    pub(super) fn needs_landing(
+        &self,
+        commit: &UnlandedCommit,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<bool> {
+        if !self.0.ends_with(OFFLINE_SET_DIRECTORY) {
+            return Ok(true);
+        }
+        Ok(session.leaf.is_protected(&commit.branch, context)? && commit.is_fork(session)?)
+    }
+
+    /// Removes the commits for `branch` that a later commit on it has replaced as heads, except `kept_id`.
+    pub(super) fn remove_superseded(
+        &self,
+        branch: &str,
+        kept_id: Id,
+        session: &Session,
+    ) -> ApiResult<()> {
+        let store = session.leaf.queries.store();
+        for commit in self.list()? {
+            if commit.branch == branch && commit.id != kept_id && !store.is_head(commit.id)? {
+                self.remove(commit.id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the commits for `branch` that are recent ancestors of `source`, which has landed there.
+    pub(super) fn remove_ancestors(
+        &self,
+        source: Id,
+        branch: &str,
+        session: &Session,
+    ) -> ApiResult<()> {
+        let mut commits = self.list()?;
+        commits.retain(|commit| commit.branch == branch);
+        let mut remaining_ids: HashSet<Id> = commits.iter().map(|commit| commit.id).collect();
+        let queries = &session.leaf.queries;
+        let mut visited_ids = HashSet::new();
+        let mut queue = VecDeque::from([source]);
+        while !remaining_ids.is_empty()
+            && visited_ids.len() < SEARCHED_ANCESTOR_COUNT
+            && let Some(id) = queue.pop_front()
+        {
+            if remaining_ids.remove(&id) {
+                self.remove(id)?;
+            }
+            if visited_ids.insert(id) && queries.store().is_visible(id)? {
+                queue.extend(&queries.history().read_manifest(id)?.header().parents);
+            }
+        }
+        Ok(())
     }
 
     /// Adds a commit. That is durable after [`Self::sync`].
@@ -65,7 +164,7 @@ impl UnlandedSet {
     }
 
     /// Returns the branch that `id` is meant for, if the set has it.
-    pub(super) fn find_branch(&self, id: Id) -> ApiResult<Option<String>> {
+    fn find_branch(&self, id: Id) -> ApiResult<Option<String>> {
         let target =
             allow_absence(fs::read_link(self.0.join(id.to_string()))).with_path(&self.0)?;
         Ok(target.map(|target| target.to_string_lossy().into_owned()))

@@ -23,7 +23,8 @@ pub(crate) fn apply_commit(
 ) -> Result<()> {
     let id = Some(manifest.id());
     let mut state = TreeState::new(id, manifest.header().branch.clone());
-    if tree.state().merge.is_some() {
+    // A commit on another branch sets the work aside, instead of finishing a `land`.
+    if tree.state().merge.is_some() && state.branch == tree.state().branch {
         state
             .landing_branch
             .clone_from(&tree.state().landing_branch);

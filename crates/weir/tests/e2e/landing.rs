@@ -10,26 +10,26 @@ use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
 const SCOPED: &[&str] = &["--branch", "main", "--depth", "1"];
 
 /// Returns a full leaf that has pushed the first commit of `main`, with the file `config`.
-fn start_repository(cluster: &Cluster) -> Agent {
+pub(crate) fn start_repository(cluster: &Cluster) -> Agent {
     let agent = cluster.clone_agent("founder", &[]);
     agent.write_file("config", "base\n");
     agent.commit_and_push("Start");
     agent
 }
 
-fn commit_task(agent: &Agent, branch: &str, path: &str, content: &str) -> String {
+pub(crate) fn commit_task(agent: &Agent, branch: &str, path: &str, content: &str) -> String {
     agent.run_json(&["pull"]);
     agent.run_json(&["checkout", "main", "--new-branch", branch]);
     agent.write_file(path, content);
     agent.commit_and_push(branch)
 }
 
-fn land_task(agent: &Agent, branch: &str, path: &str, content: &str) -> String {
+pub(crate) fn land_task(agent: &Agent, branch: &str, path: &str, content: &str) -> String {
     commit_task(agent, branch, path, content);
     get_string(&agent.run_json(&["land"]), "id")
 }
 
-fn list_main_files(agent: &Agent) -> Vec<String> {
+pub(crate) fn list_main_files(agent: &Agent) -> Vec<String> {
     assert_eq!(agent.run_json(&["pull"])["tips_confirmed"], true);
     collect_field(&agent.run_json(&["files", "main"])["files"], "path")
 }

@@ -36,6 +36,7 @@ mod stalls;
 mod stores;
 mod support;
 mod tls;
+mod unintended_landings;
 mod usage;
 mod voters;
 mod workflow;

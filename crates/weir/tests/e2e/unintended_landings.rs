@@ -1,0 +1,219 @@
+//! A protected branch gains and loses only what a command asked for.
+
+use serde_json::json;
+
+use crate::landing::{commit_task, land_task, list_main_files, start_repository};
+use crate::support::{Agent, Cluster, get_string, run_git, wait_until};
+
+/// Returns the founder, which has landed the file `theirs`, and an agent whose `land` of `ours` has a conflict in `config`.
+fn start_conflicted_land(cluster: &Cluster) -> (Agent, Agent) {
+    let founder = start_repository(cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("ours", "the agent's file\n");
+    commit_task(&agent, "task", "config", "agent\n");
+    founder.write_file("theirs", "landed first\n");
+    land_task(&founder, "other", "config", "founder\n");
+    agent.try_json(&["land"]).expect_error(3, "merge_conflict");
+    agent.write_file("config", "resolved\n");
+    (founder, agent)
+}
+
+fn commit_file(agent: &Agent, path: &str, options: &[&str]) -> String {
+    agent.write_file(path, path);
+    get_string(
+        &agent.run_json(&[&["commit", "-m", path], options].concat()),
+        "id",
+    )
+}
+
+#[test]
+fn push_does_not_land_a_resolution_without_the_commits_after_it() {
+    let cluster = Cluster::start(2);
+    let (founder, agent) = start_conflicted_land(&cluster);
+    agent.run_json(&["commit"]);
+    commit_file(&agent, "fix", &[]);
+    agent.run_json(&["push"]);
+    assert_eq!(list_main_files(&founder), ["config", "theirs"]);
+    agent.run_json(&["land"]);
+    assert_eq!(
+        list_main_files(&founder),
+        ["config", "fix", "ours", "theirs"]
+    );
+}
+
+#[test]
+fn a_resolution_that_is_committed_on_another_branch_does_not_land() {
+    let cluster = Cluster::start(2);
+    let (founder, agent) = start_conflicted_land(&cluster);
+    for _ in 0..2 {
+        agent.run_json(&["commit", "-m", "Draft", "--branch", "draft", "--push"]);
+    }
+    agent.run_json(&["push"]);
+    assert_eq!(list_main_files(&founder), ["config", "theirs"]);
+}
+
+#[test]
+fn restoring_a_directory_from_one_side_does_not_drop_the_other_sides_files() {
+    let cluster = Cluster::start(2);
+    let (founder, agent) = start_conflicted_land(&cluster);
+    for (revision, expected_path) in [("HEAD", "theirs"), ("main", "ours")] {
+        let outcome = agent.try_json(&["restore", ".", "--from", revision]);
+        outcome.expect_error(1, "invalid_state");
+        assert_eq!(
+            outcome.parse_json()["error"]["paths"],
+            json!([expected_path])
+        );
+    }
+    agent.run_json(&["restore", "config", "--from", "HEAD"]);
+    agent.run_json(&["commit", "--push"]);
+    assert_eq!(list_main_files(&founder), ["config", "ours", "theirs"]);
+}
+
+#[test]
+fn moving_a_file_with_its_conflict_markers_does_not_resolve_them() {
+    let cluster = Cluster::start(2);
+    let (founder, agent) = start_conflicted_land(&cluster);
+    agent.run_json(&["restore", "config"]);
+    std::fs::rename(
+        agent.directory.join("config"),
+        agent.directory.join("moved"),
+    )
+    .unwrap();
+    agent
+        .try_json(&["commit", "--push"])
+        .expect_error(3, "merge_conflict");
+    agent.write_file("moved", "resolved\n");
+    agent.run_json(&["commit", "--push"]);
+    assert_eq!(list_main_files(&founder), ["moved", "ours", "theirs"]);
+}
+
+#[test]
+fn a_merge_of_main_into_a_task_cannot_be_reverted_but_its_landing_can() {
+    let cluster = Cluster::start(2);
+    let (founder, agent) = start_conflicted_land(&cluster);
+    let landing_id = get_string(&agent.run_json(&["commit", "--push"]), "landing_id");
+    agent
+        .try_json(&["revert", "HEAD", "--push"])
+        .expect_error(1, "invalid_state");
+    agent.run_json(&["checkout", "main"]);
+    agent.run_json(&["revert", &landing_id, "--push"]);
+    assert_eq!(list_main_files(&founder), ["config", "theirs"]);
+}
+
+#[test]
+fn push_does_not_land_another_agents_fork_at_which_a_merge_ended() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    let fork_id = commit_file(&founder, "draft", &[]);
+    for revision in [&fork_id, "main"] {
+        assert_eq!(agent.run_json(&["merge", revision])["id"], fork_id);
+        agent.run_json(&["push"]);
+        assert_eq!(list_main_files(&agent), ["config"]);
+    }
+    assert_eq!(
+        agent.run_json(&["merge", &fork_id, "--push"])["landed"],
+        true
+    );
+    assert_eq!(list_main_files(&founder), ["config", "draft"]);
+    assert_eq!(founder.run_json(&["status"])["unlanded"], json!([]));
+}
+
+#[test]
+fn push_does_not_land_the_earlier_part_of_a_closed_import() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let repository = cluster.get_root().join("repository");
+    run_git(&repository, &["init", "--initial-branch=main"], b"");
+    run_git(&repository, &["config", "user.name", "test"], b"");
+    run_git(
+        &repository,
+        &["config", "user.email", "test@example.com"],
+        b"",
+    );
+    let import_file = |path: &str| {
+        std::fs::write(repository.join(path), path).unwrap();
+        run_git(&repository, &["add", path], b"");
+        run_git(&repository, &["commit", "-m", path], b"");
+        let result = agent.run_json(&["git", "import", repository.to_str().unwrap()]);
+        get_string(&result["branches"][0], "id")
+    };
+    import_file("first");
+    assert_eq!(agent.run_json(&["push"])["landed"], true);
+    import_file("second");
+    agent.run_json(&["close", &import_file("third")]);
+    agent.run_json(&["push"]);
+    assert_eq!(list_main_files(&agent), ["first"]);
+}
+
+#[test]
+fn push_lands_a_commit_on_a_branch_that_was_protected_while_the_leaf_was_offline() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    commit_task(&founder, "release", "notes", "notes\n");
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.run_json(&["checkout", "release"]);
+    commit_file(&agent, "before", &[]);
+    assert_eq!(agent.run_json(&["push"]).get("landed"), None);
+    founder.run_json(&["land", "--into", "release"]);
+    commit_file(&agent, "after", &[]);
+    assert_eq!(agent.run_json(&["push"])["landed"], true);
+    founder.run_json(&["pull"]);
+    assert_eq!(
+        founder.run_json(&["cat", "release", "after"])["content"],
+        "after"
+    );
+}
+
+#[test]
+fn status_omits_a_commit_of_main_that_landed_as_part_of_a_task() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    let first_id = commit_file(&agent, "first", &[]);
+    commit_file(&agent, "second", &["--branch", "task"]);
+    assert_eq!(agent.run_json(&["status"])["unlanded"][0]["id"], first_id);
+    agent.run_json(&["land"]);
+    assert_eq!(agent.run_json(&["status"])["unlanded"], json!([]));
+}
+
+#[test]
+fn a_tree_does_not_rejoin_its_finished_branch_after_another_agent_took_the_name() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    for (branch, command) in [
+        ("landed", &["land"][..]),
+        ("closed", &["close", "HEAD", "--push"]),
+    ] {
+        commit_task(&agent, branch, branch, "finished\n");
+        agent.run_json(command);
+        wait_until("the branch is closed", || {
+            founder.run_json(&["pull"]);
+            founder.run_json(&["heads", "--open", "--branch", branch])["leaves"] == json!([])
+        });
+        let draft_id = commit_task(&founder, branch, "draft", "unfinished\n");
+        agent.run_json(&["wait", &draft_id]);
+        agent
+            .try_json(&["checkout", "main", "--new-branch", branch])
+            .expect_error(1, "already_exists");
+    }
+}
+
+#[test]
+fn a_message_with_a_credential_is_refused() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    commit_task(&agent, "task", "config", "committed\n");
+    agent.write_file("config", "edited\n");
+    let message = format!("Deploy with {}", cluster.read_client_setting("token"));
+    for command in [
+        &["commit"][..],
+        &["land"],
+        &["merge", "main"],
+        &["revert", "HEAD"],
+    ] {
+        agent
+            .try_json(&[command, &["-m", &message]].concat())
+            .expect_error(1, "credentials_found");
+    }
+}
