@@ -28,7 +28,7 @@ connections that are already dead. A peer then confirmed the old batch of that n
 | A hash of the body, or the checksum that the index has | Wrong: the repair of a damaged batch replaces deltas with whole records |
 | Every artifact's id | Exact, but 33 bytes and an index lookup for each artifact on each of 11 peers |
 | BLAKE3 of the records' references | Our first version. Small pushes cost about 4% more CPU than in 0.3.0, and a profile put 2.8% of the state machine's thread here |
-| **The sum of the ids' first 16 bytes** | 16 bytes. A hub keeps the last 65,536, and a job reads an older batch |
+| **The sum of the ids' first 16 bytes** | 16 bytes. A hub keeps the last 8,192, and a job reads an older batch |
 
 A mismatch also tells the writer, which restarts. What remains: the two hubs hold different batches under one number. The digests
 reconcile their visible manifests, but not a blob that no manifest names.

@@ -4,6 +4,8 @@
 //! [`run_hub`] runs a hub on the caller's tokio runtime. [`LeafHandle`] runs a leaf on a thread of its own and
 //! has blocking methods. [`WireClient`] talks to a hub without a store.
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 mod certificates;
 mod client;
 mod config;

@@ -69,7 +69,7 @@ impl Default for StageMetrics {
 
 impl StageMetrics {
     /// Records that `stage` ran from `start_time` until now.
-    pub fn observe(&self, stage: Stage, start_time: Instant) {
+    pub(crate) fn observe(&self, stage: Stage, start_time: Instant) {
         self.histograms[stage as usize].observe(start_time.elapsed().as_secs_f64());
     }
 }

@@ -1,5 +1,7 @@
 //! The wire protocol of weir.
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 mod admin;
 mod branch;
 mod codec;

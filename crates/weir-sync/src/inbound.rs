@@ -66,6 +66,7 @@ impl ParsedFrame {
         }
     }
 
+    /// The size of the frame, without its header.
     pub fn body_bytes(&self) -> usize {
         self.body_bytes
     }
@@ -171,7 +172,7 @@ impl Inbound {
 }
 
 impl WirePush {
-    pub fn prepare(&self, store: &Store) -> Result<PreparedPush, StoreError> {
+    pub(crate) fn prepare(&self, store: &Store) -> Result<PreparedPush, StoreError> {
         self.prepare_records(store, UnverifiedRecords::parse(self.body.clone()))
     }
 
@@ -191,7 +192,7 @@ impl WirePush {
 impl PreparedPush {
     /// Drops the records that `store` has. They go into the condition, because an earlier push that was never
     /// acknowledged may have left the only copy (I7).
-    pub fn new(
+    pub(crate) fn new(
         store: &Store,
         mut records: VerifiedRecords,
         require_visible: bool,
@@ -222,7 +223,7 @@ impl PreparedPush {
     }
 
     /// Whether the push holds admin records and nothing else.
-    pub fn is_administrative(&self) -> bool {
+    pub(crate) fn is_administrative(&self) -> bool {
         let new_kinds = self.new_records.records().iter().map(|record| record.kind);
         let mut kinds = new_kinds
             .chain(

@@ -3,6 +3,8 @@
 //! [`Hub`] and [`Leaf`] implement [`StateMachine`]: they take [`Input`]s and return [`Action`]s, so the same code
 //! runs on real sockets and in the simulator.
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 mod driver;
 mod hub;
 mod inbound;

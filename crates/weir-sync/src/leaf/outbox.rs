@@ -19,6 +19,8 @@ use crate::job::Output;
 use crate::replica::{Replica, compute_backoff};
 use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
 
+/// The first and the longest delay before a rejected write is sent again.
+const RESEND_DELAYS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(5));
 /// The note that holds the last acknowledgement of the acknowledged prefix, as a frame.
 const METADATA_KEY: &str = "outbox";
 /// The most pushes in flight in one lane.
@@ -610,12 +612,7 @@ impl Outbox {
         let Some(write) = self.writes.get_mut(&sequence) else {
             return;
         };
-        let tuning = &replica.tuning;
-        let delay = compute_backoff(
-            tuning.heartbeat_interval / 2,
-            write.rejection_count,
-            tuning.connection_timeout,
-        );
+        let delay = compute_backoff(RESEND_DELAYS.0, write.rejection_count, RESEND_DELAYS.1);
         write.rejection_count = write.rejection_count.saturating_add(1);
         write.lacks_dependency =
             matches!(error.code, ErrorCode::Incomplete | ErrorCode::MissingBase);

@@ -7,7 +7,7 @@ use weir_format::Origin;
 use crate::BatchHash;
 
 /// A writer asks within a round trip of sending a batch. An older batch is read from the log.
-const CAPACITY: usize = 1 << 16;
+const CAPACITY: usize = 1 << 13;
 
 #[derive(Default)]
 pub(crate) struct BatchHashes {

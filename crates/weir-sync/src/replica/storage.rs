@@ -73,53 +73,53 @@ impl Storage {
         }
     }
 
-    pub fn get_last_sequence(&self, origin: Origin) -> u64 {
+    pub(crate) fn get_last_sequence(&self, origin: Origin) -> u64 {
         self.writer.get_last_sequence(origin)
     }
 
-    pub fn get_staged_bytes(&self) -> usize {
+    pub(crate) fn get_staged_bytes(&self) -> usize {
         self.writer.get_staged_bytes()
     }
 
-    pub fn get_staged_position(&self) -> LogPosition {
+    pub(crate) fn get_staged_position(&self) -> LogPosition {
         self.staged_position
     }
 
-    pub fn is_durable(&self, position: LogPosition) -> bool {
+    pub(crate) fn is_durable(&self, position: LogPosition) -> bool {
         position <= self.durable_position
     }
 
-    pub fn can_resolve_loss(&self) -> bool {
+    pub(crate) fn can_resolve_loss(&self) -> bool {
         self.writer.can_resolve_loss()
     }
 
-    pub fn request_checkpoint(&mut self) {
+    pub(crate) fn request_checkpoint(&mut self) {
         self.writer.request_checkpoint();
         self.may_have_jobs = true;
     }
 
     /// Whether the gate has processed every durable artifact.
-    pub fn is_gate_idle(&self) -> bool {
+    pub(crate) fn is_gate_idle(&self) -> bool {
         !self.writer.has_promotion_work() && !self.writer.has_failed()
     }
 
     /// Whether every manifest whose references are all durable is visible. A damaged one is not, until its repair.
-    pub fn is_fully_promoted(&self) -> bool {
+    pub(crate) fn is_fully_promoted(&self) -> bool {
         self.is_gate_idle() && !self.writer.has_unreadable_deferral()
     }
 
     /// Whether a deferred artifact cannot be promoted until it is readable again.
-    pub fn has_unreadable_deferral(&self) -> bool {
+    pub(crate) fn has_unreadable_deferral(&self) -> bool {
         self.writer.has_unreadable_deferral()
     }
 
     /// Whether a transient read error keeps a manifest deferred, until the next scrub step retries it.
-    pub fn has_stalled_promotion(&self) -> bool {
+    pub(crate) fn has_stalled_promotion(&self) -> bool {
         self.writer.has_stalled_promotion()
     }
 
     /// Returns the state that a storage fault puts the node in, if there is a fault.
-    pub fn get_fault(&self) -> Option<NodeState> {
+    pub(crate) fn get_fault(&self) -> Option<NodeState> {
         match self.failure {
             Some(_) => Some(NodeState::Failed),
             None => self.disk_full_retry_time.map(|_| NodeState::DiskFull),
@@ -127,7 +127,7 @@ impl Storage {
     }
 
     /// Returns the error for a request that a storage fault prevents.
-    pub fn get_fault_error(&self) -> Option<SyncError> {
+    pub(crate) fn get_fault_error(&self) -> Option<SyncError> {
         let code = match self.get_fault()? {
             NodeState::DiskFull => ErrorCode::DiskFull,
             _ => ErrorCode::StorageFailure,
@@ -135,7 +135,7 @@ impl Storage {
         Some(SyncError::new(code, self.describe_fault()?))
     }
 
-    pub fn describe_fault(&self) -> Option<String> {
+    pub(crate) fn describe_fault(&self) -> Option<String> {
         self.failure.clone().or_else(|| {
             self.disk_full_retry_time
                 .map(|_| StoreError::DiskFull.to_string())
@@ -199,7 +199,7 @@ impl Storage {
     }
 
     /// Returns `byte_count` bytes of credit to a sender once everything staged is durable.
-    pub fn hold_credit(&mut self, id: ConnectionId, byte_count: usize) {
+    pub(crate) fn hold_credit(&mut self, id: ConnectionId, byte_count: usize) {
         self.held_credit
             .push_back((self.staged_position, id, byte_count));
     }
