@@ -42,6 +42,16 @@ impl Operation for ListBranchesRequest {
     }
 }
 
+/// Fetches the newest known tip of each branch that the leaf follows, as naming the branch does.
+pub(super) fn refresh_tips(session: &Session, context: &Context) -> ApiResult<()> {
+    for record in session.leaf.list_known_records(None, context)? {
+        if record.is_protected() && session.leaf.is_followed(&record.branch)? {
+            refresh_branch(&record.branch, session, context)?;
+        }
+    }
+    Ok(())
+}
+
 /// Fetches what the leaf needs to answer for `branch`: its newest known tip or, on a scoped leaf, the
 /// hub's heads. Without a hub, a leaf that has some of the branch says that it may be outdated, and
 /// one that has none of it fails.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::branch::refresh_branch;
+use super::branch::{refresh_branch, refresh_tips};
 use super::{Access, Operation};
 use crate::{ApiResult, Context, HeadsPage, HeadsQuery, PageRequest, Session};
 
@@ -32,8 +32,11 @@ impl Operation for HeadsRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<HeadsPage> {
-        if let (Some(branch), None) = (&self.branch, &self.hub) {
-            refresh_branch(branch, session, context)?;
+        if self.hub.is_none() {
+            match &self.branch {
+                Some(branch) => refresh_branch(branch, session, context)?,
+                None => refresh_tips(session, context)?,
+            }
         }
         let queries = session.open_queries(self.hub.as_deref(), context)?;
         let query = HeadsQuery {

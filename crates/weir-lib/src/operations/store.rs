@@ -9,7 +9,7 @@ use weir_format::{FormatError, Id, Reference, parse_records};
 use weir_history::{GraphNode, RecordSink, Repository};
 use weir_store::{Head, HeadQuery, ManifestInfo};
 
-use super::branch::refresh_branch;
+use super::branch::refresh_tips;
 use super::{Access, Operation};
 use crate::{ApiResult, Context, Session};
 
@@ -59,16 +59,6 @@ pub struct StoreResult {
     pub timeline: Vec<SerializedInfo>,
     /// The encoded branch records.
     pub branch_records: Vec<Vec<u8>>,
-}
-
-/// Fetches the newest known tip of each branch that the leaf follows, as naming the branch does.
-fn refresh_tips(session: &Session, context: &Context) -> ApiResult<()> {
-    for record in session.leaf.list_known_records(None, context)? {
-        if record.is_protected() && session.leaf.is_followed(&record.branch)? {
-            refresh_branch(&record.branch, session, context)?;
-        }
-    }
-    Ok(())
 }
 
 impl Operation for StoreRequest {

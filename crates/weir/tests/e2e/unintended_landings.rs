@@ -217,3 +217,16 @@ fn a_message_with_a_credential_is_refused() {
             .expect_error(1, "credentials_found");
     }
 }
+
+#[test]
+fn heads_never_lists_a_commit_that_has_just_landed_as_a_fork() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    for index in 0..20 {
+        let id = commit_file(&agent, &format!("file-{index}"), &["--push"]);
+        assert_eq!(
+            agent.run_json(&["heads"])["leaves"],
+            json!([{"id": id, "branch": "main", "closed": false, "fork": false}])
+        );
+    }
+}
