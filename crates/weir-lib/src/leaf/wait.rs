@@ -97,11 +97,8 @@ impl Leaf {
     }
 
     /// Stores the tip that a landing has made, for the next command. The landing stands if that fails.
-    /// A daemon need not wait: it remembers the tip, and fetches it when a command names the branch.
     pub(crate) fn show_landed_tip(&self, branch: &str, context: &Context) {
-        if self.connectivity != Connectivity::Daemon
-            && let Err(error) = self.fetch_branch(branch, context)
-        {
+        if let Err(error) = self.fetch_branch(branch, context) {
             context.report_notice(&escape_text(&format!(
                 "this leaf does not have the new tip of {branch} yet: {error}"
             )));
