@@ -26,7 +26,7 @@ artifact, which cannot be checked from the manifest's own bytes (I1). A wrong si
 manifest invalid after the fact. We left sizes out.
 
 **The baseline as an index.** Most deltas are on a parent, so the baseline is one byte instead of 33. Against a budget
-of 1,400 bytes for a five-file push (T15), that is 2%. The explicit form is refused for a parent, to stay canonical.
+of 1,400 bytes for a five-file push, that is 2%. The explicit form is refused for a parent, to stay canonical.
 
 **One record form for disk and wire.** A hub that had to encode for each receiver would compress a push 261 times.
 Records are written by the author and copied unchanged from then on. A record carries its id although the receiver

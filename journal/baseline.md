@@ -131,7 +131,8 @@ or a violation. The baseline's:
 | 9402 | 2,456 | 100 / 534 / 791 | 609 | 2.3 / 24 / 53 | 18 / 74 / 115 | 132 / 359 / 453 |
 | 9403 | 2,526 | 78 / 515 / 862 | 596 | 2.1 / 27 / 58 | 15 / 64 / 97 | 124 / 379 / 452 |
 
-**The stall did not recur, and the later commit's handoff won all three pairs at p50 and at p99.** No checkout waited more than 1.9 ms
+**The stall did not recur, and the later commit's handoff won all three pairs at p50 and at p99.** With the same seed, the baseline's
+took 1.8–4.2 times as long at p50, and 1.6–9.9 times at p99. No checkout waited more than 1.9 ms
 for its tree's lock. The ranges over the runs, in ms:
 
 | Stage | Baseline, p50 | Later, p50 | Baseline, p99 | Later, p99 |

@@ -4,7 +4,7 @@
 
 A full manifest of 60,000 files is 2.7 MB compressed, and a commit's own entries are about 300 bytes. Every manifest goes to
 3,000 leaves. Chains must stay within 64 links, so something has to be rewritten now and then. The choice decides the mean
-bytes per push (T15), and also the worst burst: if a rule says "the next commit after this one is large", then every agent
+bytes per push, and also the worst burst: if a rule says "the next commit after this one is large", then every agent
 that forks there writes the large one.
 
 There is a floor. With depth D, writing each entry at most r times covers C(D + r, r) commits. For 1,000 commits of distinct

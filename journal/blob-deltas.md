@@ -2,7 +2,7 @@
 
 ## Problem
 
-Agents change a few lines of files that average 25 KB, and 3,000 leaves receive each push. T15 allows 1.4 KB for five such edits.
+Agents change a few lines of files that average 25 KB, and 3,000 leaves receive each push. The target is 1.4 KB for five such edits.
 
 ## Options
 
@@ -26,7 +26,7 @@ copies and its framing, the log grows by 2.6 KB a commit when the records are 1.
 A changed chunk of a large file is a delta on the chunk that followed the last unchanged one. A test inserts 12 bytes into a 12 MB
 file and writes under 1 KB. A merged file is a delta on the side that changed more lines.
 
-## T15 is missed by 12%, before framing
+## The target of 1.4 KB is missed by 12%, before framing
 
 | Part | Bytes a commit |
 |---|---|

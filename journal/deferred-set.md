@@ -4,7 +4,7 @@
 
 A manifest stays deferred until all that it references is closed. The obvious implementation checks every deferred
 manifest on each arrival, so that everything slows down as the set grows. I4 asks for a cost in
-proportion to the waiting manifests, and T11 for 200,000 deferred deltas plus 1,000 deferred manifests of 60,000 files
+proportion to the waiting manifests, and the memory target for 200,000 deferred deltas plus 1,000 deferred manifests of 60,000 files
 in 256 MB. The second half is 60 million missing references, so even four bytes for each is 240 MB.
 
 ## Options
@@ -97,7 +97,7 @@ the graph, skips links that lack nothing of their own, and searches it from each
 
 ## Memory on a real hub
 
-The gate holds about 97 MB for T11's load, but the hub's anonymous RSS was 420 MB with only 200 full manifests, and 126 MB
+The gate holds about 97 MB for the memory target's load, but the hub's anonymous RSS was 420 MB with only 200 full manifests, and 126 MB
 after a restart. The difference was not live data:
 
 | Change, each added to the one before | RSS |

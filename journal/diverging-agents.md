@@ -38,7 +38,7 @@ machine, once; differences under 15% are noise.
 
 - The line merge still gives imara-diff the whole token sequences. Trimming common lines first would change where a hunk can slide to, and so some results.
 - Keeping the inputs gains nothing here. With 96 agents, where bases are deep, it took 27 to 29 ms to 19 to 23.
-- **The cache of delta bases** was 6 MB, for the sake of an idle leaf (T14), while a checkout touches 25 MB. At pushes 7,501 to 10,000 its reads
+- **The cache of delta bases** was 6 MB, for the sake of an idle leaf's target of 16 MB, while a checkout touches 25 MB. At pushes 7,501 to 10,000 its reads
   took 53 ms with 6 MB, 32 with 64 MB and 29 with 128 MB. So the daemon has 64 MB while commands arrive, and 6 MB from 30 s after the last.
 - **`openat2`** for several directory levels at once, with the presence check moved into the plan's pass and the whole-blob row above: 150 to 154 ms of
   the daemon's CPU for 1,120 files became 135 to 145. I did not separate the three.

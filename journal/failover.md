@@ -2,7 +2,7 @@
 
 ## The problem
 
-T4 allows a handoff of 1 s after the busiest hub is killed, paused or cut off. A killed hub resets its connections. A paused one
+The target allows a handoff of 1 s after the busiest hub is killed, paused or cut off. A killed hub resets its connections. A paused one
 keeps them open and even accepts new ones. One that is cut off from its peers answers at once, with stale data. So detection must
 take well under a second, on machines where a leaf can itself be off the processor for that long.
 

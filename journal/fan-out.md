@@ -24,7 +24,7 @@ after it each add several changes, which we could not afford to run singly on 11
 path, and pushes queued with them. Relays cut that by 30, and the median fell to 7.4 ms.
 
 **Pacing did for direct feeds most of what relays did.** Sending an idle leaf one write every 50 ms took the direct acknowledgement from 35 ms to
-6. We had expected relays to be necessary for T1. They are not, though they still lower the tail, and they cut a hub's egress by 30.
+6. We had expected relays to be necessary for a handoff p99 of 400 ms. They are not, though they still lower the tail, and they cut a hub's egress by 30.
 
 **What remains is the 30 copies on each machine.** A relay saves the network, but each leaf still verifies and fsyncs. One shared leaf halves the
 handoff's p99, takes the local fsync's p99 from 23–32 ms to 8, and carries 30,000 pushes a minute where relays saturate between 10,000 and
@@ -37,7 +37,7 @@ checkout.
 
 All three stay, since they are deployments of one code path: a relay is a leaf that serves its feed, and worktrees are trees on one leaf.
 
-- **Direct** is the default of `clone`. It needs no knowledge of the machine, and meets T1.
+- **Direct** is the default of `clone`. It needs no knowledge of the machine, and meets the handoff's target.
 - **Worktrees** are best wherever agents may share a store.
 - **Relays** are for sandboxes that need a store of their own.
 

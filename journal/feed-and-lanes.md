@@ -38,7 +38,7 @@ skipped. Four passive leaves followed one hub side by side on a busy machine, at
 Then on an idle machine: 30 leaves with a relay and 8 agents on 4 cores, making 900 of the 5,000 pushes a minute. Hubs and the other agents had
 other cores, and tmpfs. Each run has about 250 handoffs, so a p99 is nearly a maximum. Times are in ms.
 
-| Interval; fsync delay | Use of the 4 cores, % | Local fsync p99 | Receiver's wait p50 | Handoff p90 | T2 p50 | T2 p99 |
+| Interval; fsync delay | Use of the 4 cores, % | Local fsync p99 | Receiver's wait p50 | Handoff p90 | Propagation p50 | Propagation p99 |
 |---|---|---|---|---|---|---|
 | None; 20 | 40, 36, 37 | 11, 10, 11 | 0.8, 0.7, 0.7 | 50, 36, 37 | 8.2, 6.6, 6.7 | 27, 20, 23 |
 | 50; 20 | 37, 28, 31 | 10, 5.5, 11 | 2.1, 1.6, 1.8 | 42, 30, 42 | 8.4, 6.4, 7.8 | 47, 20, 36 |
@@ -46,11 +46,11 @@ other cores, and tmpfs. Each run has about 250 handoffs, so a p99 is nearly a ma
 | 50; 20, before composed deltas | 33, 30, 28 | 11, 8.1, 20 | 1.6, 1.7, 1.6 | 39, 37, 34 | 6.9, 7.0, 6.8 | 27, 41, 43 |
 
 The cheaper verification does not show here, with these short chains. We had already made 100 ms the default on the first table, reasoning that a
-waiter releases its batches at once. **That overlooked the receiver that starts to wait late,** for which the interval alone decides T2. Its tail
+waiter releases its batches at once. **That overlooked the receiver that starts to wait late,** for which the interval alone decides the propagation time. Its tail
 follows the interval, while the waits hardly change.
 
 So a leaf now has two paces: 40 ms within a minute of a push or a wait, and 100 ms otherwise. Idle leaves give the processor and the disk back,
-and a leaf with a working agent has 10 ms left of T2's 50 to verify and fsync. The fsync delay is 20 ms again, so that it never adds to the pace.
+and a leaf with a working agent has 10 ms left of the propagation target's 50 to verify and fsync. The fsync delay is 20 ms again, so that it never adds to the pace.
 This combination was tested in virtual time only. Where every leaf has a busy agent, it costs somewhat more than 50 ms did.
 
 ## Bulk data

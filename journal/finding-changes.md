@@ -3,7 +3,7 @@
 ## Problem
 
 Every commit starts by finding the changed files, and the commit is the first half of the handoff. `lstat` of 60,000 files costs 164 ms of CPU.
-That is 24 ms on 8 idle cores, which meets T16, but 40 to 80 ms on an agent's machine, and ten times that at 600,000 files. A missed change is
+That is 24 ms on 8 idle cores, which meets the 30 ms target of `status`, but 40 to 80 ms on an agent's machine, and ten times that at 600,000 files. A missed change is
 worse than a slow one.
 
 ## Watcher against scan

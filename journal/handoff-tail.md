@@ -19,7 +19,7 @@ These are different machines on different runs, not an alternation, so small dif
 | 50,000 a minute | 11,248 | 3,321 | The same |
 | A burst of ten times the peak, 30 replicas a machine | 7,400 | 9,127 | No gain: 30 replicas need more cores than the machine has. One run each |
 
-## Measuring T2
+## Measuring the propagation
 
 We had only an upper bound of 72 to 111, which contained two process starts and two hops of the load generator, and we suspected that the true
 figure met the target. It does not. Measured directly it is 65 to 77 on the same workload, so the bound was nearly tight. The reason is the paced
@@ -35,7 +35,7 @@ feed: a receiver usually gets the commit because it starts to wait, and that com
 
 We grouped the slow samples by machine and by hub.
 
-| Run | Over 50 in T2 | Of those, on the worst receiver | Over 20 in T3 | Of those, on the worst hub | T2 p99 | Without that receiver |
+| Run | Propagation over 50 | Of those, on the worst receiver | Acknowledgement over 20 | Of those, on the worst hub | Propagation p99 | Without that receiver |
 |---|---|---|---|---|---|---|
 | Relay | 77 | 29 | 65 | 35 | 68 | 51 |
 | Direct | 79 | 20 | 36 | 14 | 65 | 58 |
@@ -43,9 +43,9 @@ We grouped the slow samples by machine and by hub.
 
 The receiver was the same machine each time, and it lost 45% of its CPU time to its host. One machine in a hundred is 1% of the samples, so it
 alone moves a p99. We left it in. The hub was a different one each time, and the one that we inspected took twice as long for each flush as its neighbour.
-Neither explains the whole miss. With one leaf a machine on the same machines, T2 and T3 were met in both runs, so the rest is the 30 logs on one disk.
+Neither explains the whole miss. With one leaf a machine on the same machines, both targets were met in both runs, so the rest is the 30 logs on one disk.
 
-Not built: sending a push to a second hub when the first is slower than usual but not silent. It would address about half of T3's tail, at the price of
+Not built: sending a push to a second hub when the first is slower than usual but not silent. It would address about half of the acknowledgement's tail, at the price of
 duplicate batches that every replica stores.
 
 ## A workload with a steady state

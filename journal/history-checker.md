@@ -127,7 +127,7 @@ it took 95 s. Comparing each of its 3,233 pulls only with what the leaf's previo
 
 ## The runs for 0.2.0
 
-| Commit | Load | Acknowledged pushes | Faults | T5 | Violations |
+| Commit | Load | Acknowledged pushes | Faults | Convergence after the partition | Violations |
 |---|---|---|---|---|---|
 | "Add a check of a rolling upgrade between two builds" | 693 s | 69,157 | 102 | 2.3 s | 0 |
 | "Feed clients at the full bulk rate again", with new seeds | 769 s | 74,342 | 118 | 3.0 s | One error code |
@@ -137,7 +137,7 @@ it took 95 s. Comparing each of its 3,233 pulls only with what the leaf's previo
 The second run's violation was of the promise that every error under faults is retryable, and of none of P1 to P5. A leaf scoped by depth needed four older
 manifests for a merge just as its machine was cut off. `merge` discarded the fetch's error, a timeout, and reported `history_missing` with exit
 status 1, which tells an agent not to repeat the command. It takes a merge beyond the scope during an outage: one met that, in a run with 2,252 merges.
-The merge now keeps the fetch's error. No merge of the last run met that case, so only S14's test shows the fix.
+The merge now keeps the fetch's error. No merge of the last run met that case, so only the test of a shallow leaf's merge shows the fix.
 
 The last run's violation is a documented limit, met for the first time. Two drawn faults followed each other: a hub was rolled back with its
 position file, and was then cut off. In the second run it reached its peers just before the partition. In the last one it started listening
@@ -187,7 +187,7 @@ only after its salvage, and set the version to 0.3.0". None met the case of that
 
 The run on 21 machines was repeated once, with the seeds of the run that broke P3. Before it, two more local rounds, with 4 and 12 hubs, passed on the same commit.
 
-| Commit | Load | Acknowledged pushes | Faults | T5 | Violations |
+| Commit | Load | Acknowledged pushes | Faults | Convergence after the partition | Violations |
 |---|---|---|---|---|---|
 | "Take only a newly remembered batch for a rollback of the process" | 754 s | 73,506 | 120 | 2.2 s | 0 |
 

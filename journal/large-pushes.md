@@ -153,7 +153,7 @@ queued (4.2 s), a commit of 300 KB is on every hub within 0.2 s and one of 3 MiB
 
 ## What remains
 
-- T3 is still missed while hubs receive the push. An acknowledgement then waits on two hubs for an fsync of 3 to 7 ms that is in progress (12 to
+- The acknowledgement's target of 20 ms is still missed while hubs receive the push. An acknowledgement then waits on two hubs for an fsync of 3 to 7 ms that is in progress (12 to
   20 at p99), and for its own, which holds bulk data too. Giving small pushes an fsync of their own was not tried.
 - A hub uses the first answer of three peers, so it does not see a queue in front of one slow receiver. Uncapped, the slowest hub's own
   acknowledgements took 15 / 49 ms while the ring filled its link, and the others' 6 to 8 / 20 to 41.

@@ -46,7 +46,7 @@ Appending, flushing and indexing take another 85 µs throughout.
 
 ## A second pass: composed deltas
 
-Thirty replicas still took 40 to 65% of a machine, and that set the tails of T2 and T3. The replay is now of a run with 64 diverging
+Thirty replicas still took 40 to 65% of a machine, and that set the tails of propagation and acknowledgement. The replay is now of a run with 64 diverging
 agents on 4,000 files: 3,966 pushes of 8.2 blobs and 267 KB each, so its figures are higher than those above. Hashing alone takes about
 90 µs of them. The machine was busy (load average 30 to 130), so the variants ran side by side, twice, with their stores on tmpfs.
 
@@ -86,7 +86,7 @@ Only the first two are inherent.
 
 **The replay showed only half of the cost.** In a profile of real passive daemons, verification was under half. The flush thread took 24%, and the
 rest was the kernel, tokio and cold code, once for each wake-up. So the pace of the feed gained as much as everything above
-([feed-and-lanes.md](feed-and-lanes.md)), and [parallel-verification.md](parallel-verification.md) has what T6 needed.
+([feed-and-lanes.md](feed-and-lanes.md)), and [parallel-verification.md](parallel-verification.md) has what 50,000 pushes a minute needed.
 
 ## What we rejected
 

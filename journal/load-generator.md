@@ -9,7 +9,7 @@ about the whole median. Every checkout must also be checked, and hashing a 620 M
 
 **One clock.** The sender tells the receiver's load generator the id, and stops its own clock when the answer arrives. That adds
 one network hop that a real handoff lacks, so it errs against us. Estimating clock offsets would have put an error of unknown sign
-into every sample. T2 does need two clocks, and at first we reported only an upper bound for it;
+into every sample. The propagation time does need two clocks, and at first we reported only an upper bound for it;
 [handoff-tail.md](handoff-tail.md) has the direct measurement that replaced it.
 
 **An overlay, not a tree.** The initial tree is a function of a seed. An agent's expected state is the set of files that may differ

@@ -2,7 +2,7 @@
 
 ## The problem, and how we knew
 
-With one shared leaf on each 4-core machine, 30,000 pushes a minute passed T6's limit and 50,000 gave a p99 of 11 s. Catch-up of a
+With one shared leaf on each 4-core machine, 30,000 pushes a minute passed the limit of 1 s on the handoff's p99, and 50,000 gave a p99 of 11 s. Catch-up of a
 history of deltas stopped at about 5,300 pushes a second, a sixth of what hashing on one core allows.
 
 We assumed that one core was simply too slow. Reading the path showed a second cause. A connection verified a frame as soon as it
@@ -14,7 +14,7 @@ behind, it has hundreds of frames in flight and a popular file is in many of the
 
 | Option | Why not |
 |---|---|
-| A pool that verifies frames as they arrive | More frames in flight means more missing bases, and a pool's threads stay in every idle leaf (T14) |
+| A pool that verifies frames as they arrive | More frames in flight means more missing bases, and a pool's threads stay in every idle leaf |
 | Threads within one batch only | Helps a merge, and not a backlog of small pushes; leaves the second verification |
 | A graph of records, each started when its base is done | Synchronization for every 30 µs of work |
 | Every record by itself, through unverified bases | Correct, since each hash covers its chain, but the choice of local copies depends on the order |
@@ -57,7 +57,7 @@ The second history gains less because its groups decode to 5 MB, which is two th
 | A clone | 1.28, 1.47, 1.61 | 0.76, 0.59, 0.49 |
 
 Those figures include composed deltas ([leaf-feed-cost.md](leaf-feed-cost.md)); grouping was not measured without them. One machine cannot
-generate 50,000 diverging pushes a minute, so only a run on many shows whether this meets T6.
+generate 50,000 diverging pushes a minute, so only a run on many shows whether this meets that target.
 
 **Not built:** a parked batch, whose base comes from another connection, is still verified again one at a time. And a connection does not read
 while it verifies, which limits the catch-up of whole blobs.

@@ -65,7 +65,7 @@ The directed tests missed all of these. Each was in recovery or restart:
 - A recovering hub did not wait for a draining peer that held the only other copy.
 - A restarted relay served nothing that it had received before. Digest reconciliation repaired its leaves and so hid the bug.
 
-## Bytes for a small commit (T15): missed
+## Bytes for a small commit: missed
 
 A commit of three lines in each of five files takes 1,630 to 1,720 bytes against a target of 1,400. One run's average:
 

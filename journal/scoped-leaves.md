@@ -33,7 +33,7 @@ Exempting parents is simple. Keeping heads right was most of the work, since a m
 - **A head can become visible after that check,** if it was deferred at the time. Those are checked again when they appear. The
   simulator found one more case, heads that were still queued from the previous hub's listing.
 
-## The shallow clone (T20)
+## The shallow clone
 
 Fetching a 60,000-file tree (150 MB of records) without a checkout took 1.17, 1.18 and 1.30 s on loopback, with the machine's load
 average at 29. The same data through the feed took 1.97 s, because the frames of one connection are verified in turn, while up to 12

@@ -157,5 +157,5 @@ A model that wrote none of this compared the tests with those of release 0.1.0. 
 
 So the waiver now applies only to a loss that nothing reveals, the byte count is exact for both pushes, and the pacer's bound is 6 ms again.
 
-S14's test changed later, with the fix of a merge's error code ([history-checker.md](history-checker.md#the-runs-for-020)). It is stricter: the offline
+The test of a shallow leaf's merge changed later, with the fix of a merge's error code ([history-checker.md](history-checker.md#the-runs-for-020)). It is stricter: the offline
 merge must still say that history is missing and change no file, and its retry must now give the same merge.

@@ -1,6 +1,6 @@
 # The throughput of small pushes
 
-T8 asks for 16,000 pushes a second from 512 agents on three hubs with 12 cores, at a p99 of 100 ms. The first run reached
+The target is 16,000 pushes a second from 512 agents on three hubs with 12 cores, at a p99 of 100 ms. The first run reached
 11,158, on a busy machine. On a quiet one an earlier commit had a p99 of 115 to 131 ms at that rate, and saturated at 19,000 to 20,000.
 [docs/performance/small-pushes.md](../docs/performance/small-pushes.md) has the current figures. There were two rounds of work; the second starts at
 [The state machine's 50 µs](#the-state-machines-50-µs).
@@ -73,10 +73,10 @@ once flushes overlap, the flush thread is no longer the limit, and frames are sm
 would also send every read of a recent blob to the disk, and so would `O_DIRECT`, which was not built. It is the commit "Try evicting
 the log from the page cache after each flush".
 
-**The allocator.** The hub's thresholds are there for T11. Most of the page faults that they caused were the frame buffer's.
+**The allocator.** The hub's thresholds are there for the deferred set's target of 256 MB. Most of the page faults that they caused were the frame buffer's.
 
 **Certificates.** The first profile had 12% in `bn_mul_mont_nohw`. It was the agents connecting: rcgen generates P-384 keys by
-default, for which ring has no assembly. They are P-256 now. That does nothing for T8, but a failover brings hundreds of handshakes at once.
+default, for which ring has no assembly. They are P-256 now. That does nothing for throughput, but a failover brings hundreds of handshakes at once.
 
 ## Together, on a quieter machine
 
@@ -88,7 +88,7 @@ At load averages of 7 to 23, the old and the new binary in turn:
 | p99 at 16,000, ms | 4,927, 1,857, 4,634 | 1,108, 46, 211 |
 
 The old binary was built without link-time optimization, but so was the first row below, which is the new code. That is a gain of about 40%, and
-**T8 is still missed in two runs of three.** I had expected a quiet machine to close the gap, because of the 23,229 above. It did not: a run at load
+**The target is still missed in two runs of three.** I had expected a quiet machine to close the gap, because of the 23,229 above. It did not: a run at load
 60 had a p99 of 50 ms and one at load 17 had 515, so the guest's load average does not explain the spread, and I did not find what does.
 
 The rejected variants again, at saturation and load 10 to 12:
@@ -100,14 +100,14 @@ The rejected variants again, at saturation and load 10 to 12:
 | With eviction, glibc's defaults, and its own thread in place of the second poll | 19,647, 19,227, 19,763 | 47 to 50 | 28 to 29 |
 
 So eviction is worth 0 to 3%. The thread and the allocator together are worth 4 to 10%, which the busy machine had hidden. They were not
-measured apart, and the allocator's defaults would miss T11.
+measured apart, and the allocator's defaults would miss the deferred set's 256 MB.
 
 ## What the first round left
 
 The state machine is the limit, with the disk close behind. Of its time, 55% is publishing: cache misses in the memtable (a push
 has 6.5 artifacts), the gate, and the head and timeline entries. A quarter is in libc, mostly freeing what other threads allocated.
 The first things to try are the thread by itself, and an allocator with cheap frees across threads: preloading mimalloc took 11% off the state
-machine's time in one trial, but its effect on T11 and T14 is unmeasured. Computing the index entries on the flush thread would take a third off it, at a guess, and the shared disk would then be the limit.
+machine's time in one trial, but its effect on the memory of the deferred set and of an idle leaf is unmeasured. Computing the index entries on the flush thread would take a third off it, at a guess, and the shared disk would then be the limit.
 
 ## Two faults that the work exposed
 
@@ -160,7 +160,7 @@ Together, in the one uncontended pair, saturation rose from 23,983 to 29,116 a s
 **That is not margin enough for a contended host**: with 49 s of CPU wait in a 75 s series the new binary saturated at 19,902, and its p99 at 16,000 was 831 ms. It was not run again.
 Below saturation it also uses 5 to 12% more CPU than the old one (451 to 460 µs a push at 16,000, against 401 to 437), probably for the extra thread's wake-ups.
 
-Interpolation and the shared parent were meant for T10, where the profile of a promotion was mostly searches of runs. With 200,000 deferred manifests and a million other blobs, in thousands of blobs a second:
+Interpolation and the shared parent were meant for arrivals beside a large deferred set, where the profile of a promotion was mostly searches of runs. With 200,000 deferred manifests and a million other blobs, in thousands of blobs a second:
 
 | | Blobs that nothing waits for | Blobs that promote manifests |
 |---|---|---|
@@ -188,7 +188,7 @@ differs by under 0.3 µs at the median, so any gain is a few percent of a promot
 Saturation in thousands a second, 2 s of load, in rotation. Each row adds to "glibc" or to the row that it names. The switches are in the commit
 "Try mimalloc, direct writes and early writeback on a hub".
 
-| Variant | First machine | Second machine | T11, MB | Kept |
+| Variant | First machine | Second machine | RSS with the deferred set, MB | Kept |
 |---|---|---|---|---|
 | The previous release | 23.1, 24.8 | 17.1, 24.5, 22.4 | 187 to 197 | |
 | glibc, with the index changes (the first three on the first machine) | 25.4, 23.3 | 27.2, 24.6, 22.4 | 202 | |
@@ -206,8 +206,8 @@ Saturation in thousands a second, 2 s of load, in rotation. Each row adds to "gl
 | mimalloc, own thread, and `O_DIRECT` for a frame's aligned middle | 23.7, 24.4 | | | |
 | mimalloc and own thread, on tmpfs | 34.1 | | | |
 
-**mimalloc** is worth about 7% in the one form that meets T11. It was enabled only in hubs, by a global allocator that chooses at run time. An idle leaf's RSS still
-rose from 11.5 to 12.3 MB in one sample (14.0 while the allocator was inlined, which added 1.3 MB of code), and T14 has no margin. Blobs that promote manifests fell from
+**mimalloc** is worth about 7% in the one form that meets the deferred set's 256 MB. It was enabled only in hubs, by a global allocator that chooses at run time. An idle leaf's RSS still
+rose from 11.5 to 12.3 MB in one sample (14.0 while the allocator was inlined, which added 1.3 MB of code), and its target of 16 MB has no margin. Blobs that promote manifests fell from
 171,000 and 179,000 a second to 162,000 and 142,000. That, and an unsafe allocator of our own, is too much for 7% above a target that is met.
 
 **Own thread** won 7 of 8 pairs, by 6% on average. The first round had rejected it because the runtime could stop under it. The thread now has its own timers, and is cancelled with
@@ -230,10 +230,35 @@ half of one. Latency runs from the scheduled start, so that counted against the 
 
 The roofline assumed a disk and cores that are kept busy by a loop. Waking an idle virtual core costs about 30 µs, and a write to a socket took 41 µs on average. Only spinning would remove that, which a hub that shares a machine should not do.
 
+## 0.2.0 against 0.1.0
+
+The runs of [small-pushes.md](../docs/performance/small-pushes.md) alternated with 0.1.0, under the same load generator. Each cell has three runs in order.
+
+| | 0.2.0 | 0.1.0 |
+|---|---|---|
+| Time that the cores waited for the host, in each 75 s series, s | 0.3, 36, 49 | 0.3, 21, 6 |
+| p99 at 83 a second, ms | 2.5, 2.3, 3.0 | 2.5, 2.5, 2.4 |
+| At 16,000 | 18, 29, 831 | 399, 38, 44 |
+| At 16,000 on one branch | 32, 212, 529 | 38, 24, 80 |
+| At 22,000 | 36, 1,347, 1,217 | 87, 1,133, 412 |
+| Saturation with a branch for each agent, pushes a second | 29,116, 23,296, 19,902 | 23,983, 18,620, 21,311 |
+| With one branch for all | 27,567, 23,803, 22,941 | 24,830, 19,895, 20,622 |
+
 ## 0.3.0 against 0.2.0
 
 0.3.0 removed the interpolation search, moved verification to a shared parallel map, and made a hub note each batch that it sends to a peer. On an idle machine its p99 at
-16,000 a second was 4 to 10 ms higher in each of three pairs ([the figures](../docs/performance.md#targets)). The new build always ran second, so a drift of the host would look the same.
+16,000 a second was 4 to 10 ms higher in each of three pairs. The new build always ran second, so a drift of the host would look the same.
+
+0.3.0 was alternated with 0.2.0 on one otherwise idle virtual machine with 32 AMD EPYC cores, built
+without LTO, with random seeds. No push failed, and every checkout was correct. Times are in ms, for three runs each.
+
+| `weir-bench` | | 0.2.0 | 0.3.0 |
+|---|---|---|---|
+| `handoff --files 10000 --hubs 12 --leaves 100 --agents 24 --rate 5000 --duration 20` | p50 | 44, 31, 33 | 36, 37, 32 |
+| | p99 | 144, 73, 85 | 131, 142, 75 |
+| `small-push --hub-cores 12 --rates 16000 --duration 6` | p50 | 7.3, 8.8, 7.6 | 7.6, 9.3, 11.1 |
+| | p99 | 21, 28, 27 | 26, 32, 37 |
+
 Six more pairs on a busy machine, with equal seeds and `--rates 16000,45000 --duration 3`:
 
 | | 0.2.0 | 0.3.0 |

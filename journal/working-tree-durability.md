@@ -52,7 +52,7 @@ recovery put the file back without a word. The crash test hid it, since its agen
 | The file's mtime or ctime is later than the update | Rejected, though it was my first plan. ext4 commits an inode every 5 s and its overwritten data after 30 s. A `touch` after a checkout then leaves the old content under a new time, and the next commit would publish a revert |
 | The inode number changed | Rejected: ext4 gives a new file the number that was just freed |
 | A rename is atomic | Rejected: without a file system journal, the entry can reach the disk before its inode |
-| Sync the committed files or their directories in the commit | Not built: one more disk flush for each, on the path of T3, and it does nothing for a checkout |
+| Sync the committed files or their directories in the commit | Not built: one more disk flush for each, on the path of the acknowledgement, and it does nothing for a checkout |
 
 What remains is ambiguous in fact: both histories leave the same bytes on the disk. Leaving such a file and refusing to commit would make
 every power loss need manual repair. So it is repaired, and first listed in a durable report, with a copy of any content that the repository lacks.

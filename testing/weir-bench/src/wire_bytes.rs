@@ -1,4 +1,4 @@
-//! Measures T15: the bytes on the wire for commits that change three lines in each of five files.
+//! Measures the bytes on the wire for commits that change three lines in each of five files.
 //! A proxy counts TCP payload, so TLS, framing, acknowledgements and heartbeats are included.
 
 use std::io::{self, Read, Write};

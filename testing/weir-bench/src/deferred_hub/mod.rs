@@ -35,7 +35,7 @@ pub struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// T10: the rate and CPU cost of blob arrivals, for each size of the deferred set
+    /// The rate and CPU cost of blob arrivals, for each size of the deferred set
     Arrivals {
         #[arg(long, value_delimiter = ',', default_value = "0,20000,200000,2000000")]
         deferred_counts: Vec<usize>,
@@ -44,7 +44,7 @@ enum Command {
         #[arg(long, default_value_t = 3)]
         repeat_count: usize,
     },
-    /// T11: memory, status latency and restart time
+    /// Memory, status latency and restart time
     Memory {
         #[arg(long, default_value_t = 200_000)]
         delta_count: usize,

@@ -1,4 +1,4 @@
-//! T2: the time from a commit being durable on its sender until it is visible on its receiver.
+//! Propagation: the time from a commit being durable on its sender until it is visible on its receiver.
 //!
 //! A leaf's own commit is visible as soon as it is durable, so both instants are lines of the daemons' logs when
 //! `WEIR_LOG_LEVEL` is `debug`. They are converted to the first machine's clock.
@@ -125,7 +125,8 @@ fn parse_log_line(line: &str) -> Option<(String, f64)> {
     ))
 }
 
-/// Returns T2 in milliseconds for each sent commit. One that never reached its receiver's log counts as infinite.
+/// Returns the propagation time in milliseconds for each sent commit. One that never reached its
+/// receiver's log counts as infinite.
 pub fn compute_propagation_ms<'a>(visibilities: impl Iterator<Item = &'a Visibility>) -> Vec<f64> {
     let mut times: HashMap<(&str, Role), f64> = HashMap::new();
     for visibility in visibilities {

@@ -71,7 +71,7 @@ pub struct Report {
     pub handoff_ms: Summary,
     /// The 10 s window of scheduled starts with the highest p99, among windows that start every second.
     pub worst_window_handoff_ms: Summary,
-    /// T2, of commits. It has no samples unless the daemons run with `WEIR_LOG_LEVEL=debug`.
+    /// The propagation time of commits. It has no samples unless the daemons run with `WEIR_LOG_LEVEL=debug`.
     pub propagation_ms: Summary,
     /// The bound on each machine's clock error. A sample of `propagation_ms` has two machines' errors.
     pub clock_error_ms: Summary,

@@ -25,7 +25,7 @@ pub fn run_benchmark(source: &SourceTree, random: &mut ChaCha8Rng) -> Result<()>
     Ok(())
 }
 
-/// T15's commits: three changed lines in each of five files.
+/// Each commit changes three lines in each of five files.
 fn measure_commits(source: &SourceTree, random: &mut ChaCha8Rng, uses_deltas: bool) -> Result<()> {
     let (repository, mut head) = Repository::create_with_tree(source)?;
     let initial_log_bytes = repository.store.get_status().log_bytes;

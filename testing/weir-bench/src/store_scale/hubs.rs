@@ -1,4 +1,4 @@
-//! T12 and T13: small pushes and a restart after SIGKILL, on three real hubs that start from one generated store.
+//! Small pushes and a restart after SIGKILL, on three real hubs that start from one generated store.
 
 use std::fs;
 use std::path::Path;

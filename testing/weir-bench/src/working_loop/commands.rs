@@ -140,7 +140,7 @@ impl Benchmark<'_> {
                     .apply(&self.tree, &setup.writer)
             })?;
         rustix::fs::sync();
-        setup.measure(&mut self.report, "T21 first commit", |tool| {
+        setup.measure(&mut self.report, "first commit", |tool| {
             tool.commit(&setup.writer, &[])
         })?;
         setup.tool.push(&setup.writer)?;
@@ -151,7 +151,7 @@ impl Benchmark<'_> {
             .collect();
         for root in &roots {
             rustix::fs::sync();
-            setup.measure(&mut self.report, "T20 shallow clone", |tool| {
+            setup.measure(&mut self.report, "shallow clone", |tool| {
                 tool.clone_repository(root, &["--depth", "1"])
             })?;
             self.check_tree(root, &self.overlay)?;
@@ -184,7 +184,7 @@ impl Benchmark<'_> {
         } in setups
         {
             first_change.apply(&self.tree, writer)?;
-            let change_count = setup.measure(&mut self.report, "T16 status", |tool| {
+            let change_count = setup.measure(&mut self.report, "status", |tool| {
                 tool.count_changes(writer)
             })?;
             ensure!(
@@ -194,26 +194,22 @@ impl Benchmark<'_> {
             );
             // Writing again keeps the commit from profiting from the status.
             first_change.apply(&self.tree, writer)?;
-            setup.measure(&mut self.report, "T17 commit", |tool| {
-                tool.commit(writer, &[])
-            })?;
+            setup.measure(&mut self.report, "commit", |tool| tool.commit(writer, &[]))?;
             let id = tool.push(writer)?;
-            setup.measure(&mut self.report, "T18 pull, checkout", |tool| {
+            setup.measure(&mut self.report, "pull, checkout", |tool| {
                 tool.pull(reader).and_then(|()| tool.check_out(reader, &id))
             })?;
             self.check_files(reader, &first_change.0, first_change.0.keys())?;
 
             writer_change.apply(&self.tree, writer)?;
-            setup.measure(&mut self.report, "T17 named commit", |tool| {
+            setup.measure(&mut self.report, "named commit", |tool| {
                 tool.commit(writer, &writer_paths)
             })?;
             let id = tool.push(writer)?;
             reader_change.apply(&self.tree, reader)?;
             tool.commit(reader, &[])?;
             tool.pull(reader)?;
-            setup.measure(&mut self.report, "T19 merge", |tool| {
-                tool.merge(reader, &id)
-            })?;
+            setup.measure(&mut self.report, "merge", |tool| tool.merge(reader, &id))?;
             let id = tool.push(reader)?;
             tool.pull(writer)
                 .and_then(|()| tool.check_out(writer, &id))?;

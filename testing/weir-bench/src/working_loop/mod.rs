@@ -1,4 +1,4 @@
-//! Measures one agent's commands (T16 to T21), and the design choices behind them.
+//! Measures one agent's commands, and the design choices behind them.
 //! docs/performance/working-loop.md has the results.
 
 mod checkout;
