@@ -128,7 +128,7 @@ fn parse_path(field: &[u8]) -> Option<PathBuf> {
 mod tests {
     use super::*;
 
-    const ROOT: &str = "/work/my tree";
+    const ROOT: &str = "/data/my tree";
 
     fn parse_table(extra_lines: &str) -> MountTable {
         let text = format!("{extra_lines}\n2 1 8:1 / / rw - ext4 /dev/sda1 rw\n");
@@ -137,21 +137,21 @@ mod tests {
 
     #[test]
     fn path_is_shared_only_if_it_leads_to_the_same_file() {
-        let hidden = "3 2 0:9 / /work rw\n";
-        let bound = r"8:1 /work/my\040tree /work/my\040tree";
+        let hidden = "3 2 0:9 / /data rw\n";
+        let bound = r"8:1 /data/my\040tree /data/my\040tree";
         for (lines, is_readable, is_writable) in [
             (String::new(), true, true),
             (hidden.to_owned(), false, false),
             (format!("{hidden}4 3 {bound} rw"), true, true),
             (format!("{hidden}4 3 {bound} ro,nosuid"), true, false),
             (format!("4 2 {bound} rw\n{hidden}"), false, false),
-            (format!("{hidden}4 3 8:1 /work /work rw"), true, true),
+            (format!("{hidden}4 3 8:1 /data /data rw"), true, true),
             (
-                r"3 2 8:1 /work/other /work/my\040tree rw".to_owned(),
+                r"3 2 8:1 /data/other /data/my\040tree rw".to_owned(),
                 false,
                 false,
             ),
-            ("3 2 0:9 / /work/my rw".to_owned(), true, true),
+            ("3 2 0:9 / /data/my rw".to_owned(), true, true),
         ] {
             let is_shared = |needs_write| {
                 parse_table("").is_shared(&parse_table(&lines), Path::new(ROOT), needs_write)
@@ -166,10 +166,10 @@ mod tests {
 
     #[test]
     fn foreign_mounts_of_both_tables_are_listed() {
-        let own = parse_table(r"3 2 0:9 / /work/my\040tree/cache rw");
+        let own = parse_table(r"3 2 0:9 / /data/my\040tree/cache rw");
         let caller = parse_table(concat!(
-            "3 2 0:5 /null /work/my\\040tree/.env rw\n",
-            "4 2 8:1 /work/my\\040tree/ci /work/my\\040tree/ci ro",
+            "3 2 0:5 /null /data/my\\040tree/.env rw\n",
+            "4 2 8:1 /data/my\\040tree/ci /data/my\\040tree/ci ro",
         ));
         let list_mounts =
             |needs_write| own.list_foreign_mounts(&caller, Path::new(ROOT), needs_write);

@@ -78,12 +78,12 @@ fn a_tree_in_the_lower_layer_of_an_overlay_is_used_and_removed() {
 fn a_removal_never_deletes_the_content_of_a_mount() {
     let (_cluster, agent) = create_leaf(&[(".gitignore", "cache")]);
     agent.run_json(&["worktree", "add", "../tree"]);
-    agent.write_file("../shared/file", "kept");
+    agent.write_file("../volume/file", "kept");
     let script = "mkdir ../tree/cache
-        mount --bind ../shared ../tree/cache
+        mount --bind ../volume ../tree/cache
         $WEIR worktree remove ../tree --force --json";
     run_script(&agent, &MOUNT_NAMESPACE, script).expect_error(1, "invalid_state");
-    assert_eq!(agent.read_file("../shared/file"), "kept");
+    assert_eq!(agent.read_file("../volume/file"), "kept");
 }
 
 #[test]
