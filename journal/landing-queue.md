@@ -59,6 +59,15 @@ now takes such a merge from its job, unless a landing in between could change it
 **All changes together,** alternately at 1,000 offered: 520, 599 and 555 landings a second before, and 728, 720 and 544 after. In a profile of such an overload the sequencer ran 13% of
 the time and the whole leader got 1.3 cores, so these runs measure the busy machine. By CPU time the sequencer allows about 3,900 a second, and the state machine's thread about 2,900.
 
+On an idle machine, with the hubs on 12 cores, in alternating runs of 8 s:
+
+| Offered | Before | After |
+|---|---|---|
+| 2,000 | 1,794 landed a second, p99 312 ms | 1,860, 1,859 and 1,893; p99 38, 42 and 171 ms |
+| 3,000 | 570 in one run; timeouts in two | 1,932, 2,180 and 1,298; p99 of 1.6 to 5.9 s |
+
+So the leader saturates below what those two threads allow, and overload still lowers its rate in some runs. The next bottleneck has not been profiled on an idle machine.
+
 ## What the simulator found
 
 - A source that had landed inside another got `already_landed`, and its leader was deposed before it closed it. No landing manifest names such a source. Closing every
