@@ -681,6 +681,7 @@ components:
         author: { type: string }
         time: { type: string, format: date-time }
         message: { type: string }
+        pushed_by: { type: [string, "null"], description: "The token that pushed it, or that asked for the landing." }
 
     Head:
       type: object

@@ -75,6 +75,7 @@ impl RecordSink for StoreSink {
             Arrival {
                 time_seconds: 0,
                 sender: "local".into(),
+                pushed_by: None,
             },
         )?;
         let is_full = writer.get_staged_bytes() > MAX_STAGED_BYTES;

@@ -29,6 +29,8 @@ pub struct ManifestRecord {
     pub time: Timestamp,
     /// The whole commit message.
     pub message: String,
+    /// The token that pushed it, or that asked for the landing. A scoped leaf does not know it.
+    pub pushed_by: Option<String>,
 }
 
 impl ManifestRecord {
@@ -59,6 +61,7 @@ impl ManifestRecord {
             author,
             time,
             message,
+            pushed_by: None,
         }
     }
 }

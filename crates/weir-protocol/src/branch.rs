@@ -47,6 +47,8 @@ pub struct LandingRequest {
     pub branch: String,
     /// The message of the landing manifest. Without one, the leader writes its own.
     pub message: Option<String>,
+    /// The name of the token that asks. A hub sets it, whatever its client has sent.
+    pub requested_by: Option<String>,
 }
 
 /// A path on which a source conflicts with a tip.
@@ -286,6 +288,8 @@ impl BranchRequest {
                 if let Some(message) = &request.message {
                     write_bytes(output, message.as_bytes());
                 }
+                let token_name = request.requested_by.as_deref().unwrap_or_default();
+                write_bytes(output, token_name.as_bytes());
             }
             Self::ConfirmTips => output.push(1),
             Self::SetProtection {
@@ -310,10 +314,13 @@ impl BranchRequest {
                 } else {
                     None
                 };
+                let token_name =
+                    reader.read_text("token name", weir_format::limits::MAX_NAME_BYTES)?;
                 Ok(Self::Land(LandingRequest {
                     source,
                     branch,
                     message,
+                    requested_by: (!token_name.is_empty()).then(|| token_name.to_owned()),
                 }))
             }
             1 => Ok(Self::ConfirmTips),

@@ -1,5 +1,7 @@
 //! The keys and values of the index's tables. Values are checksummed by their page, so decoding them cannot fail.
 
+use std::sync::Arc;
+
 use weir_format::codec::{Reader, write_bytes, write_signed, write_varint};
 use weir_format::{FormatError, Id, Origin, Reference};
 
@@ -150,6 +152,12 @@ impl BatchLocation {
     }
 }
 
+/// Returns the name of the token that follows the location in a value of the `Batches` table.
+pub(crate) fn decode_batch_pusher(value: &[u8]) -> Option<Arc<str>> {
+    let name = &value[BatchLocation::decode(value).encode().len()..];
+    (!name.is_empty()).then(|| String::from_utf8_lossy(name).into())
+}
+
 pub(crate) fn make_timeline_key(ordinal: u64) -> Key {
     Key::from_slice(&ordinal.to_be_bytes())
 }
@@ -249,6 +257,8 @@ pub(crate) enum ScopeKey<'a> {
     },
     /// The value is [`ScopeKey::SUPPRESSED`], [`ScopeKey::RETIRED`] or, once the head is restored, empty.
     HeadSuppression(Id),
+    /// The value is the name of the token that first pushed the manifest.
+    Pusher(Id),
     /// A visible manifest on `branch` has the parent `id`, which was not a head at that time.
     Child {
         id: Id,
@@ -266,6 +276,7 @@ impl ScopeKey<'_> {
                 concatenate_key(&[&manifest.0, &[0], &parent.0])
             }
             Self::HeadSuppression(id) => concatenate_key(&[&id.0, &[1]]),
+            Self::Pusher(id) => concatenate_key(&[&id.0, &[3]]),
             Self::Child { id, branch } => concatenate_key(&[&id.0, &[2], branch.as_bytes()]),
         }
     }

@@ -49,6 +49,7 @@ impl Connection {
             source,
             branch: "main".to_owned(),
             message: None,
+            requested_by: None,
         };
         match self.request(BranchRequest::Land(request)).await? {
             BranchResponse::Landing(outcome) => Ok(outcome),

@@ -138,6 +138,7 @@ fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
         source: id,
         branch: record.branch.clone(),
         message: Some("Land".to_owned()),
+        requested_by: None,
     });
     let conflicts = vec![LandingConflict {
         path: b"a/b".to_vec(),

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
@@ -18,6 +18,7 @@ use weir_node::{NodeError, select_landing_sources};
 use weir_protocol::{LandingOutcome, LandingRequest};
 use weir_store::ManifestInfo;
 
+use super::access::Caller;
 use super::body::RequestBody;
 use super::context::Context;
 use super::request::{NoParameters, Parameters, parse_json};
@@ -41,6 +42,7 @@ struct LandingDocument {
 /// `POST /v1/landings`
 pub(super) async fn post_landing(
     State(context): State<Context>,
+    Extension(caller): Extension<Caller>,
     _: Parameters<NoParameters>,
     mut body: RequestBody,
 ) -> HttpResult {
@@ -68,6 +70,7 @@ pub(super) async fn post_landing(
             source,
             branch,
             message,
+            requested_by: Some(caller.name),
         },
         LANDING_TIMEOUT,
     )
@@ -138,6 +141,7 @@ async fn request_landing(
 pub(super) async fn land_written_manifests(
     context: &Context,
     manifests: Vec<WrittenManifest>,
+    token_name: &str,
 ) -> ApiResult<Vec<LandingRecord>> {
     let hub = context.hub().clone();
     let sort_manifests = move |queries: &LocalQueries| {
@@ -174,7 +178,8 @@ pub(super) async fn land_written_manifests(
     let (requests, visible, deferred) = context.run_blocking(sort_manifests).await?;
 
     let deadline = Instant::now() + LANDING_TIMEOUT;
-    let land = |request: LandingRequest| async move {
+    let land = |mut request: LandingRequest| async move {
+        request.requested_by = Some(token_name.to_owned());
         let timeout = deadline.saturating_duration_since(Instant::now());
         let result = request_landing(context, request.clone(), timeout).await;
         (

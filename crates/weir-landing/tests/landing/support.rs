@@ -48,6 +48,7 @@ impl Host for TestHost {
         let arrival = Arrival {
             time_seconds: 0,
             sender: "test".into(),
+            pushed_by: None,
         };
         self.writer
             .append(Origin::LOCAL, 0, records, arrival)
@@ -279,6 +280,7 @@ impl Fixture {
             source,
             branch: branch.to_owned(),
             message: None,
+            requested_by: None,
         };
         self.leader.land(self.last_ticket, request);
         self.last_ticket

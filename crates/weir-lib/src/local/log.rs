@@ -111,7 +111,14 @@ impl LocalQueries {
     /// Describes a visible manifest.
     pub fn describe_manifest(&self, id: Id) -> ApiResult<ManifestRecord> {
         self.require_visible(id)?;
-        Ok(create_record(&self.history.read_manifest(id)?))
+        self.create_record(&self.history.read_manifest(id)?)
+    }
+
+    fn create_record(&self, manifest: &Manifest) -> ApiResult<ManifestRecord> {
+        Ok(ManifestRecord {
+            pushed_by: self.store.find_pusher(manifest.id())?,
+            ..ManifestRecord::new(manifest.id(), manifest.header().clone())
+        })
     }
 
     /// Returns the position after the newest visible manifest.
@@ -328,7 +335,7 @@ impl LocalQueries {
         limit: usize,
         make_cursor: impl FnOnce(u64, Vec<Id>) -> String,
     ) -> ApiResult<LocalLogPage> {
-        let records = log.by_ref().map(|manifest| Ok(create_record(&manifest?)));
+        let records = log.by_ref().map(|manifest| self.create_record(&manifest?));
         let manifests = fill_page(records, limit, count_record_bytes)?;
         let is_truncated = log.is_truncated();
         let pending_ids = log.list_pending();
@@ -379,10 +386,6 @@ impl AncestryCursor {
             _ => Err(create_malformed_cursor_error(cursor)),
         }
     }
-}
-
-fn create_record(manifest: &Manifest) -> ManifestRecord {
-    ManifestRecord::new(manifest.id(), manifest.header().clone())
 }
 
 fn create_filter(query: &LogQuery) -> LogFilter {

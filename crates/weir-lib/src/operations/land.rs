@@ -86,6 +86,7 @@ impl Operation for LandRequest {
             source,
             branch: branch.to_owned(),
             message: self.message.clone(),
+            requested_by: None,
         };
         let landing = land_or_merge(request, session, context)?;
         let landing_time = Instant::now();

@@ -153,6 +153,7 @@ impl LandingTarget {
                     source: id,
                     branch: branch.clone(),
                     message: None,
+                    requested_by: None,
                 };
                 let landing = land_or_merge(request, session, context)?;
                 session.leaf.show_landed_tip(&branch, context);

@@ -116,6 +116,7 @@ pub(super) fn land_pushed_commit(
         source,
         branch: branch.clone(),
         message: None,
+        requested_by: None,
     };
     let result = session.leaf.land(request, WithoutMajority::Fail, context);
     let record = LandingRecord::from_result(source, branch, result);

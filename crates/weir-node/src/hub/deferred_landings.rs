@@ -145,6 +145,7 @@ pub fn select_landing_sources(manifests: &[ManifestInfo]) -> Vec<LandingRequest>
             source: info.id,
             branch: info.branch.clone(),
             message: None,
+            requested_by: None,
         })
         .collect()
 }

@@ -13,6 +13,8 @@ pub struct Arrival {
     pub time_seconds: u64,
     /// The name of the client or hub that sent it.
     pub sender: Arc<str>,
+    /// The token that pushed the batch to its first hub, if that is known.
+    pub pushed_by: Option<Arc<str>>,
 }
 
 /// A durable manifest or chunk list that has not closed, as of the time when the gate returned it.

@@ -126,6 +126,7 @@ fn read_deferred(
         arrival: Arrival {
             time_seconds,
             sender,
+            pushed_by: None,
         },
         scanned_count: FormatError::check_limit("scanned count", scanned_count, u32::MAX as usize)?
             as u32,

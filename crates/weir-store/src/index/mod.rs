@@ -48,7 +48,7 @@ pub(crate) enum Table {
     Batches,
     /// The ids of admin artifacts.
     Admins,
-    /// The facts about a scoped leaf's horizon.
+    /// Facts about single manifests: a scoped leaf's horizon, and who pushed them.
     Scope,
 }
 

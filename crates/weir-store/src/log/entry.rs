@@ -14,6 +14,8 @@ const SUPPRESS_HEAD_TAG: u8 = 3;
 const RESTORE_HEAD_TAG: u8 = 4;
 const RETIRE_HEAD_TAG: u8 = 5;
 const PARTIAL_BATCH_TAG: u8 = 6;
+/// Precedes a batch's own tag, with the name of the token that pushed it.
+const PUSHER_TAG: u8 = 7;
 
 const WHOLE_BLOB_TAG: u8 = 0;
 const DELTA_BLOB_TAG: u8 = 1;
@@ -80,6 +82,10 @@ impl<Body> Entry<Body> {
                 body,
                 omitted_ids,
             } => {
+                if let Some(name) = &arrival.pushed_by {
+                    output.push(PUSHER_TAG);
+                    write_bytes(output, name.as_bytes());
+                }
                 if omitted_ids.is_empty() {
                     output.push(BATCH_TAG);
                 } else {
@@ -100,7 +106,13 @@ impl<Body> Entry<Body> {
         reader: &mut Reader<'_>,
         read_body: impl FnOnce(&mut Reader<'_>) -> Result<Body, FormatError>,
     ) -> Result<Self, FormatError> {
-        Ok(match reader.read_byte("entry tag")? {
+        let mut tag = reader.read_byte("entry tag")?;
+        let mut pushed_by = None;
+        if tag == PUSHER_TAG {
+            pushed_by = Some(reader.read_text("token name", usize::MAX)?.into());
+            tag = reader.read_byte("entry tag")?;
+        }
+        Ok(match tag {
             tag @ (BATCH_TAG | PARTIAL_BATCH_TAG) => Self::Batch {
                 omitted_ids: if tag == PARTIAL_BATCH_TAG {
                     read_ids(reader)?
@@ -112,6 +124,7 @@ impl<Body> Entry<Body> {
                 arrival: Arrival {
                     time_seconds: reader.read_varint("arrival time")?,
                     sender: reader.read_text("sender", usize::MAX)?.into(),
+                    pushed_by,
                 },
                 body: read_body(reader)?,
             },
@@ -165,7 +178,12 @@ impl Entry<Bytes> {
                 body,
                 omitted_ids,
                 ..
-            } => 32 + size_of_val(&omitted_ids[..]) + arrival.sender.len() + body.len(),
+            } => {
+                32 + size_of_val(&omitted_ids[..])
+                    + arrival.sender.len()
+                    + arrival.pushed_by.as_ref().map_or(0, |name| 3 + name.len())
+                    + body.len()
+            }
             Self::Metadata { key, value } => 8 + key.len() + value.len(),
             Self::Scope(_) => 65,
         }

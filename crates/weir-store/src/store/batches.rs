@@ -11,7 +11,7 @@ use super::Store;
 use crate::chain::reconstruct_artifact;
 use crate::index::Table;
 use crate::log::{BatchSummary, Entry, LogCursor, LogScanner, Part, RecordSummary, is_media_error};
-use crate::schema::{BatchLocation, make_batch_key};
+use crate::schema::{BatchLocation, ScopeKey, decode_batch_pusher, make_batch_key};
 use crate::{LogPosition, StoreError};
 
 /// The memory of an entry apart from its body.
@@ -21,7 +21,7 @@ const BATCH_HEADER_BYTES: usize = 32;
 
 /// Every staged batch, and the latest durable ones.
 pub(crate) struct BatchCache {
-    batches: HashMap<(Origin, u64), (LogPosition, Bytes)>,
+    batches: HashMap<(Origin, u64), (LogPosition, Batch)>,
     /// The keys in log order.
     keys: VecDeque<(Origin, u64)>,
     size_bytes: usize,
@@ -42,7 +42,7 @@ impl BatchCache {
         self.size_bytes += batch.body.len() + ENTRY_OVERHEAD_BYTES;
         self.keys.push_back((batch.origin, batch.sequence));
         self.batches
-            .insert((batch.origin, batch.sequence), (position, batch.body));
+            .insert((batch.origin, batch.sequence), (position, batch));
     }
 
     /// Shrinks the cache to its capacity, by removing batches up to `durable_position`.
@@ -51,9 +51,9 @@ impl BatchCache {
             && let Some(key) = self
                 .keys
                 .pop_front_if(|key| self.batches[key].0 <= durable_position)
-            && let Some((_, body)) = self.batches.remove(&key)
+            && let Some((_, batch)) = self.batches.remove(&key)
         {
-            self.size_bytes -= body.len() + ENTRY_OVERHEAD_BYTES;
+            self.size_bytes -= batch.body.len() + ENTRY_OVERHEAD_BYTES;
         }
     }
 }
@@ -62,21 +62,18 @@ impl Store {
     /// Returns a durable or staged batch. A damaged one is rebuilt from its artifacts, once they are repaired.
     /// One that cannot be rebuilt is in [`Store::list_lost_batches`] until it is replaced.
     pub fn read_batch(&self, origin: Origin, sequence: u64) -> Result<Option<Batch>, StoreError> {
-        if let Some((_, body)) = self
+        if let Some((_, batch)) = self
             .shared
             .batch_cache
             .read()
             .batches
             .get(&(origin, sequence))
         {
-            return Ok(Some(Batch {
-                origin,
-                sequence,
-                pushed_by: None,
-                body: body.clone(),
-            }));
+            return Ok(Some(batch.clone()));
         }
-        let Some(location) = self.find_batch(origin, sequence)? else {
+        let decode = |value: &[u8]| (BatchLocation::decode(value), decode_batch_pusher(value));
+        let key = make_batch_key(origin, sequence);
+        let Some((location, pushed_by)) = self.get_value(Table::Batches, &key, decode)? else {
             return Ok(None);
         };
         let body = self
@@ -92,9 +89,15 @@ impl Store {
         Ok(Some(Batch {
             origin,
             sequence,
-            pushed_by: None,
+            pushed_by,
             body,
         }))
+    }
+
+    /// Returns the name of the token that first pushed the manifest `id`, if this store has its batch.
+    pub fn find_pusher(&self, id: weir_format::Id) -> Result<Option<String>, StoreError> {
+        let decode = |value: &[u8]| String::from_utf8_lossy(value).into_owned();
+        self.get_value(Table::Scope, &ScopeKey::Pusher(id).encode(), decode)
     }
 
     /// Returns where a durable or staged batch is in the log.

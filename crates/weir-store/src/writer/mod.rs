@@ -138,7 +138,7 @@ impl StoreWriter {
         self.check_writable(records.body.len())?;
         self.check_bases(&records.records)?;
         let batch = Batch {
-            pushed_by: None,
+            pushed_by: arrival.pushed_by.clone(),
             origin,
             sequence,
             body: records.body.clone(),

@@ -7,7 +7,9 @@ use super::visibility;
 use crate::gate::{CLOSURE_WORK, Gate, References};
 use crate::index::{Table, Value};
 use crate::log::{BatchSummary, Entry, Frame, Part, RecordSummary};
-use crate::schema::{ArtifactLocation, BatchLocation, make_batch_key, make_reference_key};
+use crate::schema::{
+    ArtifactLocation, BatchLocation, ScopeKey, make_batch_key, make_reference_key,
+};
 use crate::store::State;
 use crate::{Arrival, LogPosition, Published, Store, StoreError};
 
@@ -113,7 +115,7 @@ impl Publisher<'_> {
                     extent: body.extent,
                     checksum: body.checksum,
                 };
-                self.extend_stream(*origin, *sequence, location);
+                self.extend_stream(*origin, *sequence, location, arrival);
             }
             Entry::Metadata { key, value } => {
                 self.store
@@ -131,7 +133,13 @@ impl Publisher<'_> {
 
     /// After a lost frame, a replicated stream stops at the gap until a peer sends the rest again. No one can fill
     /// a gap in the outbox, so it continues after one. The index lists the latest copy of each batch, even past a gap.
-    fn extend_stream(&mut self, origin: Origin, sequence: u64, location: BatchLocation) {
+    fn extend_stream(
+        &mut self,
+        origin: Origin,
+        sequence: u64,
+        location: BatchLocation,
+        arrival: &Arrival,
+    ) {
         if origin == Origin::LOCAL {
             return;
         }
@@ -142,11 +150,11 @@ impl Publisher<'_> {
             .get(origin)
             .max(self.streams.get(origin))
             + 1;
-        state.memtable.insert(
-            Table::Batches,
-            make_batch_key(origin, sequence),
-            location.encode(),
-        );
+        let mut value = location.encode();
+        value.extend_from_slice(arrival.pushed_by.as_deref().unwrap_or_default().as_bytes());
+        state
+            .memtable
+            .insert(Table::Batches, make_batch_key(origin, sequence), value);
         if sequence < expected {
             self.store
                 .shared
@@ -171,6 +179,19 @@ impl Publisher<'_> {
             .next()
             .expect("each record was looked up");
         let is_new = index_record(&mut shared.state.write(), record, is_in_layers);
+        if let Some(name) = &arrival.pushed_by
+            && record.reference.kind == Kind::Manifest
+        {
+            // A manifest may have been fetched by its id, or written here, before its batch came.
+            let key = ScopeKey::Pusher(record.reference.id).encode();
+            if is_new || !self.store.contains_key(Table::Scope, &key)? {
+                shared
+                    .state
+                    .write()
+                    .memtable
+                    .insert(Table::Scope, key, name.as_bytes().into());
+            }
+        }
         let mut gate = shared.gate.lock();
         if is_new {
             self.add_to_gate(&mut gate, record, arrival)?;

@@ -46,6 +46,7 @@ pub fn append(
             Arrival {
                 time_seconds: 7,
                 sender: "agent".into(),
+                pushed_by: None,
             },
         )
         .map(drop)

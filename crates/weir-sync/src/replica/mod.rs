@@ -416,6 +416,7 @@ impl Replica {
         let arrival = Arrival {
             time_seconds: self.unix_time,
             sender,
+            pushed_by: pushed_by.clone(),
         };
         let result = self.storage.append(origin, records, arrival);
         let (sequence, position) = result.inspect_err(|error| self.stop_if_failed(error))?;

@@ -124,6 +124,7 @@ impl BatchRepair {
         let arrival = Arrival {
             time_seconds: replica.unix_time,
             sender,
+            pushed_by: None,
         };
         let hash = crate::BatchHash::from_records(records.records());
         replica.write_entry(|writer| writer.replace_batch(origin, sequence, records, arrival))?;

@@ -64,8 +64,12 @@ fn format_header(manifest: &ManifestRecord) -> String {
     let author = escape_text(author);
     let _ = writeln!(
         text,
-        "Branch:   {branch}\nAuthor:   {author}\nTime:     {time:.0}\n"
+        "Branch:   {branch}\nAuthor:   {author}\nTime:     {time:.0}"
     );
+    if let Some(token_name) = &manifest.pushed_by {
+        let _ = writeln!(text, "Token:    {}", escape_text(token_name));
+    }
+    text.push('\n');
     for line in message.lines() {
         let _ = writeln!(text, "    {}", escape_text(&line.replace('\t', "    ")));
     }

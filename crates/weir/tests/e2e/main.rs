@@ -19,6 +19,7 @@ mod landing;
 mod partitions;
 mod process_state;
 mod protocol;
+mod pushers;
 mod reclone;
 mod recovery;
 mod relay;

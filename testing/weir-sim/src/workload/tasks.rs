@@ -433,6 +433,7 @@ fn build_request(
             source: task.source,
             branch: task.target_branch.to_owned(),
             message: None,
+            requested_by: None,
         })),
         Step::ConfirmTips => Request::Branch(BranchRequest::ConfirmTips),
         Step::Done => unreachable!("a finished task sends nothing"),

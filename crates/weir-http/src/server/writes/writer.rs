@@ -90,7 +90,7 @@ impl Writer {
     pub(crate) async fn store_and_land(&self, push: EncodedPush) -> ApiResult<StoredPush> {
         let written = push.list_manifests();
         let (mut manifests, acknowledged_by) = self.store_push(push).await?;
-        let records = land_written_manifests(&self.context, written).await?;
+        let records = land_written_manifests(&self.context, written, &self.sender_name).await?;
         let records_by_id: HashMap<_, _> = records
             .iter()
             .map(|record| (record.source, record))

@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use weir_consensus::{BranchChange, Consensus, Leadership, NotLeader};
-use weir_format::{Id, LandingTerm, Lane};
+use weir_format::{Artifact, Id, LandingTerm, Lane};
 use weir_history::History;
 use weir_landing::{Answer, Leader, Proposal};
 use weir_protocol::{
@@ -80,6 +80,8 @@ pub(super) struct Leading {
     landings: BTreeMap<u64, PendingLanding>,
     /// The ticket of each source and branch.
     tickets: BTreeMap<(Id, String), u64>,
+    /// The token of the first request for each source and branch.
+    requesters: BTreeMap<(Id, String), Arc<str>>,
     /// The tickets that have been answered since the last poll.
     answers: Vec<(u64, Result<Answer, SyncError>)>,
     unstarted_reads: Vec<PendingRead>,
@@ -110,6 +112,7 @@ impl Leading {
             quorum: SourceQuorum::default(),
             landings: BTreeMap::new(),
             tickets: BTreeMap::new(),
+            requesters: BTreeMap::new(),
             answers: Vec::new(),
             unstarted_reads: Vec::new(),
             reads: BTreeMap::new(),
@@ -269,6 +272,9 @@ impl Leading {
             }
             Entry::Vacant(entry) => *entry.insert(replica.allocate_number()),
         };
+        if let Some(token_name) = request.requested_by.as_deref() {
+            self.requesters.insert(key.clone(), token_name.into());
+        }
         self.landings.insert(
             ticket,
             PendingLanding {
@@ -301,6 +307,7 @@ impl Leading {
                 .expect("a ticket has one answer");
             if let Some(key) = &landing.key {
                 self.tickets.remove(key);
+                self.requesters.remove(key);
             }
             for origin in landing.origins {
                 match &mut result {
@@ -344,6 +351,7 @@ impl Leading {
             leadership: self.leadership,
             answers: &mut self.answers,
             quorum: &mut self.quorum,
+            requesters: &self.requesters,
         };
         (&mut self.leader, host)
     }
@@ -355,7 +363,33 @@ struct LandingHost<'a> {
     leadership: Leadership,
     number: u64,
     quorum: &'a mut SourceQuorum,
+    requesters: &'a BTreeMap<(Id, String), Arc<str>>,
     answers: &'a mut Vec<(u64, Result<Answer, SyncError>)>,
+}
+
+impl LandingHost<'_> {
+    /// Returns the token that asked for the landing in `records`, whose last parent is its source.
+    fn find_requester(&self, records: &VerifiedRecords) -> Option<Arc<str>> {
+        let [Artifact::Manifest(manifest)] = records.artifacts() else {
+            return None;
+        };
+        let header = manifest.header();
+        let key = (*header.parents.last()?, header.branch.clone());
+        self.requesters.get(&key).cloned()
+    }
+
+    fn append_batch(
+        &mut self,
+        parts: Vec<VerifiedRecords>,
+        requester: Option<Arc<str>>,
+    ) -> Result<(), SyncError> {
+        let origin = self.replica.get_origins()[Lane::Small as usize];
+        let records = VerifiedRecords::concatenate(parts);
+        let sender = self.replica.name.clone();
+        self.replica
+            .append_pushed(origin, records, sender, requester)?;
+        Ok(())
+    }
 }
 
 impl weir_landing::Host for LandingHost<'_> {
@@ -370,17 +404,25 @@ impl weir_landing::Host for LandingHost<'_> {
     }
 
     /// Peers get a batch of the small lane before its fsync, and on the connection that later carries its entry.
-    fn append_records(&mut self, records: VerifiedRecords) -> Result<(), SyncError> {
+    fn append_records(&mut self, mut records: VerifiedRecords) -> Result<(), SyncError> {
         if let Some(fault) = self.replica.storage.describe_fault() {
             return Err(SyncError::new(ErrorCode::StorageFailure, fault));
         }
-        let origins = self.replica.get_origins();
-        self.replica.append(
-            origins[Lane::Small as usize],
-            records,
-            self.replica.name.clone(),
-        )?;
-        Ok(())
+        // A batch names one token, so each change of requester starts another.
+        let manifests = records.take_manifests();
+        let mut requester = manifests
+            .first()
+            .and_then(|first| self.find_requester(first));
+        let mut parts = vec![records];
+        for manifest in manifests {
+            let next_requester = self.find_requester(&manifest);
+            if next_requester != requester {
+                self.append_batch(std::mem::take(&mut parts), requester)?;
+                requester = next_requester;
+            }
+            parts.push(manifest);
+        }
+        self.append_batch(parts, requester)
     }
 
     fn propose(&mut self, branch: &str, proposal: Proposal) -> Option<TipPosition> {

@@ -156,9 +156,13 @@ impl Branches {
                 &Role::Client { access, .. },
                 BranchMessage::Request {
                     request_id,
-                    request,
+                    mut request,
                 },
             ) => {
+                if let BranchRequest::Land(landing) = &mut request {
+                    let token_name = get_token_name(&replica.connections[&id].name);
+                    landing.requested_by = Some(token_name.to_owned());
+                }
                 let caller = Caller::Client(id, request_id);
                 if access == Access::Read && request != BranchRequest::ConfirmTips {
                     let error =

@@ -16,6 +16,7 @@ fn make_landing_request(source: Id) -> BranchRequest {
         source,
         branch: "main".to_owned(),
         message: None,
+        requested_by: None,
     })
 }
 

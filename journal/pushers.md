@@ -1,0 +1,19 @@
+# Recording which token pushed a commit
+
+With 3,000 tokens, nobody could tell which had pushed a bad commit. The author is whatever the committer says, and only the
+first hub's log had the sender, where no query could find it. The rejected options were rejected on paper.
+
+| Where the name lives | Result |
+|---|---|
+| In the manifest | The client writes the manifest, so it could name anyone, and a hub cannot add to it without changing its id |
+| In the landing manifest only, which the leader writes | A client could push a lookalike, and readers would need a second rule |
+| In the batch's `sender` on every replica | Quotas count by that field, and an old log's hub names would pass for tokens |
+| **Beside the batch, in the log, and indexed by manifest** | Chosen. It travels with the batch, also from disk to a hub that has lost its own |
+
+A batch has one name, so the leader starts a new batch wherever consecutive landings have different requesters. The index
+entry shares the table of scope facts, because a new table would change the format of the index's runs. That table has no Bloom
+filter, so it is searched before a write only for a manifest that the store had already. The cost of the extra entry and of
+the extra batches was not measured.
+
+If two tokens push the same manifest to two hubs at once, each replica names the one whose batch it got first. A scoped leaf
+receives no batches, and so no names. The landing of an HTTP write that was deferred has none either.
