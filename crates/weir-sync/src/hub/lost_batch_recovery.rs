@@ -17,7 +17,6 @@ use weir_store::{Store, StoreError, VerifiedRecords};
 use super::HubOutput;
 use super::peers::Peers;
 use crate::Time;
-
 use crate::replica::Replica;
 use crate::replication::BatchRepair;
 
@@ -262,6 +261,7 @@ impl LostBatchRecovery {
                     sequence,
                     VerifiedRecords::default(),
                     replica.name.clone(),
+                    None,
                 )
                 .is_err()
         });

@@ -96,13 +96,21 @@ impl BatchRepair {
         origin: Origin,
         sequence: u64,
         records: Result<VerifiedRecords, StoreError>,
+        pushed_by: Option<Arc<str>>,
     ) {
         if let Ok(records) = records
             && replica.store.is_batch_lost(origin, sequence)
         {
             let sender = replica.connections[&id].name.clone();
             if self
-                .replace_batch(replica, origin, sequence, records, sender.clone())
+                .replace_batch(
+                    replica,
+                    origin,
+                    sequence,
+                    records,
+                    sender.clone(),
+                    pushed_by,
+                )
                 .is_ok()
             {
                 replica.log_info(format!(
@@ -120,11 +128,12 @@ impl BatchRepair {
         sequence: u64,
         records: VerifiedRecords,
         sender: Arc<str>,
+        pushed_by: Option<Arc<str>>,
     ) -> Result<(), SyncError> {
         let arrival = Arrival {
             time_seconds: replica.unix_time,
             sender,
-            pushed_by: None,
+            pushed_by,
         };
         let hash = crate::BatchHash::from_records(records.records());
         replica.write_entry(|writer| writer.replace_batch(origin, sequence, records, arrival))?;

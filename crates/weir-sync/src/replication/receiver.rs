@@ -91,7 +91,7 @@ impl Receiver {
         if is_queued || sequence <= replica.storage.staged.get(origin) {
             replica.counters.duplicate_batch_count += 1;
             if let Some(records) = records {
-                batch_repair.receive_batch_copy(replica, id, origin, sequence, records);
+                batch_repair.receive_batch_copy(replica, id, origin, sequence, records, pushed_by);
             }
             return replica.consume_bytes(id, body.len());
         }
