@@ -165,6 +165,9 @@ impl Simulation {
             self.checkers
                 .branches
                 .check_closed_heads(&self.cluster.model, &visible)?;
+            self.checkers
+                .branches
+                .check_revert_refusals(&self.cluster.model)?;
         }
         self.checkers.check_leader_manifests(&mut self.cluster)
     }

@@ -9,6 +9,8 @@ use rustix::process::Signal;
 
 use super::faults::{InjectFault, Injector, sleep_randomly};
 use super::outage::DiskLoss;
+use crate::client::Cli;
+use crate::landing_files::MAIN_BRANCH;
 use crate::record::{Event, Fault};
 
 /// How long clients use a deposed leader that cannot learn of its successor.
@@ -19,6 +21,7 @@ pub(super) const LEADER_FAULTS: &[InjectFault] = &[
     kill_leader,
     pause_leader,
     isolate_leader,
+    pull_from_deposed_leader,
     |injector| replace_leader_disk(injector, DiskLoss::OldMachine),
     |injector| replace_leader_disk(injector, DiskLoss::Empty),
     resume_leader_beside_rolled_back_voter,
@@ -63,6 +66,52 @@ fn isolate_leader(injector: &mut Injector) -> Result<()> {
     injector.cluster.isolate_hubs(&[leader]);
     injector.cluster.wait_for_landings(others[0])?;
     thread::sleep(DEPOSED_DURATION);
+    heal_partition(injector);
+    Ok(())
+}
+
+/// Pauses the leader until its successor has committed landings. A leaf that prefers it pulls at the moment
+/// when it resumes, before it can learn of that or time out.
+fn pull_from_deposed_leader(injector: &mut Injector) -> Result<()> {
+    let (leader, others) = find_leader(injector)?;
+    let (cluster, recorder) = (&*injector.cluster, &injector.session.recorder);
+    let hub = &cluster.hubs[leader].name;
+    let node = format!("reader-{}", recorder.get_time());
+    cluster.cli.run_with_retries(&[
+        "clone",
+        "client.toml",
+        &node,
+        "--no-daemon",
+        "--no-checkout",
+        "--branch",
+        MAIN_BRANCH,
+        "--depth",
+        "1",
+        "--hub",
+        hub,
+    ])?;
+    let leaf = Cli::new(
+        &cluster.cli.binary,
+        &cluster.cli.directory.join(&node),
+        &node,
+    );
+    injector.record_fault(Fault::Pause, hub);
+    cluster.signal_hub(leader, Signal::STOP)?;
+    cluster.isolate_hubs(&[leader]);
+    cluster.wait_for_landings(others[0])?;
+    cluster.signal_hub(leader, Signal::CONT)?;
+    let start = recorder.get_time();
+    let is_confirmed = leaf.run_with_retries(&["pull"])?["tips_confirmed"] == true;
+    let tip = leaf.run_with_retries(&["branch", "list"])?["branches"][0]["tip"].take();
+    let id = serde_json::from_value(tip)?;
+    recorder.record_since(
+        start,
+        Event::Tip {
+            node,
+            id,
+            is_confirmed,
+        },
+    );
     heal_partition(injector);
     Ok(())
 }

@@ -40,6 +40,8 @@ pub(crate) struct BranchChecker {
     active_epochs: BTreeSet<u64>,
     /// By epoch, branch and source.
     landings: BTreeMap<(u64, String, Id), Landing>,
+    /// The branch and source of each refusal as reverted work. The leader's tip may be unknown until later.
+    revert_refusals: Vec<(String, Id)>,
 }
 
 impl BranchChecker {
@@ -127,7 +129,8 @@ impl BranchChecker {
                         tip.is_none_or(|tip| cluster.model.find_merge_bases(tip, source).is_empty())
                     }
                     RefusalReason::RevertedWork => {
-                        continues_undone_landing(&cluster.model, source, branch)
+                        self.revert_refusals.push((branch.to_owned(), source));
+                        true
                     }
                     _ => false,
                 };
@@ -212,6 +215,26 @@ impl BranchChecker {
         Ok(())
     }
 
+    /// Checks that each source that was refused as reverted work continues a landing that a committed tip has undone.
+    pub(crate) fn check_revert_refusals(&self, model: &Model) -> CheckResult {
+        for (branch, source) in &self.revert_refusals {
+            let tips = self
+                .records
+                .get(branch)
+                .into_iter()
+                .flat_map(BTreeMap::values)
+                .filter_map(BranchRecord::get_tip);
+            let tips: BTreeSet<Id> = tips.flat_map(|tip| model.list_first_parents(tip)).collect();
+            require!(
+                tips.into_iter()
+                    .any(|tip| continues_undone_landing(model, *source, tip)),
+                P6,
+                "{source:?} was refused as reverted work, and no tip of {branch} has undone any of it"
+            );
+        }
+        Ok(())
+    }
+
     /// Checks the final `visible` set: landed sources and failed proposals are closed, and no leader has closed a tip.
     pub(crate) fn check_closed_heads(&self, model: &Model, visible: &BTreeSet<Id>) -> CheckResult {
         let known_tips = self.get_known_tips();
@@ -272,40 +295,27 @@ fn check_succession(model: &Model, earlier: &BranchRecord, later: &BranchRecord)
     Ok(())
 }
 
-/// Whether a manifest on `branch` brought in an ancestor of `source`, and a later one has the earlier file at each
-/// path that it changed.
-fn continues_undone_landing(model: &Model, source: Id, branch: &str) -> bool {
+/// Whether a landing brought in an ancestor of `source`, and `tip`, which `source` lacks, has the earlier file at each
+/// path that it changed, while `source` does not.
+fn continues_undone_landing(model: &Model, source: Id, tip: Id) -> bool {
     let source_ancestors = model.list_ancestors(source);
-    for tip in model.list_manifests() {
-        if model.get_manifest(tip).header().branch != branch {
-            continue;
-        }
-        for landing in model.list_first_parents(tip) {
-            let parent = model
-                .get_manifest(landing)
-                .header()
-                .parents
-                .first()
-                .copied();
+    !source_ancestors.contains(&tip)
+        && model.list_first_parents(tip).any(|landing| {
+            let parent = model.list_first_parents(landing).nth(1);
             let old_tree = parent
                 .map(|id| model.get_tree(id).clone())
                 .unwrap_or_default();
             let new_tree = model.get_tree(landing);
-            let is_undone = old_tree != *new_tree
-                && old_tree.keys().chain(new_tree.keys()).all(|path| {
-                    [new_tree.get(path), model.get_tree(tip).get(path)]
-                        .contains(&old_tree.get(path))
-                });
-            if !is_undone {
-                continue;
-            }
+            let is_undone_in = |id| {
+                old_tree.keys().chain(new_tree.keys()).all(|path| {
+                    [new_tree.get(path), model.get_tree(id).get(path)].contains(&old_tree.get(path))
+                })
+            };
             let earlier_ids = parent
                 .map(|id| model.list_ancestors(id))
                 .unwrap_or_default();
-            if !(&model.list_ancestors(landing) - &earlier_ids).is_disjoint(&source_ancestors) {
-                return true;
-            }
-        }
-    }
-    false
+            is_undone_in(tip)
+                && !is_undone_in(source)
+                && !(&model.list_ancestors(landing) - &earlier_ids).is_disjoint(&source_ancestors)
+        })
 }
