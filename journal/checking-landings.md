@@ -69,6 +69,11 @@ The profile stayed: it catches the bug of trusting the page cache after a failed
 as `main`, so every other tip and every acknowledged landing must be on it. Loopback proxies between the hubs cut the leader off while its clients still reach it.
 A history with one acknowledgement used to pass. It must now cover every machine and node.
 
+**Real processes are a weak test of timing.** One round of the history checker caught neither of two planted bugs that the simulator catches in its first seeds. An answer before the commit is presumably wrong only
+if the leader dies within about one fsync. A deposed leader that confirms tips has lost its peers, so leaves move on: one that knew no other hub got no answer at all. Unit tests make each of the
+checker's P6 checks fail, but for these windows the simulator is the evidence.
+
 **The landing benchmark's model merges nothing.** A task reserves its regions of lines from before its pull until its acknowledgement, so the expected text is known, and
 a pull that lacks an acknowledged edit fails at once. Conflicts come only from groups of two or three tasks that share a region and all commit before any lands. Letting conflicts
 arise by chance would give no fixed rate, and could not tell a false conflict from a real one.
+With a wrapper that faked one `land` in 40, the next pulls failed. With 12 hubs and 100 agents, 10,006 landings in 10 minutes passed, of which 502 conflicted first.
