@@ -21,7 +21,7 @@ exception, since real ones do end up in tests. With that, 19,501 files of crates
 binaries) gave none. Scanning ran at about 1 GB/s in a development build. Recall on real leaks was not measured.
 
 I first meant to check inside the reader that stores a file, to read it once. But blobs are pushed whether or not a manifest follows, so the other files of a refused `secrets/`
-directory would have been published. All files are now checked first, and read a second time. For five files of 12 KB that stage takes 0.67 to 0.79 ms instead of 0.48 to 0.55, on a busy machine.
+directory would have been published. All files are now checked first, and read a second time. For five files of 12 KB that stage takes 0.67 to 0.79 ms instead of 0.48 to 0.55, on a busy machine. For one file of 300 MB the check costs about 0.4 s of CPU, in a development build.
 
 A credential that the previous version had is not refused again. Otherwise `--allow` would be needed for every later edit.
 
