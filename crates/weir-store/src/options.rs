@@ -14,8 +14,8 @@ pub struct StoreOptions {
     pub max_prewritten_bytes: u32,
     /// The size at which a segment ends although no pre-written one is ready.
     pub max_segment_bytes: u32,
-    /// Recent batches kept in memory, so that forwarding them reads no file. Also the largest frame buffer that is kept.
-    pub batch_cache_bytes: usize,
+    /// The largest frame buffer that is kept for the next flush.
+    pub frame_buffer_bytes: usize,
     /// The decompressed blobs at which popular delta chains start.
     pub base_cache_bytes: usize,
     /// The most threads that one verification uses.
@@ -47,7 +47,7 @@ impl StoreOptions {
             checkpoint_entry_count: 256 << 10,
             max_prewritten_bytes: 32 << 20,
             max_segment_bytes: 256 << 20,
-            batch_cache_bytes: 8 << 20,
+            frame_buffer_bytes: 8 << 20,
             base_cache_bytes: 64 << 20,
             verification_thread_count: get_core_count().min(MAX_VERIFICATION_THREAD_COUNT),
             verification_thread_bytes: 2 << 20,
@@ -66,7 +66,7 @@ impl StoreOptions {
         Self {
             checkpoint_entry_count: 16 << 10,
             max_prewritten_bytes: 4 << 20,
-            batch_cache_bytes: 256 << 10,
+            frame_buffer_bytes: 256 << 10,
             base_cache_bytes: 6 << 20,
             read_thread_count: 1,
             max_inline_scan_bytes: u32::MAX,
@@ -83,7 +83,7 @@ impl StoreOptions {
             checkpoint_entry_count: 48,
             max_prewritten_bytes: 8 << 10,
             max_segment_bytes: 16 << 10,
-            batch_cache_bytes: 2 << 10,
+            frame_buffer_bytes: 2 << 10,
             base_cache_bytes: 2 << 10,
             // Threads would make the order of disk operations, and so a seed's run, vary.
             verification_thread_count: 1,

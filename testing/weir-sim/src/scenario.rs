@@ -157,7 +157,7 @@ impl Scenario {
             store_options: StoreOptions {
                 checkpoint_entry_count: choose(random, &[24, 48, 200, 10_000]),
                 promotion_step_size: choose(random, &[2, 16, 4096]),
-                batch_cache_bytes: choose(random, &[0, 2 << 10, 1 << 20]),
+                frame_buffer_bytes: choose(random, &[0, 2 << 10, 1 << 20]),
                 ..StoreOptions::for_simulation()
             },
             tuning: Tuning {

@@ -107,7 +107,7 @@ impl Tail {
             max_segment_bytes: options.max_segment_bytes,
             buffer: Arc::new(FrameBuffer {
                 bytes: Mutex::default(),
-                max_bytes: options.batch_cache_bytes,
+                max_bytes: options.frame_buffer_bytes,
             }),
         })
     }

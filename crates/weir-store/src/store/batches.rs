@@ -14,46 +14,30 @@ use crate::log::{BatchSummary, Entry, LogCursor, LogScanner, Part, RecordSummary
 use crate::schema::{BatchLocation, ScopeKey, decode_batch_pusher, make_batch_key};
 use crate::{LogPosition, StoreError};
 
-/// The memory of an entry apart from its body.
-const ENTRY_OVERHEAD_BYTES: usize = 160;
 /// The most bytes of a batch's message apart from its body.
 const BATCH_HEADER_BYTES: usize = 32;
 
-/// Every staged batch, and the latest durable ones.
-pub(crate) struct BatchCache {
+/// The batches that cannot be read from the log yet.
+#[derive(Default)]
+pub(crate) struct StagedBatches {
     batches: HashMap<(Origin, u64), (LogPosition, Batch)>,
     /// The keys in log order.
     keys: VecDeque<(Origin, u64)>,
-    size_bytes: usize,
-    capacity_bytes: usize,
 }
 
-impl BatchCache {
-    pub(crate) fn new(capacity_bytes: usize) -> Self {
-        Self {
-            batches: HashMap::default(),
-            keys: VecDeque::new(),
-            size_bytes: 0,
-            capacity_bytes,
-        }
-    }
-
+impl StagedBatches {
     pub(crate) fn insert(&mut self, position: LogPosition, batch: Batch) {
-        self.size_bytes += batch.body.len() + ENTRY_OVERHEAD_BYTES;
         self.keys.push_back((batch.origin, batch.sequence));
         self.batches
             .insert((batch.origin, batch.sequence), (position, batch));
     }
 
-    /// Shrinks the cache to its capacity, by removing batches up to `durable_position`.
-    pub(crate) fn evict(&mut self, durable_position: LogPosition) {
-        while self.size_bytes > self.capacity_bytes
-            && let Some(key) = self
-                .keys
-                .pop_front_if(|key| self.batches[key].0 <= durable_position)
-            && let Some((_, batch)) = self.batches.remove(&key)
+    pub(crate) fn remove_durable(&mut self, durable_position: LogPosition) {
+        while let Some(key) = self
+            .keys
+            .pop_front_if(|key| self.batches[key].0 <= durable_position)
         {
-            self.size_bytes -= batch.body.len() + ENTRY_OVERHEAD_BYTES;
+            self.batches.remove(&key);
         }
     }
 }
@@ -64,7 +48,7 @@ impl Store {
     pub fn read_batch(&self, origin: Origin, sequence: u64) -> Result<Option<Batch>, StoreError> {
         if let Some((_, batch)) = self
             .shared
-            .batch_cache
+            .staged_batches
             .read()
             .batches
             .get(&(origin, sequence))
@@ -108,7 +92,7 @@ impl Store {
     ) -> Result<Option<LogPosition>, StoreError> {
         if let Some(&(position, _)) = self
             .shared
-            .batch_cache
+            .staged_batches
             .read()
             .batches
             .get(&(origin, sequence))

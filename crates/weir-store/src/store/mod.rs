@@ -18,7 +18,7 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use weir_format::{Origin, Record, Reference, VersionVector};
 
-use self::batches::BatchCache;
+use self::batches::StagedBatches;
 use self::loss::Loss;
 pub(crate) use self::loss::{
     SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY, decode_ranges, encode_ranges,
@@ -49,7 +49,7 @@ pub(crate) struct Shared {
     pub state: RwLock<State>,
     /// The records that are appended and not yet published. A whole record replaces a delta.
     pub staged_records: RwLock<HashMap<Reference, Record>>,
-    pub batch_cache: RwLock<BatchCache>,
+    pub staged_batches: RwLock<StagedBatches>,
     pub base_cache: BaseCache,
     pub loss: Mutex<Loss>,
     pub is_disk_full: AtomicBool,
@@ -77,7 +77,7 @@ impl Store {
             damaged: RwLock::default(),
             state: RwLock::new(state),
             staged_records: RwLock::default(),
-            batch_cache: RwLock::new(BatchCache::new(options.batch_cache_bytes)),
+            staged_batches: RwLock::default(),
             base_cache: BaseCache::new(options.base_cache_bytes),
             loss: Mutex::default(),
             is_disk_full: AtomicBool::new(false),

@@ -300,9 +300,9 @@ impl StoreWriter {
         );
         self.store
             .shared
-            .batch_cache
+            .staged_batches
             .write()
-            .evict(published.durable_position);
+            .remove_durable(published.durable_position);
         Ok(published)
     }
 
@@ -483,7 +483,7 @@ impl StoreWriter {
         if origin != Origin::LOCAL && self.last_sequences.advance(origin, sequence) {
             self.store
                 .shared
-                .batch_cache
+                .staged_batches
                 .write()
                 .insert(position, batch);
         }

@@ -36,6 +36,9 @@ use crate::{
     Removal, SyncError, Time,
 };
 
+/// A leader whose store's flush takes longer hands over its leadership.
+const STORE_FLUSH_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(700);
+
 /// The result of a job that [`Branches`] started.
 #[derive(Debug)]
 pub(crate) enum BranchJobOutput {
@@ -279,7 +282,7 @@ impl Branches {
         if replica.storage.is_durable(self.flush_probe.0) {
             self.flush_probe = (replica.storage.get_staged_position(), replica.now);
         }
-        replica.get_age(self.flush_probe.1) > 2 * replica.tuning.failover_timeout
+        replica.get_age(self.flush_probe.1) > STORE_FLUSH_TIMEOUT
     }
 
     fn deliver(
