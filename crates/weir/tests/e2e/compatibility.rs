@@ -247,10 +247,12 @@ fn check_release(version: &str) {
     assert_eq!(scoped.read_file("unpushed"), "unpushed\n");
     assert_eq!(scoped.read_file("script"), "#!/bin/sh\nuncommitted\n");
     scoped.run_json(&["scope", "widen", "--depth", "100"]);
-    assert_eq!(
-        scoped.run_json(&["log"])["manifests"],
-        leaf.run_json(&["log"])["manifests"]
-    );
+    // Token names come with batches, which a scoped leaf does not receive.
+    let mut expected_manifests = leaf.run_json(&["log"])["manifests"].take();
+    for manifest in expected_manifests.as_array_mut().unwrap() {
+        manifest["pushed_by"] = serde_json::Value::Null;
+    }
+    assert_eq!(scoped.run_json(&["log"])["manifests"], expected_manifests);
 
     merging
         .try_json(&["commit"])
