@@ -30,12 +30,18 @@ stall delays only the leaf's own agent.
 
 ## Results
 
-The slowest push of another client, on two hubs. Development builds, single runs, on a machine with a load average of about 60. Each row depends on one of the two changes.
+The slowest push of another client, on two hubs. Development builds, three alternating runs, on a machine with a load average of about 60. Each row depends on one of the two changes.
 
 | Concurrent work | Change | Before | After |
 |---|---|---|---|
-| Rename of 2,000 files among 300,000 blobs; cold, 5 ms reads | Scan jobs | 7,872 ms | 113 ms |
-| Manifest of 60,000 files among 2 million blobs; warm (23 to 25 ms if it is only parsed) | Scan jobs | 262 ms | 42 ms |
-| Six commits of 200 deltas; cold, 10 ms reads | Delta bases | 3,013 ms | 147 ms |
+| Rename of 2,000 files among 300,000 blobs; cold, 5 ms reads | Scan jobs | 7,872, 8,082, 7,453 ms | 113, 128, 131 ms |
+| Manifest of 60,000 files among 2 million blobs; warm (23 to 29 ms if it is only parsed) | Scan jobs | 262, 297, 269 ms | 42, 68, 83 ms |
+| Six commits of 200 deltas; cold, 10 ms reads | Delta bases | 3,013, 2,143, 3,198 ms | 147, 378, 385 ms |
+
+The warm delay, beyond that of parsing, was 16 to 58 ms in eight runs. Each lookup on the 32 threads took the index's read lock, so the writer could wait for a preempted one.
+They now search a snapshot of the runs without a lock, and one thread looks up what they missed. Three runs then gave 7 to 16 ms, but the machine's load differed, so that gain
+is not established.
+
+The cost of a thread switch for each small frame of deltas is not measured. The small-push benchmark sends no deltas, and its throughput varied twofold between runs of either version.
 
 The state machine still does some reads itself. docs/storage.md lists them.

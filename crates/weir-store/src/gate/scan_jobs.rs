@@ -11,6 +11,9 @@ use weir_format::{Kind, Manifest, Reference};
 use weir_os::threads::map_on_threads;
 
 use super::{Deferred, Lookup, References};
+use crate::Store;
+use crate::index::Table;
+use crate::schema::make_reference_key;
 
 /// Bounds the threads and the decoded manifests of scans.
 const MAX_RUNNING_JOB_COUNT: usize = 16;
@@ -90,22 +93,22 @@ pub(crate) struct ScanResult {
 
 impl ScanJob {
     /// Looks the references up on at most `max_thread_count` threads.
-    pub(crate) fn run(self, lookup: &(impl Lookup + Sync), max_thread_count: usize) -> ScanResult {
+    pub(crate) fn run(self, store: &Store, max_thread_count: usize) -> ScanResult {
         let mut deferred = self.deferred;
         let mut manifest = None;
         let references = if deferred.reference.kind == Kind::Manifest {
-            manifest = lookup.load_manifest(deferred.reference.id);
+            manifest = store.load_manifest(deferred.reference.id);
             manifest.as_ref().map(References::of_manifest)
         } else {
-            lookup.load_references(deferred.reference)
+            store.load_references(deferred.reference)
         };
         let mut lookup_count = 0;
         if let Some(references) = &references {
-            let unscanned = deferred.list_unscanned(references, lookup);
+            let unscanned = deferred.list_unscanned(references, store);
             lookup_count = unscanned.len();
-            let open = find_open(lookup, &unscanned, max_thread_count);
+            let open = find_open(store, &unscanned, max_thread_count);
             let is_closed = |reference| !open.contains(&reference);
-            deferred.advance_scan(references, lookup, is_closed, usize::MAX);
+            deferred.advance_scan(references, store, is_closed, usize::MAX);
         }
         ScanResult {
             job_number: self.number,
@@ -119,18 +122,30 @@ impl ScanJob {
 
 /// Returns those of `references` that have not been published as closed.
 fn find_open(
-    lookup: &(impl Lookup + Sync),
+    store: &Store,
     references: &[Reference],
     max_thread_count: usize,
 ) -> HashSet<Reference> {
-    let is_open = |reference: &Reference| match reference.kind {
-        Kind::Blob | Kind::Admin => !lookup.is_durable(*reference),
-        Kind::Manifest | Kind::ChunkList => !lookup.is_complete(*reference),
+    let get_table = |reference: Reference| match reference.kind {
+        Kind::Blob | Kind::Admin => Table::Artifacts,
+        Kind::Manifest | Kind::ChunkList => Table::Complete,
+    };
+    // The threads take no lock, since the writer would wait for any that is preempted while it holds one.
+    let layers = store.shared.state.read().layers.clone();
+    let is_unresolved = |&reference: &Reference| {
+        !matches!(
+            layers.get(get_table(reference), &make_reference_key(reference)),
+            Ok(Some(_))
+        )
     };
     let chunks: Vec<_> = references.chunks(LOOKUPS_PER_THREAD).collect();
     let thread_count = (references.len() / LOOKUPS_PER_THREAD).clamp(1, max_thread_count);
-    let Ok(open) = map_on_threads(&chunks, thread_count, |chunk| {
-        Ok::<Vec<_>, Infallible>(chunk.iter().copied().filter(is_open).collect())
+    let Ok(unresolved) = map_on_threads(&chunks, thread_count, |chunk| {
+        Ok::<Vec<_>, Infallible>(chunk.iter().copied().filter(is_unresolved).collect())
     });
-    open.into_iter().flatten().collect()
+    // This adds the memtable. Index damage fails the store here, so the writer does not use the result.
+    let is_open = |&reference: &Reference| {
+        store.contains_key(get_table(reference), &make_reference_key(reference)) != Ok(true)
+    };
+    unresolved.into_iter().flatten().filter(is_open).collect()
 }
