@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 /// The options of this benchmark.
 #[derive(Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// Where to create the temporary cluster and leaves
     #[arg(long)]
     directory: PathBuf,
@@ -27,7 +27,7 @@ pub struct Arguments {
 }
 
 /// Runs the benchmark, and prints its results.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let weir = Weir::find()?;
     // Daemons exit when this directory is deleted.
     let directory = tempfile::tempdir_in(&arguments.directory)?;

@@ -15,7 +15,7 @@ use weir_store::{Arrival, Store, StoreOptions, StoreWriter, UnverifiedRecords};
 
 /// The options of this benchmark.
 #[derive(Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// The store directory of a stopped hub or leaf that has run the handoff benchmark
     store_directory: PathBuf,
     /// Replay into this many stores in turn, so that each runs with cold processor caches as on a shared machine
@@ -33,7 +33,7 @@ pub struct Arguments {
 }
 
 /// Runs the benchmark, and prints its results.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let source = open_store(&arguments.store_directory, StoreOptions::for_hub())?;
     let batches = read_batches(source.store())?;
     let has_delta = |batch: &Batch| {

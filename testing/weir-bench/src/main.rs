@@ -1,20 +1,40 @@
 //! The command line of the benchmarks. docs/performance.md has the commands behind each figure.
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
+mod catch_up;
+mod command_line;
+mod connection;
+mod deferred_designs;
+mod deferred_hub;
+mod feed_replay;
+mod fleet;
+mod handoff;
+mod history;
+mod http;
+mod landing_loop;
+mod landing_throughput;
+mod process;
+mod small_push;
+mod statistics;
+mod store_scale;
+mod tip_log;
+mod usage;
+mod wire_bytes;
+mod working_loop;
+mod workload;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use crate::handoff::fleet::{Fleet, FleetOptions, TreeOptions, push_initial_tree};
+use crate::handoff::report::{MachineRecord, build_report};
+use crate::handoff::run::{LoadOptions, run_load};
+use crate::process::{LocalCluster, Weir, confine_to_cores};
+use crate::small_push::{SmallPushOptions, run_small_pushes};
 use anyhow::{Result, ensure};
 use clap::{Parser, Subcommand};
 use rustix::thread::CpuSet;
-use weir_bench::handoff::fleet::{Fleet, FleetOptions, TreeOptions, push_initial_tree};
-use weir_bench::handoff::report::{MachineRecord, build_report};
-use weir_bench::handoff::run::{LoadOptions, run_load};
-use weir_bench::process::{LocalCluster, Weir, confine_to_cores};
-use weir_bench::small_push::{SmallPushOptions, run_small_pushes};
-use weir_bench::{
-    catch_up, command_line, deferred_designs, deferred_hub, feed_replay, history, http,
-    landing_loop, landing_throughput, store_scale, tip_log, wire_bytes, working_loop,
-};
 use weir_node::ClientConfig;
 
 /// The benchmarks of weir. Each checks its answers, and prints its results as JSON.
@@ -31,7 +51,7 @@ struct Arguments {
 enum Benchmark {
     /// Run the fleet workload: scoped leaves that hand off and land tasks while main moves
     #[command(subcommand)]
-    Fleet(weir_bench::fleet::Command),
+    Fleet(crate::fleet::Command),
     /// Measure the handoff on this machine alone, with a temporary cluster and leaves
     Handoff {
         /// Where to put the temporary directory; it must be on a real disk
@@ -178,7 +198,7 @@ fn main() -> Result<()> {
                 .transpose()?;
             print_small_pushes(&cluster.get_client_config(), &load)
         }
-        Benchmark::Fleet(command) => weir_bench::fleet::run(command),
+        Benchmark::Fleet(command) => crate::fleet::run(command),
         Benchmark::LandingLoop(arguments) => landing_loop::run(arguments),
         Benchmark::LandingThroughput(arguments) => landing_throughput::run(arguments),
         Benchmark::CatchUp(arguments) => catch_up::run(arguments),

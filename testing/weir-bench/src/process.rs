@@ -14,11 +14,11 @@ static SELECTED_PATH: OnceLock<PathBuf> = OnceLock::new();
 
 /// The path of a `weir` binary.
 #[derive(Clone, Debug)]
-pub struct Weir(pub PathBuf);
+pub(crate) struct Weir(pub PathBuf);
 
 impl Weir {
     /// Makes [`Weir::find`] return `path`. Only the first call has an effect.
-    pub fn select(path: &Path) -> Result<()> {
+    pub(crate) fn select(path: &Path) -> Result<()> {
         let path = path
             .canonicalize()
             .with_context(|| format!("cannot find {}", path.display()))?;
@@ -27,7 +27,7 @@ impl Weir {
     }
 
     /// Returns the selected `weir` binary, or the one in the directory of the running benchmark.
-    pub fn find() -> Result<Self> {
+    pub(crate) fn find() -> Result<Self> {
         if let Some(path) = SELECTED_PATH.get() {
             return Ok(Self(path.clone()));
         }
@@ -41,7 +41,7 @@ impl Weir {
     }
 
     /// Runs a command with `--json` in `directory`, and returns its exit status and output.
-    pub fn run_unchecked(
+    pub(crate) fn run_unchecked(
         &self,
         directory: &Path,
         arguments: &[impl AsRef<OsStr>],
@@ -67,7 +67,7 @@ impl Weir {
     }
 
     /// Runs a command with `--json` in `directory`, and fails unless it succeeds.
-    pub fn run(&self, directory: &Path, arguments: &[impl AsRef<OsStr>]) -> Result<Value> {
+    pub(crate) fn run(&self, directory: &Path, arguments: &[impl AsRef<OsStr>]) -> Result<Value> {
         let (status, document) = self.run_unchecked(directory, arguments)?;
         let name = arguments
             .first()
@@ -83,14 +83,14 @@ impl Weir {
 }
 
 /// Returns the string at `key` of a command's output.
-pub fn get_text<'a>(document: &'a Value, key: &str) -> Result<&'a str> {
+pub(crate) fn get_text<'a>(document: &'a Value, key: &str) -> Result<&'a str> {
     document[key]
         .as_str()
         .with_context(|| format!("the output has no string {key:?}: {document}"))
 }
 
 /// Confines the calling thread, and the threads and processes that it starts from now on.
-pub fn confine_to_cores(cores: std::ops::Range<usize>) -> Result<()> {
+pub(crate) fn confine_to_cores(cores: std::ops::Range<usize>) -> Result<()> {
     let mut set = CpuSet::new();
     for core in cores {
         set.set(core);
@@ -99,14 +99,14 @@ pub fn confine_to_cores(cores: std::ops::Range<usize>) -> Result<()> {
 }
 
 /// A loopback cluster that is stopped when dropped.
-pub struct LocalCluster {
+pub(crate) struct LocalCluster {
     weir: Weir,
     directory: PathBuf,
 }
 
 impl LocalCluster {
     /// Starts `hub_count` hubs in the existing or new `directory`.
-    pub fn start(weir: &Weir, directory: &Path, hub_count: usize) -> Result<Self> {
+    pub(crate) fn start(weir: &Weir, directory: &Path, hub_count: usize) -> Result<Self> {
         std::fs::create_dir_all(directory)?;
         let cluster = Self {
             weir: weir.clone(),
@@ -117,12 +117,12 @@ impl LocalCluster {
     }
 
     /// Returns the path of the cluster's `client.toml`.
-    pub fn get_client_config(&self) -> PathBuf {
+    pub(crate) fn get_client_config(&self) -> PathBuf {
         self.directory.join("client.toml")
     }
 
     /// Sends SIGKILL to the hub that leads the consensus group.
-    pub fn kill_leader(&self) -> Result<()> {
+    pub(crate) fn kill_leader(&self) -> Result<()> {
         let status = self.run_command(&["status"])?;
         let mut hubs = status["hubs"].as_array().into_iter().flatten();
         let leader = hubs.find(|hub| hub["name"] == status["consensus"]["leader"]);
@@ -132,7 +132,7 @@ impl LocalCluster {
     }
 
     /// Runs `weir cluster ARGUMENTS --directory DIRECTORY`.
-    pub fn run_command(&self, arguments: &[&str]) -> Result<Value> {
+    pub(crate) fn run_command(&self, arguments: &[&str]) -> Result<Value> {
         let directory = self.directory.to_string_lossy();
         self.weir.run(
             &self.directory,

@@ -5,7 +5,7 @@ use serde::Serialize;
 /// The distribution of a set of samples. A failed operation is an infinite sample, which JSON shows as `null`.
 /// Without a sample, each figure is NaN, which JSON also shows as `null`.
 #[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Summary {
+pub(crate) struct Summary {
     pub count: usize,
     pub mean: f64,
     pub p50: f64,
@@ -15,7 +15,7 @@ pub struct Summary {
 }
 
 /// Computes nearest-rank percentiles, rounded to three decimals.
-pub fn summarize_samples(samples: impl IntoIterator<Item = f64>) -> Summary {
+pub(crate) fn summarize_samples(samples: impl IntoIterator<Item = f64>) -> Summary {
     let mut samples: Vec<f64> = samples.into_iter().collect();
     samples.sort_by(f64::total_cmp);
     let count = samples.len();
@@ -36,7 +36,7 @@ pub fn summarize_samples(samples: impl IntoIterator<Item = f64>) -> Summary {
 }
 
 /// Converts a duration to milliseconds.
-pub fn to_milliseconds(duration: std::time::Duration) -> f64 {
+pub(crate) fn to_milliseconds(duration: std::time::Duration) -> f64 {
     duration.as_secs_f64() * 1000.0
 }
 

@@ -24,7 +24,7 @@ const GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// The options of the benchmark.
 #[derive(clap::Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// Where to put the temporary directory; it must be on a real disk
     #[arg(long, default_value = ".")]
     directory: PathBuf,
@@ -66,7 +66,7 @@ struct HubResult {
 }
 
 /// Proposes at a fixed rate, and fails unless every proposal commits, in order and in one term, on every hub.
-pub fn run(arguments: &Arguments) -> Result<()> {
+pub(crate) fn run(arguments: &Arguments) -> Result<()> {
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let (senders, receivers): (Vec<_>, Vec<_>) =
         (0..arguments.hub_count).map(|_| channel()).unzip();

@@ -7,12 +7,12 @@ use anyhow::{Context, Result};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Returns the CPU time of the calling thread.
-pub fn get_thread_cpu_time() -> Duration {
+pub(crate) fn get_thread_cpu_time() -> Duration {
     read_clock(ClockId::ThreadCPUTime)
 }
 
 /// Returns the CPU time of all threads of this process.
-pub fn get_process_cpu_time() -> Duration {
+pub(crate) fn get_process_cpu_time() -> Duration {
     read_clock(ClockId::ProcessCPUTime)
 }
 
@@ -23,7 +23,7 @@ fn read_clock(clock: ClockId) -> Duration {
 }
 
 /// Returns the first number after `prefix` at the start of a line of `/proc/PID/FILE_NAME`. `pid` may be `self`.
-pub fn read_process_field(pid: impl Display, file_name: &str, prefix: &str) -> Result<u64> {
+pub(crate) fn read_process_field(pid: impl Display, file_name: &str, prefix: &str) -> Result<u64> {
     let path = format!("/proc/{pid}/{file_name}");
     let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?;
     let value = text
@@ -35,12 +35,12 @@ pub fn read_process_field(pid: impl Display, file_name: &str, prefix: &str) -> R
 }
 
 /// Returns the anonymous resident memory of `pid`, in whole megabytes.
-pub fn read_anonymous_megabytes(pid: impl Display) -> Result<u64> {
+pub(crate) fn read_anonymous_megabytes(pid: impl Display) -> Result<u64> {
     Ok(read_process_field(pid, "status", "RssAnon:")? * 1024 / 1_000_000)
 }
 
 /// Returns the user and system time of the process whose id is in the file `pid_path`.
-pub fn read_cpu_time(pid_path: &std::path::Path) -> Result<Duration> {
+pub(crate) fn read_cpu_time(pid_path: &std::path::Path) -> Result<Duration> {
     let pid = std::fs::read_to_string(pid_path)
         .with_context(|| format!("cannot read {}", pid_path.display()))?;
     let text = std::fs::read_to_string(format!("/proc/{}/stat", pid.trim()))?;

@@ -20,7 +20,7 @@ const FILES_PER_COMMIT: usize = 5;
 
 /// The options of this benchmark.
 #[derive(Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// Where to create the temporary cluster and leaves
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
@@ -99,7 +99,7 @@ fn clone_leaf(weir: &Weir, cluster: &LocalCluster, root: &Path) -> Result<Traffi
 }
 
 /// Runs the benchmark, and prints its results.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let (weir, directory) = (Weir::find()?, tempfile::tempdir_in(&arguments.directory)?);
     let cluster = LocalCluster::start(&weir, &directory.path().join("cluster"), 3)?;
     let [writer, reader] = ["writer", "reader"].map(|name| directory.path().join(name));

@@ -23,7 +23,7 @@ const EDITED_FILE_COUNT: usize = 4;
 /// What each push holds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, ValueEnum)]
 #[serde(rename_all = "snake_case")]
-pub enum Shape {
+pub(super) enum Shape {
     /// Four deltas on Zipf-distributed 25 KB source files that all hubs' agents edit; one push in each batch.
     Edits,
     /// 1 to 10 random files of 2 KiB; many pushes in each batch.
@@ -34,7 +34,7 @@ pub enum Shape {
 
 impl Shape {
     /// The default number of pushes.
-    pub fn get_push_count(self) -> usize {
+    pub(super) fn get_push_count(self) -> usize {
         match self {
             Self::Edits | Self::Small => 100_000,
             Self::Large => 300,
@@ -50,7 +50,7 @@ impl Shape {
 type HotFiles = Mutex<Vec<Option<Artifact>>>;
 
 /// An agent that commits to its own branch.
-pub struct Agent {
+pub(super) struct Agent {
     client: WireClient,
     random: ChaCha8Rng,
     branch: String,
@@ -59,7 +59,7 @@ pub struct Agent {
 
 impl Agent {
     /// Connects agent `number` to the hub with index `hub_index`.
-    pub async fn connect(
+    pub(super) async fn connect(
         config: &ClientConfig,
         hub_index: usize,
         lane: Lane,
@@ -77,7 +77,11 @@ impl Agent {
     }
 
     /// Pushes a commit of `file_count` new random files.
-    pub async fn push_random_files(&mut self, file_count: usize, file_bytes: usize) -> Result<()> {
+    pub(super) async fn push_random_files(
+        &mut self,
+        file_count: usize,
+        file_bytes: usize,
+    ) -> Result<()> {
         let generate = |_| {
             let mut content = vec![0; file_bytes];
             self.random.fill_bytes(&mut content);
@@ -109,9 +113,9 @@ impl Agent {
             edits.push((index, blob));
         }
         self.push_commit(records).await?;
-        edits
-            .into_iter()
-            .for_each(|(index, blob)| hot_files.lock()[index] = Some(blob));
+        for (index, blob) in edits {
+            hot_files.lock()[index] = Some(blob);
+        }
         Ok(())
     }
 
@@ -146,7 +150,7 @@ impl Agent {
 }
 
 /// Makes `push_count` pushes of `shape`, spread over every hub.
-pub async fn push_history(
+pub(super) async fn push_history(
     config: &ClientConfig,
     shape: Shape,
     push_count: usize,

@@ -32,7 +32,7 @@ const FIRST_PROBE_NUMBER: u64 = 1 << 32;
 
 /// The options of this benchmark.
 #[derive(Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     shape: Shape,
     /// The size of the history [default: 100,000, or 300 large ones]
     #[arg(long)]
@@ -67,7 +67,7 @@ struct Benchmark {
 }
 
 /// Runs the benchmark, and prints its results.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let weir = Weir::find()?;
     let directory = tempfile::Builder::new()
         .prefix("weir-catch-up-")

@@ -12,14 +12,14 @@ use super::workloads::Workload;
 const WORK_BUDGET: usize = 4096;
 
 /// An index in a hash table, and manifests that are decoded and hashed on every load.
-pub struct MemoryStore {
+pub(super) struct MemoryStore {
     pub durable: HashSet<Reference>,
     pub load_count: Cell<u64>,
     records: HashMap<Reference, Record>,
 }
 
 impl MemoryStore {
-    pub fn new(workload: &Workload) -> Self {
+    pub(super) fn new(workload: &Workload) -> Self {
         let durable = HashSet::with_capacity(workload.manifests.len() + workload.blobs.len());
         Self {
             durable,
@@ -69,7 +69,7 @@ impl Lookup for MemoryStore {
     }
 }
 
-pub trait DeferredSet {
+pub(super) trait DeferredSet {
     fn add_manifest(&mut self, store: &MemoryStore, reference: Reference);
     fn add_blob(&mut self, reference: Reference);
     /// Does one step of the queued work and returns how many manifests closed, or `None` if idle.
@@ -77,7 +77,7 @@ pub trait DeferredSet {
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
-pub enum Design {
+pub(super) enum Design {
     /// The production gate: a watch window that is spread over the references
     SpreadWindow,
     /// A watch window that advances in path order
@@ -89,7 +89,7 @@ pub enum Design {
 }
 
 impl Design {
-    pub fn create(self) -> Box<dyn DeferredSet> {
+    pub(super) fn create(self) -> Box<dyn DeferredSet> {
         match self {
             Self::SpreadWindow => Box::new(Gate::new()),
             Self::SequentialWindow => Box::new(CountingIndex::new(WATCH_WINDOW_SIZE as u32)),

@@ -53,13 +53,13 @@ unsafe impl GlobalAlloc for CountingAllocator {
 }
 
 /// Starts to count from zero.
-pub fn reset_peak() {
+pub(super) fn reset_peak() {
     LIVE_BYTES.store(0, Relaxed);
     PEAK_BYTES.store(0, Relaxed);
     IS_COUNTING.store(true, Relaxed);
 }
 
 /// Returns the greatest growth of the live bytes since the last reset.
-pub fn get_peak() -> usize {
+pub(super) fn get_peak() -> usize {
     PEAK_BYTES.load(Relaxed) as usize
 }

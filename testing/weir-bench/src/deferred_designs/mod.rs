@@ -18,7 +18,7 @@ use self::workloads::{Workload, WorkloadName};
 
 /// The options of this benchmark.
 #[derive(Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// The workloads to run [default: all]
     #[arg(long)]
     workload: Vec<WorkloadName>,
@@ -41,7 +41,7 @@ fn select_or_all<T: ValueEnum>(selected: &[T]) -> &[T] {
 }
 
 /// Runs the benchmark, and prints its results.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     for &name in select_or_all(&arguments.workload) {
         let workload = name.generate(arguments.seed)?;
         for &design in select_or_all(&arguments.design) {

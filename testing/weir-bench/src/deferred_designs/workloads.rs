@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use weir_format::{Artifact, Id, Kind, Manifest, Record, Reference};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
-pub enum WorkloadName {
+pub(super) enum WorkloadName {
     /// 200,000 deferred deltas that each lack 3 blobs; 1,000,000 unrelated blobs arrive
     Unrelated,
     /// The same deltas; their 600,000 blobs arrive shuffled
@@ -29,14 +29,14 @@ pub enum WorkloadName {
 }
 
 #[derive(Default)]
-pub struct Workload {
+pub(super) struct Workload {
     pub manifests: Vec<(Reference, Record)>,
     pub blobs: Vec<Reference>,
     pub expected_closed_count: usize,
 }
 
 impl WorkloadName {
-    pub fn generate(self, seed: u64) -> Result<Workload> {
+    pub(super) fn generate(self, seed: u64) -> Result<Workload> {
         let make_blobs = |count| {
             (0..count)
                 .map(|number| make_placeholder_blob(seed, number))

@@ -19,7 +19,7 @@ use crate::usage::read_process_field;
 const CONNECTION_COUNT: usize = 16;
 const TIMEOUT: Duration = Duration::from_secs(300);
 
-pub struct TestCluster {
+pub(super) struct TestCluster {
     pub weir: Weir,
     pub config: ClientConfig,
     pub hubs: LocalCluster,
@@ -28,7 +28,7 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
-    pub fn start(parent_directory: &Path) -> Result<Self> {
+    pub(super) fn start(parent_directory: &Path) -> Result<Self> {
         let (weir, directory) = (Weir::find()?, tempfile::tempdir_in(parent_directory)?);
         let hubs = LocalCluster::start(&weir, &directory.path().join("cluster"), 2)?;
         let config = ClientConfig::load(&hubs.get_client_config())?;
@@ -47,7 +47,7 @@ impl TestCluster {
 
     /// Sends each item of `pushes` to the first hub, several at a time, and returns the time that
     /// each took until two hubs held it durably.
-    pub fn push_all(&self, pushes: Vec<Vec<Record>>) -> Result<Vec<Duration>> {
+    pub(super) fn push_all(&self, pushes: Vec<Vec<Record>>) -> Result<Vec<Duration>> {
         let connection_count = CONNECTION_COUNT.min(pushes.len());
         let queue = Arc::new(Mutex::new(pushes.into_iter()));
         let mut tasks = JoinSet::new();
@@ -75,7 +75,7 @@ impl TestCluster {
     }
 
     /// Pushes each of `manifests` in turn until it is visible, while `is_running` holds.
-    pub fn push_while(
+    pub(super) fn push_while(
         &self,
         manifests: impl Iterator<Item = Result<Record>>,
         mut is_running: impl FnMut() -> Result<bool>,
@@ -97,7 +97,7 @@ impl TestCluster {
         Ok(latencies)
     }
 
-    pub fn connect_http(&self, hub_index: usize) -> Result<HubClient> {
+    pub(super) fn connect_http(&self, hub_index: usize) -> Result<HubClient> {
         Ok(HubClient::connect(
             &self.config,
             &self.config.hubs[hub_index].name,
@@ -106,7 +106,7 @@ impl TestCluster {
     }
 
     /// Polls the first hub until `predicate` holds for its status.
-    pub fn wait_until(&self, predicate: impl Fn(&HubStatus) -> bool) -> Result<()> {
+    pub(super) fn wait_until(&self, predicate: impl Fn(&HubStatus) -> bool) -> Result<()> {
         let (client, start) = (self.connect_http(0)?, Instant::now());
         loop {
             let status = client.get_status()?;
@@ -128,7 +128,7 @@ impl TestCluster {
     }
 
     /// Returns the first hub's anonymous resident memory.
-    pub fn read_anonymous_mb(&self) -> Result<f64> {
+    pub(super) fn read_anonymous_mb(&self) -> Result<f64> {
         Ok(
             (read_process_field(self.get_pid()?, "status", "RssAnon:")? as f64 * 1.024 / 1000.0)
                 .round(),
@@ -136,7 +136,7 @@ impl TestCluster {
     }
 
     /// Returns the user and system time of the first hub.
-    pub fn read_cpu_time(&self) -> Result<Duration> {
+    pub(super) fn read_cpu_time(&self) -> Result<Duration> {
         let text = std::fs::read_to_string(format!("/proc/{}/stat", self.get_pid()?))?;
         let fields = text
             .rsplit(')')

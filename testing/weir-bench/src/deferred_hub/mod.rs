@@ -25,7 +25,7 @@ const FILES_PER_TREE: usize = 60_000;
 
 /// The options of this benchmark.
 #[derive(Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// Where to create the cluster
     #[arg(long, global = true, default_value = ".")]
     directory: PathBuf,
@@ -68,7 +68,7 @@ enum Command {
 }
 
 /// Runs the benchmark, and prints its results.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let Arguments { directory, command } = arguments;
     match command {
         Command::Arrivals {

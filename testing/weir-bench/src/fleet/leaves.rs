@@ -18,7 +18,7 @@ const SETUP_TIMEOUT_SECONDS: &str = "3000";
 
 /// Shapes the leaves. Every machine must use the same values, but for its index.
 #[derive(Args, Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct LeafOptions {
+pub(crate) struct LeafOptions {
     #[command(flatten)]
     pub(super) tree: TreeOptions,
     /// The agents on each machine, each with a working tree

@@ -27,7 +27,7 @@ const SECONDS_PER_DAY: f64 = 86_400.0;
 
 /// Shapes the load. Every machine must use the same values.
 #[derive(Args, Clone, Copy, Debug)]
-pub struct LoadOptions {
+pub(crate) struct LoadOptions {
     /// Pushes a minute, of all machines together
     #[arg(long, default_value_t = 5000.0)]
     rate: f64,

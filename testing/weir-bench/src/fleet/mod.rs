@@ -31,7 +31,7 @@ use crate::workload::tasks::TaskTree;
 
 /// Selects the tree. Every step must use the same values.
 #[derive(Args, Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct TreeOptions {
+pub(crate) struct TreeOptions {
     /// The number of files in the initial tree
     #[arg(long, default_value_t = 60_000)]
     files: usize,
@@ -48,7 +48,7 @@ impl TreeOptions {
 
 /// One machine's whole run, or one step of a run on several.
 #[derive(Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Run every step on this machine, with a temporary cluster
     Local {
         /// Where to put the temporary directory; it must be on a real disk
@@ -116,7 +116,7 @@ pub enum Command {
 }
 
 /// Runs `command`. A report fails if any answer differs from the model's.
-pub fn run(command: Command) -> Result<()> {
+pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Local {
             directory,

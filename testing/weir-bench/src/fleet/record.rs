@@ -21,7 +21,7 @@ const MAX_EXAMPLE_COUNT: usize = 10;
 
 /// When the load runs.
 #[derive(Args, Clone, Copy, Debug)]
-pub struct Clock {
+pub(crate) struct Clock {
     /// The Unix time at which every machine starts [default: now]
     #[arg(long)]
     start_time: Option<f64>,

@@ -19,17 +19,17 @@ const CONFLICT_EXIT_STATUS: i32 = 3;
 const TIMEOUT_SECONDS: &str = "120";
 
 /// Named measurements of one handoff. A name ends with its unit.
-pub type Measurements = BTreeMap<String, f64>;
+pub(super) type Measurements = BTreeMap<String, f64>;
 
 /// A check-in and what its tree must contain.
 #[derive(Clone)]
-pub struct Head {
+pub(super) struct Head {
     pub id: String,
     pub overlay: Arc<Overlay>,
 }
 
 /// An acknowledged push.
-pub struct Push {
+pub(super) struct Push {
     pub id: String,
     /// The files that may differ from the agent's previous head.
     pub changed_keys: BTreeSet<FileKey>,
@@ -39,7 +39,7 @@ pub struct Push {
 }
 
 /// Drives the working tree at `root`.
-pub struct Agent<'a> {
+pub(super) struct Agent<'a> {
     pub weir: &'a Weir,
     pub expectation: &'a Expectation,
     pub root: PathBuf,
@@ -47,7 +47,7 @@ pub struct Agent<'a> {
 
 impl Agent<'_> {
     /// Edits files, commits them on a Zipf-distributed branch, and pushes.
-    pub fn push_commit(&self, random: &mut impl Rng) -> Result<Push> {
+    pub(super) fn push_commit(&self, random: &mut impl Rng) -> Result<Push> {
         let tree = &self.expectation.tree;
         let change = Change::generate(tree, random, |key| {
             self.expectation.read_file(&self.root, key).ok()?
@@ -65,7 +65,7 @@ impl Agent<'_> {
     }
 
     /// Merges `theirs` into `ours`, resolves any conflict by keeping both sides' lines, and pushes.
-    pub fn push_merge(&self, ours: &Head, theirs: &Head) -> Result<Push> {
+    pub(super) fn push_merge(&self, ours: &Head, theirs: &Head) -> Result<Push> {
         let (status, mut output) = self.weir.run_unchecked(
             &self.root,
             &["merge", "--push", "--timeout", TIMEOUT_SECONDS, &theirs.id],
@@ -111,7 +111,7 @@ impl Agent<'_> {
     }
 
     /// Returns the head that `push` made from `previous`, by reading the working tree.
-    pub fn read_head(&self, previous: &Head, push: &Push) -> Result<Head> {
+    pub(super) fn read_head(&self, previous: &Head, push: &Push) -> Result<Head> {
         let mut overlay = Overlay::clone(&previous.overlay);
         for &key in &push.changed_keys {
             overlay.set_file(key, self.expectation.read_file(&self.root, key)?.as_deref());
@@ -138,7 +138,7 @@ impl Agent<'_> {
     }
 
     /// Waits for `id` and checks it out.
-    pub fn check_out(&self, id: &str) -> Result<Measurements> {
+    pub(super) fn check_out(&self, id: &str) -> Result<Measurements> {
         let output = self.run_command(&["checkout", id])?;
         ensure!(output["id"] == id, "weir checkout {id} answered {output}");
         let mut measurements = read_timings(&output, "checkout");
@@ -151,14 +151,14 @@ impl Agent<'_> {
     }
 
     /// Checks every file that the checkout from `previous` to `head` had to change.
-    pub fn verify_checkout(&self, previous: &Head, head: &Head) -> Result<()> {
+    pub(super) fn verify_checkout(&self, previous: &Head, head: &Head) -> Result<()> {
         let mut keys = previous.overlay.find_differences(&head.overlay).into_iter();
         keys.try_for_each(|key| self.expectation.check_file(&self.root, &head.overlay, key))
     }
 
     /// Discards whatever the agent was doing, and checks out `id`. It leaves `main`, whose head must stay the
     /// initial tree for later runs.
-    pub fn reset(&self, id: &str) -> Result<()> {
+    pub(super) fn reset(&self, id: &str) -> Result<()> {
         self.run_command(&["checkout", "--force", id, "--new-branch", "agent"])?;
         self.remove_untracked_files()
     }

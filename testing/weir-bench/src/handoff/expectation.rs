@@ -20,21 +20,21 @@ fn compute_fingerprint(content: &[u8]) -> u64 {
 
 /// The files in which a tree may differ from the initial tree.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Overlay(BTreeMap<FileKey, Fingerprint>);
+pub(super) struct Overlay(BTreeMap<FileKey, Fingerprint>);
 
 impl Overlay {
     /// Records that `key` has `content`.
-    pub fn set_file(&mut self, key: FileKey, content: Option<&[u8]>) {
+    pub(super) fn set_file(&mut self, key: FileKey, content: Option<&[u8]>) {
         self.0.insert(key, content.map(compute_fingerprint));
     }
 
     /// Returns the number of files that may differ from the initial tree.
-    pub fn count_files(&self) -> usize {
+    pub(super) fn count_files(&self) -> usize {
         self.0.len()
     }
 
     /// Returns the files in which the two trees may differ.
-    pub fn find_differences(&self, other: &Self) -> BTreeSet<FileKey> {
+    pub(super) fn find_differences(&self, other: &Self) -> BTreeSet<FileKey> {
         let keys = self.0.keys().chain(other.0.keys());
         keys.filter(|key| self.0.get(key) != other.0.get(key))
             .copied()
@@ -43,14 +43,14 @@ impl Overlay {
 }
 
 /// The initial tree with the fingerprints of its files.
-pub struct Expectation {
+pub(super) struct Expectation {
     pub tree: SourceTree,
     initial_fingerprints: Vec<u64>,
 }
 
 impl Expectation {
     /// Generates and hashes every file of `tree`.
-    pub fn new(tree: SourceTree) -> Self {
+    pub(super) fn new(tree: SourceTree) -> Self {
         let keys = (0..tree.get_file_count() as u64).into_par_iter();
         let initial_fingerprints = keys
             .map(|key| compute_fingerprint(&tree.generate_content(key)))
@@ -62,7 +62,7 @@ impl Expectation {
     }
 
     /// Reads `key` from the working tree at `root`.
-    pub fn read_file(&self, root: &Path, key: FileKey) -> io::Result<Option<Vec<u8>>> {
+    pub(super) fn read_file(&self, root: &Path, key: FileKey) -> io::Result<Option<Vec<u8>>> {
         match fs::read(root.join(self.tree.get_path(key))) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             result => result.map(Some),
@@ -71,7 +71,12 @@ impl Expectation {
 
     /// Fails unless `merged` has each initial file that only one side has ever changed as that side has it.
     /// Other files depend on renames or on a line merge, which the landing loop checks.
-    pub fn check_merge(&self, ours: &Overlay, theirs: &Overlay, merged: &Overlay) -> Result<()> {
+    pub(super) fn check_merge(
+        &self,
+        ours: &Overlay,
+        theirs: &Overlay,
+        merged: &Overlay,
+    ) -> Result<()> {
         let initial_keys = ..self.initial_fingerprints.len() as FileKey;
         for (side, other_side) in [(ours, theirs), (theirs, ours)] {
             for (key, expected) in side.0.range(initial_keys) {
@@ -87,7 +92,7 @@ impl Expectation {
     }
 
     /// Fails unless `key` is in the working tree at `root` as `overlay` says.
-    pub fn check_file(&self, root: &Path, overlay: &Overlay, key: FileKey) -> Result<()> {
+    pub(super) fn check_file(&self, root: &Path, overlay: &Overlay, key: FileKey) -> Result<()> {
         let initial = self.initial_fingerprints.get(key as usize).copied();
         let expected = overlay.0.get(&key).copied().unwrap_or(initial);
         let actual = self
@@ -104,7 +109,7 @@ impl Expectation {
     }
 
     /// Fails unless the working tree at `root` has exactly the expected files.
-    pub fn check_tree(&self, root: &Path, overlay: &Overlay) -> Result<()> {
+    pub(super) fn check_tree(&self, root: &Path, overlay: &Overlay) -> Result<()> {
         let mut keys: BTreeSet<FileKey> = (0..self.tree.get_file_count() as u64)
             .chain(overlay.0.keys().copied())
             .collect();

@@ -19,7 +19,7 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Selects the source tree. Every machine must use the same values.
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
-pub struct TreeOptions {
+pub(crate) struct TreeOptions {
     /// The number of files in the tree
     #[arg(long, default_value_t = 60_000)]
     pub files: usize,
@@ -30,14 +30,14 @@ pub struct TreeOptions {
 
 impl TreeOptions {
     /// Describes the selected tree.
-    pub fn build_tree(&self) -> SourceTree {
+    pub(crate) fn build_tree(&self) -> SourceTree {
         SourceTree::new(self.tree_seed, self.files)
     }
 }
 
 /// How the agents of one machine get the feed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
-pub enum Topology {
+pub(crate) enum Topology {
     /// Every leaf follows a hub
     Direct,
     /// The last leaf follows a hub, and the others follow that leaf
@@ -48,7 +48,7 @@ pub enum Topology {
 
 /// Shapes the leaves of one machine.
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
-pub struct FleetOptions {
+pub(crate) struct FleetOptions {
     #[command(flatten)]
     pub tree: TreeOptions,
     /// The number of hubs, which are named hub-1, hub-2 and so on
@@ -69,7 +69,7 @@ pub struct FleetOptions {
 
 /// Prepared leaves in one directory.
 #[derive(Serialize, Deserialize)]
-pub struct Fleet {
+pub(crate) struct Fleet {
     pub options: FleetOptions,
     pub directory: PathBuf,
     /// The check-in of the initial tree.
@@ -77,7 +77,7 @@ pub struct Fleet {
 }
 
 /// Commits the initial tree on `main` of an empty cluster from a temporary leaf in `directory`.
-pub fn push_initial_tree(
+pub(crate) fn push_initial_tree(
     weir: &Weir,
     client_config: &Path,
     directory: &Path,
@@ -107,7 +107,7 @@ pub fn push_initial_tree(
 
 impl Fleet {
     /// Clones the leaves into `directory`, and leaves their daemons running.
-    pub fn create(
+    pub(crate) fn create(
         weir: &Weir,
         client_config: &Path,
         directory: &Path,
@@ -152,7 +152,7 @@ impl Fleet {
     }
 
     /// Opens what [`Fleet::create`] made.
-    pub fn open(directory: &Path) -> Result<Self> {
+    pub(crate) fn open(directory: &Path) -> Result<Self> {
         let path = directory.join(FLEET_FILE_NAME);
         Ok(serde_json::from_slice(&fs::read(&path).with_context(
             || format!("cannot read {}", path.display()),
@@ -189,22 +189,22 @@ impl Fleet {
     }
 
     /// Returns the working tree of the leaf or agent at `index`.
-    pub fn get_root(&self, index: usize) -> PathBuf {
+    pub(crate) fn get_root(&self, index: usize) -> PathBuf {
         self.directory.join(format!("leaf-{index}"))
     }
 
     /// Returns the directory of the leaf that the agent at `index` uses.
-    pub fn get_leaf_root(&self, index: usize) -> PathBuf {
+    pub(crate) fn get_leaf_root(&self, index: usize) -> PathBuf {
         self.get_root(index % self.get_leaf_indices().len())
     }
 
     /// Returns the index of the hub that the leaf or agent at `index` prefers.
-    pub fn get_hub_index(&self, index: usize) -> usize {
+    pub(crate) fn get_hub_index(&self, index: usize) -> usize {
         (self.options.machine_index + index % self.get_leaf_indices().len()) % self.options.hubs
     }
 
     /// Runs `weir daemon ACTION` in every leaf, the relay first.
-    pub fn control_daemons(&self, weir: &Weir, action: &str) -> Result<()> {
+    pub(crate) fn control_daemons(&self, weir: &Weir, action: &str) -> Result<()> {
         self.get_leaf_indices().rev().try_for_each(|index| {
             weir.run(&self.get_root(index), &["daemon", action])
                 .map(drop)
@@ -212,7 +212,7 @@ impl Fleet {
     }
 
     /// Waits until every leaf shows the same manifests as this machine's preferred hub, and returns their digest.
-    pub fn wait_for_convergence(&self, weir: &Weir) -> Result<String> {
+    pub(crate) fn wait_for_convergence(&self, weir: &Weir) -> Result<String> {
         let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
         let read_digest = |index, arguments: &[&str]| -> Result<String> {
             Ok(get_text(

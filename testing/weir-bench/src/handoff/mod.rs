@@ -6,9 +6,9 @@
 
 mod agent;
 mod expectation;
-pub mod fleet;
+pub(crate) mod fleet;
 pub(crate) mod peer;
 mod pool;
 mod propagation;
-pub mod report;
-pub mod run;
+pub(crate) mod report;
+pub(crate) mod run;

@@ -18,7 +18,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The first message of an exchange.
 #[derive(Serialize, Deserialize)]
-pub enum Request {
+pub(crate) enum Request {
     Handoff(Notice),
     /// Answered with the wall clock in Unix seconds.
     ReadClock,
@@ -26,27 +26,27 @@ pub enum Request {
 
 /// Names an acknowledged push.
 #[derive(Serialize, Deserialize)]
-pub struct Notice {
+pub(crate) struct Notice {
     pub id: String,
     /// The receiving agent must be on another hub.
     pub sender_hub_index: usize,
 }
 
 /// Prepares a connected or accepted socket.
-pub fn configure_stream(stream: TcpStream) -> Result<TcpStream> {
+pub(crate) fn configure_stream(stream: TcpStream) -> Result<TcpStream> {
     stream.set_nodelay(true)?;
     stream.set_read_timeout(Some(READ_TIMEOUT))?;
     Ok(stream)
 }
 
 /// Writes one length-prefixed message.
-pub fn send_message(mut stream: &TcpStream, message: &impl Serialize) -> Result<()> {
+pub(crate) fn send_message(mut stream: &TcpStream, message: &impl Serialize) -> Result<()> {
     let body = postcard::to_vec(message)?;
     Ok(stream.write_all(&[&(body.len() as u32).to_le_bytes()[..], &body].concat())?)
 }
 
 /// Reads what [`send_message`] wrote.
-pub fn receive_message<T: DeserializeOwned>(mut stream: &TcpStream) -> Result<T> {
+pub(crate) fn receive_message<T: DeserializeOwned>(mut stream: &TcpStream) -> Result<T> {
     let mut length = [0; 4];
     stream.read_exact(&mut length)?;
     let mut body = Vec::new();
@@ -58,14 +58,14 @@ pub fn receive_message<T: DeserializeOwned>(mut stream: &TcpStream) -> Result<T>
 
 /// The connections to one load generator. They stay open until this is dropped, which tells it that this machine
 /// has finished.
-pub struct Peer {
+pub(crate) struct Peer {
     address: String,
     idle_streams: Mutex<Vec<TcpStream>>,
 }
 
 impl Peer {
     /// Waits until the load generator at `address` listens.
-    pub fn connect(address: &str) -> Result<Self> {
+    pub(crate) fn connect(address: &str) -> Result<Self> {
         let deadline = Instant::now() + CONNECT_TIMEOUT;
         loop {
             match TcpStream::connect(address) {
@@ -86,7 +86,10 @@ impl Peer {
     }
 
     /// Runs `exchange` on a connection that nothing else uses meanwhile.
-    pub fn use_stream<T>(&self, exchange: impl FnOnce(&TcpStream) -> Result<T>) -> Result<T> {
+    pub(crate) fn use_stream<T>(
+        &self,
+        exchange: impl FnOnce(&TcpStream) -> Result<T>,
+    ) -> Result<T> {
         let idle_stream = self.idle_streams.lock().pop();
         let stream =
             idle_stream.map_or_else(|| configure_stream(TcpStream::connect(&self.address)?), Ok)?;

@@ -7,21 +7,21 @@ use rand::seq::IndexedRandom;
 use super::agent::Head;
 
 /// The shared state of one machine's agents, by index.
-pub struct AgentPool {
+pub(super) struct AgentPool {
     heads: Mutex<Vec<Head>>,
     idle_indices: Mutex<Vec<usize>>,
     released: Condvar,
 }
 
 /// Exclusive use of one agent, until dropped.
-pub struct Lease<'a> {
+pub(super) struct Lease<'a> {
     pool: &'a AgentPool,
     pub index: usize,
 }
 
 impl AgentPool {
     /// Makes `agent_count` idle agents at `head`.
-    pub fn new(agent_count: usize, head: Head) -> Self {
+    pub(super) fn new(agent_count: usize, head: Head) -> Self {
         let idle_indices = Mutex::new((0..agent_count).collect());
         Self {
             heads: Mutex::new(vec![head; agent_count]),
@@ -31,7 +31,7 @@ impl AgentPool {
     }
 
     /// Chooses among the idle agents by `get_weight`, and waits while none has a positive weight.
-    pub fn lease_agent(
+    pub(super) fn lease_agent(
         &self,
         random: &mut impl Rng,
         get_weight: impl Fn(usize) -> f64,
@@ -47,14 +47,14 @@ impl AgentPool {
     }
 
     /// Returns the last acknowledged head of the agent at `index`.
-    pub fn get_head(&self, index: usize) -> Head {
+    pub(super) fn get_head(&self, index: usize) -> Head {
         self.heads.lock()[index].clone()
     }
 }
 
 impl Lease<'_> {
     /// Records the agent's new head.
-    pub fn set_head(&self, head: Head) {
+    pub(super) fn set_head(&self, head: Head) {
         self.pool.heads.lock()[self.index] = head;
     }
 }

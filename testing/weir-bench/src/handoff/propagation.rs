@@ -17,13 +17,13 @@ const PROBE_COUNT: usize = 30;
 
 /// One side of a handoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Role {
+pub(crate) enum Role {
     Sender,
     Receiver,
 }
 
 /// A manifest that the leaf at `leaf_root` sent or received.
-pub struct Transfer {
+pub(super) struct Transfer {
     pub leaf_root: PathBuf,
     pub id: String,
     pub role: Role,
@@ -31,7 +31,7 @@ pub struct Transfer {
 
 /// When a manifest became visible on one side of its handoff, by the first machine's clock.
 #[derive(Serialize, Deserialize)]
-pub struct Visibility {
+pub(crate) struct Visibility {
     pub id: String,
     pub role: Role,
     pub unix_seconds: f64,
@@ -39,7 +39,7 @@ pub struct Visibility {
 
 /// One comparison of this machine's clock with the first machine's.
 #[derive(Clone, Copy, Debug)]
-pub struct ClockOffset {
+pub(super) struct ClockOffset {
     local_seconds: f64,
     /// What to add to this machine's clock.
     offset_seconds: f64,
@@ -48,7 +48,7 @@ pub struct ClockOffset {
 }
 
 /// Reads the wall clock.
-pub fn get_unix_seconds() -> f64 {
+pub(super) fn get_unix_seconds() -> f64 {
     SystemTime::UNIX_EPOCH
         .elapsed()
         .expect("the clock is after 1970")
@@ -56,7 +56,7 @@ pub fn get_unix_seconds() -> f64 {
 }
 
 /// Asks `reference` for its clock several times, and keeps the answer with the shortest round trip.
-pub fn measure_clock_offset(reference: &Peer) -> Result<ClockOffset> {
+pub(super) fn measure_clock_offset(reference: &Peer) -> Result<ClockOffset> {
     let send_probe = |_| {
         reference.use_stream(|stream| {
             let start_seconds = get_unix_seconds();
@@ -86,7 +86,7 @@ fn convert_time([first, last]: [ClockOffset; 2], local_seconds: f64) -> f64 {
 }
 
 /// Looks up each of `transfers` in its leaf's log. `offsets` were measured before and after them.
-pub fn read_visibilities(
+pub(super) fn read_visibilities(
     mut transfers: Vec<Transfer>,
     offsets: [ClockOffset; 2],
 ) -> Result<Vec<Visibility>> {
@@ -127,7 +127,9 @@ fn parse_log_line(line: &str) -> Option<(String, f64)> {
 
 /// Returns the propagation time in milliseconds for each sent commit. One that never reached its
 /// receiver's log counts as infinite.
-pub fn compute_propagation_ms<'a>(visibilities: impl Iterator<Item = &'a Visibility>) -> Vec<f64> {
+pub(super) fn compute_propagation_ms<'a>(
+    visibilities: impl Iterator<Item = &'a Visibility>,
+) -> Vec<f64> {
     let mut times: HashMap<(&str, Role), f64> = HashMap::new();
     for visibility in visibilities {
         // A merge that fast-forwards hands the same commit to another receiver. The slower one counts.

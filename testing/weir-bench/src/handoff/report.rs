@@ -13,7 +13,7 @@ const MAX_LISTED_ERROR_COUNT: usize = 5;
 
 /// One handoff.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Sample {
+pub(crate) struct Sample {
     /// The scheduled start.
     pub start_unix_seconds: f64,
     /// The sender's preferred hub.
@@ -33,7 +33,7 @@ impl Sample {
 
 /// What one machine measured and found.
 #[derive(Serialize, Deserialize)]
-pub struct MachineRecord {
+pub(crate) struct MachineRecord {
     pub samples: Vec<Sample>,
     pub visibilities: Vec<Visibility>,
     pub clock_error_ms: f64,
@@ -45,7 +45,7 @@ pub struct MachineRecord {
 
 impl MachineRecord {
     /// Keeps only what started in the 10 s from `start_unix_seconds`.
-    pub fn retain_window(&mut self, start_unix_seconds: f64) {
+    pub(crate) fn retain_window(&mut self, start_unix_seconds: f64) {
         self.samples
             .retain(|sample| is_in_window(sample.start_unix_seconds, start_unix_seconds));
         self.visibilities.retain(|visibility| {
@@ -61,7 +61,7 @@ fn is_in_window(unix_seconds: f64, start_unix_seconds: f64) -> bool {
 
 /// The result of a run.
 #[derive(Serialize)]
-pub struct Report {
+pub(crate) struct Report {
     pub machine_count: usize,
     pub failure_count: usize,
     pub violation_count: usize,
@@ -79,7 +79,7 @@ pub struct Report {
 }
 
 /// Combines the records of all machines.
-pub fn build_report(records: &[MachineRecord]) -> Report {
+pub(crate) fn build_report(records: &[MachineRecord]) -> Report {
     let samples: Vec<&Sample> = records.iter().flat_map(|record| &record.samples).collect();
     let mut violations: Vec<String> = records
         .iter()

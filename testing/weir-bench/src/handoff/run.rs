@@ -29,7 +29,7 @@ const MERGE_PROBABILITY: f64 = 0.2;
 
 /// Shapes the load. Every machine must use the same values.
 #[derive(Args, Clone, Debug)]
-pub struct LoadOptions {
+pub(crate) struct LoadOptions {
     /// Pushes a minute, on all machines together
     #[arg(long, default_value_t = 5_000.0)]
     pub rate: f64,
@@ -56,7 +56,7 @@ struct Machine<'a> {
 
 /// Runs this machine's handoffs and serves the other machines', then verifies every working tree and leaf.
 /// `addresses` has each machine's load generator; if it is empty, this machine is the only one.
-pub fn run_load(
+pub(crate) fn run_load(
     weir: &Weir,
     fleet: &Fleet,
     load: &LoadOptions,

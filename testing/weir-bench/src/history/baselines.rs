@@ -23,7 +23,7 @@ const FULL_MANIFEST_INTERVAL: usize = 40;
 const LEVEL_BITS: u32 = 3;
 
 #[derive(Args)]
-pub struct Arguments {
+pub(super) struct Arguments {
     #[arg(long, default_value_t = 3_000)]
     agent_count: usize,
     #[arg(long, default_value_t = 20_000)]
@@ -122,7 +122,7 @@ fn count_record_bytes(manifest: &Manifest) -> f64 {
     Record::from_artifact(&Artifact::Manifest(manifest.clone())).get_encoded_length() as f64
 }
 
-pub fn run_benchmark(
+pub(super) fn run_benchmark(
     arguments: &Arguments,
     source: &SourceTree,
     random: &mut ChaCha8Rng,

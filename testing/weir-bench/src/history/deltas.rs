@@ -15,7 +15,7 @@ const COMMIT_COUNT: usize = 1_000;
 const FILES_PER_COMMIT: usize = 5;
 const CHAINED_FILE_COUNT: u64 = 2_000;
 
-pub fn run_benchmark(source: &SourceTree, random: &mut ChaCha8Rng) -> Result<()> {
+pub(super) fn run_benchmark(source: &SourceTree, random: &mut ChaCha8Rng) -> Result<()> {
     for uses_deltas in [false, true] {
         measure_commits(source, &mut random.clone(), uses_deltas)?;
     }

@@ -22,7 +22,7 @@ const AGENTS_PER_MACHINE: usize = 8;
 const CHECKOUT_SAMPLE_INTERVAL: usize = 25;
 
 #[derive(Args)]
-pub struct Arguments {
+pub(super) struct Arguments {
     #[arg(long, default_value_t = 100)]
     machine_count: usize,
     #[arg(long, default_value_t = 10_000)]
@@ -89,7 +89,7 @@ impl BufferSink {
     }
 }
 
-pub fn run_benchmark(
+pub(super) fn run_benchmark(
     arguments: &Arguments,
     source: &SourceTree,
     random: &mut ChaCha8Rng,

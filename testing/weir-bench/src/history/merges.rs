@@ -16,7 +16,7 @@ use super::measure;
 use super::repository::{Changes, Repository, make_header, to_entries};
 
 #[derive(Args)]
-pub struct Arguments {
+pub(super) struct Arguments {
     #[arg(long, default_value_t = 3_000)]
     agent_count: usize,
     #[arg(long, default_value_t = 20_000)]
@@ -26,7 +26,7 @@ pub struct Arguments {
     delays: Vec<usize>,
 }
 
-pub fn run_benchmark(
+pub(super) fn run_benchmark(
     arguments: &Arguments,
     source: &SourceTree,
     random: &mut ChaCha8Rng,
@@ -187,7 +187,7 @@ fn resolve_conflicts(history: &History, merge: &Merge, winner: Id) -> Result<Cha
     Ok(changes)
 }
 
-pub fn commit_edits(
+pub(super) fn commit_edits(
     repository: &Repository,
     parent: Id,
     branch: &str,

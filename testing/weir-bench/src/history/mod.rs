@@ -15,7 +15,7 @@ use clap::{Args, Subcommand};
 
 /// The options of this benchmark.
 #[derive(Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     #[arg(long, global = true, default_value_t = 1)]
     seed: u64,
     /// Files in the tree
@@ -40,7 +40,7 @@ enum Command {
 }
 
 /// Runs the benchmark, and prints its results.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let Arguments {
         seed,
         file_count,

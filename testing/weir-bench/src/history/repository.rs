@@ -11,9 +11,9 @@ use weir_store::disk::MemoryDisk;
 use weir_store::{Store, StoreOptions, StoreWriter};
 
 /// The new file of each changed path.
-pub type Changes = BTreeMap<Vec<u8>, Option<FileState>>;
+pub(crate) type Changes = BTreeMap<Vec<u8>, Option<FileState>>;
 
-pub struct Repository {
+pub(crate) struct Repository {
     pub disk: MemoryDisk,
     pub store: Store,
     pub history: History,
@@ -21,7 +21,7 @@ pub struct Repository {
 }
 
 impl Repository {
-    pub fn open(disk: MemoryDisk) -> Result<Self> {
+    pub(crate) fn open(disk: MemoryDisk) -> Result<Self> {
         let (writer, _) = StoreWriter::open(Arc::new(disk.clone()), StoreOptions::for_leaf())?;
         let store = writer.store().clone();
         Ok(Self {
@@ -33,7 +33,7 @@ impl Repository {
     }
 
     /// Returns a repository with one commit of all the files of `source`.
-    pub fn create_with_tree(source: &SourceTree) -> Result<(Self, Id)> {
+    pub(crate) fn create_with_tree(source: &SourceTree) -> Result<(Self, Id)> {
         let repository = Self::open(MemoryDisk::new(0))?;
         let write_file = |key| {
             Ok((
@@ -51,11 +51,15 @@ impl Repository {
     }
 
     /// Returns a reader of the same store with an empty cache.
-    pub fn create_cold_history(&self) -> History {
+    pub(crate) fn create_cold_history(&self) -> History {
         History::new(Arc::new(self.store.clone()))
     }
 
-    pub fn write_file(&self, content: Vec<u8>, previous: Option<FileState>) -> Result<FileState> {
+    pub(crate) fn write_file(
+        &self,
+        content: Vec<u8>,
+        previous: Option<FileState>,
+    ) -> Result<FileState> {
         let content = self.history.write_content(
             content.into(),
             previous.map(|file| file.content),
@@ -67,7 +71,7 @@ impl Repository {
         })
     }
 
-    pub fn commit(
+    pub(crate) fn commit(
         &self,
         header: ManifestHeader,
         base: Option<Id>,
@@ -82,7 +86,7 @@ impl Repository {
     }
 }
 
-pub fn make_header(branch: &str, parents: &[Id], sequence: usize) -> ManifestHeader {
+pub(crate) fn make_header(branch: &str, parents: &[Id], sequence: usize) -> ManifestHeader {
     ManifestHeader {
         parents: parents.to_vec(),
         branch: branch.to_owned(),
@@ -93,12 +97,12 @@ pub fn make_header(branch: &str, parents: &[Id], sequence: usize) -> ManifestHea
     }
 }
 
-pub fn to_entries(changes: &Changes) -> impl Iterator<Item = Entry<'_>> {
+pub(crate) fn to_entries(changes: &Changes) -> impl Iterator<Item = Entry<'_>> {
     changes.iter().map(|(path, &file)| Entry { path, file })
 }
 
 /// Returns the tree of `manifest`, whose baseline is in the chain of one of `parents`.
-pub fn derive_tree(parents: &[Tree], manifest: &Manifest) -> Tree {
+pub(crate) fn derive_tree(parents: &[Tree], manifest: &Manifest) -> Tree {
     let mut trees = parents.iter().cloned().chain([Tree::default()]);
     trees
         .find_map(|parent| parent.derive_tree(manifest))

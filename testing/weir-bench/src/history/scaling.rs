@@ -21,12 +21,12 @@ const LOG_LIMIT: usize = 10;
 const SAMPLE_COUNT: usize = 31;
 
 #[derive(Args)]
-pub struct Arguments {
+pub(super) struct Arguments {
     #[arg(long, value_delimiter = ',', default_value = "10000,100000,1000000")]
     commit_counts: Vec<usize>,
 }
 
-pub fn run_benchmark(
+pub(super) fn run_benchmark(
     arguments: &Arguments,
     source: &SourceTree,
     random: &mut ChaCha8Rng,

@@ -9,14 +9,14 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, AsSendBody, BodyReader};
 use weir_node::ClientConfig;
 
-pub struct Client {
+pub(super) struct Client {
     agent: Agent,
     url: String,
     authorization: String,
 }
 
 impl Client {
-    pub fn new(config: &ClientConfig, hub_index: usize) -> Result<Self> {
+    pub(super) fn new(config: &ClientConfig, hub_index: usize) -> Result<Self> {
         let roots =
             RootCerts::new_with_certs(&[Certificate::from_pem(config.ca_certificate.as_bytes())?]);
         let tls_config = TlsConfig::builder().root_certs(roots).build();
@@ -35,7 +35,7 @@ impl Client {
     }
 
     /// Returns the body of a successful response.
-    pub fn send(
+    pub(super) fn send(
         &self,
         method: &str,
         target: &str,
@@ -57,15 +57,15 @@ impl Client {
         Ok(response.into_body().into_reader())
     }
 
-    pub fn get_bytes(&self, target: &str) -> Result<Vec<u8>> {
+    pub(super) fn get_bytes(&self, target: &str) -> Result<Vec<u8>> {
         read_all(self.send("GET", target, ())?)
     }
 
-    pub fn get_json(&self, target: &str) -> Result<Value> {
+    pub(super) fn get_json(&self, target: &str) -> Result<Value> {
         Ok(serde_json::from_slice(&self.get_bytes(target)?)?)
     }
 
-    pub fn post(&self, target: &str, body: &[u8]) -> Result<Value> {
+    pub(super) fn post(&self, target: &str, body: &[u8]) -> Result<Value> {
         Ok(serde_json::from_slice(&read_all(
             self.send("POST", target, body)?,
         )?)?)

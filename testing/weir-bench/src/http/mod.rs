@@ -23,7 +23,7 @@ const CONCURRENT_CLIENT_COUNT: usize = 64;
 
 /// The options of this benchmark.
 #[derive(Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     #[arg(long, default_value_t = 1000)]
     request_count: usize,
     #[arg(long, default_value_t = 60_000)]
@@ -38,7 +38,7 @@ pub struct Arguments {
 }
 
 /// Runs the benchmark, and prints its results.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let cluster = LocalCluster::start(&Weir::find()?, directory.path(), 3)?;
     let config = ClientConfig::load(&cluster.get_client_config())?;

@@ -28,7 +28,7 @@ const LEADER_DOWNTIME: Duration = Duration::from_secs(15);
 
 /// The options of this benchmark.
 #[derive(Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// Where to put the temporary cluster and leaves; it must be on a real disk
     #[arg(long, default_value = ".")]
     directory: PathBuf,
@@ -59,7 +59,7 @@ pub struct Arguments {
 }
 
 /// Runs the benchmark, and prints its results.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     ensure!(
         arguments.agents >= MAX_GROUP_SIZE,
         "--agents must be at least {MAX_GROUP_SIZE}"

@@ -35,7 +35,7 @@ const CONNECTIONS_PER_HUB: usize = 8;
 
 /// Shapes the load.
 #[derive(Args, Clone, Debug)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// Where to put the temporary cluster; it must be on a real disk
     #[arg(long, default_value = ".")]
     directory: PathBuf,
@@ -79,7 +79,7 @@ struct Report {
 }
 
 /// Runs the load at each rate on a temporary cluster, and fails if any answer differs from the model's.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     ensure!(arguments.commits > 0, "--commits must be at least 1");
     let directory = tempfile::Builder::new()
         .prefix("weir-bench-")

@@ -26,11 +26,11 @@ const MAX_FILE_COUNT: usize = 10;
 const PUSH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The newest acknowledged manifest of the shared branch.
-pub type SharedTip = Mutex<Option<Id>>;
+pub(super) type SharedTip = Mutex<Option<Id>>;
 
 /// What one agent measured.
 #[derive(Default)]
-pub struct AgentRecord {
+pub(super) struct AgentRecord {
     /// From each push's scheduled start; infinite for a failure.
     pub latencies_ms: Vec<f64>,
     pub first_error: Option<String>,
@@ -39,7 +39,7 @@ pub struct AgentRecord {
 }
 
 /// A connection and a tree of at most [`MAX_FILE_COUNT`] files.
-pub struct Agent {
+pub(super) struct Agent {
     client: WireClient,
     timer: PreciseTimer,
     name: String,
@@ -52,7 +52,7 @@ pub struct Agent {
 
 impl Agent {
     /// Connects the agent at `index` to `hub`.
-    pub async fn connect(
+    pub(super) async fn connect(
         config: &ClientConfig,
         hub: &HubAddress,
         index: usize,
@@ -75,7 +75,7 @@ impl Agent {
     }
 
     /// Pushes at Poisson arrivals. After a failure, every later push counts as failed.
-    pub async fn run(
+    pub(super) async fn run(
         mut self,
         started: Instant,
         rate_per_second: f64,

@@ -19,7 +19,7 @@ use crate::statistics::{Summary, summarize_samples};
 
 /// Shapes the load.
 #[derive(Args, Clone, Debug)]
-pub struct SmallPushOptions {
+pub(crate) struct SmallPushOptions {
     /// Pushes a second; each of several rates is a separate run on the same cluster
     #[arg(long, value_delimiter = ',', default_value = "16000")]
     pub rates: Vec<f64>,
@@ -39,7 +39,7 @@ pub struct SmallPushOptions {
 
 /// The result at one rate.
 #[derive(Serialize)]
-pub struct SmallPushReport {
+pub(crate) struct SmallPushReport {
     pub offered_per_second: f64,
     /// Acknowledged pushes, over the time until the last acknowledgement.
     pub acknowledged_per_second: f64,
@@ -50,7 +50,7 @@ pub struct SmallPushReport {
 }
 
 /// Runs the load at each rate, and checks what the hubs hold afterwards. Nothing else may push meanwhile.
-pub fn run_small_pushes(
+pub(crate) fn run_small_pushes(
     config: &ClientConfig,
     options: &SmallPushOptions,
 ) -> Result<Vec<SmallPushReport>> {

@@ -11,10 +11,10 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::Instant;
 
-pub struct PreciseTimer(AsyncFd<OwnedFd>);
+pub(super) struct PreciseTimer(AsyncFd<OwnedFd>);
 
 impl PreciseTimer {
-    pub fn new() -> io::Result<Self> {
+    pub(super) fn new() -> io::Result<Self> {
         let descriptor = timerfd_create(
             TimerfdClockId::Monotonic,
             TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
@@ -25,7 +25,7 @@ impl PreciseTimer {
         }?))
     }
 
-    pub async fn sleep_until(&self, deadline: Instant) -> io::Result<()> {
+    pub(super) async fn sleep_until(&self, deadline: Instant) -> io::Result<()> {
         let delay = deadline.saturating_duration_since(Instant::now());
         if delay.is_zero() {
             return Ok(());

@@ -14,7 +14,7 @@ use super::agent::AgentRecord;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Waits until all hubs show the same manifests, at least `min_count` of them, and returns their number.
-pub fn wait_for_agreement(config: &ClientConfig, min_count: u64) -> Result<u64> {
+pub(super) fn wait_for_agreement(config: &ClientConfig, min_count: u64) -> Result<u64> {
     let deadline = Instant::now() + TIMEOUT;
     loop {
         let get_summary = |name| {
@@ -41,7 +41,7 @@ pub fn wait_for_agreement(config: &ClientConfig, min_count: u64) -> Result<u64> 
 }
 
 /// Fetches each agent's last push from every hub, and compares it with what was sent.
-pub async fn check_content(config: &ClientConfig, records: &[AgentRecord]) -> Result<()> {
+pub(super) async fn check_content(config: &ClientConfig, records: &[AgentRecord]) -> Result<()> {
     for hub in &config.hubs {
         let (mut client, _) = WireClient::connect(config, hub, "verifier", Lane::Small).await?;
         for expected in records

@@ -31,7 +31,7 @@ fn generate_text(random: &mut ChaCha8Rng, byte_count: usize) -> Vec<u8> {
         .collect()
 }
 
-pub fn measure_feed(
+pub(super) fn measure_feed(
     directory: &Path,
     batch_count: u64,
     base_cache_bytes: Option<usize>,

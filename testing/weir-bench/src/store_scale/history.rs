@@ -23,8 +23,8 @@ use weir_store::StoreOptions;
 use super::open_store;
 use super::pipeline::run_pipeline;
 
-pub const BLOBS_PER_MANIFEST: u64 = 4;
-pub const PATH_COUNT: usize = 1000;
+pub(crate) const BLOBS_PER_MANIFEST: u64 = 4;
+pub(crate) const PATH_COUNT: usize = 1000;
 const MANIFESTS_PER_BRANCH: u64 = 100;
 const COMMITS_PER_TOPIC: usize = 4;
 const CONCURRENT_TOPIC_COUNT: usize = 64;
@@ -32,11 +32,11 @@ const MANIFESTS_PER_BATCH: u64 = 4;
 /// The share of topics that ignore their branch's head, and so fork the branch.
 const FORK_PROBABILITY: f64 = 0.01;
 
-pub fn make_blob_content(blob_index: u64) -> String {
+pub(crate) fn make_blob_content(blob_index: u64) -> String {
     format!("blob {blob_index}")
 }
 
-pub fn make_path(path_index: usize) -> String {
+pub(crate) fn make_path(path_index: usize) -> String {
     format!("{}/{path_index}", path_index % 10)
 }
 
@@ -187,7 +187,7 @@ impl Generator {
     }
 }
 
-pub fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
+pub(crate) fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
     let mut generator = Generator::new(manifest_count)?;
     let generate_batch = move |first_index| {
         let (mut records, mut manifests) = (Vec::new(), Vec::new());
@@ -212,7 +212,7 @@ pub fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
 }
 
 /// Fills the empty store in `directory` with `batches`, each of new blobs and manifests.
-pub fn write_history(
+pub(crate) fn write_history(
     directory: &Path,
     batches: impl Iterator<Item = Result<(Vec<Record>, Vec<Manifest>)>> + Send + 'static,
 ) -> Result<Value> {

@@ -17,7 +17,7 @@ use super::queries::evict_files;
 const HUB_COUNT: usize = 3;
 
 /// Hard-links the files that a hub never writes again, and copies the last two segments.
-pub fn link_store(source: &Path, destination: &Path) -> Result<()> {
+pub(crate) fn link_store(source: &Path, destination: &Path) -> Result<()> {
     fs::create_dir_all(destination)?;
     let mut paths = fs::read_dir(source)?
         .map(|entry| Ok(entry?.path()))
@@ -41,7 +41,7 @@ pub fn link_store(source: &Path, destination: &Path) -> Result<()> {
 }
 
 /// `directory` holds a store, or is empty. It is left unchanged.
-pub fn measure_hubs(
+pub(crate) fn measure_hubs(
     directory: &Path,
     hub_core_count: usize,
     load: &SmallPushOptions,

@@ -18,7 +18,7 @@ use weir_store::{RecoveryReport, StoreOptions, StoreWriter};
 
 /// The options of this benchmark.
 #[derive(Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// The store's directory; it must be on a real disk
     directory: PathBuf,
     #[command(subcommand)]
@@ -70,7 +70,7 @@ enum Command {
 }
 
 /// Runs the benchmark, and prints its results.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let Arguments { directory, command } = arguments;
     let report = match command {
         Command::Build { manifests } => history::build_store(&directory, manifests)?,

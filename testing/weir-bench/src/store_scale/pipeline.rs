@@ -23,7 +23,7 @@ enum Completion {
 }
 
 /// Appends `batch` to the stream that `batch_index` selects, and returns its log position.
-pub fn append_batch(
+pub(super) fn append_batch(
     writer: &mut StoreWriter,
     batch_index: u64,
     batch: VerifiedRecords,
@@ -38,7 +38,7 @@ pub fn append_batch(
 }
 
 /// Makes all `batches` durable. Reports the time until the last was, and the latency from append to publication.
-pub fn run_pipeline(
+pub(super) fn run_pipeline(
     writer: &mut StoreWriter,
     batches: Receiver<VerifiedRecords>,
 ) -> Result<(Duration, Value)> {

@@ -20,7 +20,7 @@ const PAGE_SIZE: usize = 100;
 /// The files of a checkout.
 const BLOB_READ_COUNT: usize = 60_000;
 
-pub fn evict_files(directory: &Path) -> Result<()> {
+pub(super) fn evict_files(directory: &Path) -> Result<()> {
     for entry in fs::read_dir(directory)? {
         let file = File::open(entry?.path())?;
         file.sync_data()?;
@@ -40,7 +40,7 @@ fn time_calls(call_count: usize, mut call: impl FnMut() -> Result<()>) -> Result
     ))
 }
 
-pub fn measure_queries(directory: &Path, is_cold: bool) -> Result<Value> {
+pub(super) fn measure_queries(directory: &Path, is_cold: bool) -> Result<Value> {
     if is_cold {
         evict_files(directory)?;
     }

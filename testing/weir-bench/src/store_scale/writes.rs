@@ -39,7 +39,11 @@ fn create_batch(store: &Store, blob_count: u64, blob_bytes: usize) -> Result<Ver
     )?)
 }
 
-pub fn measure_ingest(directory: &Path, blob_count: u64, blob_bytes: usize) -> Result<Value> {
+pub(super) fn measure_ingest(
+    directory: &Path,
+    blob_count: u64,
+    blob_bytes: usize,
+) -> Result<Value> {
     let (mut writer, _) = open_store(directory, StoreOptions::for_hub())?;
     let old_blob_count = writer.store().get_status().blob_count;
     let batch_size = (BATCH_BYTES / blob_bytes).clamp(1, 100) as u64;
@@ -67,7 +71,11 @@ pub fn measure_ingest(directory: &Path, blob_count: u64, blob_bytes: usize) -> R
     Ok(report)
 }
 
-pub fn measure_flushes(directory: &Path, push_count: u64, is_prewritten: bool) -> Result<Value> {
+pub(super) fn measure_flushes(
+    directory: &Path,
+    push_count: u64,
+    is_prewritten: bool,
+) -> Result<Value> {
     let mut options = StoreOptions::for_hub();
     if !is_prewritten {
         options.max_prewritten_bytes = 0;

@@ -21,7 +21,7 @@ use crate::workload::{Change, FileKey, SourceTree, make_random};
 const WARM_UP_TIME: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
-pub struct Options {
+pub(super) struct Options {
     #[arg(long, default_value_t = 60_000)]
     file_count: usize,
     /// How many files each checkout changes: 90% modifications, 5% additions and 5% deletions, drawn uniformly.
@@ -59,7 +59,7 @@ struct Benchmark<'a> {
     report: Report,
 }
 
-pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
+pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
     let mut builds: Vec<Weir> = options.executables.iter().cloned().map(Weir).collect();
     if builds.is_empty() {
         builds.push(Weir::find()?);

@@ -28,7 +28,7 @@ enum ToolName {
 }
 
 #[derive(clap::Args)]
-pub struct Options {
+pub(super) struct Options {
     #[arg(long, default_value_t = 60_000)]
     file_count: usize,
     /// Truncates the initial files, so that a large tree fits the disk.
@@ -80,7 +80,7 @@ struct Benchmark<'a> {
     report: Report,
 }
 
-pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
+pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
     let mut setups = Vec::new();
     for name in &options.tools {
         let tool: Box<dyn Tool> = match name {

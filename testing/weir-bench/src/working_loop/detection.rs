@@ -20,14 +20,14 @@ const OVERFLOW_FILE_COUNT: usize = 9_000;
 const IDLE_DURATION: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args)]
-pub struct Options {
+pub(super) struct Options {
     #[arg(long, default_value_t = 60_000)]
     file_count: usize,
     #[arg(long, default_value_t = 20)]
     round_count: usize,
 }
 
-pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
+pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
     let source = SourceTree::new(seed, options.file_count);
     let paths: Vec<_> = (0..options.file_count as u64)
         .map(|key| directory.join(source.get_path(key)))

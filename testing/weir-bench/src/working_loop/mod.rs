@@ -17,7 +17,7 @@ use clap::{Args, Subcommand};
 
 /// The options of this benchmark.
 #[derive(Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// Where to create the temporary files. It selects the file system that is measured.
     #[arg(long, global = true, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
@@ -43,7 +43,7 @@ enum Benchmark {
 }
 
 /// Runs the benchmark, and prints its results.
-pub fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let Arguments {
         directory,
         seed,

@@ -21,7 +21,7 @@ use crate::workload::{SourceTree, make_random};
 const TASK_FILE_COUNT: usize = 20;
 
 #[derive(clap::Args)]
-pub struct Options {
+pub(super) struct Options {
     #[arg(long, default_value_t = 60_000)]
     file_count: usize,
     /// How many files each checkout modifies.
@@ -34,7 +34,7 @@ pub struct Options {
     core_count: usize,
 }
 
-pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
+pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
     let source = SourceTree::new(seed, options.file_count);
     let (repository, mut id) = Repository::create_with_tree(&source)?;
     let history = &repository.history;

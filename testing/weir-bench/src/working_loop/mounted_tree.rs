@@ -53,14 +53,14 @@ struct Server {
 }
 
 /// Dropping it unmounts it.
-pub struct MountedTree {
+pub(super) struct MountedTree {
     server: Server,
     session: BackgroundSession,
     id: Option<Id>,
 }
 
 impl MountedTree {
-    pub fn mount(root: &Path, store: Store) -> Result<Self> {
+    pub(super) fn mount(root: &Path, store: Store) -> Result<Self> {
         let server = Server {
             store,
             inodes: Arc::new(Mutex::new(vec![Inode::new(), Inode::new()])),
@@ -76,7 +76,7 @@ impl MountedTree {
     }
 
     /// Switches to `id`, and returns once no path shows the old tree.
-    pub fn check_out(&mut self, history: &History, id: Id) -> Result<()> {
+    pub(super) fn check_out(&mut self, history: &History, id: Id) -> Result<()> {
         let mut stale_inodes = Vec::new();
         let mut stale_entries = Vec::new();
         let mut inodes = self.server.inodes.lock();

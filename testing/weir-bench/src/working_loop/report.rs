@@ -8,10 +8,10 @@ use anyhow::Result;
 
 /// Samples by name, in the order of each name's first sample.
 #[derive(Default)]
-pub struct Report(Vec<(String, Vec<f64>)>);
+pub(super) struct Report(Vec<(String, Vec<f64>)>);
 
 impl Report {
-    pub fn add_sample(&mut self, name: &str, sample: f64) {
+    pub(super) fn add_sample(&mut self, name: &str, sample: f64) {
         match self.0.iter_mut().find(|(other, _)| other == name) {
             Some((_, samples)) => samples.push(sample),
             None => self.0.push((name.to_owned(), vec![sample])),
@@ -19,7 +19,11 @@ impl Report {
     }
 
     /// Runs `operation`, and adds its duration in milliseconds.
-    pub fn measure<T>(&mut self, name: &str, operation: impl FnOnce() -> Result<T>) -> Result<T> {
+    pub(super) fn measure<T>(
+        &mut self,
+        name: &str,
+        operation: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
         let start_time = Instant::now();
         let result = operation()?;
         self.add_sample(name, to_milliseconds(start_time.elapsed()));

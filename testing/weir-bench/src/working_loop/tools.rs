@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 /// Long enough for the first push of 600,000 files on a busy machine.
 const TIMEOUT_SECONDS: &str = "600";
 
-pub trait Tool: Sync {
+pub(super) trait Tool: Sync {
     fn name(&self) -> &'static str;
     /// Creates an empty working tree.
     fn initialize(&self, root: &Path) -> Result<()>;
@@ -30,13 +30,13 @@ pub trait Tool: Sync {
     fn stop_daemon(&self, root: &Path) -> Result<()>;
 }
 
-pub struct WeirTool {
+pub(super) struct WeirTool {
     weir: Weir,
     cluster: LocalCluster,
 }
 
 impl WeirTool {
-    pub fn start(directory: &Path) -> Result<Self> {
+    pub(super) fn start(directory: &Path) -> Result<Self> {
         let weir = Weir::find()?;
         Ok(Self {
             cluster: LocalCluster::start(&weir, &directory.join("cluster"), 3)?,
@@ -108,13 +108,13 @@ impl Tool for WeirTool {
 }
 
 /// Its server is a bare repository behind a `file://` URL, which costs less than any network transport.
-pub struct GitTool {
+pub(super) struct GitTool {
     config_path: PathBuf,
     server: PathBuf,
 }
 
 impl GitTool {
-    pub fn start(directory: &Path) -> Result<Self> {
+    pub(super) fn start(directory: &Path) -> Result<Self> {
         let git = Self {
             config_path: directory.join("gitconfig"),
             server: directory.join("server.git"),

@@ -16,7 +16,7 @@ use rustix::fs::{CWD, RenameFlags};
 use super::report::Report;
 
 #[derive(clap::Args)]
-pub struct Options {
+pub(super) struct Options {
     #[arg(long, default_value_t = 1_000)]
     file_count: usize,
     #[arg(long, default_value_t = 3)]
@@ -104,7 +104,7 @@ fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
     }
 }
 
-pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
+pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
     let source = SourceTree::new(seed, options.file_count);
     source.write_files(directory)?;
     let keys = 0..options.file_count as u64;
@@ -115,9 +115,9 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
     let mut contents: Vec<Vec<u8>> = keys.map(|key| source.generate_content(key)).collect();
     let mut random = make_random(seed, 0);
     let mut rewrite_files = |write_file: WriteMethod| -> io::Result<f64> {
-        contents
-            .iter_mut()
-            .for_each(|content| *content = source.text.edit_text(&mut random, content));
+        for content in &mut contents {
+            *content = source.text.edit_text(&mut random, content);
+        }
         let start_time = Instant::now();
         paths
             .iter()
@@ -153,9 +153,9 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
                 is_done.store(true, Ordering::Relaxed);
                 result.and(log_writer.join().expect("the log writer does not panic"))
             })?;
-            log_latencies.into_iter().for_each(|latency| {
-                report.add_sample(&format!("log fdatasync during {name}"), latency)
-            });
+            for latency in log_latencies {
+                report.add_sample(&format!("log fdatasync during {name}"), latency);
+            }
         }
     }
     Ok(report)

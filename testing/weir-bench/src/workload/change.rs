@@ -14,12 +14,12 @@ const FILE_COUNT_SIGMA: f64 = 1.164;
 
 /// The new content of each changed file, or `None` for a deletion.
 #[derive(Default)]
-pub struct Change(pub BTreeMap<FileKey, Option<Vec<u8>>>);
+pub(crate) struct Change(pub BTreeMap<FileKey, Option<Vec<u8>>>);
 
 impl Change {
     /// Draws one commit's changes: 94% edits, 4% additions, 1% deletions and 1% renames. `read_file` returns the
     /// agent's current content of a file, if it exists.
-    pub fn generate(
+    pub(crate) fn generate(
         tree: &SourceTree,
         random: &mut impl Rng,
         mut read_file: impl FnMut(FileKey) -> Option<Vec<u8>>,
@@ -52,7 +52,7 @@ impl Change {
     }
 
     /// Writes the change into the working tree at `root`.
-    pub fn apply(&self, tree: &SourceTree, root: &Path) -> io::Result<()> {
+    pub(crate) fn apply(&self, tree: &SourceTree, root: &Path) -> io::Result<()> {
         self.0.iter().try_for_each(|(&key, content)| {
             let path = root.join(tree.get_path(key));
             let Some(content) = content else {
@@ -64,7 +64,7 @@ impl Change {
     }
 
     /// Returns the total size of the new content.
-    pub fn count_bytes(&self) -> usize {
+    pub(crate) fn count_bytes(&self) -> usize {
         self.0.values().flatten().map(Vec::len).sum()
     }
 }

@@ -5,12 +5,12 @@ use weir_format::{
 };
 
 /// Returns the content of the blob that [`make_placeholder_blob`] names.
-pub fn make_placeholder_content(seed: u64, number: usize) -> Vec<u8> {
+pub(crate) fn make_placeholder_content(seed: u64, number: usize) -> Vec<u8> {
     [seed.to_le_bytes(), (number as u64).to_le_bytes()].concat()
 }
 
 /// Returns a reference to a blob that is unique to `seed` and `number`.
-pub fn make_placeholder_blob(seed: u64, number: usize) -> Reference {
+pub(crate) fn make_placeholder_blob(seed: u64, number: usize) -> Reference {
     Reference::blob(Id::compute(
         Kind::Blob,
         &make_placeholder_content(seed, number),
@@ -18,7 +18,7 @@ pub fn make_placeholder_blob(seed: u64, number: usize) -> Reference {
 }
 
 /// Builds a manifest of `files`, unique to `number`, with `parent` as its parent and baseline.
-pub fn make_placeholder_manifest(
+pub(crate) fn make_placeholder_manifest(
     number: usize,
     parent: Option<Id>,
     files: &[Reference],

@@ -27,13 +27,13 @@ const LINE_TEMPLATES: [&str; 12] = [
 ];
 
 /// Generates and edits text from a seeded vocabulary.
-pub struct TextGenerator {
+pub(crate) struct TextGenerator {
     vocabulary: Vec<String>,
 }
 
 impl TextGenerator {
     /// Builds the vocabulary of `seed`.
-    pub fn new(seed: u64) -> Self {
+    pub(crate) fn new(seed: u64) -> Self {
         let mut random = make_random(seed, u64::MAX);
         let mut generate_word = || {
             (0..random.random_range(2..6))
@@ -46,12 +46,12 @@ impl TextGenerator {
     }
 
     /// Returns the word at `index`, modulo the vocabulary's size.
-    pub fn get_word(&self, index: u64) -> &str {
+    pub(crate) fn get_word(&self, index: u64) -> &str {
         &self.vocabulary[(index % VOCABULARY_SIZE as u64) as usize]
     }
 
     /// Generates whole lines of at least `length` bytes.
-    pub fn generate_text(&self, random: &mut impl Rng, length: usize) -> Vec<u8> {
+    pub(crate) fn generate_text(&self, random: &mut impl Rng, length: usize) -> Vec<u8> {
         let words = self.choose_words(random, 12 + length.isqrt());
         let mut text = Vec::with_capacity(length + 128);
         while text.len() < length {
@@ -61,7 +61,7 @@ impl TextGenerator {
     }
 
     /// Replaces one line, inserts one and deletes one, each at a random position.
-    pub fn edit_text(&self, random: &mut impl Rng, text: &[u8]) -> Vec<u8> {
+    pub(crate) fn edit_text(&self, random: &mut impl Rng, text: &[u8]) -> Vec<u8> {
         let words = self.choose_words(random, 8);
         let mut new_lines = [Vec::new(), Vec::new()];
         // A random number makes every edit's result distinct.

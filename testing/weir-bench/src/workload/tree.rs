@@ -16,10 +16,10 @@ const MAX_FILE_BYTES: f64 = 2_000_000.0;
 const FILES_PER_DIRECTORY: usize = 12;
 
 /// Names a file. Keys below the file count are the initial tree; any other key is a file that an agent may add.
-pub type FileKey = u64;
+pub(crate) type FileKey = u64;
 
 /// A tree of source-like files with lognormal sizes in nested directories.
-pub struct SourceTree {
+pub(crate) struct SourceTree {
     seed: u64,
     pub text: TextGenerator,
     directories: Vec<String>,
@@ -29,7 +29,7 @@ pub struct SourceTree {
 
 impl SourceTree {
     /// Describes the tree of `seed`. No content is generated yet.
-    pub fn new(seed: u64, file_count: usize) -> Self {
+    pub(crate) fn new(seed: u64, file_count: usize) -> Self {
         let text = TextGenerator::new(seed);
         let mut random = make_random(seed, u64::MAX - 1);
         let mut directories: Vec<String> = Vec::new();
@@ -64,37 +64,37 @@ impl SourceTree {
     }
 
     /// The number of initial files.
-    pub fn get_file_count(&self) -> usize {
+    pub(crate) fn get_file_count(&self) -> usize {
         self.keys_by_popularity.len()
     }
 
     /// Returns the relative path of `key`.
-    pub fn get_path(&self, key: FileKey) -> String {
+    pub(crate) fn get_path(&self, key: FileKey) -> String {
         let directory = &self.directories[(key % self.directories.len() as u64) as usize];
         format!("{directory}{}_{key:x}.rs", self.text.get_word(key))
     }
 
     /// Reverses [`SourceTree::get_path`].
-    pub fn parse_path(&self, path: &str) -> Option<FileKey> {
+    pub(crate) fn parse_path(&self, path: &str) -> Option<FileKey> {
         let key =
             FileKey::from_str_radix(path.strip_suffix(".rs")?.rsplit_once('_')?.1, 16).ok()?;
         (self.get_path(key) == path).then_some(key)
     }
 
     /// Generates the initial content of `key`.
-    pub fn generate_content(&self, key: FileKey) -> Vec<u8> {
+    pub(crate) fn generate_content(&self, key: FileKey) -> Vec<u8> {
         let mut random = make_random(self.seed, key);
         let length = sample_size(&mut random);
         self.text.generate_text(&mut random, length)
     }
 
     /// Chooses an initial file to edit, by a Zipf distribution.
-    pub fn choose_popular_key(&self, random: &mut impl Rng) -> FileKey {
+    pub(crate) fn choose_popular_key(&self, random: &mut impl Rng) -> FileKey {
         self.keys_by_popularity[sample_zipf(random, self.get_file_count())]
     }
 
     /// Writes the initial tree into `root`, and returns its size in bytes.
-    pub fn write_files(&self, root: &Path) -> io::Result<u64> {
+    pub(crate) fn write_files(&self, root: &Path) -> io::Result<u64> {
         self.directories
             .iter()
             .try_for_each(|directory| fs::create_dir_all(root.join(directory)))?;
