@@ -9,6 +9,7 @@ mod metadata;
 mod outbox;
 mod outbox_audit;
 mod outbox_coverage;
+mod outbox_damage;
 mod pulls;
 mod relay;
 mod scope;

@@ -14,6 +14,7 @@ use super::bulk_writes::BulkWrites;
 use super::metadata::AcknowledgedWrites;
 use super::outbox_audit::{AuditPage, OutboxAudit};
 use super::outbox_coverage::OutboxCoverage;
+use super::outbox_damage::DamageQueries;
 use crate::inbound::check_push_size;
 use crate::job::Output;
 use crate::replica::{Replica, compute_backoff};
@@ -45,6 +46,7 @@ pub(super) struct Outbox {
     /// Until it ends, the acknowledgements from before the current connection are not trusted.
     audit: Option<OutboxAudit>,
     pub coverage: OutboxCoverage,
+    damage_queries: DamageQueries,
     waiters: Vec<Waiter>,
     /// The latest acknowledged manifests, with their hubs.
     recent_manifests: VecDeque<(Id, [String; 2])>,
@@ -216,6 +218,7 @@ impl Outbox {
     pub(super) fn reset_hub(&mut self, replica: &Replica) {
         self.restart_audit(replica);
         self.coverage.reset_hub();
+        self.damage_queries = DamageQueries::default();
         for lane in &mut self.lanes {
             lane.unsent
                 .extend(std::mem::take(&mut lane.sent).into_keys());
@@ -399,6 +402,9 @@ impl Outbox {
             self.coverage.request_confirmation(replica, connection);
             audit.advance(replica, connection);
         }
+        if let Some(connection) = connections[Lane::Small as usize] {
+            self.damage_queries.send_request(replica, connection);
+        }
         self.requeue_retries(replica.now);
         for (lane, connection) in [Lane::Small, Lane::Bulk].into_iter().zip(connections) {
             if let Some(id) = connection
@@ -500,7 +506,10 @@ impl Outbox {
             }
             Err(error) => {
                 write.damage = match error {
-                    StoreError::Damaged(reference) => Some(Damage::Artifact(reference)),
+                    StoreError::Damaged(reference) => {
+                        self.damage_queries.queue_reference(reference);
+                        Some(Damage::Artifact(reference))
+                    }
                     StoreError::UnreadableBatch { .. } => Some(Damage::LostFrame),
                     _ => None,
                 };
@@ -577,6 +586,9 @@ impl Outbox {
         request_id: u64,
         references: &[Reference],
     ) {
+        if self.damage_queries.handle_answer(request_id, references) {
+            return self.fail_blocked_waiters(replica);
+        }
         let covered_sequence = self.coverage.get_confirmed_sequence();
         let audit = self.audit.as_mut();
         let Some(sequences) =
@@ -634,7 +646,14 @@ impl Outbox {
                 break;
             }
             if write.rejection_count >= DAMAGED_READ_COUNT && first_damage.is_none() {
-                first_damage = write.damage.map(|damage| (sequence, damage));
+                first_damage = match write.damage {
+                    Some(Damage::Artifact(reference))
+                        if !self.damage_queries.is_absent(reference) =>
+                    {
+                        None
+                    }
+                    damage => damage.map(|damage| (sequence, damage)),
+                };
             }
         }
         let Some((damaged_sequence, damage)) = first_damage else {
@@ -645,7 +664,7 @@ impl Outbox {
                 format!("{reference} is damaged on this leaf, and was never pushed")
             }
             Damage::LostFrame => format!(
-                "this leaf's disk has lost its write {damaged_sequence}, which was never pushed"
+                "this leaf's disk has lost its write {damaged_sequence}, which no hub has acknowledged"
             ),
         };
         let is_blocked = |waiter: &mut Waiter| {

@@ -164,6 +164,33 @@ fn a_damaged_write_fails_a_push_blocks_no_other_commit_and_is_repaired_by_its_co
 }
 
 #[test]
+fn a_damaged_write_fails_no_push_before_the_hub_has_answered_that_it_lacks_the_artifact() {
+    let mut cluster = Cluster::start(2);
+    let blob = make_blob(1, 200);
+    cluster.start_leaf("other", "hub-b");
+    cluster.write("other", std::slice::from_ref(&blob));
+    cluster.push("other");
+    cluster.start_leaf_with("leaf", "hub-a", |options| {
+        options.hubs.clear();
+        options.scope = Some(Scope {
+            branches: vec!["main".to_owned()],
+            ..Scope::default()
+        });
+    });
+    cluster.write("leaf", std::slice::from_ref(&blob));
+    damage_leaf(&mut cluster, &[".log"], &blob.payload);
+    // This hub answers no fetch, so the repair comes only after its restart.
+    cluster.network.get_node("hub-a").hung_job_kind = Some(weir_sync::JobKind::Background);
+    start_scoped_leaf(&mut cluster, "leaf");
+    let request_id = cluster.begin_request("leaf", Request::WaitUntilAcknowledged);
+    cluster.run_for(seconds(3.0));
+    cluster.network.kill("hub-a");
+    cluster.network.get_node("hub-a").hung_job_kind = None;
+    cluster.start_hub("hub-a");
+    cluster.wait_for_reply("leaf", request_id).unwrap();
+}
+
+#[test]
 fn a_write_whose_frame_is_lost_fails_one_push() {
     let mut cluster = Cluster::start(2);
     start_offline_leaf(&mut cluster);
