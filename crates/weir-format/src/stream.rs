@@ -104,7 +104,7 @@ pub struct Batch {
     /// Counts from 1 in each stream. It is 0 for [`Origin::LOCAL`].
     pub sequence: u64,
     /// The name of the token that pushed the records. It is `None` for records that a hub fetched or
-    /// wrote itself, and for a batch that was read from a log.
+    /// wrote itself, and for a batch that 0.3.0 stored.
     pub pushed_by: Option<std::sync::Arc<str>>,
     /// The concatenated records, unverified.
     pub body: Bytes,
