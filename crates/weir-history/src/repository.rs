@@ -1,5 +1,6 @@
 //! The traits through which this crate reads and writes artifacts.
 
+use bytes::Bytes;
 use weir_format::{Artifact, Id, Manifest, Record, Reference};
 
 use crate::Result;
@@ -29,6 +30,19 @@ pub trait Repository: Send + Sync {
 
     /// Returns whether the artifact is durable here, without reading it.
     fn contains_artifact(&self, reference: Reference) -> Result<bool>;
+
+    /// Returns the contents of the first of the blobs `ids`: at least one, and as many as one round trip carries.
+    fn read_blob_batch(&self, ids: &[Id]) -> Result<Vec<Bytes>> {
+        let read_blob = |&id| Ok(self.read_artifact(Reference::blob(id))?.content().clone());
+        ids.iter().take(1).map(read_blob).collect()
+    }
+
+    /// Returns whether each of the blobs `ids` is durable here, in one round trip.
+    fn contains_blobs(&self, ids: &[Id]) -> Result<Vec<bool>> {
+        ids.iter()
+            .map(|&id| self.contains_artifact(Reference::blob(id)))
+            .collect()
+    }
 
     /// Returns the graph node of the manifest `id`, or `None` if it is not visible.
     fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>>;

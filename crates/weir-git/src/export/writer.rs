@@ -182,6 +182,8 @@ impl<'a> StreamWriter<'a> {
             commands += &format!("D {}\n", quote_path(&change.path));
         }
         commands += &self.format_submodule_commands(id, &tree, parent)?;
+        let mut entries = Vec::new();
+        let mut blob_ids = Vec::new();
         for (path, file) in files {
             if !can_git_check_out(path, file.mode) {
                 let message =
@@ -194,9 +196,22 @@ impl<'a> StreamWriter<'a> {
             } else {
                 self.needs_lfs_pointer(&tree, path, file)?
             };
-            let mark = match self.lfs_store {
-                Some(lfs_store) if uses_lfs => self.write_lfs_pointer(file.content, lfs_store)?,
-                _ => self.write_blob(file.content)?,
+            let lfs_store = if uses_lfs { self.lfs_store } else { None };
+            if lfs_store.is_none()
+                && file.content.kind == Kind::Blob
+                && !self.marks.contains_key(&file.content)
+            {
+                self.assign_mark(file.content);
+                blob_ids.push(file.content.id);
+            }
+            entries.push((path, file, lfs_store));
+        }
+        self.write_marked_blobs(&blob_ids)?;
+        for (path, file, lfs_store) in entries {
+            let mark = match (lfs_store, self.marks.get(&file.content)) {
+                (Some(lfs_store), _) => self.write_lfs_pointer(file.content, lfs_store)?,
+                (None, Some(&mark)) => mark,
+                (None, None) => self.write_chunked_file(file.content)?,
             };
             commands += &format!(
                 "M {} :{mark} {}\n",
@@ -274,25 +289,27 @@ impl<'a> StreamWriter<'a> {
         Ok(mark)
     }
 
-    fn write_blob(&mut self, content: Reference) -> Result<usize> {
-        if let Some(&mark) = self.marks.get(&content) {
-            return Ok(mark);
+    /// Writes the blobs `ids`, which have marks.
+    fn write_marked_blobs(&mut self, mut ids: &[Id]) -> Result<()> {
+        while !ids.is_empty() {
+            let blobs = self.bridge.history.repository().read_blob_batch(ids)?;
+            for (&id, blob) in ids.iter().zip(&blobs) {
+                let mark = self.marks[&Reference::blob(id)];
+                writeln!(self.output, "blob\nmark :{mark}\ndata {}", blob.len())?;
+                self.output.write_all(blob)?;
+                writeln!(self.output)?;
+            }
+            ids = &ids[blobs.len()..];
         }
+        Ok(())
+    }
+
+    fn write_chunked_file(&mut self, content: Reference) -> Result<usize> {
         let history = self.bridge.history;
         let mark = self.assign_mark(content);
-        writeln!(self.output, "blob\nmark :{mark}")?;
-        if content.kind == Kind::Blob {
-            let blob = history.read_blob(content.id)?;
-            writeln!(self.output, "data {}", blob.len())?;
-            self.output.write_all(&blob)?;
-        } else {
-            writeln!(
-                self.output,
-                "data {}",
-                history.compute_content_length(content)?
-            )?;
-            history.copy_content(content, self.output)?;
-        }
+        let length = history.compute_content_length(content)?;
+        writeln!(self.output, "blob\nmark :{mark}\ndata {length}")?;
+        history.copy_content(content, self.output)?;
         writeln!(self.output)?;
         Ok(mark)
     }

@@ -18,6 +18,15 @@ use crate::lfs::{LfsStore, Pointer, is_pointer};
 const MAX_WAITING_BYTES: usize = 256 << 20;
 /// Past this, the least recently changed path forgets its content, and its next version is stored whole.
 const MAX_BASE_BYTES: usize = 256 << 20;
+/// The limits of a batch, for which the repository is asked once which blobs it has.
+const MAX_BATCH_BLOB_COUNT: usize = 512;
+const MAX_BATCH_BYTES: usize = 8 << 20;
+
+struct BatchedBlob {
+    id: Id,
+    content: Bytes,
+    base: Option<(Id, Bytes)>,
+}
 
 pub(super) struct BlobWriter<'a> {
     history: &'a History,
@@ -28,6 +37,9 @@ pub(super) struct BlobWriter<'a> {
     bases: LruCache<Vec<u8>, (Id, Bytes)>,
     base_bytes: usize,
     written_ids: HashSet<Id>,
+    /// In order, so that a delta follows its base.
+    batch: Vec<BatchedBlob>,
+    batch_bytes: usize,
     lfs_store: Option<&'a LfsStore>,
     /// The object of each blob that is a Git LFS pointer.
     lfs_objects: HashMap<Id, LfsObject>,
@@ -54,12 +66,14 @@ impl<'a> BlobWriter<'a> {
             bases: LruCache::unbounded(),
             base_bytes: 0,
             written_ids: HashSet::new(),
+            batch: Vec::new(),
+            batch_bytes: 0,
             lfs_store,
             lfs_objects: HashMap::new(),
         }
     }
 
-    /// Reads a file of `length` bytes. It is stored at the latest when [`BlobWriter::assign_path`] names it.
+    /// Reads a file of `length` bytes. It is batched at the latest when [`BlobWriter::assign_path`] names it.
     pub(super) fn read_file(&mut self, source: &mut dyn Read, length: u64) -> Result<Reference> {
         if length > MAX_BLOB_BYTES as u64 {
             return Ok(self.history.write_file(source, None, self.sink)?);
@@ -108,18 +122,33 @@ impl<'a> BlobWriter<'a> {
 
     fn write_blob(&mut self, id: Id, content: Bytes, base: Option<(Id, Bytes)>) -> Result<()> {
         self.waiting_bytes -= content.len();
-        if !self.written_ids.insert(id)
-            || self
-                .history
-                .repository()
-                .contains_artifact(Reference::blob(id))?
-        {
+        if !self.written_ids.insert(id) {
             return Ok(());
         }
-        let artifact = Artifact::Blob { id, content };
-        Ok(self.sink.write_record(match base {
-            Some((base_id, base)) => Record::from_artifact_with_base(&artifact, base_id, &base),
-            None => Record::from_artifact(&artifact),
-        })?)
+        self.batch_bytes += content.len();
+        self.batch.push(BatchedBlob { id, content, base });
+        if self.batch.len() >= MAX_BATCH_BLOB_COUNT || self.batch_bytes >= MAX_BATCH_BYTES {
+            self.write_batch()?;
+        }
+        Ok(())
+    }
+
+    /// Sends the batched blobs that the repository lacks to the sink. Call it at the end of the stream too.
+    pub(super) fn write_batch(&mut self) -> Result<()> {
+        let ids: Vec<Id> = self.batch.iter().map(|blob| blob.id).collect();
+        let presences = self.history.repository().contains_blobs(&ids)?;
+        assert_eq!(presences.len(), ids.len());
+        self.batch_bytes = 0;
+        for (BatchedBlob { id, content, base }, is_stored) in self.batch.drain(..).zip(presences) {
+            if is_stored {
+                continue;
+            }
+            let artifact = Artifact::Blob { id, content };
+            self.sink.write_record(match base {
+                Some((base_id, base)) => Record::from_artifact_with_base(&artifact, base_id, &base),
+                None => Record::from_artifact(&artifact),
+            })?;
+        }
+        Ok(())
     }
 }

@@ -84,7 +84,10 @@ impl<'a> Parser<'a> {
 
     pub(super) fn parse_stream(mut self) -> Result<ParsedStream> {
         match (self.parse_commands(), self.current_git_id) {
-            (Ok(()), _) => Ok(self.stream),
+            (Ok(()), _) => {
+                self.blobs.write_batch()?;
+                Ok(self.stream)
+            }
             (Err(GitError::Stream { reason, .. }), Some(git_id)) => {
                 Err(GitError::Commit { git_id, reason })
             }

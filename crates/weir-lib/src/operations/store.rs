@@ -15,6 +15,8 @@ use crate::{ApiResult, Context, Session};
 
 /// The most encoded records in one [`StoreRequest::WriteRecords`]. Any single record fits.
 const MAX_WRITE_BYTES: usize = 2 * MAX_MANIFEST_BYTES;
+/// A [`StoreRequest::ReadBlobs`] ends with the blob that reaches this much content.
+const MAX_READ_BYTES: usize = 4 << 20;
 
 /// One call of the store. Its form is not stable between versions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +26,10 @@ pub enum StoreRequest {
     ReadArtifact(Reference),
     /// Answers whether the artifact is durable.
     ContainsArtifact(Reference),
+    /// Streams the contents of the first blobs, up to a size limit or an absent blob, and answers their lengths.
+    ReadBlobs(Vec<Id>),
+    /// Answers whether each blob is durable.
+    ContainsBlobs(Vec<Id>),
     /// Answers the graph node of a manifest, or that it is not visible.
     GetGraphNode(Id),
     /// Answers heads.
@@ -51,6 +57,10 @@ pub enum StoreRequest {
 pub struct StoreResult {
     /// Whether the artifact is stored.
     pub is_stored: bool,
+    /// The length of each streamed blob.
+    pub blob_lengths: Vec<usize>,
+    /// Whether each blob is durable.
+    pub blob_presences: Vec<bool>,
     /// The manifest's graph node.
     pub graph_node: Option<SerializedNode>,
     /// The heads.
@@ -85,6 +95,21 @@ impl Operation for StoreRequest {
             Self::ContainsArtifact(reference) => {
                 result.is_stored = store.contains_artifact(reference)?
             }
+            Self::ReadBlobs(ref ids) => {
+                let mut contents = Vec::new();
+                for &id in ids {
+                    let Some(blob) = store.read_artifact(Reference::blob(id))? else {
+                        break;
+                    };
+                    contents.extend_from_slice(blob.content());
+                    result.blob_lengths.push(blob.content().len());
+                    if contents.len() >= MAX_READ_BYTES {
+                        break;
+                    }
+                }
+                context.get_output().write_all(&contents)?;
+            }
+            Self::ContainsBlobs(ref ids) => result.blob_presences = store.contains_blobs(ids)?,
             Self::GetGraphNode(id) => {
                 result.graph_node = store.get_graph_node(id)?.map(SerializedNode)
             }

@@ -22,6 +22,8 @@ use super::client::{DaemonClient, Dispatch};
 /// The limits of one request with records. Each request waits for an fsync.
 const MAX_GROUP_CONTENT_BYTES: usize = 64 << 20;
 const MAX_GROUP_PAYLOAD_BYTES: usize = 16 << 20;
+/// The most blob ids in one request.
+const MAX_REQUEST_ID_COUNT: usize = 512;
 
 /// Makes each call of the store a request to the daemon.
 pub(crate) struct RemoteStore {
@@ -97,6 +99,33 @@ impl Repository for RemoteStore {
     fn contains_artifact(&self, reference: Reference) -> Result<bool, HistoryError> {
         let result = self.send_query(&StoreRequest::ContainsArtifact(reference))?;
         Ok(result.is_stored)
+    }
+
+    fn read_blob_batch(&self, ids: &[Id]) -> Result<Vec<Bytes>, HistoryError> {
+        let Some(ids) = ids.chunks(MAX_REQUEST_ID_COUNT).next() else {
+            return Ok(Vec::new());
+        };
+        let (result, contents) =
+            self.exchange_streams(&StoreRequest::ReadBlobs(ids.to_vec()), Bytes::new())?;
+        if result.blob_lengths.is_empty() {
+            return Err(HistoryError::Missing(Reference::blob(ids[0])));
+        }
+        assert_eq!(result.blob_lengths.iter().sum::<usize>(), contents.len());
+        let mut contents = Bytes::from(contents);
+        Ok(result
+            .blob_lengths
+            .iter()
+            .map(|&length| contents.split_to(length))
+            .collect())
+    }
+
+    fn contains_blobs(&self, ids: &[Id]) -> Result<Vec<bool>, HistoryError> {
+        let mut presences = Vec::new();
+        for ids in ids.chunks(MAX_REQUEST_ID_COUNT) {
+            let result = self.send_query(&StoreRequest::ContainsBlobs(ids.to_vec()))?;
+            presences.extend(result.blob_presences);
+        }
+        Ok(presences)
     }
 
     fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>, HistoryError> {

@@ -188,3 +188,30 @@ fn a_scoped_leaf_imports_a_new_commit_beside_a_tag_outside_its_scope() {
     assert_eq!(report["warnings"][0]["name"], "refs/tags/old");
     assert_eq!(agent.run_json(&["cat", "main", "file"])["content"], "301");
 }
+
+#[test]
+fn files_that_span_several_batches_pass_through_the_daemon_unchanged() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let mut stream = "commit refs/heads/main\ncommitter A <a> 1 +0000\ndata 0\n".to_owned();
+    for index in 0..1_500 {
+        // These exceed a batch's size and its count, and include empty and equal files.
+        let line_count = if index < 100 { 10_000 } else { index % 10 };
+        let content = format!("{index:04}\n").repeat(line_count);
+        stream += &format!(
+            "M 644 inline {index:04}\ndata {}\n{content}\n",
+            content.len()
+        );
+    }
+    assert!(agent.get_daemon_pid().is_some());
+    agent
+        .build_command(&["git", "import", "-", "--push"])
+        .run_with_input(stream.as_bytes())
+        .expect_success();
+    let exported = agent.run(&["git", "export"]).stdout;
+    let root = cluster.get_root();
+    assert_eq!(
+        create_repository(&root.join("copy"), &exported),
+        create_repository(&root.join("original"), stream.as_bytes())
+    );
+}
