@@ -44,13 +44,19 @@ remain invisible, and a client in a sibling PID namespace reports its own table.
 
 For git I first asked for a seam through which the daemon would have the client start git. That needs three pipes for each
 child over one connection, and lets a daemon, perhaps started in a sandbox, run any git command line in a less confined
-client. The bridge now runs in the client, and calls the store through requests. That has a price, one round trip for each
-blob, and batching them is the obvious next step:
+client. The bridge now runs in the client, and calls the store through requests. At first that cost one round trip for
+each blob. Now an export reads a commit's blobs in batches of up to 512 or 4 MiB, and an import asks for up to 512 blobs at once
+whether they are stored.
 
-| 20,000 files of 4 kB, with a daemon, in seconds | In the daemon (0.3.0) | In the client |
+| 20,000 files of 4 kB, with a daemon, in seconds | `git import` | `git export` to /dev/null |
 |---|---|---|
-| `git import` | 2.3, 2.3, 3.0 | 6.0, 4.1, 4.1 |
-| `git export` to /dev/null | 0.28, 0.35, 0.37 | 2.7, 1.7, 1.9 |
+| In the daemon (0.3.0) | 2.3, 2.3, 3.0 | 0.28, 0.35, 0.37 |
+| In the client, one request for each blob | 6.0, 4.1, 4.1 | 2.7, 1.7, 1.9 |
+| 0.3.0 again, alternated with the next row | 2.5, 2.1, 2.8 | 0.34, 0.28, 0.47 |
+| **In the client, in batches** | 2.9, 3.6, 2.5 | 0.66, 0.64, 0.67 |
+
+The last two rows ran at a load average of about 100, the new build without LTO, and exported equal streams. I did not profile the
+rest of the gap. Batches are not pipelined, and an export's batch ends with its commit, so many small commits still cost a few round trips each.
 
 Without a daemon the bridge uses the store directly. I guessed that comparing namespaces in /proc was most of a request's
 cost, and cached it for each connection. The export took 2.2 to 3.0 s before that, so the gain is within this machine's noise.
