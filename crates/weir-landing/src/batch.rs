@@ -33,6 +33,8 @@ pub(crate) enum Decision {
         source: Id,
         id: Id,
         already_landed: bool,
+        /// The ancestors of `source` that are on the target branch, and that this landing brings in.
+        merged_ids: Vec<Id>,
     },
     Conflicted(Vec<LandingConflict>),
     ProtectionSet,

@@ -1,4 +1,4 @@
-//! Closing the heads that landing leaves behind: landed sources, and the proposals of deposed leaders.
+//! Closing the heads that landing leaves behind: landed sources and forks, and the proposals of deposed leaders.
 //!
 //! Nothing records which of them are still open. A new leader finds them in the store, and since closing manifests are
 //! deterministic, two leaders that close one head write the same manifest.
@@ -11,7 +11,7 @@ use weir_protocol::LandingOutcome;
 use weir_store::{ManifestInfo, VerifiedRecords};
 
 use crate::error::make_storage_error;
-use crate::heads::list_open_heads;
+use crate::heads::{find_merged_heads, list_open_heads};
 use crate::job::{Context, Output};
 use crate::mainline::{MainlineIndex, Relation};
 use crate::{Answer, Host, Job};
@@ -60,6 +60,8 @@ pub(crate) struct BranchSnapshot {
 #[derive(Clone)]
 struct Backlog {
     landed_sources: Vec<Id>,
+    /// Proper ancestors of the committed tips of their own branches, which may still be heads.
+    merged_ids: Vec<Id>,
     /// The branches that this leader has searched for what earlier ones left.
     recovered_branches: BTreeSet<String>,
     /// The ordinal up to which the timeline has no unclosed proposal of a recovered branch.
@@ -92,6 +94,7 @@ struct Closings {
 pub(crate) struct Closer {
     context: Context,
     landed_sources: Vec<LandedSource>,
+    merged_ids: Vec<Id>,
     /// `None` while a job has it.
     backlog: Option<Backlog>,
     has_failed: bool,
@@ -101,8 +104,10 @@ impl Closer {
     pub(crate) fn new(context: Context) -> Self {
         Self {
             landed_sources: Vec::new(),
+            merged_ids: Vec::new(),
             backlog: Some(Backlog {
                 landed_sources: Vec::new(),
+                merged_ids: Vec::new(),
                 recovered_branches: BTreeSet::new(),
                 ordinal: context.store.get_visible_count(),
             }),
@@ -113,6 +118,11 @@ impl Closer {
 
     pub(crate) fn add_landed_sources(&mut self, sources: Vec<LandedSource>) {
         self.landed_sources.extend(sources);
+    }
+
+    /// Adds the commits that landed, on their own branches, as ancestors of the landed sources.
+    pub(crate) fn add_merged_ids(&mut self, ids: Vec<Id>) {
+        self.merged_ids.extend(ids);
     }
 
     /// Whether a job can start, and an answer waits for it.
@@ -140,6 +150,7 @@ impl Closer {
         backlog
             .landed_sources
             .extend(sources.iter().map(|source| source.id));
+        backlog.merged_ids.append(&mut self.merged_ids);
         if backlog.recovered_branches.is_empty() {
             backlog.ordinal = visible_count;
         }
@@ -219,10 +230,19 @@ impl Search<'_> {
         for (branch, &tip) in tips {
             if backlog.recovered_branches.insert(branch.clone()) {
                 self.close_earlier_sources(tip)?;
+                let mut heads = Vec::new();
                 for head in list_open_heads(context, branch)? {
-                    self.close_if_deposed(&context.read_info(head)?)?;
+                    let head = context.read_info(head)?;
+                    self.close_if_deposed(&head)?;
+                    heads.push(head);
                 }
+                backlog
+                    .merged_ids
+                    .extend(find_merged_heads(context, tip, &heads)?);
             }
+        }
+        for id in backlog.merged_ids.drain(..) {
+            self.close_if_fork(id)?;
         }
         for source in backlog.landed_sources.drain(..) {
             let source = context.read_info(source)?;
@@ -256,6 +276,15 @@ impl Search<'_> {
         if self.closing_ids.insert(head.id, manifest.id()).is_none() {
             self.records
                 .push(Record::from_artifact(&Artifact::Manifest(manifest)));
+        }
+        Ok(())
+    }
+
+    /// Closes `id`, a proper ancestor of its branch's tip, if it is an open head: its children are on other branches.
+    fn close_if_fork(&mut self, id: Id) -> Result<(), HistoryError> {
+        let commit = self.context.read_info(id)?;
+        if !commit.closed && self.context.store.is_head(id)? && !self.is_proposal(id)? {
+            self.close_head(&commit, true)?;
         }
         Ok(())
     }

@@ -1,4 +1,6 @@
-//! What the name of a branch without a tip means.
+//! The heads of a branch, and what its name means without a tip.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::Id;
 use weir_history::HistoryError;
@@ -15,6 +17,34 @@ pub(crate) fn list_open_heads(context: &Context, branch: &str) -> Result<Vec<Id>
     };
     let heads = context.store.list_heads(query, usize::MAX)?;
     Ok(heads.into_iter().map(|head| head.id).collect())
+}
+
+/// Returns those of `heads` that are proper ancestors of `tip`, in one walk down to the least of their generations.
+pub(crate) fn find_merged_heads(
+    context: &Context,
+    tip: Id,
+    heads: &[ManifestInfo],
+) -> Result<Vec<Id>, HistoryError> {
+    let mut remaining_heads: BTreeSet<(u64, Id)> = heads
+        .iter()
+        .filter(|head| head.id != tip)
+        .map(|head| (head.generation, head.id))
+        .collect();
+    let tip = context.read_info(tip)?;
+    let mut frontier = BTreeMap::from([((tip.generation, tip.id), tip.parents)]);
+    let mut merged_ids = Vec::new();
+    while let Some((key @ (_, id), parents)) = frontier.pop_last()
+        && remaining_heads.first().is_some_and(|&oldest| oldest <= key)
+    {
+        if remaining_heads.remove(&key) {
+            merged_ids.push(id);
+        }
+        for parent in parents {
+            let info = context.read_info(parent)?;
+            frontier.insert((info.generation, parent), info.parents);
+        }
+    }
+    Ok(merged_ids)
 }
 
 /// Returns the manifest that the name `branch` means: its newest open head, or the last commit of a landed branch.

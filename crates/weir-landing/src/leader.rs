@@ -115,6 +115,7 @@ impl Leader {
                 result = Err(error);
             }
             self.closer.add_landed_sources(queue.take_landed_sources());
+            self.closer.add_merged_ids(queue.take_merged_ids());
             *active_time = now;
             !queue.is_idle()
         });

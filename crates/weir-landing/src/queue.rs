@@ -68,6 +68,8 @@ pub(crate) struct Queue {
     last_number: u64,
     /// The sources whose landings have committed since [`Self::take_landed_sources`].
     landed_sources: Vec<LandedSource>,
+    /// The commits on this branch that have landed as ancestors of sources since [`Self::take_merged_ids`].
+    merged_ids: Vec<Id>,
 }
 
 impl Queue {
@@ -88,6 +90,7 @@ impl Queue {
             adoption: Adoption::Inactive,
             last_number: 0,
             landed_sources: Vec::new(),
+            merged_ids: Vec::new(),
         }
     }
 
@@ -140,6 +143,10 @@ impl Queue {
 
     pub(crate) fn take_landed_sources(&mut self) -> Vec<LandedSource> {
         std::mem::take(&mut self.landed_sources)
+    }
+
+    pub(crate) fn take_merged_ids(&mut self) -> Vec<Id> {
+        std::mem::take(&mut self.merged_ids)
     }
 
     /// Takes the next committed record of the branch.
@@ -355,12 +362,17 @@ impl Queue {
 
     /// Sends the answers that no uncommitted proposal precedes.
     fn send_answers(&mut self, host: &mut dyn Host) {
-        while let Some((Step::Answer(requester, result), _)) = self
+        while let Some((Step::Answer(requester, mut result), _)) = self
             .proposed_steps
             .pop_front_if(|(step, _)| matches!(step, Step::Answer(..)))
         {
-            let source = match result {
-                Ok(Decision::Landed { source, .. }) => Some(source),
+            let source = match &mut result {
+                Ok(Decision::Landed {
+                    source, merged_ids, ..
+                }) => {
+                    self.merged_ids.append(merged_ids);
+                    Some(*source)
+                }
                 _ => None,
             };
             match (source, requester, self.make_answer(result)) {

@@ -196,6 +196,7 @@ impl Sequencer {
             source: source.id,
             id,
             already_landed: false,
+            merged_ids: Vec::new(),
         }))
     }
 

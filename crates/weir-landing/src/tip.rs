@@ -75,6 +75,7 @@ impl Tip {
                 source: landing.source,
                 id: *id,
                 already_landed: true,
+                merged_ids: Vec::new(),
             }),
             Some(Relation::Diverged(divergence)) => {
                 refuse_on_panic(|| self.land_divergence(context, branch, landing, divergence, run))?
@@ -169,10 +170,17 @@ impl Tip {
     fn advance(&mut self, tree: Tree, chain: &[Id], commits: &[ManifestInfo]) -> Progress {
         self.index.append(chain, commits);
         self.tree = tree;
+        let branch = &self.get_manifest().header().branch;
+        let merged_ids = commits[1..]
+            .iter()
+            .filter(|commit| commit.branch == *branch)
+            .map(|commit| commit.id)
+            .collect();
         Progress::Decided(Decision::Landed {
             source: commits[0].id,
             id: self.get_manifest().id(),
             already_landed: false,
+            merged_ids,
         })
     }
 
