@@ -75,6 +75,17 @@ So the leader saturates below what those two threads allow, and overload still l
 - A leader began a transfer, failed, and led again in the same term. It had forgotten a manifest that it had written, which only a later term may close. It now keeps
   its queues during a transfer, and resumes them.
 
+## Wrong answers about branches and forks
+
+These options were compared by reasoning, and none was timed.
+
+- **A leader refused a branch that had been pushed and acknowledged,** because it read only its own store. A majority of the voters is not enough to ask: both
+  copies may be on learners. Nor are the connected peers. The leader now asks every member for its durable vector, waits until it holds all but one of them,
+  and tries again. Only a refusal pays for this. With two hubs down, a mistyped name gets a retryable error that names them.
+- **A fork that landed as an ancestor of a task stayed a fork,** since only a child on its own branch retires a head. Testing ancestry in each listing would cost
+  a walk for each fork, and a scoped leaf lacks the history. The sequencer already has the commits that a landing brings in, so the leader closes those that are heads of the
+  target. A new leader finds the ones left open in one walk from the tip down to the oldest fork.
+
 ## Smaller choices
 
 - **Manifests travel in the leader's ordinary stream,** not inside the entry. Peers get a batch before its fsync, on the connection that then carries the entry, so it costs no round trip.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir_format::codec::{Reader, write_varint};
-use weir_format::{FormatError, Id};
+use weir_format::{FormatError, Id, VersionVector};
 
 use crate::codec::{read_error, write_error, write_list};
 use crate::{BranchRequest, BranchResponse, SyncError};
@@ -37,6 +37,18 @@ pub enum OrderingMessage {
     WatchVisible(Vec<Id>),
     /// These manifests are visible on the sender.
     Visible(Vec<Id>),
+    /// Asks for a [`Self::DurableVector`]. A hub that is recovering does not answer.
+    QueryVector {
+        /// A random number that the answer repeats.
+        nonce: u64,
+    },
+    /// Answers a [`Self::QueryVector`].
+    DurableVector {
+        /// The number in the query.
+        nonce: u64,
+        /// What the sender holds durably, in both lanes.
+        vector: VersionVector,
+    },
 }
 
 impl OrderingMessage {
@@ -87,6 +99,15 @@ impl OrderingMessage {
                 output.push(6);
                 write_list(&mut output, ids, write_id);
             }
+            Self::QueryVector { nonce } => {
+                output.push(7);
+                write_varint(&mut output, *nonce);
+            }
+            Self::DurableVector { nonce, vector } => {
+                output.push(8);
+                write_varint(&mut output, *nonce);
+                vector.write_to(&mut output);
+            }
         }
         output.into()
     }
@@ -114,6 +135,13 @@ impl OrderingMessage {
             },
             5 => Self::WatchVisible(read_ids(&mut reader)?),
             6 => Self::Visible(read_ids(&mut reader)?),
+            7 => Self::QueryVector {
+                nonce: reader.read_varint("nonce")?,
+            },
+            8 => Self::DurableVector {
+                nonce: reader.read_varint("nonce")?,
+                vector: VersionVector::read_from(&mut reader)?,
+            },
             tag => {
                 let reason = format!("unknown value {tag}");
                 return Err(FormatError::malformed("ordering message", reason));
@@ -156,6 +184,11 @@ mod tests {
             OrderingMessage::NotLeader { request_id },
             OrderingMessage::WatchVisible(vec![Id([1; 32]), Id([2; 32])]),
             OrderingMessage::Visible(vec![Id([3; 32])]),
+            OrderingMessage::QueryVector { nonce: u64::MAX },
+            OrderingMessage::DurableVector {
+                nonce: u64::MAX,
+                vector: VersionVector::default(),
+            },
         ];
         for message in messages {
             let body = message.encode();

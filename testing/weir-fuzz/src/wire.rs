@@ -178,6 +178,11 @@ fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
             result: Err(SyncError::new(ErrorCode::Overloaded, "overloaded")),
         },
         OrderingMessage::WatchVisible(vec![id]),
+        OrderingMessage::QueryVector { nonce: 1 },
+        OrderingMessage::DurableVector {
+            nonce: 1,
+            vector: Default::default(),
+        },
     ];
     responses
         .map(|response| BranchMessage::Response {

@@ -5,16 +5,17 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use weir_consensus::{BranchChange, Consensus, Leadership, NotLeader};
-use weir_format::{Artifact, Id, LandingTerm, Lane};
+use weir_format::{Artifact, Id, LandingTerm, Lane, VersionVector};
 use weir_history::History;
 use weir_landing::{Answer, Leader, Proposal};
 use weir_protocol::{
     BranchRecord, BranchRequest, BranchResponse, LandingOutcome, LandingRequest, OrderingMessage,
-    TipPosition,
+    RefusalReason, TipPosition,
 };
 use weir_store::VerifiedRecords;
 
 use super::BranchJobOutput;
+use super::catch_up::CatchUp;
 use super::mesh::Mesh;
 use super::sources::{Continuation, SourceQuorum};
 use crate::job::Output;
@@ -58,9 +59,11 @@ impl Origin {
 
 /// A landing with all the concurrent requests for it. Retries of a slow merge thus share one.
 struct PendingLanding {
-    /// The source and the branch, or `None` for a change of protection.
-    key: Option<(Id, String)>,
+    /// The first request, or `None` for a change of protection.
+    request: Option<LandingRequest>,
     origins: Vec<Origin>,
+    /// How many of `origins` arrived before the landing's last [`CatchUp`] began.
+    caught_up_origin_count: usize,
 }
 
 /// An answer that needs proof that this hub still leads.
@@ -76,6 +79,7 @@ pub(super) struct Leading {
     leadership: Leadership,
     leader: Leader,
     quorum: SourceQuorum,
+    catch_up: CatchUp,
     /// By ticket.
     landings: BTreeMap<u64, PendingLanding>,
     /// The ticket of each source and branch.
@@ -110,6 +114,7 @@ impl Leading {
                 &consensus.list_adopting_branches(),
             ),
             quorum: SourceQuorum::default(),
+            catch_up: CatchUp::default(),
             landings: BTreeMap::new(),
             tickets: BTreeMap::new(),
             requesters: BTreeMap::new(),
@@ -136,9 +141,12 @@ impl Leading {
                 is_protected,
             } => {
                 let ticket = replica.allocate_number();
-                let origins = vec![origin];
-                self.landings
-                    .insert(ticket, PendingLanding { key: None, origins });
+                let landing = PendingLanding {
+                    request: None,
+                    origins: vec![origin],
+                    caught_up_origin_count: 0,
+                };
+                self.landings.insert(ticket, landing);
                 self.leader.set_protection(ticket, &branch, is_protected);
             }
             BranchRequest::Land(request) => {
@@ -159,6 +167,10 @@ impl Leading {
         for &id in ids {
             self.quorum.add_holder(hub, id);
         }
+    }
+
+    pub(super) fn add_peer_vector(&mut self, hub: Arc<str>, nonce: u64, vector: VersionVector) {
+        self.catch_up.add_vector(hub, nonce, vector);
     }
 
     pub(super) fn finish_job(
@@ -194,6 +206,15 @@ impl Leading {
         consensus: &mut Consensus,
         mesh: &mut Mesh,
     ) {
+        if let Some((tickets, result)) = self.catch_up.poll(replica, mesh) {
+            for ticket in tickets {
+                let request = self.landings[&ticket].request.clone();
+                match &result {
+                    Ok(()) => self.leader.land(ticket, request.expect("it is a landing")),
+                    Err(error) => self.answers.push((ticket, Err(error.clone()))),
+                }
+            }
+        }
         for (ticket, result) in self.quorum.poll(replica, consensus, mesh) {
             match result {
                 Ok(Continuation::Land(request)) => self.leader.land(ticket, request),
@@ -247,12 +268,11 @@ impl Leading {
     /// Gives up every unanswered request. The next leader finds by ancestry which of the landings have committed.
     pub(super) fn redirect_requests(&mut self, replica: &mut Replica, mesh: &mut Mesh) {
         self.send_answers(replica, mesh);
-        for origin in self
-            .landings
-            .values_mut()
-            .flat_map(|landing| landing.origins.drain(..))
-        {
-            origin.redirect(replica, mesh);
+        for landing in self.landings.values_mut() {
+            landing.caught_up_origin_count = 0;
+            for origin in landing.origins.drain(..) {
+                origin.redirect(replica, mesh);
+            }
         }
         let started_reads = std::mem::take(&mut self.reads).into_values().flatten();
         for read in started_reads.chain(self.unstarted_reads.drain(..)) {
@@ -273,13 +293,14 @@ impl Leading {
             Entry::Vacant(entry) => *entry.insert(replica.allocate_number()),
         };
         if let Some(token_name) = request.requested_by.as_deref() {
-            self.requesters.insert(key.clone(), token_name.into());
+            self.requesters.insert(key, token_name.into());
         }
         self.landings.insert(
             ticket,
             PendingLanding {
-                key: Some(key),
+                request: Some(request.clone()),
                 origins: vec![origin],
+                caught_up_origin_count: 0,
             },
         );
         if self.landings.len() > MAX_PENDING_LANDING_COUNT {
@@ -301,15 +322,24 @@ impl Leading {
 
     fn send_answers(&mut self, replica: &mut Replica, mesh: &mut Mesh) {
         for (ticket, mut result) in std::mem::take(&mut self.answers) {
-            let landing = self
+            let mut landing = self
                 .landings
                 .remove(&ticket)
                 .expect("a ticket has one answer");
-            if let Some(key) = &landing.key {
-                self.tickets.remove(key);
-                self.requesters.remove(key);
+            let mut origins = std::mem::take(&mut landing.origins);
+            if is_unknown_branch(&result) && origins.len() > landing.caught_up_origin_count {
+                // A push of the branch may have been acknowledged before the later requests, and be in transit.
+                landing.origins = origins.split_off(landing.caught_up_origin_count);
+                landing.caught_up_origin_count = landing.origins.len();
+                self.landings.insert(ticket, landing);
+                self.catch_up.add_ticket(ticket);
+                replica.wake_at(replica.now);
+            } else if let Some(request) = landing.request {
+                let key = (request.source, request.branch);
+                self.tickets.remove(&key);
+                self.requesters.remove(&key);
             }
-            for origin in landing.origins {
+            for origin in origins {
                 match &mut result {
                     Err(error) => origin.answer(replica, mesh, Err(error.clone())),
                     Ok(Answer::Landing(LandingOutcome::Landed {
@@ -355,6 +385,16 @@ impl Leading {
         };
         (&mut self.leader, host)
     }
+}
+
+fn is_unknown_branch(result: &Result<Answer, SyncError>) -> bool {
+    matches!(
+        result,
+        Ok(Answer::Landing(LandingOutcome::Refused {
+            reason: RefusalReason::UnknownBranch,
+            ..
+        }))
+    )
 }
 
 struct LandingHost<'a> {

@@ -17,6 +17,8 @@ pub(super) enum Route {
 
 #[derive(Default)]
 pub(super) struct Mesh {
+    /// The names of all hubs, connected or not.
+    members: Vec<String>,
     /// The small-lane connection of each peer.
     connections: BTreeMap<Arc<str>, ConnectionId>,
     /// The connections on which the peer has yet to send its records.
@@ -25,6 +27,14 @@ pub(super) struct Mesh {
 }
 
 impl Mesh {
+    pub(super) fn set_members(&mut self, members: Vec<String>) {
+        self.members = members;
+    }
+
+    pub(super) fn list_members(&self) -> &[String] {
+        &self.members
+    }
+
     pub(super) fn attach_connection(&mut self, replica: &Replica, id: ConnectionId) {
         let connection = &replica.connections[&id];
         if connection.role == Role::Peer {

@@ -3,6 +3,7 @@
 //! Every request takes one path: the [`Forwarder`] of the hub that received it sends it to the [`Leading`] hub, which
 //! may be the same one. docs/landing.md describes the steps.
 
+mod catch_up;
 mod feed;
 mod forwarder;
 mod leading;
@@ -117,6 +118,8 @@ impl Branches {
                 _ => continue,
             };
         }
+        self.mesh
+            .set_members(group.members.iter().cloned().collect());
         self.consensus.set_membership(group);
     }
 
@@ -322,6 +325,19 @@ impl Branches {
                 let leader = self.consensus.get_leader().map_or(sender, Arc::from);
                 self.watches
                     .add_watches(replica, &mut self.mesh, leader, ids);
+            }
+            OrderingMessage::QueryVector { nonce } => {
+                // A recovering hub may lack pushes that it has acknowledged (I9).
+                if replica.get_state() != NodeState::Recovering {
+                    let vector = replica.storage.durable.clone();
+                    let answer = OrderingMessage::DurableVector { nonce, vector };
+                    self.mesh.send(replica, &sender, answer);
+                }
+            }
+            OrderingMessage::DurableVector { nonce, vector } => {
+                if let Some(leading) = &mut self.leading {
+                    leading.add_peer_vector(sender, nonce, vector);
+                }
             }
             OrderingMessage::Visible(ids) => {
                 if let Some(leading) = &mut self.leading {

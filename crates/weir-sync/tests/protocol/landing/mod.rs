@@ -4,6 +4,7 @@ mod forks;
 mod leader_changes;
 mod requests;
 mod tips;
+mod unknown_branches;
 
 use weir_format::{Id, Record};
 use weir_protocol::{BranchRecord, BranchRequest, BranchResponse, LandingOutcome, LandingRequest};
