@@ -85,6 +85,9 @@ These options were compared by reasoning, and none was timed.
 - **A fork that landed as an ancestor of a task stayed a fork,** since only a child on its own branch retires a head. Testing ancestry in each listing would cost
   a walk for each fork, and a scoped leaf lacks the history. The sequencer already has the commits that a landing brings in, so the leader closes those that are heads of the
   target. A new leader finds the ones left open in one walk from the tip down to the oldest fork.
+- **A fork that a deposed leader's proposal had retired disappeared if its second landing conflicted.** Ignoring closed proposals in the rule for heads would
+  change every store's index. The leader adds a deterministic empty child instead, which is an open head with the same tree. It closes the proposal
+  only afterwards, so that a leader that fails in between leaves the next one a head from which to find the fork.
 
 ## Smaller choices
 

@@ -16,7 +16,7 @@ use crate::job::{Context, Output};
 use crate::mainline::{MainlineIndex, Relation};
 use crate::{Answer, Host, Job};
 
-/// The author of every closing manifest that a leader writes.
+/// The author of every closing or restoring manifest that a leader writes.
 const CLOSING_AUTHOR: &str = "weir";
 /// The search for open sources ends after this many consecutive landings without one. Sources are closed in order,
 /// so the open ones are the newest.
@@ -48,6 +48,28 @@ pub fn build_closing_manifest(
     Manifest::build(&header, [])
 }
 
+/// Builds the open head that represents `fork`, which has a deposed leader's proposal as a child and so is never a
+/// head again. It has the tree of `fork`, and depends on `fork` alone.
+fn build_restoring_manifest(fork: &ManifestInfo) -> Result<Manifest, FormatError> {
+    let header = ManifestHeader {
+        parents: vec![fork.id],
+        baseline: Some(fork.id),
+        branch: fork.branch.clone(),
+        author: CLOSING_AUTHOR.to_owned(),
+        time_microseconds: fork.time_microseconds,
+        message: format!("Restore the fork {:.12}", fork.id),
+        ..ManifestHeader::default()
+    };
+    Manifest::build(&header, [])
+}
+
+/// A fork that a deposed leader's proposal retired, and that this leader has tried to land.
+#[derive(Clone, Copy)]
+pub(crate) struct RecoveredFork {
+    pub(crate) id: Id,
+    pub(crate) is_landed: bool,
+}
+
 /// The branches as one closing job sees them.
 pub(crate) struct BranchSnapshot {
     /// The branches that are protected or about to be. Their sources stay open, since one may be a tip.
@@ -62,6 +84,10 @@ struct Backlog {
     landed_sources: Vec<Id>,
     /// Proper ancestors of the committed tips of their own branches, which may still be heads.
     merged_ids: Vec<Id>,
+    recovered_forks: Vec<RecoveredFork>,
+    /// The deposed leaders' proposals that stay open, each with the forks whose landings it waits for. If this leader
+    /// fails meanwhile, the next one finds the forks through the open proposal.
+    open_proposals: BTreeMap<Id, BTreeSet<Id>>,
     /// The branches that this leader has searched for what earlier ones left.
     recovered_branches: BTreeSet<String>,
     /// The ordinal up to which the timeline has no unclosed proposal of a recovered branch.
@@ -86,7 +112,7 @@ struct Closings {
     records: Vec<VerifiedRecords>,
     /// The closing manifest of each landed source that has one.
     closing_ids: BTreeMap<Id, Id>,
-    /// The commits on protected branches that only a closed proposal has as its source.
+    /// The commits on protected branches that only a deposed leader's proposal has as its source.
     retired_forks: Vec<ManifestInfo>,
     backlog: Backlog,
 }
@@ -95,6 +121,7 @@ pub(crate) struct Closer {
     context: Context,
     landed_sources: Vec<LandedSource>,
     merged_ids: Vec<Id>,
+    recovered_forks: Vec<RecoveredFork>,
     /// `None` while a job has it.
     backlog: Option<Backlog>,
     has_failed: bool,
@@ -105,9 +132,12 @@ impl Closer {
         Self {
             landed_sources: Vec::new(),
             merged_ids: Vec::new(),
+            recovered_forks: Vec::new(),
             backlog: Some(Backlog {
                 landed_sources: Vec::new(),
                 merged_ids: Vec::new(),
+                recovered_forks: Vec::new(),
+                open_proposals: BTreeMap::new(),
                 recovered_branches: BTreeSet::new(),
                 ordinal: context.store.get_visible_count(),
             }),
@@ -125,6 +155,10 @@ impl Closer {
         self.merged_ids.extend(ids);
     }
 
+    pub(crate) fn add_recovered_forks(&mut self, forks: Vec<RecoveredFork>) {
+        self.recovered_forks.extend(forks);
+    }
+
     /// Whether a job can start, and an answer waits for it.
     pub(crate) fn is_urgent(&self) -> bool {
         self.backlog.is_some()
@@ -140,6 +174,8 @@ impl Closer {
         let Some(mut backlog) = self.backlog.take_if(|backlog| {
             !self.landed_sources.is_empty()
                 || !backlog.landed_sources.is_empty()
+                || !self.recovered_forks.is_empty()
+                || !backlog.recovered_forks.is_empty()
                 || branches.tips.keys().any(|branch| {
                     backlog.ordinal < visible_count || !backlog.recovered_branches.contains(branch)
                 })
@@ -151,6 +187,7 @@ impl Closer {
             .landed_sources
             .extend(sources.iter().map(|source| source.id));
         backlog.merged_ids.append(&mut self.merged_ids);
+        backlog.recovered_forks.append(&mut self.recovered_forks);
         if backlog.recovered_branches.is_empty() {
             backlog.ordinal = visible_count;
         }
@@ -233,7 +270,8 @@ impl Search<'_> {
                 let mut heads = Vec::new();
                 for head in list_open_heads(context, branch)? {
                     let head = context.read_info(head)?;
-                    self.close_if_deposed(&head)?;
+                    self.close_if_deposed(&head, &mut backlog)?;
+                    self.close_if_restored_fork_landed(&head)?;
                     heads.push(head);
                 }
                 backlog
@@ -241,11 +279,17 @@ impl Search<'_> {
                     .extend(find_merged_heads(context, tip, &heads)?);
             }
         }
+        self.finish_recoveries(&mut backlog)?;
         for id in backlog.merged_ids.drain(..) {
-            self.close_if_fork(id)?;
+            let commit = context.read_info(id)?;
+            self.close_if_fork(&commit)?;
+            self.close_restoring_manifest(&commit)?;
         }
         for source in backlog.landed_sources.drain(..) {
             let source = context.read_info(source)?;
+            if tips.contains_key(&source.branch) {
+                self.close_restoring_manifest(&source)?;
+            }
             if self.is_open_source(&source)? {
                 self.close_head(&source, true)?;
                 continue;
@@ -260,7 +304,8 @@ impl Search<'_> {
             .store
             .list_timeline_after(backlog.ordinal, TIMELINE_PAGE_SIZE)?
         {
-            self.close_if_deposed(&info)?;
+            self.close_if_deposed(&info, &mut backlog)?;
+            self.close_if_restored_fork_landed(&info)?;
             backlog.ordinal = info.ordinal;
         }
         Ok(Closings {
@@ -280,11 +325,57 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Closes `id`, a proper ancestor of its branch's tip, if it is an open head: its children are on other branches.
-    fn close_if_fork(&mut self, id: Id) -> Result<(), HistoryError> {
-        let commit = self.context.read_info(id)?;
+    /// Closes `commit`, a proper ancestor of its branch's tip, if it is an open head: its children are on other branches.
+    fn close_if_fork(&mut self, commit: &ManifestInfo) -> Result<(), HistoryError> {
+        let id = commit.id;
         if !commit.closed && self.context.store.is_head(id)? && !self.is_proposal(id)? {
-            self.close_head(&commit, true)?;
+            self.close_head(commit, true)?;
+        }
+        Ok(())
+    }
+
+    /// Restores each recovered fork that did not land, and then closes the proposals that wait for no other.
+    fn finish_recoveries(&mut self, backlog: &mut Backlog) -> Result<(), HistoryError> {
+        let mut restored_ids = BTreeSet::new();
+        for fork in backlog.recovered_forks.drain(..) {
+            if !fork.is_landed && restored_ids.insert(fork.id) {
+                let manifest = build_restoring_manifest(&self.context.read_info(fork.id)?)?;
+                self.records
+                    .push(Record::from_artifact(&Artifact::Manifest(manifest)));
+            }
+            for fork_ids in backlog.open_proposals.values_mut() {
+                fork_ids.remove(&fork.id);
+            }
+        }
+        for (id, _) in backlog
+            .open_proposals
+            .extract_if(.., |_, fork_ids| fork_ids.is_empty())
+        {
+            self.close_head(&self.context.read_info(id)?, false)?;
+        }
+        Ok(())
+    }
+
+    /// Closes the restoring manifest of `fork`, if there is one and `fork` has landed on its own branch.
+    fn close_restoring_manifest(&mut self, fork: &ManifestInfo) -> Result<(), HistoryError> {
+        let id = build_restoring_manifest(fork)?.id();
+        match self.context.store.get_manifest_info(id)? {
+            Some(head) => self.close_if_restored_fork_landed(&head),
+            None => Ok(()),
+        }
+    }
+
+    /// Closes `head` if it is the restoring manifest of a commit that is in the tip.
+    fn close_if_restored_fork_landed(&mut self, head: &ManifestInfo) -> Result<(), HistoryError> {
+        let context = self.context;
+        if let Some(&tip) = self.branches.tips.get(&head.branch)
+            && let [fork] = head.parents[..]
+            && head.id != tip
+            && context.store.is_head(head.id)?
+            && build_restoring_manifest(&context.read_info(fork)?)?.id() == head.id
+            && let Relation::Landed(_) = MainlineIndex::search_exhaustively(context, tip, fork)?
+        {
+            self.close_head(head, true)?;
         }
         Ok(())
     }
@@ -328,8 +419,12 @@ impl Search<'_> {
     }
 
     /// Closes `head` if it is an earlier leader's proposal. An entry of this term has committed, so such a proposal
-    /// never will, unless it is the tip or has a child on its branch.
-    fn close_if_deposed(&mut self, head: &ManifestInfo) -> Result<(), HistoryError> {
+    /// never will, unless it is the tip or has a child on its branch. The forks that it retired are recovered first.
+    fn close_if_deposed(
+        &mut self,
+        head: &ManifestInfo,
+        backlog: &mut Backlog,
+    ) -> Result<(), HistoryError> {
         let context = self.context;
         let Some(&tip) = self.branches.tips.get(&head.branch) else {
             return Ok(());
@@ -337,16 +432,35 @@ impl Search<'_> {
         if head.id == tip
             || head.closed
             || self.closing_ids.contains_key(&head.id)
+            || backlog.open_proposals.contains_key(&head.id)
             || !context.store.is_head(head.id)?
             || !self.is_proposal(head.id)?
         {
             return Ok(());
         }
-        self.close_head(head, false)?;
+        let forks = self.list_retired_forks(tip, head)?;
+        if forks.is_empty() {
+            self.close_head(head, false)?;
+        } else {
+            let fork_ids = forks.iter().map(|fork| fork.id).collect();
+            backlog.open_proposals.insert(head.id, fork_ids);
+            self.retired_forks.extend(forks);
+        }
+        Ok(())
+    }
+
+    /// Returns the sources, on the branch of `tip`, of the uncommitted proposals up to `head`, oldest first.
+    fn list_retired_forks(
+        &self,
+        tip: Id,
+        head: &ManifestInfo,
+    ) -> Result<Vec<ManifestInfo>, HistoryError> {
+        let context = self.context;
+        let mut forks = Vec::new();
         let Relation::Diverged(divergence) =
             MainlineIndex::search_exhaustively(context, tip, head.id)?
         else {
-            return Ok(());
+            return Ok(forks);
         };
         for commit in divergence.commits.iter().rev() {
             if let [_, source] = commit.parents[..]
@@ -355,10 +469,10 @@ impl Search<'_> {
             {
                 let source = context.read_info(source)?;
                 if source.branch == head.branch {
-                    self.retired_forks.push(source);
+                    forks.push(source);
                 }
             }
         }
-        Ok(())
+        Ok(forks)
     }
 }

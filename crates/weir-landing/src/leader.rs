@@ -116,6 +116,8 @@ impl Leader {
             }
             self.closer.add_landed_sources(queue.take_landed_sources());
             self.closer.add_merged_ids(queue.take_merged_ids());
+            self.closer
+                .add_recovered_forks(queue.take_recovered_forks());
             *active_time = now;
             !queue.is_idle()
         });

@@ -8,7 +8,7 @@ use weir_protocol::{BranchRecord, BranchState, LandingOutcome, SyncError, TipPos
 use weir_store::{Presence, StoreError};
 
 use crate::batch::{Batch, Decision, Step, Task};
-use crate::closing::LandedSource;
+use crate::closing::{LandedSource, RecoveredFork};
 use crate::error::{LandingError, make_storage_error};
 use crate::job::{Context, QueueOutput};
 use crate::landing::{Landing, Requester, SlowWork};
@@ -70,6 +70,8 @@ pub(crate) struct Queue {
     landed_sources: Vec<LandedSource>,
     /// The commits on this branch that have landed as ancestors of sources since [`Self::take_merged_ids`].
     merged_ids: Vec<Id>,
+    /// The forks whose second landings have ended since [`Self::take_recovered_forks`].
+    recovered_forks: Vec<RecoveredFork>,
 }
 
 impl Queue {
@@ -91,6 +93,7 @@ impl Queue {
             last_number: 0,
             landed_sources: Vec::new(),
             merged_ids: Vec::new(),
+            recovered_forks: Vec::new(),
         }
     }
 
@@ -147,6 +150,10 @@ impl Queue {
 
     pub(crate) fn take_merged_ids(&mut self) -> Vec<Id> {
         std::mem::take(&mut self.merged_ids)
+    }
+
+    pub(crate) fn take_recovered_forks(&mut self) -> Vec<RecoveredFork> {
+        std::mem::take(&mut self.recovered_forks)
     }
 
     /// Takes the next committed record of the branch.
@@ -431,7 +438,14 @@ impl Queue {
             Requester::Client(ticket) => return host.answer(ticket, answer),
             Requester::Adoption(source) | Requester::Recovery(source) => source,
         };
-        if let Some(cause) = describe_failure(&answer) {
+        let failure = describe_failure(&answer);
+        if matches!(requester, Requester::Recovery(_)) {
+            self.recovered_forks.push(RecoveredFork {
+                id: source,
+                is_landed: failure.is_none(),
+            });
+        }
+        if let Some(cause) = failure {
             host.log_warning(format!(
                 "the head {source} of {} was not landed: {cause}",
                 self.branch

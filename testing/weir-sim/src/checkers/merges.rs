@@ -19,11 +19,24 @@ fn select_random_files(model: &Model, id: Id) -> Tree {
     tree
 }
 
+/// Whether the only parent of `id` is on its branch, and is the source of a landing manifest there.
+fn is_restored_fork(model: &Model, id: Id) -> bool {
+    let header = model.get_manifest(id).header();
+    let [fork] = header.parents[..] else {
+        return false;
+    };
+    model.get_manifest(fork).header().branch == header.branch
+        && model.list_leader_manifests().iter().any(|&other| {
+            let other = model.get_manifest(other).header();
+            other.branch == header.branch && other.parents.get(1) == Some(&fork)
+        })
+}
+
 /// Compares the tree of a manifest that a leader made with the model's merge of its parents.
 pub(super) fn check_leader_manifest(model: &Model, id: Id) -> CheckResult {
     let (header, tree) = (model.get_manifest(id).header(), model.get_tree(id));
     require!(
-        header.closed || header.get_landing_term().is_some(),
+        header.closed || header.get_landing_term().is_some() || is_restored_fork(model, id),
         P2,
         "no client made {id:?}, which is no landing and closes nothing: {header:?}"
     );

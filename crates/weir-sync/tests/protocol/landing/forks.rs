@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use weir_format::{Artifact, Entry, FileState, Id, Manifest, ManifestHeader, Mode, Record};
+
 use crate::support::{Cluster, make_blob, make_manifest, seconds};
 
 #[test]
@@ -29,4 +31,61 @@ fn fork_that_lands_as_an_ancestor_of_a_task_is_closed_and_another_stays_open() {
             BTreeSet::from([tip, other_fork, inner])
         );
     }
+}
+
+/// Pushes a child of `root` that writes new content to one path, so that any two conflict.
+fn push_conflicting_commit(cluster: &mut Cluster, hub: &str, branch: &str, root: Id) -> Id {
+    let blob = make_blob(cluster.network.allocate_number(), 100);
+    let header = ManifestHeader {
+        parents: vec![root],
+        branch: branch.to_owned(),
+        ..ManifestHeader::default()
+    };
+    let entry = Entry {
+        path: b"shared",
+        file: Some(FileState {
+            mode: Mode::File,
+            content: blob.reference(),
+        }),
+    };
+    let manifest = Manifest::build(&header, [entry]).unwrap();
+    let id = manifest.id();
+    let records = [blob, Record::from_artifact(&Artifact::Manifest(manifest))];
+    cluster.push_to_hub(hub, &records).unwrap();
+    cluster.run_for(seconds(0.01));
+    id
+}
+
+#[test]
+fn conflicting_fork_that_a_deposed_leader_retired_is_listed_until_it_lands() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    // The tip moves first, so that the fork needs a landing manifest.
+    let first_task = cluster.push_task(&leader, root);
+    cluster.land(&leader, first_task);
+    let fork = push_conflicting_commit(&mut cluster, &leader, "main", root);
+    let task = push_conflicting_commit(&mut cluster, &leader, "task", root);
+    let request_id = cluster.begin_landing(&leader, fork);
+    cluster.wait_until(|cluster| !cluster.list_open_heads(&leader).contains(&fork));
+    cluster.isolate(&leader, &followers);
+    assert!(cluster.wait_for_reply(&leader, request_id).is_err());
+    let (tip, _) = cluster.land(&followers[0], task);
+    cluster.network.blocked.clear();
+    cluster.run_for(seconds(2.0));
+    for hub in [&leader, &followers[0], &followers[1]] {
+        let mut forks = cluster.list_open_heads(hub);
+        forks.retain(|&head| head != tip);
+        assert_eq!(forks.len(), 1);
+        assert_eq!(cluster.list_parents(hub, forks[0]), [fork]);
+    }
+
+    let mut parents = [tip, fork];
+    parents.sort();
+    let resolution = make_manifest("resolution", &parents, None, &[]);
+    cluster
+        .push_to_hub(&leader, std::slice::from_ref(&resolution))
+        .unwrap();
+    let (tip, _) = cluster.land(&leader, resolution.id);
+    cluster.run_for(seconds(1.0));
+    assert_eq!(cluster.list_open_heads(&leader), [tip]);
 }
