@@ -10,7 +10,8 @@ use crate::error::PathContext;
 use crate::location::Location;
 use crate::{ApiError, ApiResult, ErrorCode};
 
-const IGNORE_FILE: &str = ".gitignore";
+/// The file that [`exclude_from_commits`] writes.
+pub const IGNORE_FILE: &str = ".gitignore";
 const IGNORE_ALL_RULE: &str = "*\n";
 
 /// Makes git and weir ignore all of `directory`, which holds secrets and may be inside someone's working tree.

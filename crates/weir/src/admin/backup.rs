@@ -12,6 +12,7 @@ use clap::Subcommand;
 use serde_json::json;
 use weir_lib::HubClient;
 use weir_lib::progress::{Progress, ProgressDeadline};
+use weir_lib::secrets::{IGNORE_FILE, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode, VisibleSummary};
 use weir_node::{
     ClientConfig, Connectivity, IoContext, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, LeafHandle,
@@ -104,6 +105,7 @@ fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) 
                 ..config.clone()
             },
         )?;
+        exclude_backup_from_commits(directory)?;
         let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&config.token))?;
         pull_while_progressing(&leaf, context)?;
         store_status = leaf.store().get_status();
@@ -138,6 +140,15 @@ fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) 
             hub_names.join(", ")
         )
     })
+}
+
+/// Makes a working tree around `directory` ignore it, unless the backup has ignore rules already.
+fn exclude_backup_from_commits(directory: &Path) -> ApiResult<()> {
+    match list_files(directory)?.get(IGNORE_FILE) {
+        // An interrupted attempt may have left an empty file.
+        None | Some((0, _)) => exclude_from_commits(directory),
+        Some(_) => Ok(()),
+    }
 }
 
 /// Fails if none of `hubs` serves.

@@ -42,6 +42,13 @@ fn check_secrets_are_refused_or_ignored(cluster: &Cluster, tree: &Path) {
         ["admin", "default"]
     );
 
+    const BACKUP: &str = "backup create ../cluster/client.toml";
+    run_weir(tree, &format!("{BACKUP} new-backup")).expect_success();
+    // A backup of version 0.3.0 has no ignore file until it is updated.
+    run_weir(tree, &format!("{BACKUP} old-backup")).expect_success();
+    fs::remove_file(tree.join("old-backup/.gitignore")).unwrap();
+    run_weir(tree, &format!("{BACKUP} old-backup")).expect_success();
+
     run_weir(tree, &format!("{INIT} keys")).expect_success();
     run_weir(tree, &format!("{CREATE} keys/ci.toml")).expect_success();
     run_weir(
