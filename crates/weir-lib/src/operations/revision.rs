@@ -109,10 +109,10 @@ impl Resolver<'_> {
         if let Ok(id) = name.parse() {
             (self.wait_for_id)(id)?;
         } else if self.queries.is_local()
-&& let Err(error) = refresh_branch(name, self.session, self.context)
-// An id prefix needs no hub.
-&& self.session.leaf.queries.resolve_id(name).is_err()
+            && let Err(error) = refresh_branch(name, self.session, self.context)
+            && self.session.leaf.queries.resolve_id(name).is_err()
         {
+            // `name` is not an id prefix, which would need no hub.
             return Err(error);
         }
         let revision = self.queries.resolve_revision(name)?;
@@ -185,7 +185,7 @@ impl Resolver<'_> {
         } else if name.starts_with("origin/") {
             "there are no remote branches: leave out `origin/`"
         } else if name.contains("..") && !name.contains("../") {
-            "there are no ranges: `weir diff A B` compares two revisions"
+            "the only ranges are `weir log A..B` and `weir diff A...B`; `weir diff A B` compares two revisions"
         } else if !name.is_empty()
             && self
                 .context

@@ -21,7 +21,7 @@ pub(crate) struct CommitArguments {
     /// Commit on this branch, and stay on it
     #[arg(long, value_name = "NAME")]
     branch: Option<String>,
-    /// Wait until two hubs have acknowledged the commit
+    /// Wait until two hubs have acknowledged the commit, and land it if its branch is protected or it resolves a `land`
     #[arg(long)]
     push: bool,
     /// List what would be committed, and store nothing

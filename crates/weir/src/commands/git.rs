@@ -33,7 +33,7 @@ pub(crate) struct ImportArguments {
     /// Import the git branch NAME as `main`
     #[arg(long, value_name = "NAME")]
     main_branch: Option<String>,
-    /// Wait until the import is acknowledged
+    /// Wait until the import is acknowledged, and land what it adds to protected branches
     #[arg(long)]
     push: bool,
 }

@@ -15,7 +15,7 @@ pub(crate) struct MergeArguments {
     /// Ids, unique id prefixes or branches; a full id is waited for
     #[arg(value_name = "REV", required_unless_present_any = ["all_heads", "abort"])]
     revisions: Vec<String>,
-    /// Merge every open head of the current branch
+    /// Merge every open head of the current branch; of a protected branch, only its tip
     #[arg(long)]
     all_heads: bool,
     #[command(flatten)]
@@ -23,7 +23,7 @@ pub(crate) struct MergeArguments {
     /// Leave the result in the working tree for `commit`
     #[arg(long, conflicts_with = "message")]
     no_commit: bool,
-    /// Wait until two hubs have acknowledged the merge
+    /// Wait until two hubs have acknowledged the merge, and land it if its branch is protected
     #[arg(long, conflicts_with = "no_commit")]
     push: bool,
     /// Abandon the merge in progress and restore the files that it changed

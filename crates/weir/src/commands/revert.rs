@@ -16,7 +16,7 @@ pub(crate) struct RevertArguments {
     revision: String,
     #[command(flatten)]
     message: MessageOption,
-    /// Wait until two hubs have acknowledged the revert
+    /// Wait until two hubs have acknowledged the revert, and land it if its branch is protected
     #[arg(long)]
     push: bool,
 }
@@ -44,7 +44,7 @@ pub(crate) struct CherryPickArguments {
     revision: String,
     #[command(flatten)]
     message: MessageOption,
-    /// Wait until two hubs have acknowledged the commit
+    /// Wait until two hubs have acknowledged the commit, and land it if its branch is protected
     #[arg(long)]
     push: bool,
 }
