@@ -64,6 +64,19 @@ fn prepare_merge_bases(
     Ok(())
 }
 
+/// Returns the merge bases of `heads`, from the hub if this leaf lacks the history.
+pub(super) fn find_or_fetch_merge_bases(
+    heads: [Id; 2],
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Vec<Id>> {
+    let history = session.leaf.queries.history();
+    match history.find_merge_bases(heads[0], heads[1]) {
+        Err(HistoryError::HistoryMissing { .. }) => fetch_merge_bases(heads, session, context),
+        result => Ok(result?),
+    }
+}
+
 /// Asks the hub for the merge bases of `heads`, and fetches them.
 pub(super) fn fetch_merge_bases(
     heads: [Id; 2],

@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
-use weir_history::HistoryError;
 
-use super::history::fetch_merge_bases;
+use super::history::find_or_fetch_merge_bases;
 use super::revision::{CURRENT_REVISION, resolve_revision};
 use super::{Access, Operation};
 use crate::{ApiError, ApiResult, Context, ErrorCode, Queries, Session};
@@ -48,10 +47,7 @@ pub(super) fn find_merge_base(
     context: &Context,
 ) -> ApiResult<MergeBaseResult> {
     let history = session.leaf.queries.history();
-    let bases = match history.find_merge_bases(heads[0], heads[1]) {
-        Err(HistoryError::HistoryMissing { .. }) => fetch_merge_bases(heads, session, context)?,
-        result => result?,
-    };
+    let bases = find_or_fetch_merge_bases(heads, session, context)?;
     let mut newest = None;
     for &id in &bases {
         newest = newest.max(Some((
