@@ -23,8 +23,9 @@ const MARKERS: [(u8, &[u8]); 4] = [
 const PLACEHOLDER_PREFIX: &str = "(the merge bases conflict here: ";
 
 /// Returns whether `line` starts or ends a conflict, or starts its base section. The separator `=======` is not
-/// included, since it also underlines headings.
+/// included, since it also underlines headings. `line` may be indented, as an editor or a formatter leaves it.
 pub fn is_conflict_marker(line: &[u8]) -> bool {
+    let line = line.trim_ascii_start();
     !line.starts_with(b"=") && get_marker_length(line) >= MIN_MARKER_LENGTH
 }
 

@@ -6,20 +6,21 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MIN_ID_PREFIX_LENGTH;
 use weir_format::{FormatError, Id, validate_branch};
-use weir_history::HistoryError;
 use weir_node::{Connectivity, LEAF_DIRECTORY};
 use weir_os::files::allow_absence;
 
-use super::history::fetch_merge_bases;
+use super::history::find_or_fetch_merge_bases;
 use super::revision::{CURRENT_REVISION, split_ancestor_suffix};
 use super::{Access, DEFAULT_BRANCH, Operation};
-use crate::text::escape_text;
+use crate::text::{escape_text, format_count};
 use crate::{ApiError, ApiResult, BranchList, Context, ErrorCode, PathContext, Session};
 
 /// The file, in a tree's `.weir`, with the latest branch names that the tree has chosen, which it may
 /// use again. It is not synced: losing a name only causes a refusal.
 const OWN_BRANCHES_FILE: &str = "own-branches";
 const OWN_BRANCH_COUNT: usize = 64;
+/// The most heads in an error's message. Its `candidates` field has all of them.
+const LISTED_HEAD_COUNT: usize = 10;
 
 /// Lists the protected branches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -127,6 +128,48 @@ pub(super) fn check_branch_choice(
     fs::write(&path, lines.concat()).with_path(&path)
 }
 
+/// Fails if the tree chose the name `branch` itself, and one of `heads` did not fork from the tree's work on that
+/// branch. Another tree has then chosen the same name before either could see the other's commit.
+pub(super) fn check_heads_are_related(
+    branch: &str,
+    heads: impl Iterator<Item = Id>,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    let (_, own_branches) = read_own_branches(session)?;
+    if !own_branches.lines().any(|name| name == branch) {
+        return Ok(());
+    }
+    let current_id = session.get_current_id(context)?;
+    let history = session.leaf.queries.history();
+    let mut unrelated_heads = Vec::new();
+    for head in heads {
+        let mut is_related = false;
+        if let Some(id) = current_id {
+            // Older common ancestors do not count: they may be a landed task that had the same name.
+            for base in find_or_fetch_merge_bases([id, head], session, context)? {
+                is_related |= history.read_manifest(base)?.header().branch == branch;
+            }
+        }
+        if !is_related {
+            unrelated_heads.push(head);
+        }
+    }
+    if unrelated_heads.is_empty() {
+        return Ok(());
+    }
+    let listed_heads = unrelated_heads.iter().take(LISTED_HEAD_COUNT);
+    let ids: Vec<_> = listed_heads.map(|id| format!("{id:.12}")).collect();
+    let message = format!(
+        "the branch {branch:?} has {} that did not fork from this working tree's commits on it: {}",
+        format_count(unrelated_heads.len(), "head"),
+        ids.join(", ")
+    );
+    Err(ApiError::new(ErrorCode::InvalidState, message)
+        .with_hint("another agent may have chosen the same name; to merge its work anyway, run `weir merge ID`")
+        .with_detail("candidates", unrelated_heads))
+}
+
 /// Forgets that the tree chose the branch of `head_id`, which it has landed or closed, unless that branch has another
 /// open head. Any agent may choose the name next.
 pub(super) fn release_branch_name(head_id: Id, session: &Session) -> ApiResult<()> {
@@ -194,17 +237,7 @@ fn check_branch_is_free(
 }
 
 fn is_ancestor(ancestor: Id, id: Id, session: &Session, context: &Context) -> ApiResult<bool> {
-    let bases = match session
-        .leaf
-        .queries
-        .history()
-        .find_merge_bases(ancestor, id)
-    {
-        Err(HistoryError::HistoryMissing { .. }) => {
-            fetch_merge_bases([ancestor, id], session, context)?
-        }
-        result => result?,
-    };
+    let bases = find_or_fetch_merge_bases([ancestor, id], session, context)?;
     Ok(bases == [ancestor])
 }
 
@@ -218,6 +251,13 @@ pub(super) fn check_branch_name(branch: &str, session: &Session) -> ApiResult<()
 }
 
 fn check_new_name(branch: &str) -> ApiResult<()> {
+    if let Some(credential) = weir_worktree::find_credential(branch) {
+        return Err(ApiError::new(
+            ErrorCode::CredentialsFound,
+            format!("the branch name has {credential}"),
+        )
+        .with_hint("every commit is replicated permanently; choose another name"));
+    }
     let reason = if branch == CURRENT_REVISION {
         "as a revision it means a manifest, not a branch"
     } else if split_ancestor_suffix(branch).0 != branch {

@@ -10,6 +10,7 @@ use weir_worktree::{MergeCommit, MergeRequest};
 use super::branch::{check_branch_name, release_branch_name};
 use super::checkout::update_tree;
 use super::history::merge_with_history;
+use super::landing_message::{find_landing_message, save_landing_message};
 use super::merge::build_conflict_error;
 use super::outcome::CommitResult;
 use super::revision::require_current_id;
@@ -70,6 +71,9 @@ impl Operation for LandRequest {
         if let Some(merge) = &state.merge
             && state.landing_branch.as_deref() == Some(branch)
         {
+            if self.message.is_some() {
+                save_landing_message(&merge.parents, branch, self.message.as_deref(), session)?;
+            }
             return Err(build_conflict_error(&merge.conflicts, true));
         }
         require_clean_tree(
@@ -154,6 +158,9 @@ pub(super) fn land_or_merge(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Landing> {
+    if request.message.is_none() {
+        request.message = find_landing_message(request.source, &request.branch, session)?;
+    }
     loop {
         let outcome = session
             .leaf
@@ -192,6 +199,8 @@ pub(super) fn land_or_merge(
         };
         let outcome = merge_with_history(merge, session, context)?;
         if !outcome.conflicts.is_empty() {
+            let message = request.message.as_deref();
+            save_landing_message(&[request.source, tip], &request.branch, message, session)?;
             return Err(build_conflict_error(&outcome.conflicts, true));
         }
         if outcome.id == request.source {

@@ -7,6 +7,7 @@ use weir_format::Id;
 use weir_history::Conflict;
 use weir_worktree::{MergeCommit, MergeOutcome};
 
+use super::branch::check_heads_are_related;
 use super::head_selection::select_heads;
 use super::history::merge_with_history;
 use super::outcome::{CommitOutcome, CommitResult};
@@ -29,7 +30,7 @@ pub struct MergeRequest {
     /// The revisions to merge. A full id is waited for.
     #[serde(default)]
     pub revisions: Vec<String>,
-    /// Whether to merge every open head of the current branch.
+    /// Whether to merge the current branch's tip or, if it has none, its open heads.
     #[serde(default)]
     pub all_heads: bool,
     /// The commit message. It has a default.
@@ -106,9 +107,14 @@ impl Operation for MergeRequest {
         let mut keep_all_parents = false;
         if self.all_heads {
             let branch = session.get_tree_state(context)?.branch;
-            others.extend(select_heads(&branch, session, context)?);
+            let heads = select_heads(&branch, session, context)?;
             // A head is retired only by a child, even if it is an ancestor already. A tip needs no child.
             keep_all_parents = session.leaf.queries.find_tip(&branch)?.is_none();
+            if keep_all_parents && !session.leaf.is_protected(&branch, context)? {
+                let unnamed_heads = heads.iter().copied().filter(|id| !others.contains(id));
+                check_heads_are_related(&branch, unnamed_heads, session, context)?;
+            }
+            others.extend(heads);
         }
         let start_time = Instant::now();
         let previous_id = session.get_current_id(context)?;

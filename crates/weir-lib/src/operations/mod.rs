@@ -15,6 +15,7 @@ mod head_selection;
 pub mod heads;
 mod history;
 pub mod land;
+mod landing_message;
 pub mod log;
 pub mod merge;
 pub mod merge_base;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path};
 use weir_protocol::{LandingOutcome, LandingRequest};
 
+use super::landing_message::find_landing_message;
 use super::record::OperationRecord;
 use super::unlanded::{UnlandedCommit, UnlandedSet};
 use super::{Access, Operation};
@@ -115,7 +116,7 @@ pub(super) fn land_pushed_commit(
     let request = LandingRequest {
         source,
         branch: branch.clone(),
-        message: None,
+        message: find_landing_message(source, &branch, session)?,
         requested_by: None,
     };
     let result = session.leaf.land(request, WithoutMajority::Fail, context);

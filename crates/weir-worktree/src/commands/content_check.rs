@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use weir_format::{FileState, Id};
 use weir_history::History;
 
-use crate::credentials::CredentialScanner;
+use crate::credentials::{CredentialScanner, find_credential};
 use crate::disk::{DirectoryCursor, FileStat, Timestamp, hash_path, open_file};
 use crate::error::IoContext;
 use crate::flush::UnsyncedFiles;
@@ -100,6 +100,9 @@ impl<'a> ContentChecker<'a> {
         if self.allowed.contains(path) {
             return Ok((None, None));
         }
+        if self.has_credential_in_new_path(path)? {
+            return Ok((None, Some(Problem::Credential("a credential in its name"))));
+        }
         let Some(mut file) = open_file(cursor, path)? else {
             return Ok((None, None));
         };
@@ -120,6 +123,21 @@ impl<'a> ContentChecker<'a> {
                 .map(Problem::Credential)
         };
         Ok((Some(file.stat), problem))
+    }
+
+    /// Returns whether `path` itself contains a credential, and no parent of the commit has that path.
+    fn has_credential_in_new_path(&self, path: &[u8]) -> Result<bool> {
+        if find_credential(&String::from_utf8_lossy(path)).is_none()
+            || self.index.get_file(path).is_some()
+        {
+            return Ok(false);
+        }
+        for &parent in self.merge_parents {
+            if self.history.load_tree(parent)?.find_file(path).is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The first call takes time for each unsynced file, and most commits need none.

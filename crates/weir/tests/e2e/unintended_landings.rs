@@ -230,3 +230,130 @@ fn heads_never_lists_a_commit_that_has_just_landed_as_a_fork() {
         );
     }
 }
+
+#[test]
+fn all_heads_refuses_the_work_of_an_agent_that_chose_the_same_name_concurrently() {
+    for options in [&[][..], &["--branch", "main", "--depth", "1"]] {
+        let cluster = Cluster::start(2);
+        let founder = start_repository(&cluster);
+        land_task(&founder, "fix", "config", "an earlier task of that name\n");
+        let agent = cluster.clone_agent("agent", options);
+        for tree in [&founder, &agent] {
+            tree.run_json(&["checkout", "main", "--new-branch", "fix"]);
+        }
+        let draft_id = commit_file(&founder, "draft", &["--push"]);
+        agent.run_json(&["pull"]);
+        // The first refusal precedes the agent's first commit.
+        for path in ["first", "second"] {
+            let outcome = agent.try_json(&["merge", "--all-heads"]);
+            let error = outcome.expect_error(1, "invalid_state");
+            assert_eq!(error["candidates"], json!([draft_id]));
+            assert!(get_string(&error, "hint").contains("`weir merge ID`"));
+            commit_file(&agent, path, &["--push"]);
+        }
+        agent.run_json(&["land", "--no-checkout"]);
+        assert_eq!(list_main_files(&founder), ["config", "first", "second"]);
+        agent.run_json(&["merge", &draft_id]);
+        commit_file(&founder, "shared", &["--push"]);
+        agent.run_json(&["pull"]);
+        agent.run_json(&["merge", "--all-heads"]);
+        assert_eq!(agent.read_file("shared"), "shared");
+    }
+}
+
+#[test]
+fn the_message_of_land_is_kept_across_its_conflicts() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    let read_tip_message = || {
+        founder.run_json(&["pull"]);
+        let log = founder.run_json(&["log", "main", "--limit", "1"]);
+        get_string(&log["manifests"][0], "message")
+    };
+    for command in ["commit", "push", "land"] {
+        commit_task(&agent, command, "config", &format!("ours {command}\n"));
+        land_task(&founder, &format!("other-{command}"), "config", command);
+        let message = format!("Finished by {command}");
+        agent
+            .try_json(&["land", "-m", &message])
+            .expect_error(3, "merge_conflict");
+        agent.write_file("config", "resolved\n");
+        if command == "commit" {
+            land_task(&founder, "later", "config", "a second conflict\n");
+            agent
+                .try_json(&["commit", "--push"])
+                .expect_error(3, "merge_conflict");
+            agent.write_file("config", "resolved again\n");
+            agent.run_json(&["commit", "--push"]);
+        } else {
+            agent.run_json(&["commit"]);
+            agent.run_json(&[command]);
+        }
+        assert_eq!(read_tip_message(), message);
+    }
+    land_task(&agent, "next", "config", "next\n");
+    assert!(!read_tip_message().contains("Finished"));
+}
+
+#[test]
+fn indenting_conflict_markers_does_not_resolve_them() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    // The merge removes this example, whose markers must not be counted for those of the conflict.
+    let example = "  <<<<<<< ours\n  ||||||| base\n  >>>>>>> theirs\n";
+    land_task(
+        &founder,
+        "example",
+        "config",
+        &format!("{example}a\nb\nbase\n"),
+    );
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_task(&agent, "task", "config", &format!("{example}a\nb\nagent\n"));
+    land_task(&founder, "other", "config", "a\nb\nfounder\n");
+    agent.try_json(&["land"]).expect_error(3, "merge_conflict");
+    let conflicted = agent.read_file("config");
+    for indentation in ["", "    ", "\t"] {
+        let lines = conflicted.split_inclusive('\n');
+        let content: String = lines.flat_map(|line| [indentation, line]).collect();
+        agent.write_file("config", content);
+        agent
+            .try_json(&["commit"])
+            .expect_error(3, "merge_conflict");
+    }
+    agent.write_file("config", format!("{example}  Heading\n  =======\n"));
+    agent.run_json(&["commit"]);
+}
+
+#[test]
+fn a_new_branch_or_file_name_with_a_credential_is_refused() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    let name = format!("use-{}", cluster.read_client_setting("token"));
+    let expect_refusal = |arguments: &[&str]| {
+        agent
+            .try_json(arguments)
+            .expect_error(1, "credentials_found");
+    };
+    let task_id = commit_task(&agent, "task", "config", "task\n");
+    agent.run_json(&["checkout", "main", "--new-branch", "names"]);
+    agent.write_file("file", "content\n");
+    expect_refusal(&["checkout", "--new-branch", &name]);
+    expect_refusal(&["commit", "-m", "Add", "--branch", &name]);
+
+    let path = agent.directory.join(&name);
+    std::os::unix::fs::symlink("file", &path).unwrap();
+    expect_refusal(&["commit", "-m", "Add"]);
+    std::fs::remove_file(path).unwrap();
+    agent.write_file(&name, "");
+    expect_refusal(&["commit", "-m", "Add"]);
+    expect_refusal(&["commit", "-m", "Add", "--dry-run"]);
+
+    // A path that a parent has is replicated already.
+    agent.run_json(&["commit", "-m", "Add", "--allow", &name]);
+    agent.write_file(&name, "edited\n");
+    agent.run_json(&["commit", "-m", "Edit"]);
+    agent.run_json(&["checkout", &task_id]);
+    agent.run_json(&["merge", "names", "--no-commit"]);
+    agent.run_json(&["commit"]);
+}
