@@ -436,3 +436,33 @@ fn an_ancestor_that_a_hub_lacked_is_requested_again_by_a_widening() {
     );
     assert_eq!(list_visible(&cluster), line.into_iter().collect());
 }
+
+#[test]
+fn a_widening_fetches_the_history_of_a_head_that_the_leaf_writes_meanwhile() {
+    // The delays cover the listing of the head and its fetch.
+    for delay_step in 0..16 {
+        let mut cluster = Cluster::start(2);
+        let mut ids = push_line(&mut cluster, "base", None, None, 3);
+        let head = [make_manifest("topic", &ids[2..], None, &[])];
+        cluster.push_to_hub("hub-b", &head).unwrap();
+        start_scoped_leaf(&mut cluster, &make_scope(&["base"], Some(1), &[]));
+        pull(&mut cluster);
+        assert_eq!(list_visible(&cluster), BTreeSet::from([ids[2]]));
+
+        let scope = make_scope(&["topic"], None, &[]);
+        let request_id = cluster.begin_request("scoped", Request::WidenScope { scope });
+        let delay = seconds(0.0005) * delay_step;
+        cluster.run_for(delay);
+        cluster.write("scoped", &head);
+        assert_eq!(
+            cluster.wait_for_reply("scoped", request_id),
+            Ok(Response::Done)
+        );
+        ids.push(head[0].id);
+        assert_eq!(
+            list_visible(&cluster),
+            ids.into_iter().collect(),
+            "the head was written after {delay:?}"
+        );
+    }
+}

@@ -121,6 +121,19 @@ impl Closure {
 
     pub(crate) fn handle_visible(&mut self, id: Id) {
         self.incomplete.remove(&id);
+        self.handle_stored(Reference::manifest(id));
+    }
+
+    /// Stops retrying `reference`. A target that is still in `absent` was stored by a local write instead of
+    /// a fetch, so it is examined again for its ancestors. Such a write needs no record to be a head.
+    fn handle_stored(&mut self, reference: Reference) {
+        self.retries.remove(&reference);
+        if reference.kind == Kind::Manifest
+            && let Some(mut target) = self.absent.remove(&reference.id)
+        {
+            target.is_head = false;
+            self.add_target(reference.id, target);
+        }
     }
 
     pub(crate) fn list_incomplete(&self) -> impl Iterator<Item = Id> + '_ {
@@ -245,6 +258,9 @@ impl Closure {
         }
         self.prefetched.clear();
         self.retry_absent(replica);
+        if self.has_unexamined_targets() {
+            replica.wake_at(replica.now);
+        }
 
         if self.ancestor_request_id.is_none() && !self.ancestor_roots.is_empty() {
             let (request_id, mut roots) = (
@@ -371,7 +387,7 @@ impl Closure {
                     .list_awaited_manifests()
                     .any(|awaited| awaited == id);
             if !replica.needs_artifact(reference) {
-                self.retries.remove(&reference);
+                self.handle_stored(reference);
             } else if kind == Kind::Manifest && !is_awaited {
                 // If a deferred manifest needs it, healing goes on asking.
                 self.abandon_target(id);
@@ -401,7 +417,7 @@ impl Closure {
         let mut absent_ids = Vec::new();
         for reference in self.requests.finish_fetch(number, searched_count) {
             if !replica.needs_artifact(reference) {
-                self.retries.remove(&reference);
+                self.handle_stored(reference);
                 continue;
             }
             let (attempt_count, retry_time) = self.retries.entry(reference).or_default();
