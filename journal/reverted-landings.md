@@ -17,3 +17,9 @@ The mainline index already knows which landing brought in each base. The check r
 of that landing has changed since. It does not notice a revert of only part of a landing.
 
 A source that merges the tip first is not refused: its agent then has the tree that will land.
+
+## False refusals
+
+The first version ran an ordinary merge as its trial revert. With `merge=union`, a later line beside the landed one made that merge change nothing, so unreverted work was refused.
+The simulator, which has no union file, also saw nine false refusals in 220,000 seeds. The trial now compares each path by itself, without attributes or renames, and a source
+that has undone the work too is not refused. We made both changes together. The check now misses a revert that a rename followed.

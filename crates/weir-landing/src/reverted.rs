@@ -3,7 +3,7 @@
 //! That work is in the merge base, so the merge would take only what the source added to it.
 
 use weir_format::Id;
-use weir_history::{History, MergeCache, PathMergeRequest, Tree};
+use weir_history::{History, MergeCache, Tree};
 use weir_protocol::RefusalReason;
 
 use crate::error::LandingError;
@@ -17,7 +17,7 @@ pub(crate) fn refuse_reverted_work(
     tip: &Tree,
     branch: &str,
     divergence: &Divergence,
-    cache: &mut MergeCache,
+    _cache: &mut MergeCache,
 ) -> Result<(), LandingError> {
     let source = &divergence.commits[0];
     for (&base, &landing) in divergence.bases.iter().zip(&divergence.base_landings) {
@@ -30,7 +30,10 @@ pub(crate) fn refuse_reverted_work(
                 _ => continue,
             }
         }
-        if is_reverted(history, tip, landing, cache)? {
+        // A source that has undone the work too does not depend on it.
+        if is_reverted(history, tip, landing)?
+            && !is_reverted(history, &history.load_tree(source.id)?, landing)?
+        {
             let message = format!(
                 "{source:.12} continues work that landed as {landing:.12} and was reverted; to restore it, run `weir checkout {branch} --new-branch NAME && weir cherry-pick {landing} && weir merge {source}`",
                 source = source.id
@@ -41,13 +44,8 @@ pub(crate) fn refuse_reverted_work(
     Ok(())
 }
 
-/// Returns whether `landing` made changes, and `tip` has none of them.
-fn is_reverted(
-    history: &History,
-    tip: &Tree,
-    landing: Id,
-    cache: &mut MergeCache,
-) -> Result<bool, LandingError> {
+/// Returns whether `landing` made changes, and `tree` has none of them.
+fn is_reverted(history: &History, tree: &Tree, landing: Id) -> Result<bool, LandingError> {
     let parent = history.find_first_parent(history.read_manifest(landing)?.header())?;
     let old_tree = history.load_tree(parent)?;
     let changes = old_tree.diff(&history.load_tree(landing)?);
@@ -55,19 +53,14 @@ fn is_reverted(
     if changes.is_empty()
         || changes
             .iter()
-            .any(|change| tip.find_file(&change.path) == change.new)
+            .any(|change| tree.find_file(&change.path) == change.new)
     {
         return Ok(false);
     }
-    let revert = history
-        .merge_paths(
-            PathMergeRequest {
-                bases: &[landing],
-                tip,
-                source: &old_tree,
-            },
-            cache,
-        )?
-        .tree;
-    Ok(revert.changes.is_empty() && revert.conflicts.is_empty())
+    for change in &changes {
+        if !history.is_change_undone(change, tree)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

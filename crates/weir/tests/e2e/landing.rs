@@ -299,3 +299,22 @@ fn two_of_five_hubs_hand_off_but_neither_land_nor_confirm() {
     });
     assert_eq!(list_main_files(&agent), ["config", "direct", "task"]);
 }
+
+#[test]
+fn a_later_line_in_a_union_file_is_not_taken_for_a_revert() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    land_task(
+        &agent,
+        "attributes",
+        ".gitattributes",
+        "config merge=union\n",
+    );
+    land_task(&agent, "first", "config", "base\nfirst\n");
+    land_task(&agent, "second", "config", "base\nfirst\nsecond\n");
+    agent.run_json(&["checkout", "first"]);
+    agent.write_file("more", "content");
+    agent.commit_and_push("Continue");
+    agent.run_json(&["land"]);
+    assert_eq!(agent.read_file("config"), "base\nfirst\nsecond\n");
+}
