@@ -274,6 +274,10 @@ impl BranchClient {
 
     /// Stores the records whose tips have become visible, and returns those that are newly shown.
     pub(super) fn advance_tips(&mut self, replica: &mut Replica) -> Vec<BranchRecord> {
+        // An awaited record may have arrived after a newer one, whose tip the leaf does not fetch.
+        for record in self.waiters.values().flat_map(|waiter| &waiter.records) {
+            self.tips.offer(record.clone());
+        }
         self.tips.advance(replica)
     }
 
