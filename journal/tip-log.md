@@ -53,6 +53,17 @@ No configuration may have one voter, so a group cannot start from one hub and gr
 - We first abandoned an uncommitted group as soon as any founding voter was lost. One schedule of 12,000 then discarded a log that the group still needed. Now a majority must be lost.
 - We first asked only members. Two of 300 schedules confirmed a stale tip, with a second group beside the first. Draining hubs now report too.
 
+A hub takes a new id for each start of a coordinator, so that it is a founding voter of one group at most. That rule discarded ids that a group still needed, and about 1 in 2,500 simulator
+runs with rollbacks asked for a rebuild after one rollback. A renewed id looks like a lost disk, so the rollback was the second loss. There were two causes:
+
+| Trace | Rule now |
+|---|---|
+| A hub consents and is paused. The coordinator commits with the third hub, is rolled back, and asks again with a new nonce. Only a restarted hub waited for its peers before it renewed, and it accepted reports from before the group | A hub that has consented renews its id only once every peer has answered a probe sent after the new request, and none has a log |
+| A hub consents and restarts. It has forgotten the nonce, so it renews its id for the same coordinator, which meanwhile forms the group with the first consent | The nonce is stored with the id, and the hub repeats its consent. One nonce forms one group at most, and a loaded id still needs a lower bound |
+
+Fresh reports alone would not repair the second trace, because no hub has a log yet. We did not try deriving the id from the nonce: an emptied disk would get its old id back without a bound.
+The cost is a further round of probes, between all members, if the coordinator restarts while a group forms. With both rules, 10,000 rollback runs, 3,000 data-loss runs and the 12,000 schedules pass.
+
 ## Changing voters
 
 A voter counted as reachable for a second after its last message. An end-to-end test cut one hub off and removed another at once, and the leader left a group of itself and the absent hub.

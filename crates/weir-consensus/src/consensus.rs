@@ -84,7 +84,7 @@ impl Consensus {
                 "{LOG_FILE_NAME} is unusable, so this hub joins under a new Raft id: {error}"
             ))),
             LoadedLog::Valid(log) => {
-                consensus.joiner.load_id(log.raft_id);
+                consensus.joiner.load_id(&log);
                 if log.epoch != NO_EPOCH {
                     consensus.start_follower(*log);
                 }

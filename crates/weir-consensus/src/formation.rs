@@ -2,7 +2,8 @@
 //!
 //! The member with the lowest name is the coordinator. It forms a group once every member has consented, which a hub
 //! does only while it has no log. A hub takes a new Raft id whenever it consents to another coordinator or to another
-//! start of one, so it can be a founding voter only of the last group to which it consented.
+//! start of one, so it can be a founding voter only of the last group to which it consented. It keeps its id across its
+//! own restart, and until every peer has reported that the previous consent led to no group.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -9,9 +9,9 @@ use crate::message::{Consent, LogSummary, Report};
 use crate::replica::{BoundState, Environment};
 use crate::reports::Reports;
 use crate::state::{RaftId, ReplicatedState};
-use crate::{Host, Output};
+use crate::{Host, Output, Time};
 
-/// The epoch of a log that holds nothing but a Raft id.
+/// The epoch of a log that holds nothing but a Raft id and, as its vote, the nonce of a coordinator.
 pub(crate) const NO_EPOCH: u64 = 0;
 
 /// The origin and durability of the Raft id.
@@ -37,8 +37,10 @@ pub(crate) struct Joiner {
     pub(crate) is_restored: bool,
     /// The newest epoch of a record in the hub's store, as of its last poll without a log.
     pub(crate) stored_epoch: u64,
-    /// The nonce of the coordinator to which the hub last consented.
+    /// The nonce of the coordinator for which the hub took `raft_id`. One nonce forms at most one group.
     coordinator_nonce: Option<u64>,
+    /// Another nonce that asks for consent, and the time of its first probe.
+    pending_request: Option<(u64, Time)>,
 }
 
 impl Joiner {
@@ -52,6 +54,7 @@ impl Joiner {
             is_restored: false,
             stored_epoch: NO_EPOCH,
             coordinator_nonce: None,
+            pending_request: None,
         }
     }
 
@@ -72,9 +75,12 @@ impl Joiner {
         }
     }
 
-    pub(crate) fn load_id(&mut self, raft_id: RaftId) {
-        self.raft_id = raft_id;
+    pub(crate) fn load_id(&mut self, log: &Log) {
+        self.raft_id = log.raft_id;
         self.id_state = IdState::Loaded;
+        if log.epoch == NO_EPOCH {
+            self.coordinator_nonce = Some(log.hard_state.vote);
+        }
     }
 
     pub(crate) fn generate_nonce(&mut self) -> u64 {
@@ -90,6 +96,8 @@ impl Joiner {
     fn renew_id(&mut self, reports: &mut Reports) {
         self.raft_id = self.random.random_range(1..=RaftId::MAX);
         self.id_state = IdState::New;
+        self.coordinator_nonce = None;
+        self.pending_request = None;
         *reports = Reports::new(self.generate_nonce());
     }
 
@@ -100,6 +108,7 @@ impl Joiner {
     }
 
     /// Takes a Raft id for the coordinator whose probes have `nonce`, and returns whether it is ready.
+    /// The caller has checked that `reports` show no group to join.
     pub(crate) fn prepare_consent(
         &mut self,
         environment: &Environment,
@@ -107,22 +116,41 @@ impl Joiner {
         nonce: u64,
     ) -> bool {
         if self.coordinator_nonce != Some(nonce) {
-            // A loaded id may be that of a voter, in a group that a silent hub knows.
-            let is_silent =
-                |peer: &String| *peer != environment.options.name && reports.get(peer).is_none();
-            if self.id_state == IdState::Loaded
-                && environment.membership.list_peers().any(is_silent)
+            // The current id may be a founding voter's, and a new one would count as a lost disk in that group.
+            if self.coordinator_nonce.is_some()
+                && !self.check_peer_reports(environment, reports, nonce)
             {
                 return false;
             }
-            self.coordinator_nonce = Some(nonce);
             self.renew_id(reports);
+            self.coordinator_nonce = Some(nonce);
             // The file of an abandoned log or of a restore must stay until the group has formed.
             if self.abandoned.abandoned_epoch == NO_EPOCH && !self.is_restored {
                 self.id_state = IdState::Unstored;
             }
         }
-        self.id_state == IdState::New
+        matches!(self.id_state, IdState::New | IdState::Loaded)
+    }
+
+    /// Returns whether every peer has answered a probe that this hub sent after the first request with `nonce`.
+    /// An earlier report may predate the group of the previous coordinator.
+    fn check_peer_reports(
+        &mut self,
+        environment: &Environment,
+        reports: &Reports,
+        nonce: u64,
+    ) -> bool {
+        let request_time = match self.pending_request {
+            Some((pending_nonce, time)) if pending_nonce == nonce => time,
+            _ => environment.now,
+        };
+        self.pending_request = Some((nonce, request_time));
+        environment.membership.list_peers().all(|peer| {
+            *peer == environment.options.name
+                || reports
+                    .get(peer)
+                    .is_some_and(|report| report.probe_time > request_time)
+        })
     }
 
     pub(crate) fn make_report(
@@ -156,7 +184,10 @@ impl Joiner {
     ) {
         if self.id_state == IdState::Unstored && writer.can_start_flush(environment.now) {
             self.id_state = IdState::Storing;
-            let log = Log::new(NO_EPOCH, self.raft_id, ReplicatedState::default());
+            let mut log = Log::new(NO_EPOCH, self.raft_id, ReplicatedState::default());
+            log.hard_state.vote = self
+                .coordinator_nonce
+                .expect("an id is stored only for a consent");
             let Environment { now, options, .. } = environment;
             outputs.push(Output::Flush(writer.start_flush(
                 *now,

@@ -25,6 +25,64 @@ fn test_founding_voter_that_restarts_before_it_has_the_log_still_votes() {
 }
 
 #[test]
+fn test_founding_voter_keeps_its_id_when_the_coordinator_is_rolled_back() {
+    for is_restarted in [false, true] {
+        let mut cluster = Cluster::start_hubs("abc", 0);
+        let image = cluster.copy_disk('a');
+        cluster.run_ticks("ab", 10);
+        if is_restarted {
+            cluster.restart_hub('b');
+        }
+        // `b` holds a report without a log from each peer, and is paused before the group forms.
+        cluster.deliver_within("ab");
+        cluster.deliver_within("bc");
+        cluster.assert_progress("ac");
+        let epoch = cluster.get_status('c').epoch;
+        cluster.network.clear();
+        cluster.restore_hub('a', &image);
+        cluster.restart_hub('c');
+        cluster.run_ticks("ab", 20);
+        cluster.assert_progress("abc");
+        assert_eq!(cluster.get_status('b').epoch, epoch);
+    }
+}
+
+#[test]
+fn test_restarted_hub_keeps_its_id_for_the_same_coordinator() {
+    let mut cluster = Cluster::start_hubs("abc", 0);
+    let image = cluster.copy_disk('a');
+    cluster.run_ticks("ab", 10);
+    cluster.restart_hub('b');
+    // `b` answers further requests and gets every peer's report, but `a` receives only its first consent.
+    for _ in 0..20 {
+        cluster.advance_clock('a', TICK);
+        cluster.advance_clock('b', TICK);
+        cluster.deliver_matching(|packet| {
+            packet.to == 'b' || (packet.from == 'b' && packet.kind == MessageKind::Probe)
+        });
+    }
+    cluster.assert_progress("ac");
+    let epoch = cluster.get_status('c').epoch;
+    cluster.network.clear();
+    cluster.restore_hub('a', &image);
+    cluster.assert_progress("abc");
+    assert_eq!(cluster.get_status('b').epoch, epoch);
+}
+
+#[test]
+fn test_group_forms_whichever_hubs_restart_between_two_consents() {
+    for restarted in ["a", "b", "ab", "bc", "abc"] {
+        let mut cluster = Cluster::start_hubs("abcd", 0);
+        cluster.run_ticks("abc", 10);
+        for name in restarted.chars() {
+            cluster.restart_hub(name);
+        }
+        cluster.assert_no_leader("abc");
+        cluster.assert_progress("abcd");
+    }
+}
+
+#[test]
 fn test_first_group_forms_only_once_every_member_has_reported() {
     let mut cluster = Cluster::start_hubs("abcdefg", 0);
     cluster.assert_no_leader("abcdef");
