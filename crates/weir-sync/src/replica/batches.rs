@@ -14,6 +14,10 @@ use crate::Time;
 const ENTRY_BYTES: usize = 160;
 /// Bulk batches are large and come in bursts, so they are freed after a pause of this length.
 const BULK_RETENTION: Duration = Duration::from_secs(5);
+/// A larger body is sent without a copy.
+const MAX_COPIED_BYTES: usize = 16 << 10;
+/// An upper bound of a batch's frame header, apart from the name in `pushed_by`.
+const MAX_HEADER_BYTES: usize = 32;
 
 /// The most recent batches of each lane, with their log positions.
 #[derive(Default)]
@@ -74,26 +78,40 @@ pub(crate) struct EncodedBatches {
 impl EncodedBatches {
     /// Returns the frames of `batches`. Small bodies are copied into one part, and large ones are shared.
     pub(super) fn encode(&mut self, batches: &[Batch]) -> &[Bytes] {
-        const MAX_COPIED_BYTES: usize = 16 << 10;
         let keys = batches.iter().map(|batch| (batch.origin, batch.sequence));
         if !keys.clone().eq(self.keys.iter().copied()) {
             self.keys = keys.collect();
             self.parts.clear();
-            let mut buffer = Vec::new();
-            for batch in batches {
-                write_batch_header(&mut buffer, batch);
-                if batch.body.len() <= MAX_COPIED_BYTES {
-                    buffer.extend_from_slice(&batch.body);
-                } else {
-                    self.parts
-                        .extend([std::mem::take(&mut buffer).into(), batch.body.clone()]);
+            for group in batches.split_inclusive(is_body_shared) {
+                let mut buffer = Vec::with_capacity(group.iter().map(estimate_copied_bytes).sum());
+                let mut shared_body = None;
+                for batch in group {
+                    write_batch_header(&mut buffer, batch);
+                    if is_body_shared(batch) {
+                        shared_body = Some(batch.body.clone());
+                    } else {
+                        buffer.extend_from_slice(&batch.body);
+                    }
                 }
-            }
-            if !buffer.is_empty() {
                 self.parts.push(buffer.into());
+                self.parts.extend(shared_body);
             }
         }
         &self.parts
+    }
+}
+
+fn is_body_shared(batch: &Batch) -> bool {
+    batch.body.len() > MAX_COPIED_BYTES
+}
+
+/// Returns the buffer capacity that the frame of `batch` needs. A buffer that grew would copy its bodies again.
+fn estimate_copied_bytes(batch: &Batch) -> usize {
+    let header_bytes = MAX_HEADER_BYTES + batch.pushed_by.as_deref().map_or(0, str::len);
+    if is_body_shared(batch) {
+        header_bytes
+    } else {
+        header_bytes + batch.body.len()
     }
 }
 
