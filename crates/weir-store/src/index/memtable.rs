@@ -35,8 +35,10 @@ impl Default for Memtable {
     fn default() -> Self {
         let create_entries = |table: Table| match table {
             Table::Timeline => Entries::Consecutive(Vec::new()),
-            _ if table.has_hash_keys() => Entries::Hashed(IndexMap::default()),
-            _ => Entries::Ordered(BTreeMap::new()),
+            Table::Artifacts | Table::Complete | Table::Scope => {
+                Entries::Hashed(IndexMap::default())
+            }
+            Table::Heads | Table::Batches | Table::Admins => Entries::Ordered(BTreeMap::new()),
         };
         Self {
             tables: Table::ALL.map(create_entries),
@@ -126,7 +128,7 @@ impl Memtable {
         }
     }
 
-    /// Iterates in key order. For a table with hash keys, this reads every entry.
+    /// Iterates in key order. For [`Entries::Hashed`], this reads every entry.
     pub(super) fn iterate_range(&self, table: Table, range: Range<&[u8]>) -> Source<'_> {
         match &self.tables[table as usize] {
             Entries::Hashed(map) => {
