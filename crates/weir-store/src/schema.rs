@@ -40,7 +40,7 @@ pub(crate) fn decode_numbers<const N: usize>(value: &[u8]) -> [u64; N] {
 }
 
 pub(crate) fn concatenate_key(parts: &[&[u8]]) -> Key {
-    let mut key = Key::new();
+    let mut key = Key::with_capacity(parts.iter().map(|part| part.len()).sum());
     for part in parts {
         key.extend_from_slice(part);
     }
@@ -216,8 +216,12 @@ pub(crate) const CLOSED_HEAD_PREFIX: &[u8] = &[0xfe];
 
 /// Sorts open heads before closed ones, and each kind by branch, then by descending time and id.
 pub(crate) fn make_head_key(info: &ManifestInfo) -> Key {
-    let prefix = if info.closed { CLOSED_HEAD_PREFIX } else { &[] };
-    concatenate_key(&[prefix, &make_open_head_key(info)])
+    let open_key = make_open_head_key(info);
+    if info.closed {
+        concatenate_key(&[CLOSED_HEAD_PREFIX, &open_key])
+    } else {
+        open_key
+    }
 }
 
 /// The key that the manifest would have as an open head. A branch name has no NUL.

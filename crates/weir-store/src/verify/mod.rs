@@ -127,7 +127,11 @@ impl VerifiedRecords {
         if parts.len() <= 1 {
             return parts.pop().unwrap_or_default();
         }
-        let mut result = Self::default();
+        let mut result = Self {
+            records: Vec::with_capacity(parts.iter().map(|part| part.records.len()).sum()),
+            artifacts: Vec::with_capacity(parts.iter().map(|part| part.artifacts.len()).sum()),
+            ..Self::default()
+        };
         let mut body = Vec::with_capacity(parts.iter().map(|part| part.body.len()).sum());
         for part in parts {
             body.extend_from_slice(&part.body);
