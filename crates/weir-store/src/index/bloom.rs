@@ -23,14 +23,8 @@ pub(super) fn insert_key(block: &mut [u8], key: &[u8]) {
     }
 }
 
-/// Tests every bit. About half are set, so the branch of an early exit would be mispredicted for most absent keys.
 pub(super) fn may_contain_key(block: &[u8], key: &[u8]) -> bool {
-    let mut are_all_set = true;
-    let block = &block[..BLOCK_BYTES];
-    for bit in iterate_bits(key) {
-        are_all_set &= block[bit / 8] & (1 << (bit % 8)) != 0;
-    }
-    are_all_set
+    iterate_bits(key).all(|bit| block[bit / 8] & (1 << (bit % 8)) != 0)
 }
 
 fn iterate_bits(key: &[u8]) -> impl Iterator<Item = usize> {

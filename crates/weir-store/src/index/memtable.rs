@@ -71,14 +71,6 @@ impl Memtable {
         }
     }
 
-    /// Loads the hash table's slots for `keys` into the CPU's cache. With no lock between the lookups, their cache
-    /// misses overlap.
-    pub(crate) fn prefetch_keys(&self, table: Table, keys: &[Key]) {
-        for key in keys {
-            std::hint::black_box(self.get(table, key));
-        }
-    }
-
     pub(crate) fn insert(&mut self, table: Table, key: Key, value: Value) {
         self.write_count += 1;
         match &mut self.tables[table as usize] {

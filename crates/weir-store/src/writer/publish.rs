@@ -32,12 +32,6 @@ pub(super) fn publish_frame(
     let are_in_layers = layers
         .contains_keys(Table::Artifacts, &keys)
         .map_err(|damage| store.discard_index(damage))?;
-    store
-        .shared
-        .state
-        .read()
-        .memtable
-        .prefetch_keys(Table::Artifacts, &keys);
     let mut publisher = Publisher {
         store,
         are_in_layers: are_in_layers.into_iter(),
