@@ -268,3 +268,40 @@ Six more pairs on a busy machine, with equal seeds and `--rates 16000,45000 --du
 | Saturation, thousands a second | 14.0, 17.3, 17.2, 17.0, 16.8, 17.0 | 17.7, 17.0, 17.2, 15.8, 17.0, 15.5 |
 
 These show no difference, but they could not show one of a few percent. If there is a cost, we have not found which change has it.
+
+## Winning back the cost of protected branches and `pushed_by`
+
+On a quiet machine, `small-push --hub-cores 12 --rates 16000,32000 --duration 4` saturated at 27,400 to 28,100 a second, against 28,300 to 28,700 for 0.3.0. Polling
+consensus and branches is 1.2 to 3.5% of the state machine's thread, and `pushed_by` added an index entry for each manifest. The aim was to take 5% off that thread. In its profile,
+the memtable's hash tables were about 17%, the allocator 13% and `memmove` 8%.
+
+**Three small changes took 2.4 to 5.1% off it, which is short of the aim.** The machine was busy (load averages of 40 to 140 on 32 cores), and in sequential runs one binary took
+37 to 64 µs a push. So the two builds, both without LTO, ran at the same time on the same 12 cores, on tmpfs, with `--rates 32000 --duration 2`. No push failed. They were not compared
+on a quiet machine, nor with 0.3.0.
+
+| Three simultaneous pairs | Before | After |
+|---|---|---|
+| Pushes a second | 11,081, 8,310, 8,316 | 11,413, 8,616, 8,652 |
+| The state machine's thread, µs a push on each hub, from `perf` | 54.8, 72.8, 72.1 | 52.2, 69.1, 70.4 |
+| Of that: B-trees and `memcmp` | 7.1, 9.7, 9.1 | 5.5, 7.4, 7.4 |
+| Hash tables and `publish_frame` | 10.2, 13.0, 13.1 | 10.3, 13.8, 14.8 |
+| The allocator | 7.2, 10.0, 10.1 | 6.4, 9.0, 9.1 |
+| `memmove` | 3.9, 5.4, 5.4 | 4.0, 5.0, 5.2 |
+| Runs and their filters, unchanged | 1.0, 1.6, 1.7 | 1.2, 1.5, 1.4 |
+| The kernel | 6.9, 8.5, 8.7 | 6.6, 8.0, 8.2 |
+| All other code, as a control | 18.4, 24.6, 24.0 | 18.2, 24.4, 24.3 |
+
+No change was timed by itself. Each gain below is read from the symbols that the change affects.
+
+| Change | Gain, µs a push | Kept |
+|---|---|---|
+| The memtable's `Scope` table is hashed. `pushed_by` had made it a B-tree with a random key for every manifest, which only a checkpoint reads in order | 1.5, 1.5, 0.0: B-trees less hash tables | Yes |
+| The buffer of outgoing batches is allocated once, instead of doubling from empty | −0.1, 0.4, 0.2 in `memmove`, which is within noise, and part of the next row | Yes |
+| Head keys and concatenated record lists are allocated once | 0.8, 1.0, 1.0 in the allocator, shared with both rows above | Yes |
+| A Bloom filter probe without an early exit | −0.1 to 0.3 in six earlier pairs. Unchanged code varies as much | No |
+| A pass over a frame's keys that prefetches the memtable's slots | None visible: hash tables took 11.4, 11.1 and 10.2 against 10.8, in shorter pairs that also had the hashed `Scope` table | No |
+
+The last two are the commits "Probe a Bloom filter without branches" and "Prefetch the memtable's slots for a whole frame".
+
+The wrong guess was that the doubling buffer caused much of `memmove`. `perf` could not unwind through libc, so the callers are still unknown. The likely ones are the two copies of
+each body that remain on this thread, in `VerifiedRecords::concatenate` and `EncodedBatches::encode`. Removing them is the next thing to try.
