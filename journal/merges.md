@@ -111,3 +111,17 @@ they saved, and it was removed.
 `merge=union` in git puts ours first, which would end deterministic merges, so I sorted the two blocks. One of Flask's 1,734 merges then differed from git. A landing has an order,
 so it now puts the tip first, and all agree. A storm of unions duplicated lines in its fifth round: earlier unions had ordered the same lines differently, and two moves of
 one line are two insertions. A line that no input repeats is now kept once.
+
+## Submodules
+
+A submodule is in the header of an imported manifest and not in its tree, so a merge did not see it. When both sides changed one,
+the merge succeeded, and only a later export warned.
+
+| Option | Result |
+|---|---|
+| A tree entry for a submodule | Rejected on paper: it changes the format, and the id of every imported commit that has one |
+| Search each side's history back to the import, as the export does | Rejected on paper: every landing would read the whole history, even without submodules |
+| **Repeat the list in each descendant, and search only if just one side has a list** | Chosen. A commit grows by about 42 bytes and the path for each submodule, and other repositories pay nothing |
+
+My first version read the source's list from the tree that a landing merges. That tree is a synthetic delta on the base, without
+the source's header, so every such landing timed out. The end-to-end test found it.

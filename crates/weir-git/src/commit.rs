@@ -7,7 +7,8 @@ use weir_format::limits::{
     MAX_AUTHOR_BYTES, MAX_MESSAGE_BYTES, MAX_TIME_MICROSECONDS, MIN_TIME_MICROSECONDS,
 };
 use weir_format::{Id, ManifestHeader};
-use weir_history::{History, HistoryError};
+use weir_history::{History, HistoryError, encode_submodules};
+pub(crate) use weir_history::{Submodules, is_git_id};
 
 use crate::Result;
 
@@ -15,15 +16,10 @@ use crate::Result;
 const HEADERS_EXTENSION: &str = weir_format::GIT_HEADERS_EXTENSION;
 /// The commit's message, if it is not the manifest's.
 const MESSAGE_EXTENSION: &str = "git-message";
-/// Every submodule of the tree, as `COMMIT PATH` and a NUL byte.
-const SUBMODULES_EXTENSION: &str = "git-submodules";
 /// The commit's id in hexadecimal, if it was read from a repository.
 pub(crate) const ID_EXTENSION: &str = "git-commit";
 /// Marks a manifest that only gives a branch a head, or closes one. In git it is its parent.
 pub(crate) const REF_EXTENSION: &str = "git-ref";
-
-/// The commit id of each submodule, by path.
-pub(crate) type Submodules = BTreeMap<Vec<u8>, String>;
 
 /// A git commit without its tree and parents.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -88,13 +84,7 @@ impl CommitText {
             extensions.insert(MESSAGE_EXTENSION.to_owned(), self.message.clone());
         }
         if !submodules.is_empty() {
-            let entries = submodules
-                .iter()
-                .flat_map(|(path, commit)| [commit.as_bytes(), b" ", path, b"\0"]);
-            extensions.insert(
-                SUBMODULES_EXTENSION.to_owned(),
-                entries.flatten().copied().collect(),
-            );
+            extensions.extend([encode_submodules(submodules)]);
         }
         let author = decode_text(author.trim(), MAX_AUTHOR_BYTES);
         let time_microseconds = self.get_time_microseconds();
@@ -198,31 +188,8 @@ pub(crate) fn format_identity(author: &str, time_microseconds: i64) -> String {
     )
 }
 
-/// Returns the submodules of an imported manifest. Any other inherits them from its parents.
-pub(crate) fn find_submodules(header: &ManifestHeader) -> Option<Submodules> {
-    let entries = header
-        .extensions
-        .get(SUBMODULES_EXTENSION)
-        .map_or(&[][..], Vec::as_slice)
-        .split_str("\0");
-    let entries = entries
-        .filter_map(|entry| entry.split_once_str(" "))
-        .filter(|(commit, _)| is_git_id(commit));
-    let entries = entries.filter(|(_, path)| weir_format::validate_path(path).is_ok());
-    is_imported(header).then(|| {
-        entries
-            .map(|(commit, path)| (path.to_vec(), commit.to_str_lossy().into()))
-            .collect()
-    })
-}
-
 pub(crate) fn is_imported(header: &ManifestHeader) -> bool {
     header.extensions.contains_key(HEADERS_EXTENSION)
-}
-
-/// Returns whether `text` is a SHA-1 or SHA-256 object id.
-pub(crate) fn is_git_id(text: &[u8]) -> bool {
-    matches!(text.len(), 40 | 64) && text.iter().all(u8::is_ascii_hexdigit)
 }
 
 /// Returns the manifest that is `id` in git: `id` itself, unless that only stands for a ref.

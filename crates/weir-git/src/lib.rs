@@ -12,7 +12,6 @@ mod import;
 mod lfs;
 mod process;
 mod stream;
-mod submodules;
 mod trees;
 mod warning;
 

@@ -6,6 +6,7 @@ use weir_format::limits::MAX_BASELINE_CHAIN_LENGTH;
 use weir_format::path::iterate_ancestors;
 use weir_format::{Entry, Id, Manifest, ManifestHeader};
 
+use crate::merge::inherit_submodules;
 use crate::tree::{Overlay, OverlayEntry};
 use crate::{Change, History, Result, Tree};
 
@@ -80,6 +81,9 @@ impl Tree {
         changes: &[Change],
     ) -> Result<Manifest> {
         header.baseline = self.id();
+        if let Some(parent) = self.layers().first() {
+            inherit_submodules(&mut header, parent);
+        }
         let delta = Manifest::build(&header, changes.iter().map(Change::to_entry))?;
         let chain = self.derive_tree(&delta).expect("the baseline is this tree");
         let entry_counts: Vec<usize> = chain

@@ -45,7 +45,8 @@ pub use history::History;
 pub use memory::MemoryRepository;
 pub use merge::{
     Conflict, ConflictKind, GitAttributes, Merge, MergeCache, MergeRequest, PathMerge,
-    PathMergeRequest, PickDirection, Rename, TreeMerge,
+    PathMergeRequest, PickDirection, Rename, SubmoduleCache, Submodules, TreeMerge,
+    encode_submodules, is_git_id,
 };
 pub use patch::{count_changed_lines, get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};

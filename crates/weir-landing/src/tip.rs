@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_format::{Id, Manifest};
-use weir_history::{Change, History, PathMerge, PathMergeRequest, Tree};
+use weir_history::{Change, History, HistoryError, PathMerge, PathMergeRequest, Tree};
 use weir_protocol::{LandingConflict, RefusalReason};
 use weir_store::ManifestInfo;
 
@@ -26,6 +26,7 @@ pub(crate) struct Tip {
     /// For each landing that is out of the sequence, the number of the tip to which its relation refers.
     pins: BTreeMap<u64, i64>,
     /// For each landing that repeats a slow merge, the paths that younger ones must leave alone, so that it ends.
+    /// The empty path stands for all paths.
     reservations: BTreeMap<u64, Vec<Vec<u8>>>,
 }
 
@@ -116,7 +117,7 @@ impl Tip {
             divergence,
             &mut landing.cache,
         )?;
-        let Some((source, merge)) = self.merge(context, landing, bases, run)? else {
+        let Some((source, mut merge)) = self.merge(context, landing, bases, run)? else {
             if let Some(prepared) = &landing.prepared_merge {
                 let paths = prepared.list_contended_paths(&self.tree);
                 self.reservations
@@ -129,6 +130,15 @@ impl Tip {
                 bases: bases.clone(),
             }));
         };
+        let tip = self.get_manifest();
+        match history.merge_landing_submodules(bases, tip, &source, &mut merge.tree) {
+            // A search starts once the tip is stored.
+            Err(HistoryError::HistoryMissing { missing }) if missing == [tip.id()] => {
+                self.reservations.insert(landing.number, vec![Vec::new()]);
+                return Ok(Progress::Slow(SlowWork::Search { tip: missing[0] }));
+            }
+            result => result?,
+        }
         if !merge.tree.conflicts.is_empty() {
             let conflicts = merge
                 .tree
@@ -275,9 +285,10 @@ impl Tip {
             .range(..number)
             .flat_map(|(_, paths)| paths)
             .any(|path| {
-                changes
-                    .binary_search_by(|change| change.path.cmp(path))
-                    .is_ok()
+                path.is_empty()
+                    || changes
+                        .binary_search_by(|change| change.path.cmp(path))
+                        .is_ok()
             })
     }
 }

@@ -7,13 +7,12 @@ use bstr::ByteSlice;
 use gix_validate::path::component;
 use weir_format::path::iterate_ancestors;
 use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, Reference, escape_path};
-use weir_history::{GitAttributes, Tree, get_git_mode, quote_path};
+use weir_history::{GitAttributes, SubmoduleCache, Tree, get_git_mode, quote_path};
 
 use super::ExportedRef;
 use super::plan::ExportPlan;
 use crate::commit::{CommitText, ID_EXTENSION, format_identity, is_imported, parse_identity_time};
 use crate::lfs::{LfsStore, is_pointer, read_lfs_changes};
-use crate::submodules::SubmoduleCache;
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, Result, Warning, WarningKind};
 

@@ -3,14 +3,13 @@
 use std::collections::BTreeSet;
 
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
-use weir_history::{HistoryError, Tree};
+use weir_history::{HistoryError, SubmoduleCache, Tree};
 
 use super::tree_builder::{Snapshot, TreeBuilder};
 use super::{Commit, Item, Operation, ParsedStream, Revision};
 use crate::commit::{ID_EXTENSION, list_git_parents};
 use crate::existing::ExistingCommits;
 use crate::lfs::{LfsChanges, write_lfs_changes};
-use crate::submodules::SubmoduleCache;
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 

@@ -1,7 +1,7 @@
 //! Submodules through imports and merges.
 
 use weir_git::WarningKind;
-use weir_history::{MergeRequest, RecordSink};
+use weir_history::{Conflict, ConflictKind, MergeRequest, RecordSink};
 
 use crate::support::{Git, Leaf, commit_file, format_commit, list_names};
 
@@ -56,6 +56,12 @@ fn a_merge_in_weir_keeps_the_submodule_changes_of_both_sides_and_names_conflicts
         keep_all_parents: false,
     };
     let merge = leaf.history.merge(request, &leaf.sink).unwrap();
+    let conflict = Conflict {
+        path: b"both".to_vec(),
+        kind: ConflictKind::Submodule,
+    };
+    assert_eq!(merge.tree.conflicts, [conflict]);
+    // Like a merge from an HTTP client, this manifest lists no submodules.
     leaf.sink
         .write_manifest(&leaf.history.build_merge_manifest(&merge, "main").unwrap())
         .unwrap();

@@ -50,6 +50,8 @@ pub enum ConflictKind {
     RenameRename,
     /// One side added a file to a directory that the other renamed. The file moves too, if its new path is free.
     DirectoryRename,
+    /// The sides changed a git submodule differently. Ours is kept. The tree has no file for it.
+    Submodule,
 }
 
 impl ConflictKind {

@@ -9,7 +9,7 @@ use super::content::{ContentAccess, MergeCache};
 use super::file::MergePurpose;
 use super::heads::HeadMerger;
 use super::record::{MergeRecord, RecordedEntry, list_parent_contents};
-use super::{MERGE_AUTHOR, Merge};
+use super::{MERGE_AUTHOR, Merge, encode_submodules};
 use crate::{Change, History, Result};
 
 /// The most branches that a deterministic merge's message names.
@@ -101,6 +101,11 @@ impl History {
         }
         record.renames.extend(automatic_tree.renames);
         header.extensions.extend(record.to_extensions());
+        if let Some(merge) = self.merge_head_submodules(&heads, base)? {
+            header
+                .extensions
+                .extend([encode_submodules(&merge.submodules)]);
+        }
         self.build_manifest(header, base, changes)
     }
 }

@@ -12,6 +12,7 @@ mod paths;
 mod record;
 mod rename;
 mod replay;
+mod submodules;
 mod three_way;
 mod tree;
 
@@ -28,6 +29,8 @@ use self::heads::HeadMerger;
 use self::output::build_output;
 pub use self::paths::{PathMerge, PathMergeRequest};
 use self::record::MergeRecord;
+pub(crate) use self::submodules::inherit_submodules;
+pub use self::submodules::{SubmoduleCache, Submodules, encode_submodules, is_git_id};
 use crate::{Change, History, HistoryError, RecordSink, Result};
 
 /// The author of every deterministic merge.
@@ -120,6 +123,7 @@ impl History {
         );
         let heads = merger.find_independent_heads(&[&[ours], others].concat())?;
         let merged = merger.merge_heads(&heads, Some(ours))?;
+        let submodules = self.merge_head_submodules(&heads, Some(ours))?;
         let mut tree = build_output(&self.load_tree(ours)?, merged.tree);
         merger.contents().write_contents(&tree.changes, sink)?;
 
@@ -138,6 +142,9 @@ impl History {
         }
         if parents.len() > 1 {
             tree.record_automatic_merge();
+            if let Some(submodules) = submodules {
+                submodules.add_to_tree(&mut tree);
+            }
         }
         Ok(Merge {
             ours,

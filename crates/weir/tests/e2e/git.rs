@@ -190,6 +190,61 @@ fn a_scoped_leaf_imports_a_new_commit_beside_a_tag_outside_its_scope() {
 }
 
 #[test]
+fn a_submodule_that_both_sides_changed_conflicts_until_it_is_resolved() {
+    let cluster = Cluster::start(3);
+    let agent = cluster.clone_agent("agent", &[]);
+    let directory = cluster.get_root().join("exported");
+    let branches = ["first", "second", "third"];
+    let mut stream = String::new();
+    for (number, branch) in (1..).zip(["main"].into_iter().chain(branches)) {
+        let parent = if number > 1 { "from :1\n" } else { "" };
+        stream += &format!(
+            "commit refs/heads/{branch}\nmark :{number}\ncommitter A <a> {number} +0000\ndata 0\n{parent}M 160000 {number:040} library\n"
+        );
+    }
+    agent
+        .build_command(&["git", "import", "-", "--push"])
+        .run_with_input(stream.as_bytes())
+        .expect_success();
+    for branch in branches {
+        agent.run_json(&["checkout", branch]);
+        agent.write_file(branch, branch);
+        agent.commit_and_push(branch);
+    }
+    let assert_exported_commit = |branch: &str, number: usize| {
+        let report = agent.run_json(&["git", "export", directory.to_str().unwrap()]);
+        assert_eq!(report["warnings"], serde_json::json!([]));
+        let commit = run_git(
+            &directory,
+            &["rev-parse", &format!("{branch}:library")],
+            b"",
+        );
+        assert_eq!(commit, format!("{number:040}\n"));
+    };
+    let resolve_conflict = |arguments: &[&str]| {
+        agent.try_json(arguments).expect_error(3, "merge_conflict");
+        agent
+            .try_json(&["commit", "-m", "Merge"])
+            .expect_error(3, "merge_conflict");
+        let result = agent.run_json(&["resolve", "library"]);
+        assert_eq!(result["resolved_paths"][0], "library");
+        agent.commit_and_push("Merge");
+    };
+    agent.run_json(&["checkout", "first"]);
+    agent.run_json(&["land"]);
+    assert_exported_commit("main", 2);
+
+    agent.run_json(&["checkout", "second"]);
+    resolve_conflict(&["land"]);
+    agent.run_json(&["land"]);
+    assert_exported_commit("main", 3);
+
+    agent.run_json(&["checkout", "third"]);
+    resolve_conflict(&["merge", "main"]);
+    assert_exported_commit("third", 4);
+}
+
+#[test]
 fn files_that_span_several_batches_pass_through_the_daemon_unchanged() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
