@@ -74,6 +74,9 @@ So the leader saturates below what those two threads allow, and overload still l
   head that a landing brings in would also close branches that were only merged, so that answer now waits until a majority shows the closing manifest.
 - A leader began a transfer, failed, and led again in the same term. It had forgotten a manifest that it had written, which only a later term may close. It now keeps
   its queues during a transfer, and resumes them.
+- A leader closed a landing on the mainline as uncommitted. A client had built on a deposed leader's proposal through another branch, so the proposal was still a head,
+  and that work was fast-forwarded: only the source itself was checked for being a proposal. A check before closing is not enough, since the closing may come first.
+  So a chain that contains a proposal now lands as a merge. A first tip can also have such a chain, so the leader closes no landing that is on the mainline.
 
 ## Wrong answers about branches and forks
 

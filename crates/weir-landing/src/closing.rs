@@ -328,7 +328,11 @@ impl Search<'_> {
     /// Closes `commit`, a proper ancestor of its branch's tip, if it is an open head: its children are on other branches.
     fn close_if_fork(&mut self, commit: &ManifestInfo) -> Result<(), HistoryError> {
         let id = commit.id;
-        if !commit.closed && self.context.store.is_head(id)? && !self.is_proposal(id)? {
+        if !commit.closed
+            && self.context.store.is_head(id)?
+            && !self.is_proposal(id)?
+            && !self.is_mainline_landing(commit)?
+        {
             self.close_head(commit, true)?;
         }
         Ok(())
@@ -418,8 +422,21 @@ impl Search<'_> {
             .is_some_and(|landing| landing.epoch == own.epoch && landing.term < own.term))
     }
 
+    /// Whether `head` is a landing of this epoch on the mainline of its branch's tip. Such a landing is still a head
+    /// if the first tip descends from it through another branch.
+    fn is_mainline_landing(&self, head: &ManifestInfo) -> Result<bool, HistoryError> {
+        let context = self.context;
+        let Some(&tip) = self.branches.tips.get(&head.branch) else {
+            return Ok(false);
+        };
+        let manifest = context.history.read_manifest(head.id)?;
+        Ok(manifest.header().is_proposal(context.term.epoch)
+            && MainlineIndex::search_exhaustively(context, tip, head.id)?
+                == Relation::Landed(head.id))
+    }
+
     /// Closes `head` if it is an earlier leader's proposal. An entry of this term has committed, so such a proposal
-    /// never will, unless it is the tip or has a child on its branch. The forks that it retired are recovered first.
+    /// never will, unless it is on the tip's mainline. The forks that it retired are recovered first.
     fn close_if_deposed(
         &mut self,
         head: &ManifestInfo,
@@ -435,6 +452,7 @@ impl Search<'_> {
             || backlog.open_proposals.contains_key(&head.id)
             || !context.store.is_head(head.id)?
             || !self.is_proposal(head.id)?
+            || self.is_mainline_landing(head)?
         {
             return Ok(());
         }

@@ -206,15 +206,6 @@ impl Tip {
         if bases != [tip_id] || commits[0].branch != branch {
             return Ok(None);
         }
-        // A deposed leader's proposal is about to be closed.
-        if context
-            .history
-            .read_manifest(commits[0].id)?
-            .header()
-            .is_proposal(context.term.epoch)
-        {
-            return Ok(None);
-        }
         let mut chain = Vec::new();
         let mut next_id = commits[0].id;
         for commit in commits {
@@ -224,6 +215,10 @@ impl Tip {
             let Some(parent) = find_sole_mainline_parent(&context.history, commit)? else {
                 break;
             };
+            // A deposed leader's proposal is closed as uncommitted, so it must not enter the mainline.
+            if commit.branch == branch && is_proposal(context, commit)? {
+                break;
+            }
             chain.push(commit.id);
             // Only a child on the branch retires the old tip, which would otherwise be listed as a fork.
             if parent == tip_id && commit.branch == branch {
@@ -305,4 +300,16 @@ fn find_sole_mainline_parent(
         }
     }
     Ok(commit.parents.first().copied())
+}
+
+/// Whether a leader of this epoch or a later one wrote `commit` as a landing.
+fn is_proposal(context: &Context, commit: &ManifestInfo) -> Result<bool, LandingError> {
+    // No landing has a sole parent on its own branch, so most manifests are not read.
+    if let [parent] = commit.parents[..]
+        && context.read_info(parent)?.branch == commit.branch
+    {
+        return Ok(false);
+    }
+    let manifest = context.history.read_manifest(commit.id)?;
+    Ok(manifest.header().is_proposal(context.term.epoch))
 }

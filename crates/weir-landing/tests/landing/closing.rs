@@ -86,3 +86,46 @@ fn tip_that_is_landed_into_another_branch_stays_open() {
     assert_eq!(fixture.list_paths("release"), ["base", "fix", "version"]);
     assert_eq!(fixture.list_open_heads(), [tip, fixture.get_tip("release")]);
 }
+
+#[test]
+fn landing_that_the_first_tip_reaches_through_another_branch_is_not_closed() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let task = fixture.commit("task", &[root], &[("task", "task")]);
+    let landing = fixture.land_cleanly(task);
+    fixture.set_protection("main", false);
+    let child = fixture.commit("other", &[landing], &[("child", "child")]);
+    let header = ManifestHeader {
+        parents: vec![child],
+        branch: "main".to_owned(),
+        time_microseconds: fixture.read_header(landing).time_microseconds + 1,
+        ..ManifestHeader::default()
+    };
+    let first_tip = fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap());
+    fixture.run_until_idle();
+    fixture.set_protection("main", true);
+    fixture.run_until_idle();
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.get_tip("main"), first_tip);
+    assert!(fixture.list_open_heads().contains(&landing));
+}
+
+#[test]
+fn descendant_of_a_deposed_proposal_lands_as_a_merge() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let task = fixture.commit("task", &[root], &[("task", "task")]);
+    fixture.submit(task, "main");
+    fixture.propose_all();
+    let proposal = fixture.host.entries[0].0.get_tip().unwrap();
+    let child = fixture.commit("other", &[proposal], &[("child", "child")]);
+    let source = fixture.commit("main", &[child], &[("source", "source")]);
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert!(!fixture.list_open_heads().contains(&proposal));
+    let tip = fixture.land_cleanly(source);
+    assert_eq!(fixture.read_header(tip).parents, [root, source]);
+    assert_eq!(
+        fixture.list_paths("main"),
+        ["base", "child", "source", "task"]
+    );
+}
