@@ -35,6 +35,7 @@ A new scope record, `RetireHead`, states the fact instead. The hub's timeline an
   asked about in the next query.
 - Pacing every timeline query to one a second delayed the first change after a pull by up to 1.5 s, and a test of 100 ms failed. Only an answer that nobody waited for starts the interval now.
 - The simulator found that a tip which was visible before its record, such as the leaf's own commit, kept less history than the scope's depth (seed 180, when it first ran landings).
+- A confirmation that arrived after a newer record of a branch outside the scope never finished, because only the newer record was kept (one of 220,000 seeds). A waiting request now keeps its record.
 - It also found a leaf that wrote a merge itself while it was fetching the identical merge as a listed head (seed 60103677 of `landing`). Only storing a fetched manifest added its parents
   as targets, so the reply was dropped as a duplicate and a widening succeeded without the history. We first suspected the remembered depths and the baselines in delta replies.
   A target that a local write stores is now examined again.
