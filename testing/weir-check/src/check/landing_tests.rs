@@ -216,3 +216,50 @@ fn acknowledged_closing_must_exist() {
         &["interface.not_closed"],
     );
 }
+
+#[test]
+fn restoring_manifest_copies_a_fork_that_a_landing_retired() {
+    let [fork, proposal, restoring, closing] = [8, 9, 10, 11].map(|prefix| Id(prefix << 56));
+    let build_header = |id, parents: &[Id], message: &str| Manifest {
+        id,
+        parents: parents.into(),
+        baseline: None,
+        branch: "main".into(),
+        message: message.into(),
+        closed: id == closing,
+    };
+    let assert_with = |alter: fn(&mut [Manifest; 3]), additions: &[Event], expected: &[&str]| {
+        let mut manifests = [
+            build_header(fork, &[FIRST_TIP], "fork"),
+            build_header(proposal, &[LANDINGS[0], fork], "proposal"),
+            build_header(restoring, &[fork], "Restore the fork 080000000000"),
+        ];
+        alter(&mut manifests);
+        let mut events = Vec::from(manifests.map(Event::Manifest));
+        events.extend(["fork", "merge"].map(|message| Event::LandingIntent {
+            message: message.into(),
+            files: build_files(&[(2, fork)]),
+        }));
+        events.extend_from_slice(additions);
+        assert_violations(events, expected);
+    };
+    let copies = [
+        Event::Manifest(build_header(closing, &[restoring], "close")),
+        build_tree(restoring, &[(2, fork)]),
+        build_tree(closing, &[(2, fork)]),
+    ];
+    assert_with(|_| {}, &copies, &[]);
+    assert_with(|_| {}, &[build_tree(restoring, &[])], &["P2.wrong_content"]);
+    let alterations: [fn(&mut [Manifest; 3]); 7] = [
+        |[fork, ..]| fork.branch = "task".into(),
+        |[_, proposal, _]| proposal.parents[1] = SOURCES[1],
+        |[_, proposal, _]| proposal.message = "merge".into(),
+        |[_, proposal, _]| proposal.branch = "task".into(),
+        |[.., restoring]| restoring.branch = "task".into(),
+        |[.., restoring]| restoring.parents.extend(LANDINGS),
+        |[.., restoring]| restoring.message = "Restore the fork 090000000000".into(),
+    ];
+    for alter in alterations {
+        assert_with(alter, &[], &["P2.never_committed"]);
+    }
+}

@@ -45,6 +45,26 @@ fn sort_manifests(history: &History) -> Vec<&Manifest> {
     sorted
 }
 
+/// Returns whether a leader restored `fork` with its child `manifest`: both are on `main`, and `fork` is the source
+/// of a landing manifest there. A merge in `intents` is a client's, not a landing.
+fn is_restored_fork(
+    history: &History,
+    intents: &HashMap<&String, &LandingFiles>,
+    manifest: &Manifest,
+    fork: Id,
+) -> bool {
+    let is_on_main = |other: &Manifest| other.branch == MAIN_BRANCH;
+    let is_landing_of_fork = |other: &Manifest| {
+        is_on_main(other)
+            && other.parents.get(1) == Some(&fork)
+            && !intents.contains_key(&other.message)
+    };
+    is_on_main(manifest)
+        && manifest.message == format!("Restore the fork {:.12}", fork.to_string())
+        && history.manifests.get(&fork).is_some_and(is_on_main)
+        && history.manifests.values().any(is_landing_of_fork)
+}
+
 impl Mainline {
     pub(super) fn new(history: &History, report: &mut Report) -> Self {
         let manifests = sort_manifests(history);
@@ -120,6 +140,9 @@ impl Mainline {
             let outcome = match manifest.parents[..] {
                 _ if let Some(&files) = intents.get(&manifest.message) => Some(Ok(files.clone())),
                 [tip, source] if manifest.branch == MAIN_BRANCH => self.merge_source(tip, source),
+                [fork] if is_restored_fork(history, &intents, manifest, fork) => {
+                    self.files.get(&fork).cloned().map(Ok)
+                }
                 [head] if let Some(id) = reverts.remove(&manifest.branch) => {
                     report.add_count("reverts", 1);
                     self.revert(id, head)
