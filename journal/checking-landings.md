@@ -69,6 +69,15 @@ The profile stayed: it catches the bug of trusting the page cache after a failed
 as `main`, so every other tip and every acknowledged landing must be on it. Loopback proxies between the hubs cut the leader off while its clients still reach it.
 A history with one acknowledgement used to pass. It must now cover every machine and node.
 
+**A deferred acknowledgement is no second copy.** One run reported `P3.disappeared`, and the checker was wrong. A manifest was acknowledged as deferred, with three blobs
+withheld. The last was first sent after the three other hubs had been killed. The remaining hub showed the manifest, and 349 ms later its disk was rolled back, before it could
+acknowledge that blob. P3 exempts a sole copy on a lost disk, but the checker counted the deferred acknowledgement as a second copy. Now a manifest has one once it and each withheld
+reference were acknowledged, it was acknowledged as visible, or another hub showed it. Ignoring deferred acknowledgements altogether would be simpler, but would excuse the loss of a manifest
+whose parts were all acknowledged.
+
+**A restored fork has no client's intent.** The checker accepts `Restore the fork ID` only on `main`, with the single parent `ID`, which is on `main` too and is the source of a landing
+manifest there. It must have that parent's tree. Matching the message alone would let a leader write any such manifest.
+
 **Real processes are a weak test of timing.** One round of the history checker caught neither of two planted bugs that the simulator catches in its first seeds. An answer before the commit is presumably wrong only
 if the leader dies within about one fsync. A deposed leader that confirms tips has lost its peers, so leaves move on: one that knew no other hub got no answer at all. Unit tests make each of the
 checker's P6 checks fail, but for these windows the simulator is the evidence.

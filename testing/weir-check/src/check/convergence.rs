@@ -113,7 +113,7 @@ fn compute_final_state(history: &History) -> FinalState {
             .get(id)
             .into_iter()
             .flatten()
-            .all(|missing| history.supplied.contains(&missing.id))
+            .all(|missing| history.supplied.contains_key(&missing.id))
     };
     visible.extend(history.first_acknowledged.keys().filter(is_complete));
     // A manifest that only a lost disk held is expected only if another node shows it.
@@ -243,7 +243,7 @@ fn check_final_deferred(
             .withheld
             .get(id)
             .is_some_and(|withheld| missing.is_subset(withheld));
-        let is_supplied = |missing: &Missing| history.supplied.contains(&missing.id);
+        let is_supplied = |missing: &Missing| history.supplied.contains_key(&missing.id);
         let is_exact = is_possible
             && expected.is_subset(missing)
             && !missing.difference(&expected).any(is_supplied);

@@ -1,6 +1,6 @@
 //! The records in time order, with the indexes that several checks need.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::record::{Event, Fault, Id, Manifest, Missing, Record, Role, Time};
 
@@ -33,8 +33,10 @@ pub(super) struct History {
     pub withheld: HashMap<Id, BTreeSet<Missing>>,
     /// When a client began to send each withheld artifact.
     pub supply_starts: HashMap<Id, Time>,
-    /// The withheld artifacts that the hubs acknowledged.
-    pub supplied: HashSet<Id>,
+    /// When the hubs first acknowledged each withheld artifact.
+    pub supplied: HashMap<Id, Time>,
+    /// When each manifest was first acknowledged as visible.
+    first_acknowledged_visible: HashMap<Id, Time>,
     clock_error: Time,
 }
 
@@ -115,7 +117,8 @@ impl History {
         let mut nodes: BTreeMap<String, NodeHistory> = BTreeMap::new();
         let (mut manifests, mut first_acknowledged) = (HashMap::new(), HashMap::new());
         let (mut withheld, mut supply_starts, mut supplied) =
-            (HashMap::new(), HashMap::new(), HashSet::new());
+            (HashMap::new(), HashMap::new(), HashMap::new());
+        let mut first_acknowledged_visible = HashMap::new();
         for record in &records {
             let mut add_shown = |node: &String, ids: &[Id]| {
                 let first_shown = &mut nodes.entry(node.clone()).or_default().first_shown;
@@ -156,6 +159,9 @@ impl History {
                     is_visible,
                 } => {
                     first_acknowledged.entry(*id).or_insert(record.end);
+                    if *is_visible {
+                        first_acknowledged_visible.entry(*id).or_insert(record.end);
+                    }
                     // With more than two names, the response does not say which two have the manifest.
                     if *is_visible && hubs.len() == 2 {
                         for hub in hubs {
@@ -170,7 +176,7 @@ impl History {
                     supply_starts.insert(*id, record.start);
                 }
                 Event::Supplied { id, .. } => {
-                    supplied.insert(*id);
+                    supplied.entry(*id).or_insert(record.end);
                 }
                 Event::Fault {
                     kind: Fault::EmptyDisk | Fault::OldDisk,
@@ -209,6 +215,7 @@ impl History {
             withheld,
             supply_starts,
             supplied,
+            first_acknowledged_visible,
             clock_error,
         }
     }
@@ -232,6 +239,18 @@ impl History {
         earlier + self.clock_error < later
     }
 
+    /// Returns when `id` and each of its withheld references had all been acknowledged. The acknowledgement of a
+    /// deferred manifest does not cover the references that it lacks.
+    fn get_complete_acknowledgement_time(&self, id: Id) -> Option<Time> {
+        let mut references = self.withheld.get(&id).into_iter().flatten();
+        let supplied_time = references
+            .try_fold(*self.first_acknowledged.get(&id)?, |time, missing| {
+                Some(time.max(*self.supplied.get(&missing.id)?))
+            });
+        let visible_time = self.first_acknowledged_visible.get(&id).copied();
+        supplied_time.into_iter().chain(visible_time).min()
+    }
+
     /// Returns whether `node` may have had the only copy of `id` on a disk that it lost before `time`. This is
     /// the documented limit of P3: a node gets back only what another holds.
     pub(super) fn is_lost_with_disk(&self, node: &str, id: Id, time: Time) -> bool {
@@ -243,14 +262,17 @@ impl History {
             .iter()
             .filter(|(name, other)| *name != node && other.role == Some(Role::Hub));
         let copy_times = other_hubs.filter_map(|(_, other)| other.first_shown.get(&id));
-        let first_copy = copy_times.chain(self.first_acknowledged.get(&id)).min();
+        let first_copy = copy_times
+            .copied()
+            .chain(self.get_complete_acknowledgement_time(id))
+            .min();
         node_history.disk_losses.iter().any(|&loss| {
             loss <= time
                 && node_history
                     .first_shown
                     .get(&id)
                     .is_some_and(|&shown_time| !self.is_before(loss, shown_time))
-                && first_copy.is_none_or(|&copy| copy > loss)
+                && first_copy.is_none_or(|copy| copy > loss)
         })
     }
 

@@ -447,6 +447,38 @@ fn p3_exempts_only_the_sole_copy_on_a_lost_disk() {
 }
 
 #[test]
+fn p3_exempts_a_deferred_manifest_only_until_its_references_have_a_second_copy() {
+    let has_disappeared = |additions: &[(Time, Event)]| {
+        let withheld = Event::Withheld {
+            id: DEFERRED,
+            missing: build_missing(&[BLOB, OTHER]),
+        };
+        let events = [
+            (2, withheld),
+            (50, build_listing("hub-1", &[DEFERRED], &[])),
+            (60, build_fault(Fault::OldDisk, "hub-1")),
+            (70, build_listing("hub-1", &[], &[DEFERRED])),
+        ];
+        let report = check_with(events.iter().chain(additions).cloned());
+        report.violations.contains_key("P3.disappeared")
+    };
+    let build_supplied = |time, id| {
+        let hubs = vec!["hub-1".into(), "hub-2".into()];
+        (time, Event::Supplied { id, hubs })
+    };
+    assert!(!has_disappeared(&[]));
+    assert!(!has_disappeared(&[build_supplied(45, BLOB)]));
+    for (time, expected) in [(59, true), (61, false)] {
+        let supplies = [build_supplied(45, BLOB), build_supplied(time, OTHER)];
+        assert_eq!(has_disappeared(&supplies), expected);
+        let listing = build_listing("hub-2", &[DEFERRED], &[]);
+        assert_eq!(has_disappeared(&[(time, listing)]), expected);
+        let acknowledgement = build_acknowledgement(DEFERRED, &["hub-1", "hub-2", "hub-3"], true);
+        assert_eq!(has_disappeared(&[(time, acknowledgement)]), expected);
+    }
+}
+
+#[test]
 fn p4_requires_exact_missing_lists() {
     assert_violations([(50, build_missing_list(None))], &["P4.not_listed"]);
     assert_violations(
