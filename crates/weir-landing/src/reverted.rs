@@ -3,7 +3,7 @@
 //! That work is in the merge base, so the merge would take only what the source added to it.
 
 use weir_format::Id;
-use weir_history::{History, MergeCache, Tree};
+use weir_history::{History, Tree};
 use weir_protocol::RefusalReason;
 
 use crate::error::LandingError;
@@ -17,7 +17,6 @@ pub(crate) fn refuse_reverted_work(
     tip: &Tree,
     branch: &str,
     divergence: &Divergence,
-    _cache: &mut MergeCache,
 ) -> Result<(), LandingError> {
     let source = &divergence.commits[0];
     for (&base, &landing) in divergence.bases.iter().zip(&divergence.base_landings) {
