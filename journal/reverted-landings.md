@@ -23,3 +23,6 @@ A source that merges the tip first is not refused: its agent then has the tree t
 The first version ran an ordinary merge as its trial revert. With `merge=union`, a later line beside the landed one made that merge change nothing, so unreverted work was refused.
 The simulator, which has no union file, also saw nine false refusals in 220,000 seeds. The trial now compares each path by itself, without attributes or renames, and a source
 that has undone the work too is not refused. We made both changes together. The check now misses a revert that a rename followed.
+
+Seed 70121029 of the `landing` profile looked like another false refusal, but the checker was wrong. The tip had undone every change of the landing, and had also edited other lines of one of its files.
+The checker compared whole files. It now compares the shared text file slot by slot, in the tip and in the source.

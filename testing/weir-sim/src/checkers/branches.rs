@@ -10,6 +10,7 @@ use super::tip_log::check_tip_is_replicated;
 use crate::cluster::Cluster;
 use crate::model::Model;
 use crate::report::{CheckResult, require};
+use crate::workload::task_files::{SHARED_PATH, SLOT_COUNT, read_slots};
 
 /// The index of the records that a new group takes over from the stores.
 const FOUNDING_INDEX: u64 = 1;
@@ -296,7 +297,7 @@ fn check_succession(model: &Model, earlier: &BranchRecord, later: &BranchRecord)
 }
 
 /// Whether a landing brought in an ancestor of `source`, and `tip`, which `source` lacks, has the earlier file at each
-/// path that it changed, while `source` does not.
+/// path that it changed, while `source` does not. The shared file is compared slot by slot.
 fn continues_undone_landing(model: &Model, source: Id, tip: Id) -> bool {
     let source_ancestors = model.list_ancestors(source);
     !source_ancestors.contains(&tip)
@@ -308,6 +309,14 @@ fn continues_undone_landing(model: &Model, source: Id, tip: Id) -> bool {
             let new_tree = model.get_tree(landing);
             let is_undone_in = |id| {
                 old_tree.keys().chain(new_tree.keys()).all(|path| {
+                    if path == SHARED_PATH
+                        && let Some(old) = parent.and_then(|parent| read_slots(model, parent))
+                        && let Some(new) = read_slots(model, landing)
+                        && let Some(current) = read_slots(model, id)
+                    {
+                        return (0..SLOT_COUNT)
+                            .all(|index| new[index] == old[index] || current[index] == old[index]);
+                    }
                     [new_tree.get(path), model.get_tree(id).get(path)].contains(&old_tree.get(path))
                 })
             };
