@@ -159,3 +159,12 @@ So the waiver now applies only to a loss that nothing reveals, the byte count is
 
 The test of a shallow leaf's merge changed later, with the fix of a merge's error code ([history-checker.md](history-checker.md#the-runs-for-020)). It is stricter: the offline
 merge must still say that history is missing and change no file, and its retry must now give the same merge.
+
+## Two checks that demanded more than the design gives
+
+A sweep of 220,044 seeds with landings failed these once each.
+
+| Seed | What happened | Options in the product | Decision |
+|---|---|---|---|
+| 70203311, `data-loss` | A leader showed a tip, and 8 ms later lost the frame with its record. Its only peer had the entry, but not the commit index. After the restart the hub showed the previous record | Wait for a leader before serving, which makes handoffs depend on Raft; or show a tip only once a second hub has stored the record, which adds a round trip and a flush to each landing | The limit that a lost disk already has, stated in promises.md. The check still requires every tip that any peer showed, and applies only to a frame with a record |
+| 70413073, `scoped` | The leader showed a record, all hubs lost power, and the leader never returned. The other two await its report (I12), and agree on the previous record | None without an operator: only a leader can find that the entry has committed | When the majority is lost, nodes must converge on the newest record that any of them shows |

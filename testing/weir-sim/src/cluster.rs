@@ -64,6 +64,8 @@ pub(crate) enum Observation {
     },
     /// The last frame of the log was destroyed, and nothing tells that from a torn write.
     LastFrameLost,
+    /// A frame with a branch record was destroyed. Peers may not know yet that the record has committed.
+    BranchRecordLost,
     /// The node is a new hub.
     Added,
 }

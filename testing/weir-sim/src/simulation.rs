@@ -160,7 +160,8 @@ impl Simulation {
             let task = tasks.find_unfinished();
             require!(task.is_none(), Liveness, "{task:?} does not finish");
         }
-        let visible = check_convergence(&self.cluster, &self.checkers, agents)?;
+        let visible =
+            check_convergence(&self.cluster, &self.checkers, agents, self.is_majority_lost)?;
         if !self.is_majority_lost {
             self.checkers
                 .branches

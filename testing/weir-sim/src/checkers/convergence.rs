@@ -63,9 +63,15 @@ pub(crate) fn check_convergence(
     cluster: &Cluster,
     checkers: &Checkers,
     agents: &Agents,
+    is_majority_lost: bool,
 ) -> CheckResult<BTreeSet<Id>> {
     let durability = &checkers.durability;
-    let known_tips = checkers.branches.get_known_tips();
+    // Only a leader can find that a record has committed which none but a dead hub has shown.
+    let known_tips = if is_majority_lost {
+        checkers.tips.get_newest_shown()
+    } else {
+        checkers.branches.get_known_tips()
+    };
     let mut stores = Vec::new();
     for node in cluster
         .select_nodes(|_| true)

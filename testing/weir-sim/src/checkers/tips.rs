@@ -35,6 +35,17 @@ impl TipChecker {
             .find(|record| record.branch == branch)
     }
 
+    /// Returns the newest record of each branch that a running node shows.
+    pub(crate) fn get_newest_shown(&self) -> KnownTips {
+        let mut records = Vec::from_iter(self.shown_records.values().flatten());
+        records.sort_by_key(|record| record.position);
+        let mut newest = KnownTips::default();
+        for record in records {
+            newest.0.insert(record.branch.clone(), record.clone());
+        }
+        newest
+    }
+
     pub(super) fn handle_observation(
         &mut self,
         cluster: &mut Cluster,
@@ -52,6 +63,7 @@ impl TipChecker {
             Observation::DiskReplaced { is_evident } if cluster.nodes[node_index].is_hub() => {
                 self.lower_min_positions(cluster, node_index, is_evident)
             }
+            Observation::BranchRecordLost => self.lower_min_positions(cluster, node_index, true),
             Observation::DiskReplaced { .. } | Observation::LastFrameLost => {
                 self.min_positions.remove(&node_index);
             }

@@ -17,6 +17,7 @@ use crate::group::is_group_settled;
 use crate::node::{DiskFaults, DurablePosition, FrameFlips, Node, NodeIndex, has_durable_copy};
 
 const FRAME_MAGIC: &[u8] = b"\xf5WF1";
+const RECORD_KEY_PREFIX: &[u8] = b"branch/";
 
 /// A copy of a node's disk from an earlier time.
 pub(super) struct OldDisk {
@@ -165,6 +166,10 @@ pub(super) fn destroy_frame(
         return false;
     };
     let is_last = frames.last() == Some(&copies);
+    let (log_name, log_range) = copies.0.clone();
+    let has_record = node.disk.read_file(&log_name).unwrap_or_default()[log_range]
+        .windows(RECORD_KEY_PREFIX.len())
+        .any(|window| window == RECORD_KEY_PREFIX);
     node.disk.write_back();
     for (name, range) in <[_; 2]>::from(copies) {
         for offset in range {
@@ -190,6 +195,8 @@ pub(super) fn destroy_frame(
     let node = &mut cluster.nodes[node_index];
     if is_last && !node.is_loss_evident() {
         cluster.push_observation(node_index, Observation::LastFrameLost);
+    } else if has_record {
+        cluster.push_observation(node_index, Observation::BranchRecordLost);
     }
     true
 }
