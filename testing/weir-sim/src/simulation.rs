@@ -160,8 +160,8 @@ impl Simulation {
             let task = tasks.find_unfinished();
             require!(task.is_none(), Liveness, "{task:?} does not finish");
         }
-        let visible =
-            check_convergence(&self.cluster, &self.checkers, agents, self.is_majority_lost)?;
+        let is_leader_lost = self.is_majority_lost && find_leader(cluster).is_none();
+        let visible = check_convergence(&self.cluster, &self.checkers, agents, is_leader_lost)?;
         if !self.is_majority_lost {
             self.checkers
                 .branches

@@ -21,6 +21,8 @@ pub(crate) struct TipChecker {
     shown_records: BTreeMap<NodeIndex, Vec<BranchRecord>>,
     /// For each node and branch, the oldest position that the node may show.
     min_positions: BTreeMap<NodeIndex, BTreeMap<String, TipPosition>>,
+    /// For each record that a hub has lost, the newest position of its branch that a peer had shown by then.
+    lost_records: Vec<(NodeIndex, BranchRecord, Option<TipPosition>)>,
 }
 
 impl TipChecker {
@@ -63,7 +65,15 @@ impl TipChecker {
             Observation::DiskReplaced { is_evident } if cluster.nodes[node_index].is_hub() => {
                 self.lower_min_positions(cluster, node_index, is_evident)
             }
-            Observation::BranchRecordLost => self.lower_min_positions(cluster, node_index, true),
+            Observation::BranchRecordLost(ref record) => {
+                let peer_position = cluster
+                    .select_nodes(|node| node.is_hub() && node.index != node_index)
+                    .iter()
+                    .filter_map(|peer| self.min_positions.get(peer)?.get(&record.branch).copied())
+                    .max();
+                self.lost_records
+                    .push((node_index, record.clone(), peer_position));
+            }
             Observation::DiskReplaced { .. } | Observation::LastFrameLost => {
                 self.min_positions.remove(&node_index);
             }
@@ -109,6 +119,20 @@ impl TipChecker {
             return Ok(());
         }
         let min_positions = self.min_positions.entry(node_index).or_default();
+        let is_first_answer = !self.shown_records.contains_key(&node_index);
+        for (index, lost, peer_position) in &self.lost_records {
+            if is_first_answer
+                && *index == node_index
+                && min_positions.get(&lost.branch) == Some(&lost.position)
+            {
+                match *peer_position {
+                    Some(position) => {
+                        min_positions.insert(lost.branch.clone(), position.min(lost.position))
+                    }
+                    None => min_positions.remove(&lost.branch),
+                };
+            }
+        }
         for (branch, position) in &*min_positions {
             let record = records.iter().find(|record| record.branch == *branch);
             require!(

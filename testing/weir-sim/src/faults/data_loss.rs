@@ -9,7 +9,7 @@ use weir_consensus::LOG_FILE_NAME;
 use weir_format::Reference;
 use weir_store::Presence;
 use weir_store::disk::{Disk, MemoryDisk};
-use weir_sync::NodeState;
+use weir_sync::{NodeState, list_branch_records};
 
 use super::{FaultKind, list_file_sizes};
 use crate::cluster::{Cluster, Observation};
@@ -17,7 +17,6 @@ use crate::group::is_group_settled;
 use crate::node::{DiskFaults, DurablePosition, FrameFlips, Node, NodeIndex, has_durable_copy};
 
 const FRAME_MAGIC: &[u8] = b"\xf5WF1";
-const RECORD_KEY_PREFIX: &[u8] = b"branch/";
 
 /// A copy of a node's disk from an earlier time.
 pub(super) struct OldDisk {
@@ -167,9 +166,16 @@ pub(super) fn destroy_frame(
     };
     let is_last = frames.last() == Some(&copies);
     let (log_name, log_range) = copies.0.clone();
-    let has_record = node.disk.read_file(&log_name).unwrap_or_default()[log_range]
-        .windows(RECORD_KEY_PREFIX.len())
-        .any(|window| window == RECORD_KEY_PREFIX);
+    let frame = &node.disk.read_file(&log_name).unwrap_or_default()[log_range];
+    let mut lost_records = node
+        .get_store()
+        .and_then(|store| list_branch_records(&store).ok())
+        .unwrap_or_default();
+    lost_records.retain(|record| {
+        let mut encoded = Vec::new();
+        record.write_to(&mut encoded);
+        frame.windows(encoded.len()).any(|window| window == encoded)
+    });
     node.disk.write_back();
     for (name, range) in <[_; 2]>::from(copies) {
         for offset in range {
@@ -195,8 +201,9 @@ pub(super) fn destroy_frame(
     let node = &mut cluster.nodes[node_index];
     if is_last && !node.is_loss_evident() {
         cluster.push_observation(node_index, Observation::LastFrameLost);
-    } else if has_record {
-        cluster.push_observation(node_index, Observation::BranchRecordLost);
+    }
+    for record in lost_records {
+        cluster.push_observation(node_index, Observation::BranchRecordLost(record));
     }
     true
 }
