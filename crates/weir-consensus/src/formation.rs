@@ -208,10 +208,16 @@ pub(crate) fn find_abandonment_reason(
         own_log.is_established || reports.list_logs().any(|log| log.is_established);
     let mut peers = membership.list_peers();
     let has_all_reports = peers.all(|peer| peer == name || reports.get(peer).is_some());
-    let mut logs = reports.list_logs().chain([own_log]);
-    let founding_log = logs.find(|log| log.epoch == own_log.epoch && log.last_position.index > 0);
-    let can_elect = founding_log
-        .is_some_and(|log| !reports.is_majority_lost(&log.required_reporters, membership));
+    let mut logs = reports
+        .iter()
+        .filter_map(|(_, report)| Some((report.raft_id, report.log.as_ref()?)))
+        .chain([(raft_id, own_log)]);
+    // A learner does not campaign, so its copy of the founding state elects nobody.
+    let can_elect = logs.any(|(holder_id, log)| {
+        log.epoch == own_log.epoch
+            && log.required_reporters.contains_key(&holder_id)
+            && !reports.is_majority_lost(&log.required_reporters, membership)
+    });
     (!is_established && has_all_reports && !can_elect)
         .then(|| "its founding voters stopped before the group committed an entry".to_owned())
 }
