@@ -171,3 +171,7 @@ A sweep of 220,044 seeds with landings failed these once each.
 
 A model that had not written the change found its first form too broad: it lowered every branch's minimum, also without a restart, kept the weaker
 check once a leader had returned, and did not require the newer record to survive in a tip log. All four were narrowed.
+
+Seed 80358812 still fails P5, and the check is right. A leader sent a record to its leaves and died for good, and the other two hubs restarted before they had stored it.
+They have no leader, so the leaves show a newer tip than the hubs until an operator removes the dead hub. Hubs could take records from leaves, but any token could then forge a tip.
+An untried option is to accept a leaf's record only as a hint that an identical entry of the hub's own log has committed; that still trusts the leaf about the commit.

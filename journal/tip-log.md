@@ -64,6 +64,9 @@ runs with rollbacks asked for a rebuild after one rollback. A renewed id looks l
 Fresh reports alone would not repair the second trace, because no hub has a log yet. We did not try deriving the id from the nonce: an emptied disk would get its old id back without a bound.
 The cost is a further round of probes, between all members, if the coordinator restarts while a group forms. With both rules, 10,000 rollback runs, 3,000 data-loss runs and the 12,000 schedules pass.
 
+Two of 40,000 `landing` seeds stalled when the coordinator lost its log within 55 ms of forming the group. In 80106655 only a learner had received the founding state.
+Its copy kept the others from abandoning the group, yet a learner does not campaign. Now only a voter's copy counts, which repairs 80109106 too.
+
 ## Changing voters
 
 A voter counted as reachable for a second after its last message. An end-to-end test cut one hub off and removed another at once, and the leader left a group of itself and the absent hub.

@@ -221,3 +221,61 @@ pub(crate) fn find_abandonment_reason(
     (!is_established && has_all_reports && !can_elect)
         .then(|| "its founding voters stopped before the group committed an entry".to_owned())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::LogPosition;
+
+    /// Whether voter `b`, whose log is empty, abandons a new group of the voters `a`, `b`, `c` and the learner `d`,
+    /// if the coordinator `a` has lost its log and only `holder` has the founding state.
+    fn abandons_group(holder: &str) -> bool {
+        let empty_log = LogSummary {
+            epoch: 1,
+            ..LogSummary::default()
+        };
+        let founding_log = LogSummary {
+            last_position: LogPosition {
+                term: 1,
+                index: FOUNDING_INDEX,
+            },
+            required_reporters: [(1, "a".into()), (2, "b".into()), (3, "c".into())].into(),
+            learners: [(4, "d".into())].into(),
+            ..empty_log.clone()
+        };
+        let mut reports = Reports::new(0);
+        reports.insert(
+            "a",
+            Report {
+                raft_id: 9,
+                ..Report::default()
+            },
+        );
+        for (raft_id, name) in [(3, "c"), (4, "d")] {
+            let log = if name == holder {
+                &founding_log
+            } else {
+                &empty_log
+            };
+            reports.insert(
+                name,
+                Report {
+                    raft_id,
+                    log: Some(log.clone()),
+                    ..Report::default()
+                },
+            );
+        }
+        let membership = Membership {
+            members: ["a", "b", "c", "d"].map(String::from).into(),
+            ..Membership::default()
+        };
+        find_abandonment_reason("b", 2, &empty_log, &reports, &membership).is_some()
+    }
+
+    #[test]
+    fn a_new_group_is_abandoned_unless_a_voter_holds_its_founding_state() {
+        assert!(abandons_group("d"));
+        assert!(!abandons_group("c"));
+    }
+}
