@@ -305,3 +305,16 @@ The last two are the commits "Probe a Bloom filter without branches" and "Prefet
 
 The wrong guess was that the doubling buffer caused much of `memmove`. `perf` could not unwind through libc, so the callers are still unknown. The likely ones are the two copies of
 each body that remain on this thread, in `VerifiedRecords::concatenate` and `EncodedBatches::encode`. Removing them is the next thing to try.
+
+## Protocol 2 against 0.3.0
+
+`weir-bench small-push --seed 77 --hub-cores 12 --rates 83,16000,32000 --duration 4`, alternated three times on 32 otherwise idle cores:
+
+| Measure | 0.3.0 | Protocol 2, with landings |
+|---|---|---|
+| p50 at 83 a second, ms | 1.94, 1.87, 1.84 | 2.00, 1.97, 2.07 |
+| p99 at 83 a second, ms | 3.0, 2.6, 2.7 | 3.1, 2.9, 3.4 |
+| p99 at 16,000 a second, ms | 152, 16, 21 | 18, 21, 25 |
+| Acknowledged a second, of 32,000 offered | 15,920, 26,957, 25,218 | 26,288, 27,122, 23,520 |
+
+Throughput is the same within the noise. A lone push is about 0.13 ms slower, and the ranges do not overlap. The cause has not been isolated.
