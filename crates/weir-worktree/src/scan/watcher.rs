@@ -112,6 +112,17 @@ impl Watcher {
         self.unwatched_files.values().map(BTreeMap::len).sum()
     }
 
+    /// Whether the next scan examines `path` even without an event.
+    #[cfg(test)]
+    pub(crate) fn will_examine(&self, path: &[u8]) -> bool {
+        let (prefix, name) = split_path(path);
+        self.dirty.contains(path)
+            || self
+                .unwatched_files
+                .get(prefix)
+                .is_some_and(|files| files.contains_key(name))
+    }
+
     /// Also marks the directories dirty whose ignore files changed without an event.
     fn read_events(&mut self, disk: &Disk) {
         let Some(watches) = &mut self.watches else {

@@ -125,6 +125,11 @@ impl Fixture {
             .map_or(0, Watcher::count_unwatched_files)
     }
 
+    pub(crate) fn get_watcher(&self) -> &Watcher {
+        let detector: &dyn Any = &*self.tree.detector;
+        detector.downcast_ref().expect("the tree is watched")
+    }
+
     pub(crate) fn set_branch(&mut self, branch: &str) -> Result<()> {
         self.run(|tree, _| commands::set_branch(tree, branch))
     }

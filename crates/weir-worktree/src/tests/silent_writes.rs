@@ -267,7 +267,13 @@ fn a_checkout_with_more_events_than_the_queue_holds_loses_no_watch() {
     watch_files(&mut fixture, 0);
     fixture.checkout(new_id).unwrap();
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);
-    assert_eq!(fixture.count_unwatched_files(), paths.len());
+    // A file without a matching index fingerprint is dirty instead of unwatched. Checkout leaves few such files.
+    assert!(fixture.count_unwatched_files() >= paths.len() * 99 / 100);
+    let watcher = fixture.get_watcher();
+    for path in &paths {
+        assert!(watcher.will_examine(path.as_bytes()), "{path}");
+    }
+    assert!(!watcher.will_examine(b"unchanged"));
 }
 
 #[test]
