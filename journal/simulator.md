@@ -160,17 +160,18 @@ So the waiver now applies only to a loss that nothing reveals, the byte count is
 The test of a shallow leaf's merge changed later, with the fix of a merge's error code ([history-checker.md](history-checker.md#the-runs-for-020)). It is stricter: the offline
 merge must still say that history is missing and change no file, and its retry must now give the same merge.
 
-## Two checks that demanded more than the design gives
+## Tips after a lost record or a lost leader
 
 A sweep of 220,044 seeds with landings failed these once each.
 
-| Seed | What happened | Options in the product | Decision |
+| Seed | What happened | Options in the product | Weaker check that was tried |
 |---|---|---|---|
 | 70203311, `data-loss` | A leader showed a tip, and 8 ms later lost the frame with its record. Its only peer had the entry, but not the commit index. After the restart the hub showed the previous record | Wait for a leader before serving, which makes handoffs depend on Raft; or show a tip only once a second hub has stored the record, which adds a round trip and a flush to each landing; or flush the commit index before showing a tip, which adds a flush. So this is a trade-off | The limit that a lost disk already has, stated in promises.md. The check still requires every tip that any peer showed, and applies only to the lost record's branch, at a restart |
 | 70413073, `scoped` | The leader showed a record, all hubs lost power, and the leader never returned. The other two await its report (I12), and agree on the previous record | None without an operator: only a leader can find that the entry has committed | When the majority is lost, nodes must converge on the newest record that any of them shows |
 
 A model that had not written the change found its first form too broad: it lowered every branch's minimum, also without a restart, kept the weaker
 check once a leader had returned, and did not require the newer record to survive in a tip log. All four were narrowed.
+The result still accepted runs that the original checks refuse, so the originals are back, and both seeds fail until the product changes.
 
 Seed 80358812 still fails P5, and the check is right. A leader sent a record to its leaves and died for good, and the other two hubs restarted before they had stored it.
 They have no leader, so the leaves show a newer tip than the hubs until an operator removes the dead hub. Hubs could take records from leaves, but any token could then forge a tip.

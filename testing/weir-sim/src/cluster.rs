@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use weir_consensus::{ConsensusStatus, MessageKind, get_message_kind};
 use weir_format::{Batch, Id, Reference};
-use weir_protocol::{BranchRecord, OrderingMessage};
+use weir_protocol::OrderingMessage;
 use weir_store::disk::DiskOperation;
 use weir_store::{StoreError, StoreWriter};
 use weir_sync::{
@@ -64,8 +64,6 @@ pub(crate) enum Observation {
     },
     /// The last frame of the log was destroyed, and nothing tells that from a torn write.
     LastFrameLost,
-    /// The frame with a record that the hub shows was destroyed. Peers may not know yet that it has committed.
-    BranchRecordLost(BranchRecord),
     /// The node is a new hub.
     Added,
 }

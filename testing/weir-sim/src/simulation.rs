@@ -160,8 +160,7 @@ impl Simulation {
             let task = tasks.find_unfinished();
             require!(task.is_none(), Liveness, "{task:?} does not finish");
         }
-        let is_leader_lost = self.is_majority_lost && find_leader(cluster).is_none();
-        let visible = check_convergence(&self.cluster, &self.checkers, agents, is_leader_lost)?;
+        let visible = check_convergence(&self.cluster, &self.checkers, agents)?;
         if !self.is_majority_lost {
             self.checkers
                 .branches

@@ -63,30 +63,9 @@ pub(crate) fn check_convergence(
     cluster: &Cluster,
     checkers: &Checkers,
     agents: &Agents,
-    is_leader_lost: bool,
 ) -> CheckResult<BTreeSet<Id>> {
     let durability = &checkers.durability;
-    let mut known_tips = checkers.branches.get_known_tips();
-    if is_leader_lost {
-        // If only a dead hub has shown a record, it takes a leader to find that it has committed.
-        let shown_tips = checkers.tips.get_newest_shown();
-        for (branch, record) in &known_tips.0 {
-            let is_in_tip_log = cluster
-                .select_nodes(Node::is_hub)
-                .into_iter()
-                .filter_map(|index| cluster.get_consensus_status(index))
-                .any(|status| {
-                    status.epoch == record.position.epoch
-                        && status.last_index >= record.position.index
-                });
-            require!(
-                shown_tips.0.get(branch) == Some(record) || is_in_tip_log,
-                P6,
-                "no node shows {record:?}, and no tip log reaches its index"
-            );
-        }
-        known_tips = shown_tips;
-    }
+    let known_tips = checkers.branches.get_known_tips();
     let mut stores = Vec::new();
     for node in cluster
         .select_nodes(|_| true)

@@ -21,8 +21,6 @@ pub(crate) struct TipChecker {
     shown_records: BTreeMap<NodeIndex, Vec<BranchRecord>>,
     /// For each node and branch, the oldest position that the node may show.
     min_positions: BTreeMap<NodeIndex, BTreeMap<String, TipPosition>>,
-    /// For each record that a hub has lost, the newest position of its branch that a peer had shown by then.
-    lost_records: Vec<(NodeIndex, BranchRecord, Option<TipPosition>)>,
 }
 
 impl TipChecker {
@@ -35,17 +33,6 @@ impl TipChecker {
             .get(&node_index)?
             .iter()
             .find(|record| record.branch == branch)
-    }
-
-    /// Returns the newest record of each branch that a running node shows.
-    pub(crate) fn get_newest_shown(&self) -> KnownTips {
-        let mut records = Vec::from_iter(self.shown_records.values().flatten());
-        records.sort_by_key(|record| record.position);
-        let mut newest = KnownTips::default();
-        for record in records {
-            newest.0.insert(record.branch.clone(), record.clone());
-        }
-        newest
     }
 
     pub(super) fn handle_observation(
@@ -64,15 +51,6 @@ impl TipChecker {
             }
             Observation::DiskReplaced { is_evident } if cluster.nodes[node_index].is_hub() => {
                 self.lower_min_positions(cluster, node_index, is_evident)
-            }
-            Observation::BranchRecordLost(ref record) => {
-                let peer_position = cluster
-                    .select_nodes(|node| node.is_hub() && node.index != node_index)
-                    .iter()
-                    .filter_map(|peer| self.min_positions.get(peer)?.get(&record.branch).copied())
-                    .max();
-                self.lost_records
-                    .push((node_index, record.clone(), peer_position));
             }
             Observation::DiskReplaced { .. } | Observation::LastFrameLost => {
                 self.min_positions.remove(&node_index);
@@ -119,20 +97,6 @@ impl TipChecker {
             return Ok(());
         }
         let min_positions = self.min_positions.entry(node_index).or_default();
-        let is_first_answer = !self.shown_records.contains_key(&node_index);
-        for (index, lost, peer_position) in &self.lost_records {
-            if is_first_answer
-                && *index == node_index
-                && min_positions.get(&lost.branch) == Some(&lost.position)
-            {
-                match *peer_position {
-                    Some(position) => {
-                        min_positions.insert(lost.branch.clone(), position.min(lost.position))
-                    }
-                    None => min_positions.remove(&lost.branch),
-                };
-            }
-        }
         for (branch, position) in &*min_positions {
             let record = records.iter().find(|record| record.branch == *branch);
             require!(

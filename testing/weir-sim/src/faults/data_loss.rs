@@ -9,7 +9,7 @@ use weir_consensus::LOG_FILE_NAME;
 use weir_format::Reference;
 use weir_store::Presence;
 use weir_store::disk::{Disk, MemoryDisk};
-use weir_sync::{NodeState, list_branch_records};
+use weir_sync::NodeState;
 
 use super::{FaultKind, list_file_sizes};
 use crate::cluster::{Cluster, Observation};
@@ -165,17 +165,6 @@ pub(super) fn destroy_frame(
         return false;
     };
     let is_last = frames.last() == Some(&copies);
-    let (log_name, log_range) = copies.0.clone();
-    let frame = &node.disk.read_file(&log_name).unwrap_or_default()[log_range];
-    let mut lost_records = node
-        .get_store()
-        .and_then(|store| list_branch_records(&store).ok())
-        .unwrap_or_default();
-    lost_records.retain(|record| {
-        let mut encoded = Vec::new();
-        record.write_to(&mut encoded);
-        frame.windows(encoded.len()).any(|window| window == encoded)
-    });
     node.disk.write_back();
     for (name, range) in <[_; 2]>::from(copies) {
         for offset in range {
@@ -201,9 +190,6 @@ pub(super) fn destroy_frame(
     let node = &mut cluster.nodes[node_index];
     if is_last && !node.is_loss_evident() {
         cluster.push_observation(node_index, Observation::LastFrameLost);
-    }
-    for record in lost_records {
-        cluster.push_observation(node_index, Observation::BranchRecordLost(record));
     }
     true
 }
