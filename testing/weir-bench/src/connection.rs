@@ -19,7 +19,15 @@ pub(crate) struct Connection(mpsc::UnboundedSender<Call>);
 
 impl Connection {
     pub(crate) async fn open(config: &ClientConfig, hub: &HubAddress) -> Result<Self> {
-        let (client, _) = WireClient::connect(config, hub, "agent", Lane::Small).await?;
+        Self::open_as(config, hub, "agent").await
+    }
+
+    pub(crate) async fn open_as(
+        config: &ClientConfig,
+        hub: &HubAddress,
+        client_name: &str,
+    ) -> Result<Self> {
+        let (client, _) = WireClient::connect(config, hub, client_name, Lane::Small).await?;
         let (sender, calls) = mpsc::unbounded_channel();
         tokio::spawn(async move {
             if let Err(error) = serve_calls(client, calls).await {
@@ -101,13 +109,18 @@ impl Connection {
         }
     }
 
-    async fn call(&self, make_message: impl FnOnce(u64) -> Message) -> Result<Message> {
+    /// Returns the answer to a request. A rejection is a [`weir_protocol::SyncError`].
+    pub(crate) async fn call(&self, make_message: impl FnOnce(u64) -> Message) -> Result<Message> {
         let request_id = rand::random();
         let (sender, answer) = oneshot::channel();
         self.0
             .send((request_id, make_message(request_id), sender))
             .context("the connection has failed")?;
-        answer.await.context("the connection has failed")
+        match answer.await.context("the connection has failed")? {
+            Message::Rejected { error, .. }
+            | Message::Branch(BranchMessage::Rejected { error, .. }) => Err(error.into()),
+            message => Ok(message),
+        }
     }
 }
 
@@ -128,6 +141,7 @@ async fn serve_calls(
         };
         if let Message::Acknowledged { request_id, .. }
         | Message::Rejected { request_id, .. }
+        | Message::Listing { request_id, .. }
         | Message::Artifacts { request_id, .. }
         | Message::Branch(
             BranchMessage::Response { request_id, .. } | BranchMessage::Rejected { request_id, .. },

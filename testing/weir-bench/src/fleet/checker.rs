@@ -9,7 +9,7 @@ use weir_history::Tree;
 use weir_node::ClientConfig;
 
 use super::record::MachineRecord;
-use super::task::{FileChange, Task};
+use super::task::Task;
 use crate::connection::Connection;
 use crate::workload::FileKey;
 use crate::workload::tasks::{File, TaskTree, list_changes};
@@ -17,6 +17,27 @@ use crate::workload::tasks::{File, TaskTree, list_changes};
 /// Identifies a file's path and content.
 pub(super) fn hash_file(file: &File) -> u64 {
     Id(*blake3::keyed_hash(&file.id.0, file.path.as_bytes()).as_bytes()).get_prefix()
+}
+
+/// A tip of `main`, and the task that it landed.
+pub(super) struct Landing {
+    pub(super) id: Id,
+    source: Id,
+    task: Task,
+    /// `None` once its tree has been checked.
+    pub(super) manifest: Option<Manifest>,
+}
+
+impl Landing {
+    pub(super) fn new(manifest: Manifest, source: &Manifest) -> Result<Self> {
+        Ok(Self {
+            id: manifest.id(),
+            source: source.id(),
+            task: serde_json::from_str(&source.header().message)
+                .with_context(|| format!("{} is no task", source.id()))?,
+            manifest: Some(manifest),
+        })
+    }
 }
 
 /// Returns every difference between the model and the landings, checkouts and conflicts of `records`.
@@ -29,10 +50,11 @@ pub(super) fn check_records(
     replay_mainline(tree, &root, landings, records)
 }
 
-fn replay_mainline(
+/// As [`check_records`], with `landings` as the mainline after `root`.
+pub(super) fn replay_mainline(
     tree: &TaskTree,
     root: &Manifest,
-    landings: Vec<(Manifest, Manifest)>,
+    landings: Vec<Landing>,
     records: &[MachineRecord],
 ) -> Result<Vec<String>> {
     let mut checkouts: HashMap<Id, Vec<_>> = HashMap::new();
@@ -63,7 +85,7 @@ fn replay_mainline(
     let mut tip = root.id();
     loop {
         for checkout in checkouts.remove(&tip).unwrap_or_default() {
-            let changed_files = BTreeMap::from_iter(model.predict(&checkout.task));
+            let changed_files = BTreeMap::from_iter(checkout.task.apply(tree, &model.files));
             for (key, actual) in &checkout.files {
                 let expected = changed_files
                     .get(key)
@@ -82,24 +104,22 @@ fn replay_mainline(
                 violations.push(format!("{task:?} had a false conflict"));
             }
         }
-        let Some((landing, source)) = landings.next() else {
+        let Some(landing) = landings.next() else {
             break;
         };
-        tip = landing.id();
+        tip = landing.id;
         if acknowledged
-            .remove(&source.id())
+            .remove(&landing.source)
             .is_some_and(|id| id != tip)
         {
             violations.push(format!(
                 "{} was acknowledged with another landing than {tip}",
-                source.id()
+                landing.source
             ));
         }
-        let task = serde_json::from_str(&source.header().message)
-            .with_context(|| format!("{} is no task", source.id()))?;
         violations.extend(
             model
-                .land(&task, &landing)
+                .land(&landing)
                 .map(|fault| format!("the landing {tip} {fault}")),
         );
     }
@@ -117,8 +137,8 @@ fn replay_mainline(
     Ok(violations)
 }
 
-/// Returns the commit of the initial tree, and each later tip with its source, oldest first.
-async fn fetch_mainline(config: &ClientConfig) -> Result<(Manifest, Vec<(Manifest, Manifest)>)> {
+/// Returns the commit of the initial tree, and each later tip, oldest first.
+pub(super) async fn fetch_mainline(config: &ClientConfig) -> Result<(Manifest, Vec<Landing>)> {
     let mut connection = Err(anyhow::anyhow!("the configuration has no hub"));
     for hub in &config.hubs {
         if connection.is_err() {
@@ -140,17 +160,20 @@ async fn fetch_mainline(config: &ClientConfig) -> Result<(Manifest, Vec<(Manifes
     let mut landings = Vec::new();
     while let [previous, source] = manifest.header().parents[..] {
         let (previous, source) = tokio::try_join!(fetch(previous), fetch(source))?;
-        landings.push((std::mem::replace(&mut manifest, previous), source));
+        landings.push(Landing::new(
+            std::mem::replace(&mut manifest, previous),
+            &source,
+        )?);
     }
     landings.reverse();
     Ok((manifest, landings))
 }
 
 /// The files of one tip, and which landing last changed what. The root has the number 0.
-struct Model<'a> {
+pub(super) struct Model<'a> {
     task_tree: &'a TaskTree,
-    files: BTreeMap<FileKey, File>,
-    tree: Tree,
+    pub(super) files: BTreeMap<FileKey, File>,
+    pub(super) tree: Tree,
     tip_numbers: HashMap<Id, usize>,
     region_numbers: BTreeMap<(FileKey, usize), usize>,
     /// The last deletion or rename of each file.
@@ -158,7 +181,7 @@ struct Model<'a> {
 }
 
 impl<'a> Model<'a> {
-    fn new(task_tree: &'a TaskTree, root: &Manifest) -> Result<Self> {
+    pub(super) fn new(task_tree: &'a TaskTree, root: &Manifest) -> Result<Self> {
         Ok(Self {
             task_tree,
             files: task_tree
@@ -175,34 +198,17 @@ impl<'a> Model<'a> {
         })
     }
 
-    /// Returns the version of each file that `task` changes, with the task applied to this tip.
-    fn predict(&self, task: &Task) -> Vec<(FileKey, Option<File>)> {
-        let mut results = Vec::new();
-        for edit in &task.edits {
-            let file = self.files.get(&edit.key);
-            results.push((
-                edit.key,
-                file.map(|file| file.replace_region(edit.region_index, &edit.generate_text())),
-            ));
-        }
-        if let Some((key, change)) = &task.other_change {
-            let file = match change {
-                FileChange::Add => Some(self.task_tree.generate_file(*key)),
-                FileChange::Delete => None,
-                FileChange::Rename(path) => self.files.get(key).map(|file| File {
-                    path: path.clone(),
-                    ..file.clone()
-                }),
-            };
-            results.push((*key, file));
-        }
-        results
+    /// Whether `id` is this tip or an earlier one.
+    pub(super) fn contains_tip(&self, id: Id) -> bool {
+        self.tip_numbers.contains_key(&id)
     }
 
     /// Advances to `landing`, and says what is wrong with it, if anything is.
-    fn land(&mut self, task: &Task, landing: &Manifest) -> Option<&'static str> {
-        let results = self.predict(task);
-        let tree = self.tree.derive_tree(landing).unwrap_or_default();
+    pub(super) fn land(&mut self, landing: &Landing) -> Option<&'static str> {
+        let task = &landing.task;
+        let results = task.apply(self.task_tree, &self.files);
+        let tree = (landing.manifest.as_ref())
+            .map(|manifest| self.tree.derive_tree(manifest).unwrap_or_default());
         let fault = if self.has_region_conflict(task)
             || task
                 .edits
@@ -210,13 +216,15 @@ impl<'a> Model<'a> {
                 .any(|edit| !self.files.contains_key(&edit.key))
         {
             Some("ignored a conflict")
-        } else if self.tree.diff(&tree) != list_changes(&self.files, &results) {
+        } else if let Some(tree) = &tree
+            && self.tree.diff(tree) != list_changes(&self.files, &results)
+        {
             Some("has a wrong tree")
         } else {
             None
         };
         let number = self.tip_numbers.len();
-        self.tip_numbers.insert(landing.id(), number);
+        self.tip_numbers.insert(landing.id, number);
         self.region_numbers.extend(
             task.edits
                 .iter()
@@ -224,7 +232,7 @@ impl<'a> Model<'a> {
         );
         self.path_numbers
             .extend(task.other_change.iter().map(|(key, _)| (*key, number)));
-        self.tree = tree;
+        self.tree = tree.unwrap_or_default();
         for (key, result) in results {
             match result {
                 Some(file) => self.files.insert(key, file),
@@ -319,7 +327,7 @@ mod tests {
         let check = |landings: &[(&Manifest, &Manifest)], record| {
             let landings = landings
                 .iter()
-                .map(|&(landing, source)| (landing.clone(), source.clone()));
+                .map(|&(landing, source)| Landing::new(landing.clone(), source).unwrap());
             replay_mainline(&tree, &root, landings.collect(), &[record])
                 .unwrap()
                 .join("\n")

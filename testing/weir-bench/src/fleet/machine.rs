@@ -44,7 +44,7 @@ pub(crate) struct LoadOptions {
     idle_seconds: f64,
     /// The seed of the arrivals and the tasks; each run on one cluster needs its own
     #[arg(long)]
-    seed: u64,
+    pub(super) seed: u64,
 }
 
 /// An acknowledged commit. The receiver answers with whether its agent was idle, or with an error.

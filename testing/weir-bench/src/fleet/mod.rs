@@ -8,10 +8,13 @@ mod checker;
 mod history;
 mod leaves;
 mod machine;
+mod mainline;
 mod pool;
 mod record;
+mod soak;
 mod socket;
 mod task;
+mod wire_agents;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -64,6 +67,16 @@ pub(crate) enum Command {
         leaves: LeafOptions,
         #[command(flatten)]
         load: LoadOptions,
+    },
+    /// Put a day's pushes through a cluster from wire clients, with real agents beside them, and report each tenth
+    Soak(soak::Arguments),
+    /// Report each tenth of records, such as those of `sample-hubs` during a soak
+    Tenths {
+        #[arg(required = true)]
+        record_files: Vec<PathBuf>,
+        /// The seconds of the run
+        #[arg(long)]
+        duration: f64,
     },
     /// For an aged repository, before a hub first starts: fill its data directory with history
     BuildHistory {
@@ -125,6 +138,15 @@ pub(crate) fn run(command: Command) -> Result<()> {
             leaves,
             load,
         } => run_locally(&directory, hubs, history.as_deref(), leaves, load),
+        Command::Soak(arguments) => soak::run(arguments),
+        Command::Tenths {
+            record_files,
+            duration,
+        } => print_json(&soak::summarize_intervals(
+            &read_records(&record_files)?,
+            duration,
+            10,
+        )),
         Command::BuildHistory {
             directory,
             manifests,
@@ -153,15 +175,22 @@ pub(crate) fn run(command: Command) -> Result<()> {
             record_files,
             tree,
             window_start,
-        } => {
-            let mut records = Vec::new();
-            for path in record_files {
-                let record = serde_json::from_slice(&fs::read(&path)?);
-                records.push(record.with_context(|| format!("{} is no record", path.display()))?);
-            }
-            print_report(&client_config, tree, &records, window_start)
-        }
+        } => print_report(
+            &client_config,
+            tree,
+            &read_records(&record_files)?,
+            window_start,
+        ),
     }
+}
+
+fn read_records(paths: &[PathBuf]) -> Result<Vec<MachineRecord>> {
+    let mut records = Vec::new();
+    for path in paths {
+        let record = serde_json::from_slice(&fs::read(path)?);
+        records.push(record.with_context(|| format!("{} is no record", path.display()))?);
+    }
+    Ok(records)
 }
 
 fn run_locally(

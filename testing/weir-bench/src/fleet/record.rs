@@ -199,25 +199,35 @@ struct Measure {
     p99_by_minute: Vec<f64>,
 }
 
-pub(super) fn build_report(
+/// Returns each measure's values for each interval of the run, within the 10 s after `window_start` if that is given.
+pub(super) fn group_samples(
     records: &[MachineRecord],
-    violations: &[String],
+    interval_seconds: f64,
     window_start: Option<f64>,
-) -> Report {
+) -> BTreeMap<&String, Vec<Vec<f64>>> {
     let mut samples: BTreeMap<&String, Vec<Vec<f64>>> = BTreeMap::new();
     for record in records {
         for (name, values) in &record.samples {
             for &(second, value) in values {
                 let time = record.start_time + f64::from(second);
                 if window_start.is_none_or(|start| (start..start + 10.0).contains(&time)) {
-                    let minutes = samples.entry(name).or_default();
-                    let index = second as usize / 60;
-                    minutes.resize(minutes.len().max(index + 1), Vec::new());
-                    minutes[index].push(value.map_or(f64::INFINITY, f64::from));
+                    let intervals = samples.entry(name).or_default();
+                    let index = (f64::from(second) / interval_seconds) as usize;
+                    intervals.resize(intervals.len().max(index + 1), Vec::new());
+                    intervals[index].push(value.map_or(f64::INFINITY, f64::from));
                 }
             }
         }
     }
+    samples
+}
+
+pub(super) fn build_report(
+    records: &[MachineRecord],
+    violations: &[String],
+    window_start: Option<f64>,
+) -> Report {
+    let samples = group_samples(records, 60.0, window_start);
     let mut measures = BTreeMap::new();
     for (name, minutes) in samples {
         let summary = summarize_samples(minutes.concat());

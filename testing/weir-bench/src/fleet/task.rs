@@ -1,5 +1,6 @@
 //! A task: what its commits change in `main`. It is the message of each, so a landing describes itself.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -17,6 +18,36 @@ pub(super) struct Task {
     pub(super) base: Id,
     pub(super) edits: Vec<Edit>,
     pub(super) other_change: Option<(FileKey, FileChange)>,
+}
+
+impl Task {
+    /// Returns the version of each file that the task changes, if it is applied to `files`.
+    pub(super) fn apply(
+        &self,
+        tree: &TaskTree,
+        files: &BTreeMap<FileKey, File>,
+    ) -> Vec<(FileKey, Option<File>)> {
+        let mut results = Vec::new();
+        for edit in &self.edits {
+            let file = files.get(&edit.key);
+            results.push((
+                edit.key,
+                file.map(|file| file.replace_region(edit.region_index, &edit.generate_text())),
+            ));
+        }
+        if let Some((key, change)) = &self.other_change {
+            let file = match change {
+                FileChange::Add => Some(tree.generate_file(*key)),
+                FileChange::Delete => None,
+                FileChange::Rename(path) => files.get(key).map(|file| File {
+                    path: path.clone(),
+                    ..file.clone()
+                }),
+            };
+            results.push((*key, file));
+        }
+        results
+    }
 }
 
 /// The task's region of one file.

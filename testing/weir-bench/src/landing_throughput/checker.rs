@@ -20,7 +20,7 @@ use crate::workload::tasks::list_changes;
 /// Answers that arrive within this time share one fetch of their manifests.
 const FETCH_INTERVAL: Duration = Duration::from_millis(5);
 
-pub(super) struct Checker {
+pub(crate) struct Checker {
     model: Arc<RwLock<Model>>,
     /// The record of the model's tip.
     record: BranchRecord,
@@ -31,7 +31,7 @@ pub(super) struct Checker {
 }
 
 impl Checker {
-    pub(super) fn new(model: Arc<RwLock<Model>>, record: BranchRecord) -> Self {
+    pub(crate) fn new(model: Arc<RwLock<Model>>, record: BranchRecord) -> Self {
         Self {
             model,
             record,
@@ -41,7 +41,7 @@ impl Checker {
     }
 
     /// Advances the model until `answers` ends, and returns the number of conflicts.
-    pub(super) fn check_answers(
+    pub(crate) fn check_answers(
         &mut self,
         answers: mpsc::Receiver<(Task, LandingOutcome)>,
         connection: &Connection,
@@ -75,7 +75,7 @@ impl Checker {
     }
 
     /// Fails unless the landings form one chain, whose end every hub confirms.
-    pub(super) async fn check_final_tips(&self, connections: &[Connection]) -> Result<()> {
+    pub(crate) async fn check_final_tips(&self, connections: &[Connection]) -> Result<()> {
         let count = self.landings.len() + self.conflicts.len();
         ensure!(
             count == 0,

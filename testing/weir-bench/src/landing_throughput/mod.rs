@@ -1,8 +1,8 @@
 //! Landings a second on one branch: wire clients push the fleet's tasks and land them, in an open loop.
 
-mod checker;
-mod model;
-mod task;
+pub(crate) mod checker;
+pub(crate) mod model;
+pub(crate) mod task;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -148,7 +148,7 @@ pub(crate) async fn push_initial_tree(config: &ClientConfig, tree: TaskTree) -> 
     Ok(())
 }
 
-async fn land_initial_tree(
+pub(crate) async fn land_initial_tree(
     config: &ClientConfig,
     generator: &TaskGenerator,
 ) -> Result<(Model, BranchRecord)> {
@@ -172,7 +172,7 @@ async fn land_initial_tree(
 }
 
 /// Returns connections that alternate between the hubs.
-async fn connect_to_hubs(config: &ClientConfig) -> Result<Vec<Connection>> {
+pub(crate) async fn connect_to_hubs(config: &ClientConfig) -> Result<Vec<Connection>> {
     let mut connections = Vec::new();
     for hub in config
         .hubs
@@ -180,13 +180,14 @@ async fn connect_to_hubs(config: &ClientConfig) -> Result<Vec<Connection>> {
         .cycle()
         .take(CONNECTIONS_PER_HUB * config.hubs.len())
     {
-        connections.push(Connection::open(config, hub).await?);
+        let name = format!("agent-{}", connections.len());
+        connections.push(Connection::open_as(config, hub, &name).await?);
     }
     Ok(connections)
 }
 
 /// Returns the user and system time of each hub of the cluster in `directory`.
-fn read_cpu_times(directory: &Path, config: &ClientConfig) -> Result<Vec<Duration>> {
+pub(crate) fn read_cpu_times(directory: &Path, config: &ClientConfig) -> Result<Vec<Duration>> {
     config
         .hubs
         .iter()

@@ -8,7 +8,7 @@ use crate::workload::FileKey;
 use crate::workload::tasks::File;
 
 /// What a task does to one file.
-pub(super) enum Operation {
+pub(crate) enum Operation {
     Edit {
         region_index: usize,
         old_text: Vec<u8>,
@@ -23,17 +23,17 @@ pub(super) enum Operation {
 }
 
 /// A task cannot land.
-pub(super) struct Conflict;
+pub(crate) struct Conflict;
 
-pub(super) struct Model {
-    pub(super) files: BTreeMap<FileKey, File>,
+pub(crate) struct Model {
+    pub(crate) files: BTreeMap<FileKey, File>,
     /// The tree of the tip, which has been checked against `files`.
-    pub(super) tree: Tree,
+    pub(crate) tree: Tree,
 }
 
 impl Model {
     /// Returns the new version of each file if `operations` land now.
-    pub(super) fn predict(
+    pub(crate) fn predict(
         &self,
         operations: &[(FileKey, Operation)],
     ) -> Result<Vec<(FileKey, Option<File>)>, Conflict> {

@@ -14,19 +14,19 @@ use crate::workload::FileKey;
 use crate::workload::tasks::{File, TaskTree, generate_region};
 
 /// A pushed task.
-pub(super) struct Task {
-    pub(super) source: Id,
-    pub(super) operations: Vec<(FileKey, Operation)>,
+pub(crate) struct Task {
+    pub(crate) source: Id,
+    pub(crate) operations: Vec<(FileKey, Operation)>,
 }
 
-pub(super) struct TaskGenerator {
-    pub(super) tree: TaskTree,
-    pub(super) commit_count: usize,
+pub(crate) struct TaskGenerator {
+    pub(crate) tree: TaskTree,
+    pub(crate) commit_count: usize,
 }
 
 impl TaskGenerator {
     /// Returns the model of the commit that replaces the files of `parent` with the initial ones, and its records.
-    pub(super) fn create_initial_tree(&self, parent: Option<Id>) -> Result<(Model, Vec<Record>)> {
+    pub(crate) fn create_initial_tree(&self, parent: Option<Id>) -> Result<(Model, Vec<Record>)> {
         let (files, mut records): (BTreeMap<_, _>, Vec<_>) = self
             .tree
             .list_initial_keys()
@@ -55,7 +55,7 @@ impl TaskGenerator {
     }
 
     /// Forks a task from the tip of `model`, and returns it with the records of its commits.
-    pub(super) fn create_task(
+    pub(crate) fn create_task(
         &self,
         random: &mut impl Rng,
         model: &RwLock<Model>,
@@ -125,6 +125,7 @@ impl TaskGenerator {
             tree = commit(
                 &tree,
                 &format!("task-{name:x}"),
+                String::new(),
                 changes.iter().map(Change::to_entry),
                 &mut records,
             )?;
@@ -147,7 +148,7 @@ impl TaskGenerator {
     }
 }
 
-fn to_artifact(file: &File) -> Artifact {
+pub(crate) fn to_artifact(file: &File) -> Artifact {
     Artifact::Blob {
         id: file.id,
         content: file.content.clone(),
@@ -163,9 +164,10 @@ fn make_change(path: &str, file: Option<&File>) -> Change {
 }
 
 /// Commits `entries` on `parent` as a leaf does, adds the manifest to `records`, and returns its tree.
-fn commit<'a>(
+pub(crate) fn commit<'a>(
     parent: &Tree,
     branch: &str,
+    message: String,
     entries: impl Iterator<Item = Entry<'a>>,
     records: &mut Vec<Record>,
 ) -> Result<Tree> {
@@ -173,6 +175,7 @@ fn commit<'a>(
         parents: Vec::from_iter(parent.id()),
         branch: branch.to_owned(),
         author: "agent".to_owned(),
+        message,
         ..ManifestHeader::default()
     };
     let manifest = parent

@@ -1,0 +1,265 @@
+//! A day's pushes at an accelerated rate from [`WireAgents`], with the real agents of one machine beside them.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
+use serde_json::json;
+use tokio::runtime::Runtime;
+use weir_node::ClientConfig;
+
+use super::checker::{Model, fetch_mainline, replay_mainline};
+use super::leaves::{LeafOptions, Leaves};
+use super::machine::{LoadOptions, run_machine};
+use super::mainline::MainlineFollower;
+use super::record::{MachineRecord, Recorder, group_samples};
+use super::wire_agents::{REQUEST_TIMEOUT, WireAgents};
+use super::{print_json, push_tree, sample_hubs};
+use crate::landing_throughput::connect_to_hubs;
+use crate::process::{LocalCluster, Weir, confine_to_cores};
+use crate::statistics::summarize_samples;
+
+/// The pause between two advances of the model.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
+/// The most failures and violations that a report prints.
+const MAX_EXAMPLE_COUNT: usize = 5;
+
+/// The cluster, and the real agents.
+#[derive(Args)]
+pub(crate) struct MixedOptions {
+    /// Use this cluster, which has the initial tree, instead of a temporary one
+    #[arg(long)]
+    client_config: Option<PathBuf>,
+    /// Where to put the temporary directory; it must be on a real disk
+    #[arg(long, default_value = ".")]
+    directory: PathBuf,
+    /// The number of hubs of the temporary cluster
+    #[arg(long, default_value_t = 3)]
+    hubs: usize,
+    /// Confine the temporary cluster to this many cores, and the agents to the others
+    #[arg(long)]
+    hub_cores: Option<usize>,
+    #[command(flatten)]
+    leaves: LeafOptions,
+    #[command(flatten)]
+    pub(super) load: LoadOptions,
+}
+
+#[derive(Args)]
+pub(crate) struct Arguments {
+    /// The pushes of the wire clients during --duration, a tenth of them landings; --rate is that of the real agents
+    #[arg(long, default_value_t = 7_000_000)]
+    pushes: u64,
+    #[command(flatten)]
+    options: MixedOptions,
+}
+
+pub(super) fn run(Arguments { pushes, options }: Arguments) -> Result<()> {
+    let duration = options.load.clock.duration;
+    let outcome = run_mixed_load(options, pushes as f64 / duration, |_, _, _| Ok(()))?;
+    outcome.print_report(&summarize_intervals(&outcome.records, duration, 10))
+}
+
+/// The checked records of a run.
+pub(super) struct Outcome {
+    pub(super) records: Vec<MachineRecord>,
+    violations: Vec<String>,
+}
+
+impl Outcome {
+    /// Fails if any answer differs from the model's.
+    pub(super) fn print_report(&self, measures: &impl Serialize) -> Result<()> {
+        let count = |get_length: fn(&MachineRecord) -> usize| {
+            self.records.iter().map(get_length).sum::<usize>()
+        };
+        let failures = self.records.iter().flat_map(|record| &record.failures);
+        let checkout_count = count(|record| record.checkouts.len());
+        print_json(&json!({
+            "landing_count": count(|record| record.landings.len()),
+            "conflict_count": count(|record| record.conflicts.len()),
+            "checked_checkout_count": checkout_count,
+            "failure_count": count(|record| record.failures.len()),
+            "failures": Vec::from_iter(failures.take(MAX_EXAMPLE_COUNT)),
+            "violation_count": self.violations.len(),
+            "violations": Vec::from_iter(self.violations.iter().take(MAX_EXAMPLE_COUNT)),
+            "measures": measures,
+        }))?;
+        ensure!(
+            self.violations.is_empty(),
+            "the run had {} violations",
+            self.violations.len()
+        );
+        ensure!(checkout_count > 0, "the run has no checkout");
+        Ok(())
+    }
+}
+
+/// Runs the real agents, wire clients at `pushes_per_second`, and `run_other_load`. That gets the path of the client
+/// configuration and a scratch directory, and runs in the context of the wire clients' runtime.
+pub(super) fn run_mixed_load(
+    options: MixedOptions,
+    pushes_per_second: f64,
+    run_other_load: impl FnOnce(&Arc<WireAgents>, &Path, &Path) -> Result<()> + Send,
+) -> Result<Outcome> {
+    let directory = tempfile::Builder::new()
+        .prefix("weir-bench-")
+        .tempdir_in(&options.directory)?;
+    let mut pid_files = Vec::new();
+    let (_cluster, config_path) = match options.client_config {
+        Some(path) => (None, path),
+        None => {
+            let path = directory.path().join("cluster");
+            pid_files
+                .extend((1..=options.hubs).map(|number| path.join(format!("hub-{number}.pid"))));
+            if let Some(count) = options.hub_cores {
+                confine_to_cores(0..count)?;
+            }
+            let cluster = LocalCluster::start(&Weir::find()?, &path, options.hubs)?;
+            if let Some(count) = options.hub_cores {
+                confine_to_cores(count..rustix::thread::CpuSet::MAX_CPU)?;
+            }
+            let config_path = cluster.get_client_config();
+            push_tree(&config_path, options.leaves.tree)?;
+            (Some(cluster), config_path)
+        }
+    };
+    let mut leaves = Leaves::new(&config_path, directory.path(), options.leaves)?;
+    let outcome = leaves.create(&config_path).and_then(|()| {
+        let config = ClientConfig::load(&config_path)?;
+        run_agents(
+            &config,
+            &leaves,
+            options.load,
+            &pid_files,
+            pushes_per_second,
+            |agents| run_other_load(agents, &config_path, directory.path()),
+        )
+    });
+    let stopped = leaves.control_daemons("stop");
+    outcome.and_then(|outcome| stopped.map(|()| outcome))
+}
+
+fn run_agents(
+    config: &ClientConfig,
+    leaves: &Leaves,
+    mut load: LoadOptions,
+    pid_files: &[PathBuf],
+    pushes_per_second: f64,
+    run_other_load: impl FnOnce(&Arc<WireAgents>) -> Result<()> + Send,
+) -> Result<Outcome> {
+    let runtime = Runtime::new()?;
+    let tree = &*Box::leak(Box::new(leaves.options.tree.build_tree()?));
+    let (root, earlier_landings) = runtime.block_on(fetch_mainline(config))?;
+    let model = RwLock::new(Model::new(tree, &root)?);
+    let connections = runtime.block_on(connect_to_hubs(config))?;
+    let connection = connections[0].clone();
+    let mut follower = MainlineFollower::new(connection.clone());
+    follower.apply_landings(&model, earlier_landings)?;
+
+    load.clock = load.clock.fix_start_time();
+    let agents = Arc::new(WireAgents {
+        tree,
+        model,
+        recorder: Recorder::new(load.clock),
+        new_landings: Mutex::default(),
+    });
+    let tasks = runtime.spawn(agents.clone().run_tasks(
+        connections,
+        pushes_per_second,
+        load.clock.duration,
+        !load.seed,
+    ));
+    let mut records = std::thread::scope(|scope| {
+        let hubs = scope.spawn(|| sample_hubs(pid_files, load.clock));
+        let machine = scope.spawn(|| run_machine(leaves, &load, &[]));
+        let other_load = scope.spawn(|| {
+            let _guard = runtime.enter();
+            run_other_load(&agents)
+        });
+        loop {
+            let has_ended =
+                tasks.is_finished() && machine.is_finished() && other_load.is_finished();
+            let advance = async {
+                let tip = connection
+                    .confirm_main_tip()
+                    .await?
+                    .context("main has no tip")?;
+                // Meanwhile the answers to the landings up to `tip` arrive.
+                tokio::time::sleep(FOLLOW_INTERVAL).await;
+                let known_landings = std::mem::take(&mut *agents.new_landings.lock());
+                follower
+                    .advance_model(&agents.model, known_landings, tip)
+                    .await
+            };
+            let result =
+                runtime.block_on(async { tokio::time::timeout(REQUEST_TIMEOUT, advance).await? });
+            match result {
+                Ok(()) if has_ended => break,
+                Ok(()) => {}
+                Err(error) if !has_ended && error.is::<weir_protocol::SyncError>() => {
+                    agents
+                        .recorder
+                        .lock()
+                        .failures
+                        .push(format!("confirming the tip: {error}"));
+                    std::thread::sleep(FOLLOW_INTERVAL);
+                }
+                Err(error) => {
+                    // The scope ends only with the real agents' run.
+                    eprintln!("cannot follow main: {error:#}");
+                    tasks.abort();
+                    return Err(error);
+                }
+            }
+        }
+        runtime.block_on(tasks)??;
+        other_load.join().expect("the load does not panic")?;
+        let machine = machine.join().expect("the machine does not panic")?;
+        Ok(vec![machine, hubs.join().expect("sampling does not panic")])
+    })?;
+    records.push(std::mem::take(&mut *agents.recorder.lock()));
+    drop(agents);
+    let violations = replay_mainline(tree, &root, follower.landings, &records)?;
+    Ok(Outcome {
+        records,
+        violations,
+    })
+}
+
+/// One measure, with an element for each interval of the run.
+#[derive(Default, Serialize)]
+pub(super) struct IntervalSummaries {
+    count: Vec<usize>,
+    p50: Vec<f64>,
+    p99: Vec<f64>,
+    max: Vec<f64>,
+}
+
+/// Divides `duration_seconds` into `interval_count` equal intervals. Later samples count towards the last.
+pub(super) fn summarize_intervals(
+    records: &[MachineRecord],
+    duration_seconds: f64,
+    interval_count: usize,
+) -> BTreeMap<&String, IntervalSummaries> {
+    let mut measures = BTreeMap::new();
+    for (name, mut intervals) in
+        group_samples(records, duration_seconds / interval_count as f64, None)
+    {
+        intervals.resize(intervals.len().max(interval_count), Vec::new());
+        let last_samples = intervals.split_off(interval_count - 1).concat();
+        intervals.push(last_samples);
+        let summaries: &mut IntervalSummaries = measures.entry(name).or_default();
+        for summary in intervals.into_iter().map(summarize_samples) {
+            summaries.count.push(summary.count);
+            summaries.p50.push(summary.p50);
+            summaries.p99.push(summary.p99);
+            summaries.max.push(summary.max);
+        }
+    }
+    measures
+}

@@ -1,0 +1,245 @@
+//! The fleet's tasks from wire clients, which need no leaf and no working tree, and so can run at any rate.
+//!
+//! Of ten pushes, five are the commits of one task, one lands it, and four each begin a task that is then abandoned.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use parking_lot::{Mutex, RwLock};
+use rand::Rng;
+use tokio::task::JoinSet;
+use tokio::time::{sleep_until, timeout};
+use weir_format::{Id, Record};
+use weir_history::Change;
+use weir_protocol::LandingOutcome;
+
+use super::checker::Model;
+use super::record::Recorder;
+use super::task::{Edit, FileChange, Task};
+use crate::connection::Connection;
+use crate::landing_throughput::task::{commit, to_artifact};
+use crate::workload::tasks::{TaskTree, list_changes};
+use crate::workload::{generate_arrivals, make_random};
+
+const LANDED_COMMIT_COUNT: usize = 5;
+/// One task in this many lands.
+const TASKS_PER_LANDING: usize = 5;
+const PUSHES_PER_TASK: f64 = 2.0;
+/// From a task's fork to its first push, and from each push to the next.
+const PUSH_INTERVAL: Duration = Duration::from_millis(50);
+/// A request without an answer for this long fails the run.
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) struct WireAgents {
+    pub(super) tree: &'static TaskTree,
+    pub(super) model: RwLock<Model<'static>>,
+    pub(super) recorder: Recorder,
+    /// The sources and landings that have been acknowledged since the model last advanced.
+    pub(super) new_landings: Mutex<Vec<[Id; 2]>>,
+}
+
+/// A task that has not been pushed yet.
+pub(super) struct GeneratedTask {
+    pub(super) task: Task,
+    pub(super) source: Id,
+    /// The records of each commit.
+    pub(super) commits: Vec<Vec<Record>>,
+}
+
+impl WireAgents {
+    /// Starts tasks in an open loop for `duration_seconds`, and returns once all have ended.
+    pub(super) async fn run_tasks(
+        self: Arc<Self>,
+        connections: Vec<Connection>,
+        pushes_per_second: f64,
+        duration_seconds: f64,
+        seed: u64,
+    ) -> Result<()> {
+        let rate = pushes_per_second / PUSHES_PER_TASK;
+        let arrivals = generate_arrivals(&mut make_random(seed, u64::MAX), rate, duration_seconds);
+        let mut tasks = JoinSet::new();
+        for (index, offset) in arrivals.into_iter().enumerate() {
+            let time = self.recorder.start_time + offset;
+            sleep_until(time.into()).await;
+            let connection = connections[index % connections.len()].clone();
+            let agents = self.clone();
+            tasks.spawn(timeout(REQUEST_TIMEOUT, async move {
+                let should_land = index.is_multiple_of(TASKS_PER_LANDING);
+                let random = &mut make_random(seed, index as u64);
+                agents
+                    .run_task(&connection, should_land, time, random)
+                    .await
+            }));
+            while let Some(result) = tasks.try_join_next() {
+                result?.context("a task did not end")??;
+            }
+        }
+        while let Some(result) = tasks.join_next().await {
+            result?.context("a task did not end")??;
+        }
+        Ok(())
+    }
+
+    /// A request that fails is recorded, and ends its task.
+    async fn run_task(
+        &self,
+        connection: &Connection,
+        should_land: bool,
+        mut time: Instant,
+        random: &mut impl Rng,
+    ) -> Result<()> {
+        let commit_count = if should_land { LANDED_COMMIT_COUNT } else { 1 };
+        let GeneratedTask {
+            task,
+            source,
+            commits,
+        } = self.generate_task(commit_count, random)?;
+        for records in commits {
+            time += PUSH_INTERVAL;
+            sleep_until(time.into()).await;
+            if !self.record_request(
+                "wire.acknowledged_ms",
+                time,
+                connection.push(&records).await,
+            ) {
+                return Ok(());
+            }
+        }
+        if should_land {
+            time += PUSH_INTERVAL;
+            sleep_until(time.into()).await;
+            let result = self.land_task(connection, task, source).await;
+            self.record_request("wire.landed_ms", time, result);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the request that was scheduled at `time` has succeeded.
+    fn record_request(&self, name: &str, time: Instant, result: Result<()>) -> bool {
+        self.recorder.add_latency(name, time, &result);
+        if let Err(error) = &result {
+            self.recorder
+                .lock()
+                .failures
+                .push(format!("{name}: {error:#}"));
+        }
+        result.is_ok()
+    }
+
+    /// Lands the pushed `source`, and records the outcome for the checker. A task that conflicts is abandoned.
+    pub(super) async fn land_task(
+        &self,
+        connection: &Connection,
+        task: Task,
+        source: Id,
+    ) -> Result<()> {
+        match connection.land(source).await? {
+            LandingOutcome::Landed { id, .. } => {
+                self.new_landings.lock().push([source, id]);
+                self.recorder.lock().landings.push((source, id));
+            }
+            LandingOutcome::Conflicted { record, .. } => {
+                let tip = record.get_tip().context("a conflict names no tip")?;
+                self.recorder.lock().conflicts.push((task, tip));
+            }
+            outcome => bail!("{source} got {outcome:?}"),
+        }
+        Ok(())
+    }
+
+    /// Forks a task of `commit_count` commits from the model's tip.
+    pub(super) fn generate_task(
+        &self,
+        commit_count: usize,
+        random: &mut impl Rng,
+    ) -> Result<GeneratedTask> {
+        let (mut keys, other_key) = self.tree.choose_task_keys(random);
+        let model = self.model.read();
+        keys.retain(|key| model.files.contains_key(key));
+        if keys.is_empty() {
+            // The most popular file is never deleted.
+            keys.insert(0);
+        }
+        let mut base_files = BTreeMap::new();
+        for key in keys.iter().chain([&other_key]) {
+            base_files.extend(model.files.get(key).map(|file| (*key, file.clone())));
+        }
+        let mut tree = model.tree.clone();
+        drop(model);
+
+        let mut task = Task {
+            base: tree.id().context("main has no tip")?,
+            edits: Vec::new(),
+            other_change: match (
+                random.random_range(0..30),
+                base_files.contains_key(&other_key),
+            ) {
+                (0, _) => Some((random.random(), FileChange::Add)),
+                (1, true) => Some((other_key, FileChange::Delete)),
+                (2, true) => {
+                    let path = format!(
+                        "{}.{:x}",
+                        self.tree.get_path(other_key),
+                        random.random::<u32>()
+                    );
+                    Some((other_key, FileChange::Rename(path)))
+                }
+                _ => None,
+            },
+        };
+        for key in keys {
+            task.edits.push(Edit {
+                key,
+                region_index: random.random_range(0..base_files[&key].count_regions()),
+                seed: random.random(),
+            });
+        }
+
+        let branch = format!("task-{:016x}", random.random::<u64>());
+        let mut files = base_files.clone();
+        let mut commits = Vec::new();
+        for _ in 0..commit_count {
+            let chosen_index = random.random_range(0..task.edits.len());
+            for (index, edit) in task.edits.iter_mut().enumerate() {
+                if index == chosen_index || random.random_bool(0.5) {
+                    edit.seed = random.random();
+                }
+            }
+            let results = task.apply(self.tree, &base_files);
+            let changes = list_changes(&files, &results);
+            let mut records = Vec::new();
+            for (key, result) in results {
+                let old_file = files.remove(&key);
+                let Some(file) = result else { continue };
+                let artifact = to_artifact(&file);
+                match old_file {
+                    Some(old) if old.id == file.id => {}
+                    Some(old) => records.push(Record::from_artifact_with_base(
+                        &artifact,
+                        old.id,
+                        &old.content,
+                    )),
+                    None => records.push(Record::from_artifact(&artifact)),
+                }
+                files.insert(key, file);
+            }
+            let entries = changes.iter().map(Change::to_entry);
+            tree = commit(
+                &tree,
+                &branch,
+                serde_json::to_string(&task)?,
+                entries,
+                &mut records,
+            )?;
+            commits.push(records);
+        }
+        let source = tree.id().context("the task has no commit")?;
+        Ok(GeneratedTask {
+            task,
+            source,
+            commits,
+        })
+    }
+}
