@@ -3,5 +3,6 @@
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
 pub mod files;
+pub mod lease;
 pub mod process;
 pub mod threads;

@@ -176,6 +176,14 @@ impl WorkingTree {
         self.run_command(context, |tree| commands::set_branch(tree, branch))
     }
 
+    /// Durably makes `parents` those of the next commit, and the first of them the checked-out manifest. No file
+    /// changes: another program has already written them.
+    pub fn reset_state(&self, context: Context<'_>, parents: &[Id], branch: &str) -> Result<()> {
+        self.run_command(context, |tree| {
+            commands::reset_state(tree, context, parents, branch)
+        })
+    }
+
     /// Merges other heads into the tree. Uncommitted changes to other files stay, and are not committed.
     pub fn merge(&self, context: Context<'_>, request: MergeRequest<'_>) -> Result<MergeOutcome> {
         self.run_command(context, |tree| commands::merge(tree, context, request))

@@ -30,7 +30,9 @@ use self::output::build_output;
 pub use self::paths::{PathMerge, PathMergeRequest};
 use self::record::MergeRecord;
 pub(crate) use self::submodules::inherit_submodules;
-pub use self::submodules::{SubmoduleCache, Submodules, encode_submodules, is_git_id};
+pub use self::submodules::{
+    SubmoduleCache, Submodules, encode_submodules, find_submodules, is_git_id,
+};
 use crate::{Change, History, HistoryError, RecordSink, Result};
 
 /// The author of every deterministic merge.

@@ -33,8 +33,8 @@ pub fn encode_submodules(submodules: &Submodules) -> (String, Vec<u8>) {
     )
 }
 
-/// Returns `None` if `header` inherits its submodules from its parents.
-fn find_submodules(header: &ManifestHeader) -> Option<Submodules> {
+/// Returns the submodules that `header` lists, or `None` if it inherits them from its parents.
+pub fn find_submodules(header: &ManifestHeader) -> Option<Submodules> {
     let Some(list) = header.extensions.get(SUBMODULES_EXTENSION) else {
         let is_imported = header.extensions.contains_key(GIT_HEADERS_EXTENSION);
         return is_imported.then(Submodules::new);

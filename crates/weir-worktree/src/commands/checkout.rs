@@ -9,7 +9,7 @@ use super::candidates::find_candidates;
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
 use crate::update::{Overwrite, Update, apply_update};
-use crate::{Context, Error, Result, TreeState};
+use crate::{Context, Error, PendingMerge, Result, TreeState};
 
 /// What to check out.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +57,34 @@ pub(crate) fn set_branch(tree: &mut OpenTree, branch: &str) -> Result<()> {
         branch.clone_into(&mut state.branch);
         state.landing_branch = None;
     })
+}
+
+pub(crate) fn reset_state(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    parents: &[Id],
+    branch: &str,
+) -> Result<()> {
+    validate_branch(branch)?;
+    for &id in parents {
+        context.history.read_manifest(id)?;
+    }
+    let mut state = TreeState::new(parents.first().copied(), branch.to_owned());
+    if parents.len() > 1 {
+        let mut parents = parents.to_vec();
+        parents.sort();
+        state.merge = Some(PendingMerge {
+            parents,
+            conflicts: Vec::new(),
+            paths: Vec::new(),
+            files: Some(Vec::new()),
+            resolved_paths: BTreeSet::new(),
+            previous_branch: branch.to_owned(),
+        });
+    }
+    tree.journal.update_state(|old_state| *old_state = state)?;
+    tree.catch_up_index(context.history)
+        .inspect_err(|_| tree.journal.mark_stale())
 }
 
 pub(crate) fn restore(

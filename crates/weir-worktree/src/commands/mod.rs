@@ -10,7 +10,7 @@ mod merge_output;
 mod status;
 
 pub use checkout::CheckoutRequest;
-pub(crate) use checkout::{checkout, restore, set_branch};
+pub(crate) use checkout::{checkout, reset_state, restore, set_branch};
 pub use commit::{Commit, CommitRequest, Description};
 pub(crate) use commit::{commit, preview_commit};
 pub(crate) use conflicts::{list_unresolved_conflicts, resolve_conflicts};

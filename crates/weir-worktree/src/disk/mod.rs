@@ -2,7 +2,6 @@
 
 mod cursor;
 mod file_system;
-mod lease;
 mod page_cache;
 mod read;
 mod stat;
@@ -16,7 +15,6 @@ use weir_os::threads::{ThreadCount, map_parallel};
 
 pub(crate) use self::cursor::{DirectoryCursor, Lookup, list_directory, open_directory};
 pub(crate) use self::file_system::{FileSystem, is_mount_point};
-pub(crate) use self::lease::{has_writer, try_take_write_lease};
 pub(crate) use self::page_cache::{
     CacheIdentity, CacheState, evict_pages, is_page_cached, mark_pages_dirty, read_superblock_id,
     write_back_pages,
@@ -27,6 +25,7 @@ pub(crate) use self::subtree::list_subtree;
 use crate::Result;
 use crate::error::IoContext;
 use crate::system::System;
+pub(crate) use weir_os::lease::{has_writer, try_take_write_lease};
 
 /// The open root directory of some files.
 pub(crate) struct Disk {

@@ -69,6 +69,12 @@ impl PendingMerge {
         files.map(|file| file.content).collect()
     }
 
+    /// Iterates over the paths that the merge changed, with what it left there.
+    pub fn iterate_results(&self) -> impl Iterator<Item = (&[u8], Option<FileState>)> {
+        let files = self.files.iter().flatten().copied();
+        self.paths.iter().map(Vec::as_slice).zip(files)
+    }
+
     /// Returns how many files the merge wrote or deleted.
     pub fn count_changed_files(&self) -> usize {
         self.paths.len()

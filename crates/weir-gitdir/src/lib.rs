@@ -1,0 +1,1 @@
+//! The `.git` directory of a working tree.
