@@ -1,6 +1,7 @@
 //! The mapping between a git commit's metadata and a manifest's header.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use bstr::ByteSlice;
 use weir_format::limits::{
@@ -17,7 +18,7 @@ const HEADERS_EXTENSION: &str = weir_format::GIT_HEADERS_EXTENSION;
 /// The commit's message, if it is not the manifest's.
 const MESSAGE_EXTENSION: &str = "git-message";
 /// The commit's id in hexadecimal, if it was read from a repository.
-pub(crate) const ID_EXTENSION: &str = "git-commit";
+pub(crate) const ID_EXTENSION: &str = ManifestHeader::GIT_ID_EXTENSION;
 /// Marks a manifest that only gives a branch a head, or closes one. In git it is its parent.
 pub(crate) const REF_EXTENSION: &str = "git-ref";
 
@@ -123,6 +124,20 @@ impl CommitText {
     }
 }
 
+/// Returns the commit object of the manifest with `header`, given the hexadecimal ids of its tree and parents in git.
+pub fn encode_commit(
+    header: &ManifestHeader,
+    tree_id: &str,
+    parent_ids: impl IntoIterator<Item = impl Display>,
+) -> Vec<u8> {
+    let mut structure = format!("tree {tree_id}\n");
+    for parent_id in parent_ids {
+        structure += &format!("parent {parent_id}\n");
+    }
+    let CommitText { headers, message } = CommitText::from_header(header);
+    [structure.as_bytes(), &headers, b"\n", &message].concat()
+}
+
 /// Returns the tree of a commit object.
 pub(crate) fn get_tree_id(object: &[u8]) -> String {
     object
@@ -193,7 +208,7 @@ pub(crate) fn is_imported(header: &ManifestHeader) -> bool {
 }
 
 /// Returns the manifest that is `id` in git: `id` itself, unless that only stands for a ref.
-pub(crate) fn skip_ref_manifests(history: &History, mut id: Id) -> Result<Id> {
+pub fn skip_ref_manifests(history: &History, mut id: Id) -> Result<Id> {
     loop {
         let manifest = history.read_manifest(id).map_err(|error| match error {
             HistoryError::NotVisible(id) => HistoryError::HistoryMissing { missing: vec![id] },
@@ -213,7 +228,7 @@ pub(crate) fn skip_ref_manifests(history: &History, mut id: Id) -> Result<Id> {
 }
 
 /// Returns the parents of `header` in git, with the mainline first.
-pub(crate) fn list_git_parents(history: &History, header: &ManifestHeader) -> Result<Vec<Id>> {
+pub fn list_git_parents(history: &History, header: &ManifestHeader) -> Result<Vec<Id>> {
     let mut parents = Vec::new();
     for parent in history.order_parents(header)? {
         let git_parent = skip_ref_manifests(history, parent)?;

@@ -252,6 +252,13 @@ pub(crate) fn decode_head(key: &[u8], value: &[u8]) -> Head {
     })
 }
 
+/// Returns the lowest and the highest id that start with the hexadecimal digits `prefix`.
+pub(crate) fn parse_id_prefix(prefix: &str) -> Option<[Id; 2]> {
+    let first = format!("{prefix:0<64}").parse().ok()?;
+    let last = format!("{prefix:f<64}").parse().ok()?;
+    Some([first, last])
+}
+
 /// A key of the `Scope` table.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum ScopeKey<'a> {
@@ -268,6 +275,10 @@ pub(crate) enum ScopeKey<'a> {
         id: Id,
         branch: &'a str,
     },
+    /// A git commit's id, padded with zeros. The value is the lowest visible manifest that was imported from it.
+    GitCommit(Id),
+    /// The hexadecimal id of a git commit whose manifest has no parent.
+    GitRoot(&'a str),
 }
 
 impl ScopeKey<'_> {
@@ -281,6 +292,8 @@ impl ScopeKey<'_> {
             }
             Self::HeadSuppression(id) => concatenate_key(&[&id.0, &[1]]),
             Self::Pusher(id) => concatenate_key(&[&id.0, &[3]]),
+            Self::GitCommit(padded_id) => concatenate_key(&[&padded_id.0, &[16]]),
+            Self::GitRoot(git_id) => concatenate_key(&[&[0; 32], &[17], git_id.as_bytes()]),
             Self::Child { id, branch } => concatenate_key(&[&id.0, &[2], branch.as_bytes()]),
         }
     }

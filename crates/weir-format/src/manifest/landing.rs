@@ -23,6 +23,16 @@ pub struct LandingTerm {
 }
 
 impl ManifestHeader {
+    /// The extension that holds the hexadecimal id of a commit that was imported from a git repository.
+    pub const GIT_ID_EXTENSION: &str = "git-commit";
+
+    /// Returns the SHA-1 or SHA-256 id of the git commit that this manifest was imported from.
+    pub fn get_git_id(&self) -> Option<&str> {
+        let git_id = str::from_utf8(self.extensions.get(Self::GIT_ID_EXTENSION)?).ok()?;
+        let is_digit = |byte: u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+        (matches!(git_id.len(), 40 | 64) && git_id.bytes().all(is_digit)).then_some(git_id)
+    }
+
     /// Marks the first parent as the mainline.
     pub fn mark_mainline(&mut self) {
         self.extensions

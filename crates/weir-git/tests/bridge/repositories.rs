@@ -337,3 +337,18 @@ fn a_sha256_repository_keeps_its_ids_in_a_new_repository() {
         (git.list_branches(), vec![])
     );
 }
+
+#[test]
+fn the_store_finds_an_imported_commit_by_its_git_id() {
+    let git = Git::from_stream(format_commit("main", 1, "") + &format_commit("main", 2, ""));
+    let leaf = Leaf::new();
+    let tip = leaf.import_repository(&git).branches[0].id;
+    let [git_id, root_git_id] = ["main", "main^"].map(|name| git.run(&["rev-parse", name], ""));
+    let store = &leaf.store;
+    assert_eq!(store.find_imported(&git_id).unwrap(), Some(tip));
+    for prefix in [&git_id[..7], &git_id] {
+        assert_eq!(store.find_imported_by_prefix(prefix, 10).unwrap(), [tip]);
+    }
+    assert_eq!(store.find_imported(&tip.to_string()).unwrap(), None);
+    assert_eq!(store.list_imported_roots().unwrap(), [root_git_id]);
+}

@@ -114,10 +114,14 @@ impl LocalQueries {
         Ok(None)
     }
 
-    /// Parses an id, or expands a prefix that matches exactly one visible or deferred manifest.
+    /// Parses an id, or expands a prefix that matches exactly one visible or deferred manifest. The id of an imported
+    /// git commit stands for its manifest.
     pub fn resolve_id(&self, text: &str) -> ApiResult<Id> {
         if let Ok(id) = text.parse() {
-            return Ok(id);
+            if self.store.is_visible(id)? {
+                return Ok(id);
+            }
+            return Ok(self.store.find_imported(text)?.unwrap_or(id));
         }
         let prefix = text.to_ascii_lowercase();
         if prefix.len() < MIN_ID_PREFIX_LENGTH {
@@ -142,6 +146,10 @@ impl LocalQueries {
         candidates.extend(
             self.store
                 .find_visible_by_prefix(&prefix, CANDIDATE_COUNT)?,
+        );
+        candidates.extend(
+            self.store
+                .find_imported_by_prefix(&prefix, CANDIDATE_COUNT)?,
         );
         match candidates.first() {
             None => Err(create_unknown_prefix_error(text)),

@@ -7,8 +7,9 @@ use weir_format::{Id, Kind, Reference};
 use super::Store;
 use crate::index::{Key, Table};
 use crate::schema::{
-    CLOSED_HEAD_PREFIX, concatenate_key, decode_head, decode_manifest_info, decode_numbers,
-    make_head_key, make_open_head_key, make_reference_key, make_timeline_key, parse_reference_key,
+    CLOSED_HEAD_PREFIX, ScopeKey, concatenate_key, decode_head, decode_manifest_info,
+    decode_numbers, make_head_key, make_open_head_key, make_reference_key, make_timeline_key,
+    parse_id_prefix, parse_reference_key,
 };
 use crate::{Head, HeadQuery, ManifestInfo, StoreError};
 
@@ -87,6 +88,17 @@ impl Store {
         Ok(heads)
     }
 
+    /// Returns up to `limit` open heads of the branches whose names start with `prefix`.
+    pub fn list_open_heads_by_prefix(
+        &self,
+        prefix: &str,
+        limit: usize,
+    ) -> Result<Vec<Head>, StoreError> {
+        let end = concatenate_key(&[prefix.as_bytes(), CLOSED_HEAD_PREFIX]);
+        let decode = |key: &[u8], value: &[u8]| Some(decode_head(key, value));
+        self.scan_table(Table::Heads, prefix.as_bytes()..&end, limit, decode)
+    }
+
     /// Returns whether a manifest is a head, open or closed.
     pub fn is_head(&self, id: Id) -> Result<bool, StoreError> {
         let Some((info, _)) = self.find_timeline_entry(id)? else {
@@ -104,10 +116,7 @@ impl Store {
         prefix: &str,
         limit: usize,
     ) -> Result<Vec<Id>, StoreError> {
-        let (Ok(first), Ok(last)) = (
-            format!("{prefix:0<64}").parse(),
-            format!("{prefix:f<64}").parse(),
-        ) else {
+        let Some([first, last]) = parse_id_prefix(prefix) else {
             return Ok(Vec::new());
         };
         let start = make_reference_key(Reference::manifest(first));
@@ -118,6 +127,39 @@ impl Store {
         self.scan_table(Table::Complete, &start..&end, limit, |key, _| {
             let reference = parse_reference_key(key);
             (reference.kind == Kind::Manifest).then_some(reference.id)
+        })
+    }
+
+    /// Returns the visible manifest that was imported from the git commit `git_id`: the lowest, if there are several.
+    pub fn find_imported(&self, git_id: &str) -> Result<Option<Id>, StoreError> {
+        let Some([padded_id, _]) = parse_id_prefix(git_id) else {
+            return Ok(None);
+        };
+        let key = ScopeKey::GitCommit(padded_id).encode();
+        Ok(self.get_value(Table::Scope, &key, decode_id)?.flatten())
+    }
+
+    /// Returns the [`Store::find_imported`] of up to `limit` git commits whose ids start with `prefix`.
+    pub fn find_imported_by_prefix(
+        &self,
+        prefix: &str,
+        limit: usize,
+    ) -> Result<Vec<Id>, StoreError> {
+        let Some(bounds) = parse_id_prefix(prefix) else {
+            return Ok(Vec::new());
+        };
+        let [start, last] = bounds.map(|bound| ScopeKey::GitCommit(bound).encode());
+        let end = concatenate_key(&[&last, &[0]]);
+        self.scan_table(Table::Scope, &start..&end, limit, |key, value| {
+            decode_id(value).filter(|_| key[32..] == start[32..])
+        })
+    }
+
+    /// Returns the id of each git commit that was imported without a parent.
+    pub fn list_imported_roots(&self) -> Result<Vec<String>, StoreError> {
+        let [start, end] = ["", "g"].map(|bound| ScopeKey::GitRoot(bound).encode());
+        self.scan_table(Table::Scope, &start..&end, usize::MAX, |key, _| {
+            String::from_utf8(key[start.len()..].to_vec()).ok()
         })
     }
 
@@ -158,4 +200,8 @@ impl Store {
         }
         Ok(info)
     }
+}
+
+fn decode_id(value: &[u8]) -> Option<Id> {
+    value.try_into().ok().map(Id)
 }

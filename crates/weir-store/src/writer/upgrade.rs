@@ -1,13 +1,18 @@
 //! Upgrades an index of version 1 in place. A rebuild would read every summary, and would drop what only the index
 //! still has of frames that were lost in both files.
 
+use super::view::IndexView;
+use super::visibility::list_git_entries;
 use crate::index::{END_KEY, Key, Table, Value};
 use crate::schema::{ArtifactLocation, CLOSED_HEAD_PREFIX, concatenate_key, encode_head_value};
 use crate::{Store, StoreError};
 
-/// Moves the closed heads to their own key range, and derives the segment sizes. Call it before the replay. It changes
-/// only memory, so the next checkpoint commits all of it or none.
+const TIMELINE_PAGE_SIZE: usize = 4096;
+
+/// Indexes git ids, moves the closed heads to their own key range, and derives the segment sizes. Call it before the
+/// replay. It changes only memory, so the next checkpoint commits all of it or none.
 pub(super) fn upgrade_index(store: &Store) -> Result<(), StoreError> {
+    index_git_ids(store)?;
     let closed_value = encode_head_value(true);
     let closed_keys = store.scan_table(Table::Heads, &[]..END_KEY, usize::MAX, |key, value| {
         (value == &closed_value[..]).then(|| Key::from(key))
@@ -30,4 +35,31 @@ pub(super) fn upgrade_index(store: &Store) -> Result<(), StoreError> {
         .layers
         .scan(Table::Artifacts, &[]..END_KEY, &[], require_record)
         .map_err(|damage| store.discard_index(damage))
+}
+
+fn index_git_ids(store: &Store) -> Result<(), StoreError> {
+    let mut ordinal = 0;
+    while let page @ [.., last] = &store.list_timeline_after(ordinal, TIMELINE_PAGE_SIZE)?[..] {
+        // git's times are whole seconds, which spares reading nearly every other manifest.
+        for info in page
+            .iter()
+            .filter(|info| info.time_microseconds % 1_000_000 == 0)
+        {
+            // An unreadable manifest must not stop the start, which its repair needs.
+            let Ok(Some(manifest)) = store.read_manifest(info.id) else {
+                continue;
+            };
+            let entries = list_git_entries(&IndexView::new(store), info.id, manifest.header())?;
+            for (table, key, value) in entries {
+                store
+                    .shared
+                    .state
+                    .write()
+                    .memtable
+                    .insert(table, key, value);
+            }
+        }
+        ordinal = last.ordinal;
+    }
+    Ok(())
 }

@@ -8,7 +8,7 @@ use crate::gate::ScanResult;
 use crate::index::{Key, Table, Value};
 use crate::schema::{
     ScopeKey, decode_manifest_info, decode_numbers, encode_head_value, encode_manifest_info,
-    encode_numbers, make_head_key, make_reference_key, make_timeline_key,
+    encode_numbers, make_head_key, make_reference_key, make_timeline_key, parse_id_prefix,
 };
 use crate::{Arrival, ManifestInfo, ScopeRecord, Store, StoreError};
 
@@ -181,6 +181,7 @@ fn publish_manifest(
         make_reference_key(Reference::manifest(id)),
         encode_numbers(&[info.ordinal]),
     ));
+    writes.extend(list_git_entries(&view, id, header)?);
     drop(view);
     let mut state = store.shared.state.write();
     for (table, key, value) in writes {
@@ -189,6 +190,34 @@ fn publish_manifest(
     state.checkpoint_state.visible = totals;
     *previous_parent = branch_parent;
     Ok(true)
+}
+
+/// Returns the index entries that find the manifest `id` by its git id, if it was imported.
+pub(super) fn list_git_entries(
+    view: &IndexView<'_>,
+    id: Id,
+    header: &ManifestHeader,
+) -> Result<Vec<(Table, Key, Value)>, StoreError> {
+    let mut entries = Vec::new();
+    let Some(git_id) = header.get_git_id() else {
+        return Ok(entries);
+    };
+    let [padded_id, _] = parse_id_prefix(git_id).expect("a git id is hexadecimal");
+    let key = ScopeKey::GitCommit(padded_id);
+    if view
+        .get_scope_value(key)?
+        .is_none_or(|other_id| id.0[..] < other_id[..])
+    {
+        entries.push((Table::Scope, key.encode(), Value::from_slice(&id.0)));
+    }
+    if header.parents.is_empty() {
+        entries.push((
+            Table::Scope,
+            ScopeKey::GitRoot(git_id).encode(),
+            Value::new(),
+        ));
+    }
+    Ok(entries)
 }
 
 /// Applies a durable scope record. Applying it again changes nothing.
