@@ -41,6 +41,7 @@ mod state_directory;
 mod system;
 #[cfg(test)]
 mod tests;
+mod tree_kind;
 mod update;
 mod warning;
 mod working_tree;

@@ -14,11 +14,13 @@ use crate::journal::{Journal, Readiness, TreeState};
 use crate::scan::{ChangeDetector, IgnoreExceptions, Scanner, create_change_detector};
 use crate::state_directory::StateDirectory;
 use crate::system::System;
-use crate::update::{recover, remove_abandoned_staging_directory};
+use crate::tree_kind::{PlainFiles, TreeKind};
+use crate::update::remove_abandoned_staging_directory;
 use crate::{Context, Options, Result};
 
 pub(crate) struct OpenTree {
     options: Options,
+    pub(crate) kind: Arc<dyn TreeKind>,
     pub(crate) disk: Arc<Disk>,
     pub(crate) state_directory: StateDirectory,
     pub(crate) journal: Journal,
@@ -54,6 +56,7 @@ impl OpenTree {
         }
         Ok(Self {
             options,
+            kind: Arc::new(PlainFiles),
             disk: Arc::new(disk),
             journal,
             cache: StatCache::load(&state_directory.path),
@@ -73,7 +76,7 @@ impl OpenTree {
             *self = Self::open(&self.disk.root_path, self.options, self.disk.system)?;
         }
         if self.journal.readiness() != Readiness::Ready {
-            recover(self, context)?;
+            Arc::clone(&self.kind).recover(self, context)?;
         }
         Ok(())
     }

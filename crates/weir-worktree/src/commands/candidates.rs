@@ -34,7 +34,7 @@ pub(crate) fn find_candidates(
     let result = if scope.is_all() {
         detector.scan(scanner)?
     } else {
-        scanner.scan(scope)?
+        detector.scan_scope(scanner, scope)?
     };
     for path in &result.unreadable_paths {
         context.warn(WarningKind::Unreadable, path);

@@ -1,5 +1,7 @@
 //! Turns the changes on disk into a manifest.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
 use weir_format::path::to_prefix;
 use weir_format::{FileState, Id, Kind, Manifest, ManifestHeader, validate_path};
@@ -12,7 +14,7 @@ use super::status::{classify_candidates, get_cached_file_state, record_observati
 use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, read_path};
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scope};
-use crate::update::apply_commit;
+use crate::tree_kind::PreparedCommit;
 use crate::{Context, Error, PathChange, Result, Warning, WarningKind};
 
 const FILES_PER_THREAD: usize = 8;
@@ -111,14 +113,13 @@ pub(crate) fn commit(
             .history
             .build_resolved_manifest(header, tree.state().id, entries)
     })?;
-    apply_commit(
-        tree,
-        context,
-        &manifest,
-        &changes,
-        &fingerprints,
-        start_time,
-    )?;
+    let commit = PreparedCommit {
+        manifest: &manifest,
+        changes: &changes,
+        fingerprints: &fingerprints,
+        read_time: start_time,
+    };
+    Arc::clone(&tree.kind).apply_commit(tree, context, commit)?;
     if request.paths.is_empty() {
         tree.unsynced_files.clean_time = Some(start_time);
     }

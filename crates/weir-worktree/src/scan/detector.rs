@@ -12,6 +12,11 @@ use crate::system::System;
 pub(crate) trait ChangeDetector: Any + Send + Sync {
     fn scan(&mut self, scanner: Scanner<'_>) -> Result<ScanResult>;
 
+    /// Finds the candidates in a part of the tree.
+    fn scan_scope(&mut self, scanner: Scanner<'_>, scope: &Scope) -> Result<ScanResult> {
+        scanner.scan(scope)
+    }
+
     /// Makes the next scan examine everything at and below `path`.
     fn mark_dirty(&mut self, path: &[u8]);
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_format::path::iterate_ancestors;
+use weir_format::path::{iterate_ancestors, to_prefix};
 
 /// A set of paths, each of which stands for everything at and below it. The empty path is the whole tree.
 #[derive(Clone, Debug, Default)]
@@ -46,6 +46,18 @@ impl Scope {
     /// Whether `path` is at or below one of the paths.
     pub(crate) fn contains(&self, path: &[u8]) -> bool {
         self.0.contains(path) || self.contains_ancestor(path)
+    }
+
+    /// Whether `path` is at, below or above one of the paths.
+    pub(crate) fn overlaps(&self, path: &[u8]) -> bool {
+        if self.is_empty() {
+            return false;
+        }
+        self.contains(path) || {
+            let prefix = to_prefix(path);
+            let next_path = self.0.range::<Vec<u8>, _>(&prefix..).next();
+            next_path.is_some_and(|next_path| next_path.starts_with(&prefix))
+        }
     }
 
     /// Iterates in order over the paths that are not below another.

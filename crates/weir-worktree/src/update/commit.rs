@@ -1,26 +1,28 @@
 //! The transition of a commit. It writes no files, but the agent's may be as unsynced as those of a checkout.
 
-use weir_format::Manifest;
 use weir_format::path::{iterate_ancestors, split_path};
 use weir_history::Change;
 use weir_os::threads::run_concurrently;
 
 use super::store_manifest;
-use crate::disk::{Fingerprint, Timestamp};
 use crate::flush::UnsyncedFile;
 use crate::journal::{Phase, ReplacedPaths, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
+use crate::tree_kind::PreparedCommit;
 use crate::{Context, Result};
 
-/// Stores `manifest`, whose `changes` were read after `read_time` with `fingerprints`, and checks it out.
+/// Stores the manifest of `commit`, and checks it out.
 pub(crate) fn apply_commit(
     tree: &mut OpenTree,
     context: Context<'_>,
-    manifest: &Manifest,
-    changes: &[Change],
-    fingerprints: &[Option<Fingerprint>],
-    read_time: Timestamp,
+    commit: PreparedCommit<'_>,
 ) -> Result<()> {
+    let PreparedCommit {
+        manifest,
+        changes,
+        fingerprints,
+        read_time,
+    } = commit;
     let id = Some(manifest.id());
     let mut state = TreeState::new(id, manifest.header().branch.clone());
     // A commit on another branch sets the work aside, instead of finishing a `land`.

@@ -103,6 +103,18 @@ impl Update<'_> {
     }
 }
 
+/// An update that conflicts with no uncommitted work.
+pub(crate) struct PlannedUpdate<'a> {
+    pub update: &'a Update<'a>,
+    pub plan: &'a Plan<'a>,
+    /// Also reads the conflicted files that the repository lacks.
+    pub history: &'a History,
+    /// That of the transition, which the journal has durably begun.
+    pub tag: UpdateTag,
+    /// Empty, or the content of some actions of `plan`.
+    prefetched: Vec<Option<Bytes>>,
+}
+
 /// Applies `update` whole, or leaves the tree as it was. Returns how many files were written or deleted.
 pub(crate) fn apply_update(
     tree: &mut OpenTree,
@@ -129,7 +141,8 @@ pub(crate) fn apply_update(
     }
     let disk = Arc::clone(&tree.disk);
     let (plan, prefetched) = context.measure("plan", || -> Result<_> {
-        let plan = create_planner(tree, &history)?.plan_update(&steps)?;
+        let dirty_paths = tree.kind.list_dirty_paths(tree)?;
+        let plan = create_planner(tree, &history)?.plan_update(&steps, &dirty_paths)?;
         // A forced update also deletes what conflicts with its steps.
         for action in &plan.actions {
             context.check_is_shared(&action.path)?;
@@ -163,27 +176,56 @@ pub(crate) fn apply_update(
             })
     })?;
 
+    let planned = PlannedUpdate {
+        update: &update,
+        plan: &plan,
+        history: &history,
+        tag,
+        prefetched,
+    };
+    Arc::clone(&tree.kind).execute_update(tree, plain_context, planned)?;
+    Ok(plan.count_changed_files())
+}
+
+/// Carries out the steps of an update from the third on, for plain files.
+pub(crate) fn write_update(
+    tree: &mut OpenTree,
+    plain_context: Context<'_>,
+    planned: PlannedUpdate<'_>,
+) -> Result<()> {
+    let PlannedUpdate {
+        update,
+        plan,
+        history,
+        tag,
+        prefetched,
+    } = planned;
+    let context = Context {
+        history,
+        ..plain_context
+    };
+    let disk = Arc::clone(&tree.disk);
     let outcomes = context
         .measure("files", || {
             let detector = Mutex::new(&mut *tree.detector);
             let drain_events = || detector.lock().drain_events();
             let writer = Writer::new(context, &disk).with_event_drain(&drain_events);
-            write_files(&writer, &mut tree.journal, &plan, &prefetched)
+            write_files(&writer, &mut tree.journal, plan, &prefetched)
         })
         .map_err(|error| undo_failed_update(tree, plain_context, error))?;
     if let Some(manifest) = update.new_manifest {
         if let Err(error) = context.measure("sync", || store_manifest(context, manifest)) {
             // The manifest may be stored all the same. If it is not, the recovery undoes the update.
             return match recover(tree, plain_context) {
-                Ok(()) if *tree.state() == update.state => Ok(plan.count_changed_files()),
+                Ok(()) if *tree.state() == update.state => Ok(()),
                 Ok(()) => Err(error),
                 Err(_) => Err(Error::UpdateIncomplete(Box::new(error))),
             };
         }
         tree.journal
-            .compact_transition(list_overrides(&update.changes, &plan));
+            .compact_transition(list_overrides(&update.changes, plan));
     }
-    context.measure("index", || update_index(tree, &update, &plan, &outcomes));
+    context.measure("index", || update_index(tree, update, plan, &outcomes));
     let files = plan.actions.iter().zip(&outcomes).map(|(action, outcome)| {
         (
             &*action.path,
@@ -191,8 +233,7 @@ pub(crate) fn apply_update(
             !matches!(outcome, Outcome::Overwritten(_)),
         )
     });
-    finish_update(tree, tag, files, |path| plan.find_action(path).is_some())?;
-    Ok(plan.count_changed_files())
+    finish_update(tree, tag, files, |path| plan.find_action(path).is_some())
 }
 
 /// Carries out `plan`. A file that is in use costs a second fsync, since the journal says that it is overwritten.

@@ -13,6 +13,7 @@ use crate::disk::{
 };
 use crate::error::IoContext;
 use crate::index::Index;
+use crate::scan::Scope;
 use crate::{Error, Result};
 
 const STEPS_PER_THREAD: usize = 64;
@@ -43,6 +44,8 @@ pub(crate) enum PathState {
         path_length: usize,
     },
     Directory,
+    /// The tracked file, which was not examined since it is known to be unmodified.
+    Unmodified(FileState),
     /// Anything else. `file` is `None` for a special file.
     File {
         stat: FileStat,
@@ -63,10 +66,10 @@ pub(crate) struct Action<'a> {
 impl PathState {
     /// Returns the regular file or symlink that was found.
     pub(crate) fn get_file(&self) -> Option<FileState> {
-        if let Self::File { file, .. } = self {
-            *file
-        } else {
-            None
+        match *self {
+            Self::File { file, .. } => file,
+            Self::Unmodified(file) => Some(file),
+            _ => None,
         }
     }
 }
@@ -76,6 +79,7 @@ impl Action<'_> {
     pub(crate) fn is_needed(&self) -> bool {
         match self.found {
             PathState::File { file, .. } => file.is_none() || file != self.new,
+            PathState::Unmodified(file) => self.new != Some(file),
             _ => self.new.is_some(),
         }
     }
@@ -165,9 +169,14 @@ pub(crate) struct Planner<'a> {
 impl Planner<'_> {
     /// Plans `steps`, which are in path order, or fails with every path at which uncommitted work is in the way.
     /// It also fails if the repository lacks any content that the plan writes.
-    pub(super) fn plan_update<'a>(&self, steps: &[Step<'a>]) -> Result<Plan<'a>> {
+    /// Files outside `dirty_paths` are taken to equal the index.
+    pub(super) fn plan_update<'a>(
+        &self,
+        steps: &[Step<'a>],
+        dirty_paths: &Scope,
+    ) -> Result<Plan<'a>> {
         let plan_step = |cursor: &mut DirectoryCursor<'_>, step| {
-            let (action, is_allowed) = self.plan_step(cursor, step)?;
+            let (action, is_allowed) = self.plan_step(cursor, step, dirty_paths)?;
             if let Some(file) = action.new
                 && is_allowed
                 && action.is_needed()
@@ -228,6 +237,7 @@ impl Planner<'_> {
         &self,
         cursor: &mut DirectoryCursor<'_>,
         step: &Step<'a>,
+        dirty_paths: &Scope,
     ) -> Result<(Action<'a>, bool)> {
         let entry = self.index.get(step.path);
         let tracked = entry.map(|entry| entry.file);
@@ -236,7 +246,12 @@ impl Planner<'_> {
                 .filter(|entry| entry.matches(stat))
                 .map(|entry| entry.file)
         };
-        let found = inspect_path(cursor, step.path, self.read_time, identify)?;
+        let is_dirty = dirty_paths.overlaps(step.path);
+        let found = match tracked {
+            Some(file) if !is_dirty => PathState::Unmodified(file),
+            None if !is_dirty && self.is_path_free(step.path) => PathState::Absent,
+            _ => inspect_path(cursor, step.path, self.read_time, identify)?,
+        };
         let (old, is_clean) = match found {
             PathState::File { file: None, .. } => (tracked, false),
             PathState::File {
@@ -256,6 +271,15 @@ impl Planner<'_> {
             new: step.new,
         };
         Ok((action, is_clean || step.overwrite != Overwrite::Nothing))
+    }
+
+    /// Whether the index has no file at, above or below `path`.
+    fn is_path_free(&self, path: &[u8]) -> bool {
+        !self.index.is_tracked(path)
+            && self
+                .index
+                .find_untracked_ancestor(path)
+                .is_none_or(|ancestor| self.index.get(ancestor).is_none())
     }
 
     /// Returns the files above or below the path of `action` that prevent it and that `plan` does not delete.

@@ -1,0 +1,77 @@
+//! What differs between the kinds of working tree. The commands, the plan of an update and the journal are shared.
+
+use weir_format::Manifest;
+use weir_history::Change;
+
+use crate::disk::{Fingerprint, Timestamp};
+use crate::open_tree::OpenTree;
+use crate::scan::Scope;
+use crate::update::{self, PlannedUpdate};
+use crate::{Context, Result};
+
+/// A commit whose files have been read.
+pub(crate) struct PreparedCommit<'a> {
+    pub manifest: &'a Manifest,
+    /// Sorted by path.
+    pub changes: &'a [Change],
+    /// One for each of `changes`.
+    pub fingerprints: &'a [Option<Fingerprint>],
+    /// A reading of the file system's clock from before any file was read.
+    pub read_time: Timestamp,
+}
+
+/// How a working tree holds its files.
+pub(crate) trait TreeKind: Send + Sync {
+    /// Returns the paths outside which the files are known to equal the index.
+    fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope>;
+
+    /// Carries out `update` whole, or leaves the tree as it was.
+    fn execute_update(
+        &self,
+        tree: &mut OpenTree,
+        context: Context<'_>,
+        update: PlannedUpdate<'_>,
+    ) -> Result<()>;
+
+    /// Stores the manifest of `commit`, and makes it the checked-out one.
+    fn apply_commit(
+        &self,
+        tree: &mut OpenTree,
+        context: Context<'_>,
+        commit: PreparedCommit<'_>,
+    ) -> Result<()>;
+
+    /// Finishes or undoes whatever a failure interrupted.
+    fn recover(&self, tree: &mut OpenTree, context: Context<'_>) -> Result<()>;
+}
+
+/// Every file is a file of the directory's own file system.
+pub(crate) struct PlainFiles;
+
+impl TreeKind for PlainFiles {
+    fn list_dirty_paths(&self, _tree: &OpenTree) -> Result<Scope> {
+        Ok(Scope::all())
+    }
+
+    fn execute_update(
+        &self,
+        tree: &mut OpenTree,
+        context: Context<'_>,
+        update: PlannedUpdate<'_>,
+    ) -> Result<()> {
+        update::write_update(tree, context, update)
+    }
+
+    fn apply_commit(
+        &self,
+        tree: &mut OpenTree,
+        context: Context<'_>,
+        commit: PreparedCommit<'_>,
+    ) -> Result<()> {
+        update::apply_commit(tree, context, commit)
+    }
+
+    fn recover(&self, tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
+        update::recover(tree, context)
+    }
+}
