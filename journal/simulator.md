@@ -171,8 +171,7 @@ A sweep of 220,044 seeds with landings failed these once each.
 
 A model that had not written the change found its first form too broad: it lowered every branch's minimum, also without a restart, kept the weaker
 check once a leader had returned, and did not require the newer record to survive in a tip log. All four were narrowed.
-The result still accepted runs that the original checks refuse, so the originals are back, and both seeds fail until the product changes.
+The result still accepted runs that the original checks refuse, so the originals are back, and the product changed instead.
 
-Seed 80358812 still fails P5, and the check is right. A leader sent a record to its leaves and died for good, and the other two hubs restarted before they had stored it.
-They have no leader, so the leaves show a newer tip than the hubs until an operator removes the dead hub. Hubs could take records from leaves, but any token could then forge a tip.
-An untried option is to accept a leaf's record only as a hint that an identical entry of the hub's own log has committed; that still trusts the leaf about the commit.
+Seed 80358812 failed P5 too. A leader sent a record to its leaves and died for good, and the other two hubs restarted before they had stored it.
+They had no leader, so the leaves showed a newer tip than the hubs. All three have one cause and [one fix](showing-tips.md).

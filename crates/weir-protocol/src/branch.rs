@@ -411,14 +411,14 @@ impl BranchMessage {
     }
 }
 
-fn write_records(output: &mut Vec<u8>, records: &[BranchRecord]) {
+pub(crate) fn write_records(output: &mut Vec<u8>, records: &[BranchRecord]) {
     write_varint(output, records.len() as u64);
     for record in records {
         record.write_to(output);
     }
 }
 
-fn read_records(reader: &mut Reader<'_>) -> Result<Vec<BranchRecord>, FormatError> {
+pub(crate) fn read_records(reader: &mut Reader<'_>) -> Result<Vec<BranchRecord>, FormatError> {
     let mut records = Vec::new();
     for _ in 0..reader.read_varint("branch count")? {
         records.push(BranchRecord::read_from(reader)?);

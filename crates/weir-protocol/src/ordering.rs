@@ -4,8 +4,9 @@ use bytes::Bytes;
 use weir_format::codec::{Reader, write_varint};
 use weir_format::{FormatError, Id, VersionVector};
 
+use crate::branch::{read_records, write_records};
 use crate::codec::{read_error, write_error, write_list};
-use crate::{BranchRequest, BranchResponse, SyncError};
+use crate::{BranchRecord, BranchRequest, BranchResponse, SyncError};
 
 /// A message between two hubs about the tip log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +50,8 @@ pub enum OrderingMessage {
         /// What the sender holds durably, in both lanes.
         vector: VersionVector,
     },
+    /// Committed records that the sender has stored durably: all on a new connection, and then those that change.
+    StoredRecords(Vec<BranchRecord>),
 }
 
 impl OrderingMessage {
@@ -108,6 +111,10 @@ impl OrderingMessage {
                 write_varint(&mut output, *nonce);
                 vector.write_to(&mut output);
             }
+            Self::StoredRecords(records) => {
+                output.push(9);
+                write_records(&mut output, records);
+            }
         }
         output.into()
     }
@@ -142,6 +149,7 @@ impl OrderingMessage {
                 nonce: reader.read_varint("nonce")?,
                 vector: VersionVector::read_from(&mut reader)?,
             },
+            9 => Self::StoredRecords(read_records(&mut reader)?),
             tag => {
                 let reason = format!("unknown value {tag}");
                 return Err(FormatError::malformed("ordering message", reason));
@@ -184,6 +192,7 @@ mod tests {
             OrderingMessage::NotLeader { request_id },
             OrderingMessage::WatchVisible(vec![Id([1; 32]), Id([2; 32])]),
             OrderingMessage::Visible(vec![Id([3; 32])]),
+            OrderingMessage::StoredRecords(Vec::new()),
             OrderingMessage::QueryVector { nonce: u64::MAX },
             OrderingMessage::DurableVector {
                 nonce: u64::MAX,

@@ -12,27 +12,44 @@ use weir_store::{LogPosition, Store, StoreError};
 
 use crate::replica::Replica;
 
-/// The start of the metadata key of a branch's record. The branch name follows.
-const KEY_PREFIX: &str = "branch/";
 /// The first byte of a stored record.
 const RECORD_VERSION: u8 = 1;
 /// The most records of one branch that wait for their tips. Past it every second one is dropped, so
 /// a node that is far behind still advances.
 const MAX_PENDING_COUNT: usize = 256;
 
+/// Which of a node's two sets of durable records is meant.
+#[derive(Clone, Copy)]
+pub(crate) enum RecordStage {
+    /// A hub's copies of committed records, which may be the only ones.
+    Stored,
+    /// The records that queries read.
+    Shown,
+}
+
+impl RecordStage {
+    fn make_key(self, branch: &str) -> String {
+        match self {
+            Self::Stored => format!("stored-branch/{branch}"),
+            Self::Shown => format!("branch/{branch}"),
+        }
+    }
+
+    fn list_records(self, store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
+        let values = store.list_metadata(&self.make_key(""));
+        values.iter().map(|value| decode_record(value)).collect()
+    }
+}
+
 /// Returns the record that the node of `store` shows for `branch`.
 pub fn read_branch_record(store: &Store, branch: &str) -> Result<Option<BranchRecord>, StoreError> {
-    let value = store.get_metadata(&format!("{KEY_PREFIX}{branch}"));
+    let value = store.get_metadata(&RecordStage::Shown.make_key(branch));
     value.map(|value| decode_record(&value)).transpose()
 }
 
 /// Returns the records that the node of `store` shows, in order of branch name.
 pub fn list_branch_records(store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
-    store
-        .list_metadata(KEY_PREFIX)
-        .iter()
-        .map(|value| decode_record(value))
-        .collect()
+    RecordStage::Shown.list_records(store)
 }
 
 /// Whether the visible manifest `id` is a landing manifest of the current epoch on the protected
@@ -62,17 +79,18 @@ fn decode_record(value: &[u8]) -> Result<BranchRecord, StoreError> {
     Ok(record)
 }
 
-/// The committed records that a node knows of, on their way to being shown.
+/// The committed records that a node knows of, on their way to being durable in one stage.
 pub(crate) struct TipTable {
+    stage: RecordStage,
     branches: BTreeMap<String, BranchTips>,
     /// The branches that have a pending or a staged record.
     changing_branches: BTreeSet<String>,
 }
 
-/// The records of one branch. Positions increase from `shown` through `staged` to `pending`.
+/// The records of one branch. Positions increase from `durable` through `staged` to `pending`.
 #[derive(Default)]
 struct BranchTips {
-    shown: Option<BranchRecord>,
+    durable: Option<BranchRecord>,
     /// Records that are in the log, each with the position at which it is durable.
     staged: VecDeque<(LogPosition, BranchRecord)>,
     /// Records whose tips were not visible when the store last had `checked_visible_count` manifests.
@@ -81,19 +99,20 @@ struct BranchTips {
 }
 
 impl TipTable {
-    /// Starts with the records that `store` shows.
-    pub(crate) fn load(store: &Store) -> Result<Self, StoreError> {
+    /// Starts with the records of `stage` in `store`.
+    pub(crate) fn load(store: &Store, stage: RecordStage) -> Result<Self, StoreError> {
         let mut branches = BTreeMap::new();
-        for record in list_branch_records(store)? {
+        for record in stage.list_records(store)? {
             branches.insert(
                 record.branch.clone(),
                 BranchTips {
-                    shown: Some(record),
+                    durable: Some(record),
                     ..BranchTips::default()
                 },
             );
         }
         Ok(Self {
+            stage,
             branches,
             changing_branches: BTreeSet::new(),
         })
@@ -124,7 +143,7 @@ impl TipTable {
     /// Stages the newest record of each branch whose tip is visible. Returns the records that have
     /// become durable since the last call.
     pub(crate) fn advance(&mut self, replica: &mut Replica) -> Vec<BranchRecord> {
-        let mut newly_shown = Vec::new();
+        let mut durable_records = Vec::new();
         self.changing_branches.retain(|branch| {
             let tips = self
                 .branches
@@ -134,32 +153,31 @@ impl TipTable {
                 .staged
                 .pop_front_if(|(position, _)| replica.storage.is_durable(*position))
             {
-                newly_shown.push(record.clone());
-                tips.shown = Some(record);
+                durable_records.push(record.clone());
+                tips.durable = Some(record);
             }
-            if let Err(error) = tips.stage_visible_record(replica) {
+            if let Err(error) = tips.stage_visible_record(replica, self.stage) {
                 replica.stop_if_failed(&error);
             }
             !tips.pending.is_empty() || !tips.staged.is_empty()
         });
-        newly_shown
+        durable_records
     }
 
-    /// Whether `record` or a newer one of its branch is shown.
+    /// Whether `record` or a newer one of its branch is durable.
     pub(crate) fn includes(&self, record: &BranchRecord) -> bool {
-        self.get_shown(&record.branch)
-            .is_some_and(|shown| shown.position >= record.position)
+        self.get_durable(&record.branch)
+            .is_some_and(|durable| durable.position >= record.position)
     }
 
-    pub(crate) fn get_shown(&self, branch: &str) -> Option<&BranchRecord> {
-        self.branches.get(branch)?.shown.as_ref()
+    pub(crate) fn get_durable(&self, branch: &str) -> Option<&BranchRecord> {
+        self.branches.get(branch)?.durable.as_ref()
     }
 
-    #[allow(dead_code, reason = "only hubs send records")]
-    pub(crate) fn list_shown(&self) -> Vec<BranchRecord> {
+    pub(crate) fn list_durable(&self) -> Vec<BranchRecord> {
         self.branches
             .values()
-            .filter_map(|tips| tips.shown.clone())
+            .filter_map(|tips| tips.durable.clone())
             .collect()
     }
 
@@ -192,16 +210,20 @@ impl BranchTips {
         self.staged
             .back()
             .map(|(_, record)| record)
-            .or(self.shown.as_ref())
+            .or(self.durable.as_ref())
     }
 
-    fn stage_visible_record(&mut self, replica: &mut Replica) -> Result<(), StoreError> {
+    fn stage_visible_record(
+        &mut self,
+        replica: &mut Replica,
+        stage: RecordStage,
+    ) -> Result<(), StoreError> {
         let visible_count = Some(replica.store.get_visible_count());
         if self.checked_visible_count == visible_count {
             return Ok(());
         }
         if let Some(record) = self.find_visible_record(&replica.store)?.cloned() {
-            let key = format!("{KEY_PREFIX}{}", record.branch);
+            let key = stage.make_key(&record.branch);
             let result = replica
                 .write_entry(|writer| writer.set_metadata(&key, encode_record(&record).into()));
             // The disk is full, and the next call tries again; or the node is stopping.
@@ -246,6 +268,7 @@ mod tests {
 
     fn make_table() -> TipTable {
         TipTable {
+            stage: RecordStage::Shown,
             branches: BTreeMap::new(),
             changing_branches: BTreeSet::new(),
         }

@@ -7,7 +7,7 @@ use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, BranchResponse, 
 use weir_store::{Store, StoreError};
 
 use crate::replica::{Replica, compute_backoff};
-use crate::tips::TipTable;
+use crate::tips::{RecordStage, TipTable};
 use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
 
 /// The first and the greatest delay before a rejected landing is requested again.
@@ -53,7 +53,7 @@ struct TipWaiter {
 impl BranchClient {
     pub(super) fn load(store: &Store) -> Result<Self, StoreError> {
         Ok(Self {
-            tips: TipTable::load(store)?,
+            tips: TipTable::load(store, RecordStage::Shown)?,
             announced: BTreeMap::new(),
             requests: BTreeMap::new(),
             waiters: BTreeMap::new(),
@@ -183,7 +183,7 @@ impl BranchClient {
                         awaited.clone_from(records);
                         awaited.retain(|record| {
                             is_followed(&record.branch)
-                                || self.tips.get_shown(&record.branch).is_some()
+                                || self.tips.get_durable(&record.branch).is_some()
                         });
                     }
                 }

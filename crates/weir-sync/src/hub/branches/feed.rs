@@ -1,10 +1,10 @@
-//! Tells clients and peers the records that this hub shows.
+//! Tells clients the records that this hub shows.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_protocol::{BranchMessage, BranchRecord};
 
-use crate::replica::{Replica, Role};
+use crate::replica::Replica;
 use crate::tips::TipTable;
 use crate::{ConnectionId, Message, NodeState, Time};
 
@@ -26,15 +26,13 @@ impl RecordFeed {
         tips: &TipTable,
         id: ConnectionId,
     ) {
-        if replica.get_state() == NodeState::Recovering
-            && replica.connections[&id].role != Role::Peer
-        {
+        if replica.get_state() == NodeState::Recovering {
             self.early_clients.push(id);
             return;
         }
         replica.send(
             id,
-            &Message::Branch(BranchMessage::Records(tips.list_shown())),
+            &Message::Branch(BranchMessage::Records(tips.list_durable())),
         );
         self.subscribers.insert(id);
     }

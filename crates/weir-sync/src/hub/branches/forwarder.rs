@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_consensus::Consensus;
-use weir_protocol::{
-    BranchMessage, BranchRecord, BranchRequest, BranchResponse, LandingOutcome, OrderingMessage,
-};
+use weir_protocol::{BranchRequest, BranchResponse, OrderingMessage};
 
 use super::mesh::{Mesh, Route};
+use super::replies::Caller;
 use super::sources::request_early_reports;
 use crate::replica::Replica;
-use crate::tips::TipTable;
-use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
+use crate::{ConnectionId, ErrorCode, SyncError, Time};
 
 /// How often the requests are checked for their timeouts.
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,31 +25,6 @@ const REDIRECTION_DELAY: Duration = Duration::from_millis(10);
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a request waits for an election among voters that this hub hears.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Who gets the answer, with the caller's own number for the request.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Caller {
-    Client(ConnectionId, u64),
-    Local(u64),
-}
-
-impl Caller {
-    pub(super) fn reply(self, replica: &mut Replica, result: Result<BranchResponse, SyncError>) {
-        match self {
-            Self::Local(request_id) => replica.reply(request_id, result.map(Response::Branch)),
-            Self::Client(id, request_id) => {
-                let message = match result {
-                    Ok(response) => BranchMessage::Response {
-                        request_id,
-                        response,
-                    },
-                    Err(error) => BranchMessage::Rejected { request_id, error },
-                };
-                replica.send(id, &Message::Branch(message));
-            }
-        }
-    }
-}
 
 struct PendingRequest {
     caller: Caller,
@@ -86,8 +59,6 @@ pub(super) struct Forwarder {
     unsent_numbers: BTreeSet<u64>,
     next_send_time: Time,
     next_expiry_time: Time,
-    /// The responses to this process that wait until the hub shows their records, since the caller reads next.
-    held_replies: Vec<(u64, BranchResponse)>,
 }
 
 impl Forwarder {
@@ -101,7 +72,6 @@ impl Forwarder {
             unsent_numbers: BTreeSet::new(),
             next_send_time: replica.now,
             next_expiry_time: replica.now,
-            held_replies: Vec::new(),
         }
     }
 
@@ -139,28 +109,21 @@ impl Forwarder {
 
     pub(super) fn cancel_local_request(&mut self, request_id: u64) {
         self.remove_requests(|pending| pending.caller == Caller::Local(request_id));
-        self.held_replies.retain(|&(other, _)| other != request_id);
     }
 
-    pub(super) fn handle_answer(
+    /// Removes the request that `result` answers, and returns its caller.
+    pub(super) fn finish_request(
         &mut self,
         replica: &mut Replica,
         number: u64,
-        result: Result<BranchResponse, SyncError>,
-    ) {
-        let Some(pending) = self.remove_request(number) else {
-            return;
-        };
-        if let Ok(BranchResponse::Landing(outcome)) = &result {
+        result: &Result<BranchResponse, SyncError>,
+    ) -> Option<Caller> {
+        let pending = self.remove_request(number)?;
+        if let Ok(BranchResponse::Landing(outcome)) = result {
             let latency = replica.get_age(pending.start_time);
             replica.counters.record_landing(outcome, latency);
         }
-        match (pending.caller, result) {
-            (Caller::Local(request_id), Ok(response)) => {
-                self.held_replies.push((request_id, response))
-            }
-            (caller, result) => caller.reply(replica, result),
-        }
+        Some(pending.caller)
     }
 
     /// Takes the statement of `hub` that it does not lead.
@@ -211,25 +174,6 @@ impl Forwarder {
         if !sources.is_empty() && **leader != *replica.name {
             request_early_reports(replica, consensus, mesh, leader, &sources);
         }
-    }
-
-    /// Sends the responses to this process whose records the hub shows.
-    pub(super) fn send_held_replies(&mut self, replica: &mut Replica, tips: &TipTable) {
-        let is_shown = |(_, response): &mut (u64, BranchResponse)| {
-            list_records(response)
-                .iter()
-                .all(|record| tips.includes(record))
-        };
-        for (request_id, response) in self.held_replies.extract_if(.., is_shown) {
-            Caller::Local(request_id).reply(replica, Ok(response));
-        }
-    }
-
-    /// Returns the committed records that responses are waiting for. The tip log may bring them later.
-    pub(super) fn list_held_records(&self) -> impl Iterator<Item = &BranchRecord> {
-        self.held_replies
-            .iter()
-            .flat_map(|(_, response)| list_records(response))
     }
 
     fn update_destination(&mut self, replica: &Replica, consensus: &Consensus, mesh: &Mesh) {
@@ -290,7 +234,8 @@ impl Forwarder {
             ));
         }
         for (number, error) in failures {
-            self.handle_answer(replica, number, Err(error));
+            let pending = self.remove_request(number).expect("it was just listed");
+            pending.caller.reply(replica, Err(error));
         }
     }
 
@@ -335,14 +280,4 @@ fn describe_minority(replica: &Replica, consensus: &Consensus, mesh: &Mesh) -> O
         ));
     }
     None
-}
-
-fn list_records(response: &BranchResponse) -> &[BranchRecord] {
-    match response {
-        BranchResponse::ConfirmedTips(records) => records,
-        BranchResponse::Landing(
-            LandingOutcome::Landed { record, .. } | LandingOutcome::Conflicted { record, .. },
-        ) => std::slice::from_ref(record),
-        BranchResponse::Landing(LandingOutcome::Refused { .. }) => &[],
-    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use weir_protocol::OrderingMessage;
 
-use crate::replica::{Replica, Role};
+use crate::replica::Replica;
 use crate::{ConnectionId, Message};
 
 /// The way to a hub. What was sent on an earlier route may have been lost.
@@ -35,12 +35,9 @@ impl Mesh {
         &self.members
     }
 
-    pub(super) fn attach_connection(&mut self, replica: &Replica, id: ConnectionId) {
-        let connection = &replica.connections[&id];
-        if connection.role == Role::Peer {
-            self.connections.insert(connection.name.clone(), id);
-            self.unsynchronized_connections.insert(id);
-        }
+    pub(super) fn attach_connection(&mut self, peer: Arc<str>, id: ConnectionId) {
+        self.connections.insert(peer, id);
+        self.unsynchronized_connections.insert(id);
     }
 
     /// Forgets a closed connection. Returns the peer that has none now, if there is one.
@@ -73,6 +70,14 @@ impl Mesh {
             self.own_messages.push_back(message);
         } else if let Some(&id) = self.connections.get(hub) {
             replica.send(id, &Message::Ordering(message.encode()));
+        }
+    }
+
+    /// Sends `message` to every connected peer.
+    pub(super) fn broadcast(&self, replica: &mut Replica, message: &OrderingMessage) {
+        let frame = Message::Ordering(message.encode()).encode();
+        for &id in self.connections.values() {
+            replica.send_frames(id, frame.clone());
         }
     }
 

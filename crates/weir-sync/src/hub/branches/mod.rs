@@ -8,6 +8,8 @@ mod feed;
 mod forwarder;
 mod leading;
 mod mesh;
+mod records;
+mod replies;
 mod sources;
 
 use std::sync::Arc;
@@ -24,14 +26,15 @@ use weir_store::disk::Disk;
 use weir_store::{LogPosition, Store, StoreError};
 
 use self::feed::RecordFeed;
-use self::forwarder::{Caller, Forwarder};
+use self::forwarder::Forwarder;
 use self::leading::{Leading, Origin};
 use self::mesh::Mesh;
+use self::records::HubRecords;
+use self::replies::{Caller, HeldReplies};
 use self::sources::SourceWatches;
 use super::quotas::get_token_name;
 use crate::job::Output;
 use crate::replica::{Replica, Role};
-use crate::tips::TipTable;
 use crate::{
     Access, Action, AdminChange, ConnectionId, ErrorCode, Job, JobKind, Membership, NodeState,
     Removal, SyncError, Time,
@@ -50,19 +53,18 @@ pub(crate) enum BranchJobOutput {
 
 pub(super) struct Branches {
     consensus: Consensus,
-    tips: TipTable,
+    records: HubRecords,
     /// Outlives each leadership, for its cache of manifests.
     history: History,
     mesh: Mesh,
     forwarder: Forwarder,
+    replies: HeldReplies,
     watches: SourceWatches,
     leading: Option<Leading>,
     /// The leadership that is being handed over. If that fails, it resumes: only a later term could close the
     /// manifests that it has written and not proposed.
     suspended: Option<Leading>,
     feed: RecordFeed,
-    /// What the peers showed when they connected during this hub's recovery (I9).
-    recovery_records: Vec<BranchRecord>,
     /// A position of the store's log, and when it was found staged.
     flush_probe: (LogPosition, Time),
 }
@@ -82,15 +84,15 @@ impl Branches {
                     reason: error.to_string(),
                 }
             })?,
-            tips: TipTable::load(&replica.store)?,
+            records: HubRecords::load(replica)?,
             history: History::new(Arc::new(replica.store.clone())),
             mesh: Mesh::default(),
             forwarder: Forwarder::new(replica),
+            replies: HeldReplies::default(),
             watches: SourceWatches::default(),
             leading: None,
             suspended: None,
             feed: RecordFeed::default(),
-            recovery_records: Vec::new(),
             flush_probe: (0, replica.now),
         })
     }
@@ -125,15 +127,26 @@ impl Branches {
 
     /// Starts to use the small-lane connection of a peer or client. Call it before anything else is sent there.
     pub(super) fn attach_connection(&mut self, replica: &mut Replica, id: ConnectionId) {
-        self.mesh.attach_connection(replica, id);
-        self.feed.attach_connection(replica, &self.tips, id);
+        let connection = &replica.connections[&id];
+        if connection.role == Role::Peer {
+            let peer = connection.name.clone();
+            self.mesh.attach_connection(peer.clone(), id);
+            let message = OrderingMessage::StoredRecords(self.records.list_stored());
+            self.mesh.send(replica, &peer, message);
+        } else {
+            self.feed
+                .attach_connection(replica, self.records.shown(), id);
+        }
     }
 
     pub(super) fn handle_closed(&mut self, replica: &Replica, id: ConnectionId) {
         self.feed.detach_connection(id);
         match self.mesh.detach_connection(id) {
             Some(peer) => self.consensus.handle_disconnect(replica.now, &peer),
-            None => self.forwarder.cancel_connection(id),
+            None => {
+                self.forwarder.cancel_connection(id);
+                self.replies.cancel_connection(id);
+            }
         }
     }
 
@@ -149,6 +162,7 @@ impl Branches {
 
     pub(super) fn cancel_local_request(&mut self, request_id: u64) {
         self.forwarder.cancel_local_request(request_id);
+        self.replies.cancel_local_request(request_id);
     }
 
     pub(super) fn handle_branch_message(
@@ -186,14 +200,6 @@ impl Branches {
                     self.forwarder.add_request(replica, caller, request);
                 }
             }
-            (Role::Peer, BranchMessage::Records(records)) => {
-                if self.mesh.mark_synchronized(id) && replica.get_state() == NodeState::Recovering {
-                    self.recovery_records.extend_from_slice(&records);
-                }
-                for record in records {
-                    self.tips.offer(record);
-                }
-            }
             _ => replica.refuse_message(id),
         }
     }
@@ -206,8 +212,15 @@ impl Branches {
         body: &Bytes,
     ) {
         let sender = replica.connections[&id].name.clone();
-        let result = OrderingMessage::decode(body)
-            .and_then(|message| self.deliver(replica, sender, message));
+        let result = OrderingMessage::decode(body).and_then(|message| {
+            if let OrderingMessage::StoredRecords(records) = &message
+                && self.mesh.mark_synchronized(id)
+                && replica.get_state() == NodeState::Recovering
+            {
+                self.records.require_for_recovery(records);
+            }
+            self.deliver(replica, sender, message)
+        });
         if let Err(error) = result {
             replica.refuse(id, error.into());
         }
@@ -228,16 +241,9 @@ impl Branches {
         }
     }
 
-    /// Whether the hub shows each tip that a peer showed, as far as that tip is visible here (I11). It never waits for
-    /// the consensus group.
+    /// Whether the hub has its peers' tips (I11). It never waits for the consensus group.
     pub(super) fn has_recovered(&mut self, store: &Store) -> bool {
-        self.recovery_records
-            .retain(|record| !self.tips.includes(record));
-        self.recovery_records.iter().all(|record| {
-            record
-                .get_tip()
-                .is_some_and(|tip| matches!(store.is_visible(tip), Ok(false)))
-        })
+        self.records.has_recovered(store)
     }
 
     /// Does all that is due. A hub that `is_stopping` hands over its leadership.
@@ -268,12 +274,14 @@ impl Branches {
             }
         }
         replica.wake_at(self.consensus.get_next_timeout());
-        for record in self.forwarder.list_held_records() {
-            self.tips.offer(record.clone());
+        let stored_records = self.records.advance_stored(replica);
+        if !stored_records.is_empty() {
+            let message = OrderingMessage::StoredRecords(stored_records);
+            self.mesh.broadcast(replica, &message);
         }
-        let shown_records = self.tips.advance(replica);
-        self.forwarder.send_held_replies(replica, &self.tips);
-        self.feed.poll(replica, &self.tips, shown_records);
+        let shown_records = self.records.advance_shown(replica);
+        self.replies.poll(replica, &self.records);
+        self.feed.poll(replica, self.records.shown(), shown_records);
     }
 
     pub(super) fn get_status(&self) -> ConsensusStatus {
@@ -316,7 +324,20 @@ impl Branches {
                 }
             }
             OrderingMessage::Answer { request_id, result } => {
-                self.forwarder.handle_answer(replica, request_id, result)
+                if let Some(caller) = self.forwarder.finish_request(replica, request_id, &result) {
+                    match result {
+                        Ok(response) => {
+                            self.replies
+                                .hold(replica.now, &mut self.records, caller, response)
+                        }
+                        Err(error) => caller.reply(replica, Err(error)),
+                    }
+                }
+            }
+            OrderingMessage::StoredRecords(records) => {
+                for record in records {
+                    self.records.add_copy(&sender, record);
+                }
             }
             OrderingMessage::NotLeader { request_id } => self
                 .forwarder
@@ -355,7 +376,7 @@ impl Branches {
         let mut events = Vec::new();
         let host = ConsensusHost {
             store: &replica.store,
-            tips: &self.tips,
+            records: &self.records,
         };
         if let Err(error) = self.consensus.poll(replica.now, &host, &mut events) {
             replica.stop_if_failed(&error);
@@ -384,7 +405,7 @@ impl Branches {
                                 record.clone(),
                             );
                         }
-                        self.tips.offer(record);
+                        self.records.add_committed(record);
                     }
                 }
                 Event::LeadershipChanged(leadership) => self.change_leadership(replica, leadership),
@@ -433,7 +454,7 @@ impl Branches {
 
 struct ConsensusHost<'a> {
     store: &'a Store,
-    tips: &'a TipTable,
+    records: &'a HubRecords,
 }
 
 impl weir_consensus::Host for ConsensusHost<'_> {
@@ -442,6 +463,6 @@ impl weir_consensus::Host for ConsensusHost<'_> {
     }
 
     fn list_stored_records(&self) -> Vec<BranchRecord> {
-        self.tips.list_shown()
+        self.records.list_stored()
     }
 }

@@ -73,6 +73,45 @@ fn restarted_or_rolled_back_hub_answers_with_no_older_tip_even_without_a_majorit
 }
 
 #[test]
+fn hubs_without_a_leader_converge_on_every_tip_that_a_lost_leader_or_a_leaf_showed() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for crash_step in 0..60 {
+        let (mut cluster, root) = Cluster::start_with_root(3);
+        let (leader, followers) = cluster.find_roles("hub-a");
+        cluster.start_leaf("leaf", &leader);
+        let source = cluster.push_task(&leader, root);
+        cluster.run_for(seconds(0.5));
+        let request_id = cluster.begin_landing("leaf", source);
+        cluster.run_for(seconds(0.0005) * crash_step);
+        outcomes.insert(cluster.has_reply("leaf", request_id));
+        let leader_position = cluster.get_shown_record(&leader).unwrap().position;
+        for hub in followers.iter().chain([&leader]) {
+            cluster.network.kill(hub);
+        }
+        for hub in &followers {
+            cluster.start_hub(hub);
+        }
+        cluster.run_for(seconds(5.0));
+
+        let expected = cluster.get_shown_record("leaf").unwrap();
+        assert!(expected.position >= leader_position, "step {crash_step}");
+        for hub in &followers {
+            assert_eq!(cluster.get_status(hub).consensus.unwrap().leader, None);
+            assert_eq!(
+                cluster.get_shown_record(hub).unwrap(),
+                expected,
+                "step {crash_step}"
+            );
+        }
+        if cluster.has_reply("leaf", request_id) {
+            let (landing, _) = cluster.finish_landing("leaf", request_id);
+            assert_eq!(expected.get_tip(), Some(landing), "step {crash_step}");
+        }
+    }
+    assert_eq!(outcomes.len(), 2, "the crashes must span the answer");
+}
+
+#[test]
 fn client_gets_all_records_after_the_welcome_and_then_few_messages_for_many_tips() {
     let (mut cluster, root) = Cluster::start_with_root(3);
     cluster.connect_client("client", "hub-b", READ_TOKEN);

@@ -1,0 +1,117 @@
+//! Holds each of the leader's responses until its caller may see the records in it.
+
+use std::time::Duration;
+
+use weir_protocol::{BranchMessage, BranchRecord, BranchResponse, LandingOutcome};
+
+use super::records::HubRecords;
+use crate::replica::Replica;
+use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
+
+/// A response whose records have no second copy after this time becomes a retryable error.
+const REPLICATION_TIMEOUT: Duration = Duration::from_millis(1700);
+
+/// Who gets the answer, with the caller's own number for the request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Caller {
+    Client(ConnectionId, u64),
+    Local(u64),
+}
+
+impl Caller {
+    pub(super) fn reply(self, replica: &mut Replica, result: Result<BranchResponse, SyncError>) {
+        match self {
+            Self::Local(request_id) => replica.reply(request_id, result.map(Response::Branch)),
+            Self::Client(id, request_id) => {
+                let message = match result {
+                    Ok(response) => BranchMessage::Response {
+                        request_id,
+                        response,
+                    },
+                    Err(error) => BranchMessage::Rejected { request_id, error },
+                };
+                replica.send(id, &Message::Branch(message));
+            }
+        }
+    }
+}
+
+struct HeldReply {
+    caller: Caller,
+    response: BranchResponse,
+    start_time: Time,
+}
+
+#[derive(Default)]
+pub(super) struct HeldReplies {
+    replies: Vec<HeldReply>,
+}
+
+impl HeldReplies {
+    /// Takes a response, whose records the tip log may bring only later.
+    pub(super) fn hold(
+        &mut self,
+        now: Time,
+        records: &mut HubRecords,
+        caller: Caller,
+        response: BranchResponse,
+    ) {
+        for record in list_records(&response) {
+            records.add_committed(record.clone());
+        }
+        self.replies.push(HeldReply {
+            caller,
+            response,
+            start_time: now,
+        });
+    }
+
+    pub(super) fn cancel_connection(&mut self, id: ConnectionId) {
+        self.replies
+            .retain(|reply| !matches!(reply.caller, Caller::Client(other, _) if other == id));
+    }
+
+    pub(super) fn cancel_local_request(&mut self, request_id: u64) {
+        self.replies
+            .retain(|reply| reply.caller != Caller::Local(request_id));
+    }
+
+    /// Sends the responses whose records two hubs have stored. A caller in this process reads the store next, so its
+    /// response also waits until the hub shows them.
+    pub(super) fn poll(&mut self, replica: &mut Replica, records: &HubRecords) {
+        for reply in std::mem::take(&mut self.replies) {
+            let required = list_records(&reply.response);
+            let is_replicated = required.iter().all(|record| records.is_replicated(record));
+            let is_ready = match reply.caller {
+                Caller::Client(..) => is_replicated,
+                Caller::Local(_) => required
+                    .iter()
+                    .all(|record| records.shown().includes(record)),
+            };
+            if is_ready {
+                reply.caller.reply(replica, Ok(reply.response));
+            } else if !is_replicated && replica.get_age(reply.start_time) >= REPLICATION_TIMEOUT {
+                let message = format!(
+                    "{} knows of no two hubs that have stored the newest tip",
+                    replica.name
+                );
+                reply.caller.reply(
+                    replica,
+                    Err(SyncError::new(ErrorCode::Unavailable, message)),
+                );
+            } else {
+                self.replies.push(reply);
+            }
+        }
+    }
+}
+
+fn list_records(response: &BranchResponse) -> &[BranchRecord] {
+    match response {
+        BranchResponse::ConfirmedTips(records) => records,
+        BranchResponse::Landing(
+            LandingOutcome::Landed { record, .. } | LandingOutcome::Conflicted { record, .. },
+        ) => std::slice::from_ref(record),
+        BranchResponse::Landing(LandingOutcome::Refused { .. }) => &[],
+    }
+}
