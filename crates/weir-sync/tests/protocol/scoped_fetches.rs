@@ -153,7 +153,10 @@ fn damage_to_a_base_on_the_leaf_or_to_a_delta_on_the_hub_only_delays_a_commit() 
         let disk = cluster.network.get_node(node).disk.clone();
         disk.write_back();
         let mut damaged_count = 0;
-        for name in disk.list().unwrap() {
+        // Earlier deltas have the same text, so only the last occurrence in the whole log is damaged.
+        let mut names = disk.list().unwrap();
+        names.sort();
+        for name in names.into_iter().rev() {
             if let Some(offset) = disk
                 .read_file(&name)
                 .unwrap()
@@ -162,6 +165,7 @@ fn damage_to_a_base_on_the_leaf_or_to_a_delta_on_the_hub_only_delays_a_commit() 
             {
                 disk.flip_bit(&name, offset as u64, 0).unwrap();
                 damaged_count += 1;
+                break;
             }
         }
         assert_eq!(damaged_count, 1);
