@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{ChunkList, FormatError, Id, Kind, Manifest, Reference};
+use crate::{ChunkList, FormatError, Id, Kind, LedgerPage, Manifest, Reference};
 
 /// Valid content with its computed id. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +18,8 @@ pub enum Artifact {
     ChunkList(ChunkList),
     /// A commit.
     Manifest(Manifest),
+    /// Tags or check results.
+    LedgerPage(LedgerPage),
     /// A signed change of the hubs or tokens.
     Admin {
         /// The hash of `content`.
@@ -38,6 +40,7 @@ impl Artifact {
             },
             Kind::ChunkList => Self::ChunkList(ChunkList::parse(content)?),
             Kind::Manifest => Self::Manifest(Manifest::parse(content)?),
+            Kind::LedgerPage => Self::LedgerPage(LedgerPage::parse(content)?),
             Kind::Admin => Self::Admin {
                 id: Id::compute(kind, &content),
                 content,
@@ -51,6 +54,7 @@ impl Artifact {
             Self::Blob { id, .. } => Reference::blob(*id),
             Self::ChunkList(chunk_list) => Reference::chunk_list(chunk_list.id()),
             Self::Manifest(manifest) => Reference::manifest(manifest.id()),
+            Self::LedgerPage(page) => Reference::ledger_page(page.id()),
             Self::Admin { id, .. } => Reference {
                 id: *id,
                 kind: Kind::Admin,
@@ -64,6 +68,7 @@ impl Artifact {
             Self::Blob { content, .. } | Self::Admin { content, .. } => content,
             Self::ChunkList(chunk_list) => chunk_list.bytes(),
             Self::Manifest(manifest) => manifest.bytes(),
+            Self::LedgerPage(page) => page.bytes(),
         }
     }
 
@@ -73,6 +78,9 @@ impl Artifact {
             Self::Blob { .. } | Self::Admin { .. } => Box::new(std::iter::empty()),
             Self::ChunkList(chunk_list) => Box::new(chunk_list.chunk_ids().map(Reference::blob)),
             Self::Manifest(manifest) => Box::new(manifest.references()),
+            Self::LedgerPage(page) => {
+                Box::new(page.get_previous().map(|head| head.reference()).into_iter())
+            }
         }
     }
 }

@@ -47,6 +47,16 @@ pub enum FormatError {
         /// The rule that it breaks.
         reason: &'static str,
     },
+    /// The name of a tag or a check breaks a rule.
+    #[error("invalid {noun} name {name:?}: {reason}")]
+    InvalidName {
+        /// What is named: `tag` or `check`.
+        noun: &'static str,
+        /// The name.
+        name: String,
+        /// The rule that it breaks.
+        reason: &'static str,
+    },
     /// A branch name may not appear in a manifest.
     #[error("invalid branch name {branch:?}: {reason}")]
     InvalidBranch {

@@ -45,8 +45,14 @@ impl Hash for Id {
 impl Id {
     /// Hashes `content` in the domain of `kind`.
     pub fn compute(kind: Kind, content: &[u8]) -> Self {
-        static CONTEXT_KEYS: LazyLock<[ContextKey; 3]> = LazyLock::new(|| {
-            ["weir chunk list", "weir manifest", "weir admin"].map(hash_derive_key_context)
+        static CONTEXT_KEYS: LazyLock<[ContextKey; 4]> = LazyLock::new(|| {
+            [
+                "weir chunk list",
+                "weir manifest",
+                "weir admin",
+                "weir ledger page",
+            ]
+            .map(hash_derive_key_context)
         });
         let hash = match kind {
             Kind::Blob => blake3::hash(content),
@@ -123,6 +129,8 @@ pub enum Kind {
     Manifest = 2,
     /// A signed membership or token record. It has no references, and nothing references it.
     Admin = 3,
+    /// Tags or check results that a leader has recorded. Only the next page references it.
+    LedgerPage = 4,
 }
 
 impl Kind {
@@ -133,6 +141,7 @@ impl Kind {
             Self::ChunkList => limits::MAX_CHUNK_LIST_BYTES,
             Self::Manifest => limits::MAX_MANIFEST_BYTES,
             Self::Admin => limits::MAX_ADMIN_BYTES,
+            Self::LedgerPage => limits::MAX_LEDGER_PAGE_BYTES,
         }
     }
 
@@ -143,6 +152,7 @@ impl Kind {
             Self::ChunkList => "chunk list size",
             Self::Manifest => "manifest size",
             Self::Admin => "admin record size",
+            Self::LedgerPage => "ledger page size",
         };
         FormatError::check_limit(field, size, self.get_max_bytes())
     }
@@ -152,7 +162,13 @@ impl TryFrom<u8> for Kind {
     type Error = FormatError;
 
     fn try_from(tag: u8) -> Result<Self, FormatError> {
-        let kinds = [Self::Blob, Self::ChunkList, Self::Manifest, Self::Admin];
+        let kinds = [
+            Self::Blob,
+            Self::ChunkList,
+            Self::Manifest,
+            Self::Admin,
+            Self::LedgerPage,
+        ];
         kinds
             .get(usize::from(tag))
             .copied()
@@ -167,6 +183,7 @@ impl fmt::Display for Kind {
             Self::ChunkList => "chunk_list",
             Self::Manifest => "manifest",
             Self::Admin => "admin",
+            Self::LedgerPage => "ledger_page",
         })
     }
 }
@@ -186,6 +203,14 @@ impl Reference {
         Self {
             id,
             kind: Kind::Blob,
+        }
+    }
+
+    /// A reference to the ledger page `id`.
+    pub fn ledger_page(id: Id) -> Self {
+        Self {
+            id,
+            kind: Kind::LedgerPage,
         }
     }
 

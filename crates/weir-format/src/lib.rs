@@ -11,6 +11,7 @@ pub mod codec;
 pub mod delta;
 mod error;
 mod id;
+mod ledger;
 pub mod limits;
 mod manifest;
 mod name;
@@ -23,11 +24,13 @@ pub use artifact::Artifact;
 pub use chunk_list::{ChunkList, split_chunks};
 pub use error::FormatError;
 pub use id::{Id, Kind, Reference};
+pub use ledger::{Ledger, LedgerHead, LedgerPage};
 pub use manifest::{
     Entry, FileState, GIT_HEADERS_EXTENSION, LandingTerm, Manifest, ManifestHeader, Mode,
 };
 pub use name::{
-    escape_path, unescape_path, validate_branch, validate_path, validate_symlink_target,
+    escape_path, unescape_path, validate_branch, validate_check_name, validate_path,
+    validate_symlink_target, validate_tag_name,
 };
 pub use record::{Encoding, Record, encode_records, parse_records};
 pub use stream::{Batch, Lane, Origin, PerLane, VersionVector};

@@ -10,6 +10,22 @@ pub const MAX_CHUNK_LIST_BYTES: usize = MAX_CHUNK_COUNT * 32 + 16;
 pub const MAX_MANIFEST_BYTES: usize = 128 << 20;
 /// The largest administration record.
 pub const MAX_ADMIN_BYTES: usize = 64 << 10;
+/// The largest ledger page.
+pub const MAX_LEDGER_PAGE_BYTES: usize = 256 << 10;
+/// The most pages of one ledger.
+pub const MAX_LEDGER_PAGE_COUNT: usize = 1 << 48;
+/// The largest annotation of a tag.
+pub const MAX_TAG_ANNOTATION_BYTES: usize = 64 << 10;
+/// The most encoded bytes of the tags in one request.
+pub const MAX_TAG_REQUEST_BYTES: usize = 128 << 10;
+/// The longest name of a check.
+pub const MAX_CHECK_NAME_BYTES: usize = 64;
+/// The most check results on one manifest, including those that later ones have replaced.
+pub const MAX_CHECK_RESULT_COUNT: usize = 1024;
+/// The most checks that one token may set.
+pub const MAX_TOKEN_CHECK_COUNT: usize = 64;
+/// The largest encoded policy of a branch. Every record of its tip repeats it.
+pub const MAX_POLICY_BYTES: usize = 2048;
 /// The longest path, as Linux's `PATH_MAX` less its terminator.
 pub const MAX_PATH_BYTES: usize = 4095;
 /// The longest path component, as Linux's `NAME_MAX`.

@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use bstr::{ByteSlice, ByteVec};
 
 use crate::FormatError;
-use crate::limits::{MAX_BRANCH_BYTES, MAX_PATH_BYTES, MAX_PATH_COMPONENT_BYTES};
+use crate::limits::{
+    MAX_BRANCH_BYTES, MAX_CHECK_NAME_BYTES, MAX_PATH_BYTES, MAX_PATH_COMPONENT_BYTES,
+};
 use crate::path::is_reserved;
 
 /// Checks that `path` may appear in a manifest.
@@ -57,6 +59,47 @@ pub fn validate_branch(branch: &str) -> Result<(), FormatError> {
     Err(FormatError::InvalidBranch {
         branch: branch.to_owned(),
         reason,
+    })
+}
+
+/// Checks that `name` may name a tag: git accepts it below `refs/tags/`, and as a revision it can mean the tag.
+pub fn validate_tag_name(name: &str) -> Result<(), FormatError> {
+    FormatError::check_limit("tag name length", name.len() as u64, MAX_BRANCH_BYTES)?;
+    let is_special = |byte: u8| byte.is_ascii_control() || b" ~^:?*[\\".contains(&byte);
+    let is_invalid_component =
+        |part: &str| part.is_empty() || part.starts_with('.') || part.ends_with(".lock");
+    let reason = if name.bytes().any(is_special) {
+        "it contains a space, a control character or one of ~^:?*[\\"
+    } else if name.contains("..") || name.contains("@{") || name.ends_with('.') {
+        "it contains `..` or `@{`, or ends with `.`"
+    } else if name.split('/').any(is_invalid_component) {
+        "a component is empty, starts with `.` or ends with `.lock`"
+    } else if name == "HEAD" || name.starts_with("refs/") || name.parse::<crate::Id>().is_ok() {
+        "as a revision it has another meaning"
+    } else {
+        return Ok(());
+    };
+    Err(FormatError::InvalidName {
+        noun: "tag",
+        name: name.to_owned(),
+        reason,
+    })
+}
+
+/// Checks that `name` may name a check. Such a name needs no escaping in a URL or a shell.
+pub fn validate_check_name(name: &str) -> Result<(), FormatError> {
+    FormatError::check_limit("check name length", name.len() as u64, MAX_CHECK_NAME_BYTES)?;
+    if name.starts_with(|character: char| character.is_ascii_alphanumeric())
+        && name
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte))
+    {
+        return Ok(());
+    }
+    Err(FormatError::InvalidName {
+        noun: "check",
+        name: name.to_owned(),
+        reason: "expected an ASCII letter or digit, followed by letters, digits and any of -_.:",
     })
 }
 

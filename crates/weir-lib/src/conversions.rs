@@ -35,9 +35,9 @@ impl From<io::Error> for ApiError {
 impl From<FormatError> for ApiError {
     fn from(error: FormatError) -> Self {
         let code = match error {
-            FormatError::Malformed { .. } | FormatError::InvalidBranch { .. } => {
-                ErrorCode::InvalidInput
-            }
+            FormatError::Malformed { .. }
+            | FormatError::InvalidBranch { .. }
+            | FormatError::InvalidName { .. } => ErrorCode::InvalidInput,
             FormatError::LimitExceeded { .. } => ErrorCode::LimitExceeded,
             FormatError::UnsupportedVersion { .. } => ErrorCode::Incompatible,
             FormatError::HashMismatch { .. } => ErrorCode::HashMismatch,

@@ -117,7 +117,10 @@ impl Gate {
     /// [`Gate::promote`] returns it. Passing `references` saves loading them.
     pub fn add(&mut self, reference: Reference, arrival: Arrival, references: Option<References>) {
         assert!(
-            matches!(reference.kind, Kind::Manifest | Kind::ChunkList),
+            matches!(
+                reference.kind,
+                Kind::Manifest | Kind::ChunkList | Kind::LedgerPage
+            ),
             "{reference} has no references"
         );
         if self.is_deferred(reference) {

@@ -1,10 +1,10 @@
 //! The references of one artifact, and the order in which the gate scans them.
 
-use weir_format::{ChunkList, Id, Manifest, Reference};
+use weir_format::{ChunkList, Id, LedgerHead, LedgerPage, Manifest, Reference};
 
 use super::{Lookup, WATCH_WINDOW_SIZE};
 
-/// Everything that a manifest or chunk list references. A reference may repeat.
+/// Everything that a manifest, chunk list or ledger page references. A reference may repeat.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct References {
     /// A manifest's parents, which a scoped leaf may exempt.
@@ -35,6 +35,14 @@ impl References {
         Self {
             parents: Vec::new(),
             required: chunk_list.chunk_ids().map(Reference::blob).collect(),
+        }
+    }
+
+    /// Collects the references of `page`.
+    pub fn of_ledger_page(page: &LedgerPage) -> Self {
+        Self {
+            parents: Vec::new(),
+            required: Vec::from_iter(page.get_previous().map(LedgerHead::reference)),
         }
     }
 

@@ -128,7 +128,7 @@ fn find_open(
 ) -> HashSet<Reference> {
     let get_table = |reference: Reference| match reference.kind {
         Kind::Blob | Kind::Admin => Table::Artifacts,
-        Kind::Manifest | Kind::ChunkList => Table::Complete,
+        Kind::Manifest | Kind::ChunkList | Kind::LedgerPage => Table::Complete,
     };
     // The threads take no lock, since the writer would wait for any that is preempted while it holds one.
     let layers = store.shared.state.read().layers.clone();

@@ -38,7 +38,9 @@ impl Default for Memtable {
             Table::Artifacts | Table::Complete | Table::Scope => {
                 Entries::Hashed(IndexMap::default())
             }
-            Table::Heads | Table::Batches | Table::Admins => Entries::Ordered(BTreeMap::new()),
+            Table::Heads | Table::Batches | Table::Admins | Table::Ledgers => {
+                Entries::Ordered(BTreeMap::new())
+            }
         };
         Self {
             tables: Table::ALL.map(create_entries),

@@ -50,10 +50,13 @@ pub(crate) enum Table {
     Admins,
     /// Facts about single manifests: a scoped leaf's horizon, and who pushed them.
     Scope,
+    /// Ledger pages by number, and their numbers by the keys of their entries. A run without this section has
+    /// zeros in its place, which describe an empty table.
+    Ledgers,
 }
 
 impl Table {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Artifacts,
         Self::Complete,
         Self::Timeline,
@@ -61,6 +64,7 @@ impl Table {
         Self::Batches,
         Self::Admins,
         Self::Scope,
+        Self::Ledgers,
     ];
 
     /// Whether keys start with 16 bytes of a hash. Such a table has Bloom filters.

@@ -71,6 +71,7 @@ impl Lookup for Store {
         match self.read_artifact(reference).ok()?? {
             Artifact::Manifest(manifest) => Some(References::of_manifest(&manifest)),
             Artifact::ChunkList(chunk_list) => Some(References::of_chunk_list(&chunk_list)),
+            Artifact::LedgerPage(page) => Some(References::of_ledger_page(&page)),
             Artifact::Blob { .. } | Artifact::Admin { .. } => Some(References::default()),
         }
     }

@@ -3,6 +3,7 @@
 mod artifacts;
 mod batches;
 mod deferred;
+mod ledgers;
 mod loss;
 mod missing_data;
 mod visible;

@@ -216,7 +216,7 @@ impl Publisher<'_> {
             return Ok(());
         };
         if record.extent.length > self.store.shared.options.max_inline_scan_bytes
-            && record.reference.kind != Kind::Admin
+            && matches!(record.reference.kind, Kind::Manifest | Kind::ChunkList)
         {
             gate.add(record.reference, arrival.clone(), None);
             return Ok(());
@@ -232,6 +232,10 @@ impl Publisher<'_> {
                 references
             }
             Artifact::ChunkList(chunk_list) => References::of_chunk_list(&chunk_list),
+            Artifact::LedgerPage(page) => {
+                self.store.index_ledger_page(&page);
+                References::of_ledger_page(&page)
+            }
             Artifact::Blob { .. } | Artifact::Admin { .. } => return Ok(()),
         };
         self.reference_count += references.parents.len() + references.required.len();
@@ -254,7 +258,7 @@ fn index_record(state: &mut State, record: &RecordSummary, is_in_layers: bool) -
             Kind::Admin => state
                 .memtable
                 .insert(Table::Admins, key.clone(), Value::new()),
-            Kind::ChunkList => {}
+            Kind::ChunkList | Kind::LedgerPage => {}
         }
     }
     if is_new || !record.is_delta {

@@ -28,7 +28,7 @@ pub(super) fn promote(
         .collect();
     let (mut visible, mut previous_parent) = (Vec::new(), None);
     for reference @ Reference { id, kind } in closed {
-        if kind == Kind::ChunkList {
+        if kind != Kind::Manifest {
             store.shared.state.write().memtable.insert(
                 Table::Complete,
                 make_reference_key(reference),

@@ -256,6 +256,9 @@ impl Hub {
         for artifact in records.artifacts() {
             if artifact.reference().kind == Kind::Admin {
                 self.administration.verify_record(artifact.content())?;
+            } else if artifact.reference().kind == Kind::LedgerPage {
+                let message = "only the leader writes ledger pages";
+                return Err(SyncError::new(ErrorCode::PermissionDenied, message));
             } else {
                 self.quotas.check_sender(&self.replica, &admitted.sender)?;
             }
