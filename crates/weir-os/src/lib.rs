@@ -4,5 +4,6 @@
 
 pub mod files;
 pub mod lease;
+pub mod memory;
 pub mod process;
 pub mod threads;
