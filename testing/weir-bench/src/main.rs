@@ -9,6 +9,7 @@ mod deferred_designs;
 mod deferred_hub;
 mod feed_replay;
 mod fleet;
+mod following;
 mod handoff;
 mod history;
 mod http;
@@ -52,6 +53,8 @@ enum Benchmark {
     /// Run the fleet workload: scoped leaves that hand off and land tasks while main moves
     #[command(subcommand)]
     Fleet(crate::fleet::Command),
+    /// Measure what scoped leaves cost while main moves: hub CPU, growth, waits and clones
+    Following(following::Arguments),
     /// Measure the handoff on this machine alone, with a temporary cluster and leaves
     Handoff {
         /// Where to put the temporary directory; it must be on a real disk
@@ -199,6 +202,7 @@ fn main() -> Result<()> {
             print_small_pushes(&cluster.get_client_config(), &load)
         }
         Benchmark::Fleet(command) => crate::fleet::run(command),
+        Benchmark::Following(arguments) => following::run(arguments),
         Benchmark::LandingLoop(arguments) => landing_loop::run(arguments),
         Benchmark::LandingThroughput(arguments) => landing_throughput::run(arguments),
         Benchmark::CatchUp(arguments) => catch_up::run(arguments),
