@@ -1,17 +1,41 @@
 //! The lists of a leaf that the bridge reads besides its history.
 
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
 use weir_protocol::BranchRecord;
-use weir_store::{Head, HeadQuery, ManifestInfo, Store};
+use weir_store::{Head, HeadQuery, Store};
 
 use crate::Result;
+
+const TIMELINE_PAGE_SIZE: usize = 4096;
+
+/// Which manifests [`Catalog::find_by_time`] returns.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TimeQuery {
+    /// Their times, in whole seconds.
+    pub seconds: BTreeSet<i64>,
+    /// If not empty, manifests that descend from none of these may be left out.
+    pub ancestors: BTreeSet<Id>,
+}
 
 /// A leaf's heads, tips and timeline.
 pub trait Catalog {
     /// Returns the heads of `branch`, or of all branches, ordered by branch and then newest first.
     fn list_heads(&self, branch: Option<&str>, open_only: bool) -> Result<Vec<Head>>;
 
-    /// Returns up to `limit` of the manifests that became visible after the one with `ordinal`, in that order.
-    fn list_timeline_after(&self, ordinal: u64, limit: usize) -> Result<Vec<ManifestInfo>>;
+    /// Returns up to `limit` open heads of the branches that start with `prefix`, in the same order.
+    fn list_open_heads(&self, prefix: &str, limit: usize) -> Result<Vec<Head>>;
+
+    /// Returns the manifest of each of `git_ids` that was imported from a repository.
+    fn find_imported(&self, git_ids: &[String]) -> Result<Vec<Option<Id>>>;
+
+    /// Returns the id of each git commit that was imported without a parent.
+    fn list_imported_roots(&self) -> Result<Vec<String>>;
+
+    /// Returns the visible manifests that match `query`.
+    fn find_by_time(&self, query: &TimeQuery) -> Result<Vec<Id>>;
 
     /// Returns the record of each branch that is or was protected.
     fn list_branch_records(&self) -> Result<Vec<BranchRecord>>;
@@ -30,8 +54,46 @@ impl Catalog for Store {
         )?)
     }
 
-    fn list_timeline_after(&self, ordinal: u64, limit: usize) -> Result<Vec<ManifestInfo>> {
-        Ok(Store::list_timeline_after(self, ordinal, limit)?)
+    fn list_open_heads(&self, prefix: &str, limit: usize) -> Result<Vec<Head>> {
+        Ok(self.list_open_heads_by_prefix(prefix, limit)?)
+    }
+
+    fn find_imported(&self, git_ids: &[String]) -> Result<Vec<Option<Id>>> {
+        git_ids
+            .iter()
+            .map(|git_id| Ok(Store::find_imported(self, git_id)?))
+            .collect()
+    }
+
+    fn list_imported_roots(&self) -> Result<Vec<String>> {
+        Ok(Store::list_imported_roots(self)?)
+    }
+
+    fn find_by_time(&self, query: &TimeQuery) -> Result<Vec<Id>> {
+        let mut ids = Vec::new();
+        if query.seconds.is_empty() {
+            return Ok(ids);
+        }
+        // Only on a scoped leaf can a manifest become visible before its ancestors.
+        let mut ordinals = Vec::new();
+        if !self.is_scoped() {
+            for &id in &query.ancestors {
+                ordinals.extend(self.get_manifest_info(id)?.map(|info| info.ordinal));
+            }
+        }
+        let mut ordinal = ordinals.into_iter().min().unwrap_or(0);
+        while let page @ [.., last] = &self.list_timeline_after(ordinal, TIMELINE_PAGE_SIZE)?[..] {
+            for info in page {
+                if query
+                    .seconds
+                    .contains(&(info.time_microseconds.max(0) / 1_000_000))
+                {
+                    ids.push(info.id);
+                }
+            }
+            ordinal = last.ordinal;
+        }
+        Ok(ids)
     }
 
     fn list_branch_records(&self) -> Result<Vec<BranchRecord>> {

@@ -51,6 +51,13 @@ pub enum GitError {
 }
 
 impl GitError {
+    pub(crate) fn from_process(arguments: &[&str], reason: String) -> Self {
+        Self::Process {
+            subcommand: arguments[0].to_owned(),
+            reason,
+        }
+    }
+
     pub(crate) fn at_line(line_number: u64, reason: impl ToString) -> Self {
         Self::Stream {
             line_number,

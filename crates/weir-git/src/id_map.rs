@@ -1,76 +1,149 @@
 //! The git id of each manifest that was exported to a repository, kept in that repository.
 //!
 //! It is a cache, which spares later exports and imports the conversion of those commits. A manifest always exports
-//! to the same commit, so an entry never becomes wrong, and a lost or torn one costs only time.
+//! to the same commit, so an entry never becomes wrong, and a lost one costs only time.
 
-use std::collections::HashMap;
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use bstr::ByteSlice;
+use redb::{
+    Builder, ConcurrencyMode, Database, DatabaseError, ReadOnlyDatabase, ReadTransaction,
+    ReadableDatabase, StorageError, TableDefinition, TableError,
+};
 use weir_format::Id;
 
-use crate::Result;
-use crate::process::GitRepository;
+use crate::{GitError, Result};
 
-/// In the git directory. Each line is `MANIFEST_ID GIT_ID`, and then [`NO_SUBMODULES_SUFFIX`] if that applies.
+/// A redb database in the git directory.
 const FILE_NAME: &str = "weir-commits";
-const NO_SUBMODULES_SUFFIX: &str = " -";
+/// The fields of each [`ExportedCommit`], by manifest.
+const COMMITS_TABLE: TableDefinition<[u8; 32], (&str, bool)> = TableDefinition::new("commits");
+/// A manifest for each git id.
+const MANIFESTS_TABLE: TableDefinition<&str, [u8; 32]> = TableDefinition::new("manifests");
+const CACHE_BYTES: usize = 64 << 20;
 
 /// What a manifest was exported as.
+#[derive(Clone)]
 pub(crate) struct ExportedCommit {
     pub git_id: String,
-    /// If true, the export of a child need not search the history for inherited submodules.
+    /// If true, a child need not search the history for inherited submodules.
     pub lacks_submodules: bool,
 }
 
-/// Returns the recorded git ids. git may have pruned some of those commits since.
-pub(crate) fn read_id_map(repository: &GitRepository<'_>) -> Result<HashMap<Id, ExportedCommit>> {
-    let content = match fs::read(find_file(repository)?) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        result => result?,
+pub(crate) struct IdMap {
+    path: PathBuf,
+    handle: Handle,
+}
+
+enum Handle {
+    Writable(Database),
+    ReadOnly(ReadOnlyDatabase),
+    Absent,
+}
+
+impl IdMap {
+    /// Opens or creates the map. A file in another format is replaced.
+    pub(crate) fn open(git_directory: &Path) -> Result<Self> {
+        let path = git_directory.join(FILE_NAME);
+        let mut result = create_builder().create(&path);
+        if result.as_ref().is_err_and(is_format_error) {
+            fs::remove_file(&path)?;
+            result = create_builder().create(&path);
+        }
+        let handle = Handle::Writable(result.map_err(|error| convert_error(&path, error.into()))?);
+        Ok(Self { path, handle })
+    }
+
+    /// Changes no file. A map that cannot be opened counts as empty.
+    pub(crate) fn open_read_only(git_directory: &Path) -> Self {
+        let path = git_directory.join(FILE_NAME);
+        let handle = create_builder()
+            .open_read_only(&path)
+            .map_or(Handle::Absent, Handle::ReadOnly);
+        Self { path, handle }
+    }
+
+    /// Returns the commit of the manifest `id`. git may have pruned it since.
+    pub(crate) fn find_commit(&self, id: Id) -> Result<Option<ExportedCommit>> {
+        self.read_entry(|transaction| {
+            let entry = transaction.open_table(COMMITS_TABLE)?.get_owned(id.0)?;
+            Ok(entry.map(|entry| ExportedCommit {
+                git_id: entry.value().0.to_owned(),
+                lacks_submodules: entry.value().1,
+            }))
+        })
+    }
+
+    /// Returns a manifest that was exported as the commit `git_id`.
+    pub(crate) fn find_manifest(&self, git_id: &str) -> Result<Option<Id>> {
+        self.read_entry(|transaction| {
+            let entry = transaction.open_table(MANIFESTS_TABLE)?.get_owned(git_id)?;
+            Ok(entry.map(|entry| Id(entry.value())))
+        })
+    }
+
+    /// Records the commit of each manifest in `entries`.
+    pub(crate) fn insert_commits(&self, entries: &[(Id, ExportedCommit)]) -> Result<()> {
+        let Handle::Writable(database) = &self.handle else {
+            unreachable!("the id map was opened for reading")
+        };
+        let write_entries = || -> Result<(), redb::Error> {
+            let transaction = database.begin_write()?;
+            {
+                let mut commits = transaction.open_table(COMMITS_TABLE)?;
+                let mut manifests = transaction.open_table(MANIFESTS_TABLE)?;
+                for (id, commit) in entries {
+                    commits.insert(id.0, (commit.git_id.as_str(), commit.lacks_submodules))?;
+                    manifests.insert(commit.git_id.as_str(), id.0)?;
+                }
+            }
+            Ok(transaction.commit()?)
+        };
+        write_entries().map_err(|error| convert_error(&self.path, error))
+    }
+
+    fn read_entry<T>(
+        &self,
+        read: impl FnOnce(ReadTransaction) -> Result<Option<T>, TableError>,
+    ) -> Result<Option<T>> {
+        let transaction = match &self.handle {
+            Handle::Writable(database) => database.begin_read(),
+            Handle::ReadOnly(database) => database.begin_read(),
+            Handle::Absent => return Ok(None),
+        };
+        match read(transaction.map_err(|error| convert_error(&self.path, error.into()))?) {
+            Err(TableError::TableDoesNotExist(_)) => Ok(None),
+            result => result.map_err(|error| convert_error(&self.path, error.into())),
+        }
+    }
+}
+
+fn create_builder() -> Builder {
+    let mut builder = Builder::new();
+    builder
+        .set_cache_size(CACHE_BYTES)
+        .set_concurrency_mode(ConcurrencyMode::MultiWriter);
+    builder
+}
+
+fn is_format_error(error: &DatabaseError) -> bool {
+    match error {
+        DatabaseError::Storage(StorageError::Corrupted(_)) => true,
+        DatabaseError::Storage(StorageError::Io(error)) => {
+            error.kind() == io::ErrorKind::InvalidData
+        }
+        _ => false,
+    }
+}
+
+fn convert_error(path: &Path, error: redb::Error) -> GitError {
+    let kind = match &error {
+        redb::Error::Io(error) => error.kind(),
+        _ => io::ErrorKind::Other,
     };
-    let entries = content
-        .lines()
-        .filter_map(|line| line.to_str().ok()?.split_once(' '));
-    Ok(entries
-        .filter_map(|(id, fields)| {
-            let git_id = fields.trim_end_matches(NO_SUBMODULES_SUFFIX).to_owned();
-            let lacks_submodules = git_id.len() < fields.len();
-            Some((
-                id.parse().ok()?,
-                ExportedCommit {
-                    git_id,
-                    lacks_submodules,
-                },
-            ))
-        })
-        .collect())
-}
-
-/// Records `entries`, each a manifest id and its git id.
-pub(crate) fn append_to_id_map(
-    repository: &GitRepository<'_>,
-    entries: impl Iterator<Item = (Id, ExportedCommit)>,
-) -> Result<()> {
-    let lines: String = entries
-        .map(|(id, commit)| {
-            let suffix = if commit.lacks_submodules {
-                NO_SUBMODULES_SUFFIX
-            } else {
-                ""
-            };
-            format!("{id} {}{suffix}\n", commit.git_id)
-        })
-        .collect();
-    let mut file = File::options()
-        .create(true)
-        .append(true)
-        .open(find_file(repository)?)?;
-    Ok(file.write_all(lines.as_bytes())?)
-}
-
-fn find_file(repository: &GitRepository<'_>) -> Result<PathBuf> {
-    Ok(repository.find_git_directory()?.join(FILE_NAME))
+    io::Error::new(
+        kind,
+        format!("{path:?}, a cache that may be deleted: {error}"),
+    )
+    .into()
 }

@@ -18,7 +18,7 @@ mod warning;
 use weir_format::Id;
 use weir_history::History;
 
-pub use self::catalog::Catalog;
+pub use self::catalog::{Catalog, TimeQuery};
 pub use self::commit::{encode_commit, list_git_parents, skip_ref_manifests};
 pub use self::error::{GitError, Result};
 pub use self::export::{ExportReport, ExportedRef};

@@ -1,7 +1,9 @@
 //! Running git on one repository.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::fs;
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
@@ -58,16 +60,8 @@ impl GitRepository<'_> {
         })
     }
 
-    /// Runs `git ARGUMENTS` while `exchange` uses its pipes. If git fails by itself, its message is the error.
-    pub(crate) fn interact<T>(
-        &self,
-        arguments: &[&str],
-        exchange: impl FnOnce(BufWriter<ChildStdin>, BufReader<ChildStdout>) -> Result<T>,
-    ) -> Result<T> {
-        let make_error = |reason: String| GitError::Process {
-            subcommand: arguments[0].to_owned(),
-            reason,
-        };
+    /// Returns the command `git ARGUMENTS` for this repository.
+    pub(crate) fn build_command(&self, arguments: &[&str]) -> Result<Command> {
         let mut command = Command::new("git");
         // The environment must not redirect git, and git must not find a repository above the path.
         for name in [
@@ -80,10 +74,9 @@ impl GitRepository<'_> {
         ] {
             command.env_remove(name);
         }
-        let path = self
-            .0
-            .canonicalize()
-            .map_err(|error| make_error(format!("cannot open {:?}: {error}", self.0)))?;
+        let path = self.0.canonicalize().map_err(|error| {
+            GitError::from_process(arguments, format!("cannot open {:?}: {error}", self.0))
+        })?;
         command.env("GIT_CEILING_DIRECTORIES", path.parent().unwrap_or(&path));
         // Grafts and replacements would hide history, and `core.ignorecase` would join paths that differ by case.
         command
@@ -92,12 +85,23 @@ impl GitRepository<'_> {
             .args(["--no-replace-objects", "-c", "core.ignorecase=false"])
             .args(arguments)
             .current_dir(&path);
+        Ok(command)
+    }
+
+    /// Runs `git ARGUMENTS` while `exchange` uses its pipes. If git fails by itself, its message is the error.
+    pub(crate) fn interact<T>(
+        &self,
+        arguments: &[&str],
+        exchange: impl FnOnce(BufWriter<ChildStdin>, BufReader<ChildStdout>) -> Result<T>,
+    ) -> Result<T> {
+        let make_error = |reason| GitError::from_process(arguments, reason);
+        let mut command = self.build_command(arguments)?;
         let mut child = (command
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .spawn())
-        .map_err(|error| make_error(format!("cannot start git in {path:?}: {error}")))?;
+        .map_err(|error| make_error(format!("cannot start git in {:?}: {error}", self.0)))?;
         let (Some(stdin), Some(stdout), Some(mut stderr)) =
             (child.stdin.take(), child.stdout.take(), child.stderr.take())
         else {
@@ -136,6 +140,57 @@ impl GitRepository<'_> {
         }
     }
 
+    /// Calls `work` with a function that stores any bytes as an object of `object_type`, and returns its id.
+    pub(crate) fn write_objects<T>(
+        &self,
+        object_type: &str,
+        work: impl FnOnce(&mut dyn FnMut(&[u8]) -> Result<String>) -> Result<T>,
+    ) -> Result<T> {
+        let object_path = tempfile::NamedTempFile::new()?.into_temp_path();
+        let arguments = [
+            "hash-object",
+            "-w",
+            "-t",
+            object_type,
+            "--literally",
+            "--no-filters",
+            "--stdin-paths",
+        ];
+        self.interact(&arguments, |mut input, output| {
+            let mut ids = output.lines();
+            work(&mut |object| {
+                fs::write(&object_path, object)?;
+                writeln!(input, "{}", object_path.display())?;
+                input.flush()?;
+                Ok(ids
+                    .next()
+                    .unwrap_or(Err(io::ErrorKind::UnexpectedEof.into()))?)
+            })
+        })
+    }
+
+    /// Returns whether the commit `ancestor_id` is `descendant_id`, or in its history.
+    pub(crate) fn is_ancestor(&self, ancestor_id: &str, descendant_id: &str) -> Result<bool> {
+        let arguments = [
+            "rev-list",
+            "--max-count=1",
+            ancestor_id,
+            "--not",
+            descendant_id,
+            "--",
+        ];
+        Ok(self.run(&arguments, b"")?.is_empty())
+    }
+
+    /// Returns the object id of each ref.
+    pub(crate) fn list_refs(&self) -> Result<BTreeMap<String, String>> {
+        let listing = self.run(&["for-each-ref", "--format=%(refname) %(objectname)"], b"")?;
+        Ok(ByteSlice::lines(&listing[..])
+            .filter_map(|line| line.to_str().ok()?.split_once(' '))
+            .map(|(name, git_id)| (name.to_owned(), git_id.to_owned()))
+            .collect())
+    }
+
     /// Passes each object of `ids`, one per line, to `visit` with its id.
     pub(crate) fn read_objects(
         &self,
@@ -162,4 +217,14 @@ impl GitRepository<'_> {
             Ok(())
         })
     }
+}
+
+/// Returns each of `lines` with a line feed.
+pub(crate) fn join_lines(lines: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
+    let mut text = Vec::new();
+    for line in lines {
+        text.extend_from_slice(line.as_ref());
+        text.push(b'\n');
+    }
+    text
 }

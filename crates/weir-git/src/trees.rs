@@ -20,7 +20,7 @@ pub(crate) const TREES_EXTENSION: &str = "git-trees";
 pub(crate) struct IrregularTrees(HashMap<String, Vec<u8>>);
 
 impl IrregularTrees {
-    /// Reads the trees of `revisions`, once more for each directory level above an irregular one.
+    /// Reads the trees that `revisions` select, once more for each directory level above an irregular one.
     pub(crate) fn find(repository: &GitRepository<'_>, revisions: &[u8]) -> Result<Self> {
         let arguments = [
             "rev-list",

@@ -1,5 +1,6 @@
 //! Export to a fast-import stream or to a git repository.
 
+mod commits;
 mod plan;
 mod refs;
 mod repository;
@@ -12,7 +13,8 @@ use std::io::Write;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
-use self::plan::ExportPlan;
+pub(crate) use self::commits::CommitExporter;
+pub(crate) use self::plan::ExportPlan;
 pub(crate) use self::refs::list_branch_heads;
 use self::writer::StreamWriter;
 use crate::{Bridge, Result, Warning};
@@ -48,7 +50,11 @@ impl Bridge<'_> {
     ) -> Result<ExportReport> {
         let (refs, mut warnings) =
             refs::choose_refs(self, &list_branch_heads(self, branches)?, BTreeSet::new())?;
-        let plan = ExportPlan::build(self.history, &refs, |_| None)?;
+        let plan = ExportPlan::build(
+            self.history,
+            refs.iter().map(|exported| exported.id),
+            |_| Ok(None),
+        )?;
         let commits =
             StreamWriter::new(self, &plan, None, output).write_stream(&refs, &mut warnings)?;
         warnings.extend(commits.iter().filter_map(|commit| commit.loss.clone()));

@@ -2,48 +2,41 @@
 
 use std::collections::{HashMap, HashSet};
 
-use weir_format::{Id, Manifest};
+use weir_format::Id;
 use weir_history::History;
 
-use super::ExportedRef;
 use crate::Result;
 use crate::commit::list_git_parents;
+use crate::id_map::ExportedCommit;
 
 /// The history of some refs, down to the commits that the destination has.
 #[derive(Default)]
-pub(super) struct ExportPlan {
+pub(crate) struct ExportPlan {
     /// Each commit to write with its parents in git, after those parents.
     pub new_commits: Vec<(Id, Vec<Id>)>,
-    /// The git id of each other commit that a ref or a new commit names.
-    pub existing_git_ids: HashMap<Id, String>,
-    /// Those of them that are known to have no submodules.
-    pub ids_without_submodules: Vec<Id>,
+    /// Each other commit that a ref or a new commit names.
+    pub existing_commits: HashMap<Id, ExportedCommit>,
 }
 
 impl ExportPlan {
-    /// Fails if history is missing. `find_existing` returns the git id of a commit that the destination has.
-    pub(super) fn build(
+    /// Fails if history is missing. `find_existing` returns the commit of a manifest, if the destination has it.
+    pub(crate) fn build(
         history: &History,
-        refs: &[ExportedRef],
-        find_existing: impl Fn(&Manifest) -> Option<String>,
+        tips: impl DoubleEndedIterator<Item = Id>,
+        find_existing: impl Fn(Id) -> Result<Option<ExportedCommit>>,
     ) -> Result<Self> {
         let mut plan = Self::default();
         let mut seen_ids = HashSet::new();
-        let mut stack: Vec<(Id, Option<Vec<Id>>)> = refs
-            .iter()
-            .rev()
-            .map(|exported| (exported.id, None))
-            .collect();
+        let mut stack: Vec<(Id, Option<Vec<Id>>)> = tips.rev().map(|id| (id, None)).collect();
         while let Some((id, parents)) = stack.pop() {
             if let Some(parents) = parents {
                 plan.new_commits.push((id, parents));
             } else if seen_ids.insert(id) {
-                let manifest = history.read_manifest(id)?;
-                if let Some(git_id) = find_existing(&manifest) {
-                    plan.existing_git_ids.insert(id, git_id);
+                if let Some(commit) = find_existing(id)? {
+                    plan.existing_commits.insert(id, commit);
                     continue;
                 }
-                let parents = list_git_parents(history, manifest.header())?;
+                let parents = list_git_parents(history, history.read_manifest(id)?.header())?;
                 stack.push((id, Some(parents.clone())));
                 stack.extend(parents.into_iter().rev().map(|parent| (parent, None)));
             }

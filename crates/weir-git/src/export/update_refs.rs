@@ -1,6 +1,6 @@
 //! Moving the refs of a git repository, and the working trees that have them checked out.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
@@ -10,9 +10,7 @@ use weir_format::Id;
 
 use super::ExportedRef;
 use super::refs::choose_head_ref;
-use crate::commit::CommitText;
-use crate::existing::ExistingCommits;
-use crate::id_map::read_id_map;
+use crate::id_map::IdMap;
 use crate::process::GitRepository;
 use crate::{Bridge, Result, Warning, WarningKind};
 
@@ -28,20 +26,14 @@ enum CommitOrigin {
 /// The refs of a git repository before an export.
 pub(super) struct GitRefs<'a> {
     repository: &'a GitRepository<'a>,
-    git_ids: HashMap<String, String>,
+    id_map: &'a IdMap,
+    git_ids: BTreeMap<String, String>,
     /// The directory in which each branch is checked out.
     worktrees: HashMap<String, PathBuf>,
 }
 
 impl<'a> GitRefs<'a> {
-    pub(super) fn read(repository: &'a GitRepository<'a>) -> Result<Self> {
-        let listing =
-            repository.run(&["for-each-ref", "--format=%(refname) %(objectname)"], b"")?;
-        let git_ids = listing
-            .lines()
-            .filter_map(|line| line.to_str().ok()?.split_once(' '))
-            .map(|(name, git_id)| (name.to_owned(), git_id.to_owned()))
-            .collect();
+    pub(super) fn read(repository: &'a GitRepository<'a>, id_map: &'a IdMap) -> Result<Self> {
         let listing = repository.run(&["worktree", "list", "--porcelain"], b"")?;
         let mut worktrees = HashMap::new();
         for (ref_name, directory) in listing.split_str("\n\n").filter_map(parse_worktree) {
@@ -51,13 +43,18 @@ impl<'a> GitRefs<'a> {
         }
         Ok(Self {
             repository,
-            git_ids,
+            id_map,
+            git_ids: repository.list_refs()?,
             worktrees,
         })
     }
 
     pub(super) fn list_names(&self) -> BTreeSet<String> {
         self.git_ids.keys().cloned().collect()
+    }
+
+    pub(super) fn list_targets(&self) -> HashSet<&String> {
+        self.git_ids.values().collect()
     }
 
     /// Moves each of `refs` to its commit in `new_git_ids`. No commit becomes unreachable.
@@ -75,7 +72,7 @@ impl<'a> GitRefs<'a> {
             let new_git_id = &new_git_ids[&exported.id];
             match self.git_ids.get(&exported.ref_name) {
                 Some(old_git_id) if old_git_id == new_git_id => continue,
-                Some(old_git_id) if !self.is_ancestor(old_git_id, new_git_id)? => {
+                Some(old_git_id) if !self.repository.is_ancestor(old_git_id, new_git_id)? => {
                     self.resolve_divergence(bridge, exported, [old_git_id, new_git_id], warnings)?;
                 }
                 _ => {}
@@ -114,7 +111,7 @@ impl<'a> GitRefs<'a> {
             CommitOrigin::Unknown => {}
             CommitOrigin::Exported
                 if !self.worktrees.contains_key(&ref_name)
-                    && !self.is_ancestor(new_git_id, old_git_id)? =>
+                    && !self.repository.is_ancestor(new_git_id, old_git_id)? =>
             {
                 let backup_name = format!("refs/weir/replaced/{old_git_id}");
                 let transaction = format!(
@@ -140,29 +137,15 @@ impl<'a> GitRefs<'a> {
     }
 
     fn find_origin(&self, bridge: &Bridge<'_>, git_id: &str) -> Result<CommitOrigin> {
-        for (id, exported) in read_id_map(self.repository)? {
-            if exported.git_id == git_id && bridge.is_visible(id)? {
-                return Ok(CommitOrigin::Exported);
-            }
+        if let Some(id) = self.id_map.find_manifest(git_id)?
+            && bridge.is_visible(id)?
+        {
+            return Ok(CommitOrigin::Exported);
         }
-        let text =
-            CommitText::parse_object(&self.repository.run(&["cat-file", "commit", git_id], b"")?);
-        match ExistingCommits::load_matching(bridge, [&text].into_iter())?.find_by_git_id(git_id) {
+        match bridge.store.find_imported(&[git_id.to_owned()])?[0] {
             Some(_) => Ok(CommitOrigin::Imported),
             None => Ok(CommitOrigin::Unknown),
         }
-    }
-
-    fn is_ancestor(&self, ancestor_id: &str, descendant_id: &str) -> Result<bool> {
-        let arguments = [
-            "rev-list",
-            "--max-count=1",
-            ancestor_id,
-            "--not",
-            descendant_id,
-            "--",
-        ];
-        Ok(self.repository.run(&arguments, b"")?.is_empty())
     }
 }
 

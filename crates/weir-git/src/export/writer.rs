@@ -1,23 +1,44 @@
 //! Writing history as a fast-import stream.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::io::Write;
+use std::io::{self, BufRead, Write};
 
 use bstr::ByteSlice;
 use gix_validate::path::component;
 use weir_format::path::iterate_ancestors;
 use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, Reference, escape_path};
-use weir_history::{GitAttributes, SubmoduleCache, Tree, get_git_mode, quote_path};
+use weir_history::{Change, GitAttributes, SubmoduleCache, Tree, get_git_mode, quote_path};
 
 use super::ExportedRef;
 use super::plan::ExportPlan;
-use crate::commit::{CommitText, ID_EXTENSION, format_identity, is_imported, parse_identity_time};
+use crate::commit::{CommitText, format_identity, is_imported, parse_identity_time};
 use crate::lfs::{LfsStore, is_pointer, read_lfs_changes};
+use crate::process::GitRepository;
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, Result, Warning, WarningKind};
 
 /// Every commit is made on this ref. The stream resets it at its end, so git never creates it.
 const TEMPORARY_REF: &str = "refs/weir/export";
+
+/// A merge with more changes than this from its first parent starts from another parent's tree, if that is closer.
+const MAX_FIRST_PARENT_CHANGE_COUNT: usize = 32;
+
+/// The repository whose `git fast-import` reads the stream.
+pub(super) struct Destination<'a> {
+    pub repository: &'a GitRepository<'a>,
+    pub lfs_store: &'a LfsStore,
+    /// The output of `git fast-import`.
+    pub replies: &'a mut dyn BufRead,
+}
+
+/// The parent to whose tree a commit's file commands apply.
+struct Base {
+    id: Option<Id>,
+    /// From its tree to the commit's.
+    changes: Vec<Change>,
+    /// The commands that load its tree in place of the first parent's.
+    commands: String,
+}
 
 /// A commit of the stream.
 pub(super) struct WrittenCommit {
@@ -36,7 +57,7 @@ pub(super) struct StreamWriter<'a> {
     /// The mark of each content's Git LFS pointer.
     pointer_marks: HashMap<Reference, usize>,
     /// Without one, the stream has the content of LFS files.
-    lfs_store: Option<&'a LfsStore>,
+    destination: Option<Destination<'a>>,
     attributes: GitAttributes,
     submodules: SubmoduleCache,
     warnings: BTreeSet<Warning>,
@@ -46,18 +67,22 @@ impl<'a> StreamWriter<'a> {
     pub(super) fn new(
         bridge: &'a Bridge<'a>,
         plan: &'a ExportPlan,
-        lfs_store: Option<&'a LfsStore>,
+        destination: Option<Destination<'a>>,
         output: &'a mut dyn Write,
     ) -> Self {
+        let existing_commits = plan.existing_commits.iter();
+        let ids_without_submodules: Vec<Id> = existing_commits
+            .filter_map(|(&id, commit)| commit.lacks_submodules.then_some(id))
+            .collect();
         Self {
             bridge,
             plan,
             output,
             marks: HashMap::new(),
             pointer_marks: HashMap::new(),
-            lfs_store,
+            destination,
             attributes: GitAttributes::default(),
-            submodules: SubmoduleCache::new(&plan.ids_without_submodules),
+            submodules: SubmoduleCache::new(&ids_without_submodules),
             warnings: BTreeSet::new(),
         }
     }
@@ -93,14 +118,98 @@ impl<'a> StreamWriter<'a> {
 
     /// Returns the git id of a commit that the destination has, or the mark of one that has been written.
     fn format_commit_name(&self, id: Id) -> String {
-        let git_id = self.plan.existing_git_ids.get(&id).cloned();
-        git_id.unwrap_or_else(|| format!(":{}", self.marks[&Reference::manifest(id)]))
+        match self.plan.existing_commits.get(&id) {
+            Some(commit) => commit.git_id.clone(),
+            None => format!(":{}", self.marks[&Reference::manifest(id)]),
+        }
+    }
+
+    /// A task that merges `main` differs from its first parent in thousands of files, and from `main` in a few.
+    fn choose_base(
+        &mut self,
+        tree: &Tree,
+        header: &ManifestHeader,
+        parents: &[Id],
+    ) -> Result<Base> {
+        let history = self.bridge.history;
+        let first_parent = parents.first().copied();
+        let mut id = first_parent;
+        let mut changes = history.load_tree(id)?.diff(tree);
+        // An imported commit lists its LFS pointers relative to its first parent.
+        if changes.len() > MAX_FIRST_PARENT_CHANGE_COUNT
+            && self.destination.is_some()
+            && !is_imported(header)
+        {
+            for &parent in parents.iter().skip(1) {
+                let parent_changes = history.load_tree(parent)?.diff(tree);
+                if parent_changes.len() < changes.len() {
+                    (id, changes) = (Some(parent), parent_changes);
+                }
+            }
+        }
+        let commands = match id {
+            Some(base_id) => self.format_tree_commands(base_id, id == first_parent)?,
+            None => String::new(),
+        };
+        Ok(Base {
+            id,
+            changes,
+            commands,
+        })
+    }
+
+    /// Returns the commands that give a new commit the regular tree of its parent `id`.
+    fn format_tree_commands(&mut self, id: Id, is_first_parent: bool) -> Result<String> {
+        let commit_name = self.format_commit_name(id);
+        let Some(destination) = &mut self.destination else {
+            return Ok(String::new());
+        };
+        let mut commands = "deleteall\n".to_owned();
+        // A child that inherited an irregular tree would get another id than in an export together with its parent.
+        if self.plan.existing_commits.contains_key(&id)
+            && self
+                .bridge
+                .history
+                .read_manifest(id)?
+                .header()
+                .extensions
+                .contains_key(TREES_EXTENSION)
+        {
+            let listing = destination
+                .repository
+                .run(&["ls-tree", "-r", "-z", &commit_name], b"")?;
+            for (label, path) in listing
+                .split_str("\0")
+                .filter_map(|entry| entry.split_once_str("\t"))
+            {
+                let label = label
+                    .to_str_lossy()
+                    .replace(" blob", "")
+                    .replace(" commit", "");
+                commands += &format!("M {label} {}\n", quote_path(path));
+            }
+            return Ok(commands);
+        }
+        if is_first_parent {
+            return Ok(String::new());
+        }
+        writeln!(self.output, "ls {commit_name} \"\"")?;
+        self.output.flush()?;
+        let mut reply = String::new();
+        destination.replies.read_line(&mut reply)?;
+        let ["040000", "tree", tree_id, ..] = reply.split_whitespace().collect::<Vec<_>>()[..]
+        else {
+            return Err(
+                io::Error::other(format!("git fast-import answered `ls` with {reply:?}")).into(),
+            );
+        };
+        Ok(commands + &format!("M 040000 {tree_id} \"\"\n"))
     }
 
     fn write_commit(&mut self, id: Id, parents: &[Id]) -> Result<WrittenCommit> {
         let manifest = self.bridge.history.read_manifest(id)?;
         let header = manifest.header();
-        let file_commands = self.write_changed_blobs(id, header, parents.first().copied())?;
+        let file_commands = self.write_changed_blobs(id, header, parents)?;
 
         let text = CommitText::from_header(header);
         let mut carried = CommitText::default();
@@ -154,16 +263,20 @@ impl<'a> StreamWriter<'a> {
         })
     }
 
-    /// Writes the blobs that the manifest `id` adds to `parent`, and returns the file commands of its commit.
+    /// Writes the blobs that the manifest `id` adds to one of its `parents`, and returns the file commands of its commit.
     fn write_changed_blobs(
         &mut self,
         id: Id,
         header: &ManifestHeader,
-        parent: Option<Id>,
+        parents: &[Id],
     ) -> Result<String> {
         let history = self.bridge.history;
         let tree = history.load_tree(id)?;
-        let changes = history.load_tree(parent)?.diff(&tree);
+        let Base {
+            id: parent,
+            changes,
+            mut commands,
+        } = self.choose_base(&tree, header, parents)?;
         let lfs_changes = read_lfs_changes(header);
         let mut files: BTreeMap<&Vec<u8>, FileState> = changes
             .iter()
@@ -176,7 +289,6 @@ impl<'a> StreamWriter<'a> {
         );
 
         // Deletions come first, because `D` also removes a directory that has replaced a file.
-        let mut commands = String::new();
         for change in changes.iter().filter(|change| change.new.is_none()) {
             commands += &format!("D {}\n", quote_path(&change.path));
         }
@@ -195,7 +307,10 @@ impl<'a> StreamWriter<'a> {
             } else {
                 self.needs_lfs_pointer(&tree, path, file)?
             };
-            let lfs_store = if uses_lfs { self.lfs_store } else { None };
+            let lfs_store = match &self.destination {
+                Some(destination) if uses_lfs => Some(destination.lfs_store),
+                _ => None,
+            };
             if lfs_store.is_none()
                 && file.content.kind == Kind::Blob
                 && !self.marks.contains_key(&file.content)
@@ -325,10 +440,7 @@ impl<'a> StreamWriter<'a> {
 }
 
 fn describe_loss(id: Id, header: &ManifestHeader, text: &CommitText) -> Warning {
-    let name = match header.extensions.get(ID_EXTENSION) {
-        Some(git_id) => git_id.to_str_lossy().into(),
-        None => id.to_string(),
-    };
+    let name = header.get_git_id().map_or(id.to_string(), str::to_owned);
     let is_signed = ["gpgsig", "gpgsig-sha256", "mergetag"]
         .iter()
         .any(|name| text.find_header(name).is_some());

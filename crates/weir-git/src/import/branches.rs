@@ -36,6 +36,7 @@ pub(super) fn assign_branches(
         commits,
         refs,
         warnings,
+        ..
     } = stream;
     let has_branch = |name: &str| {
         refs.keys()

@@ -7,6 +7,7 @@ use weir_history::{HistoryError, SubmoduleCache, Tree};
 
 use super::tree_builder::{Snapshot, TreeBuilder};
 use super::{Commit, Item, Operation, ParsedStream, Revision};
+use crate::catalog::TimeQuery;
 use crate::commit::{ID_EXTENSION, list_git_parents};
 use crate::existing::ExistingCommits;
 use crate::lfs::{LfsChanges, write_lfs_changes};
@@ -26,14 +27,14 @@ pub(super) fn build_manifests(
     bridge: &Bridge<'_>,
     stream: &mut ParsedStream,
     branches: &[String],
-    existing: &ExistingCommits,
 ) -> Result<BuiltManifests> {
     let commits = std::mem::take(&mut stream.commits);
+    let existing = &ExistingCommits::load(bridge, &build_time_query(&commits))?;
     let mut builder = Builder {
         bridge,
         existing,
         snapshots: Vec::new(),
-        submodules: SubmoduleCache::default(),
+        submodules: SubmoduleCache::new(&stream.ids_without_submodules),
         new_ids: BTreeSet::new(),
         built: BuiltManifests::default(),
         warnings: &mut stream.warnings,
@@ -57,6 +58,25 @@ pub(super) fn build_manifests(
             })?;
     }
     Ok(builder.built)
+}
+
+/// Returns the query for every manifest that one of `commits` may already be.
+fn build_time_query(commits: &[Commit]) -> TimeQuery {
+    let mut query = TimeQuery::default();
+    for commit in commits {
+        query
+            .seconds
+            .insert(commit.text.get_time_microseconds() / 1_000_000);
+        for &parent in &commit.parents {
+            if let Revision::Existing(id) = parent {
+                query.ancestors.insert(id);
+            }
+        }
+    }
+    if commits.iter().any(|commit| commit.parents.is_empty()) {
+        query.ancestors.clear();
+    }
+    query
 }
 
 struct Builder<'a> {

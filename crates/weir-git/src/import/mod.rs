@@ -18,8 +18,10 @@ use weir_history::RecordSink;
 
 use self::parser::{Parser, StreamSource};
 use crate::commit::CommitText;
-use crate::existing::ExistingCommits;
 use crate::{Bridge, Result, Warning, WarningKind};
+
+/// More skipped refs than this in one namespace get one warning.
+const MAX_LISTED_REF_COUNT: usize = 5;
 
 /// The settings of an import.
 #[derive(Clone, Debug, Default)]
@@ -33,7 +35,7 @@ pub struct ImportOptions {
 pub struct ImportReport {
     /// The commits that became manifests.
     pub imported_count: usize,
-    /// The commits that the repository already had.
+    /// The commits that were found to be here already. From a repository, their ancestors are not visited.
     pub existing_count: usize,
     /// Each git branch, whether or not it has new commits.
     pub branches: Vec<ImportedBranch>,
@@ -57,6 +59,8 @@ struct ParsedStream {
     commits: Vec<Commit>,
     /// The final value of each ref. A tag of something other than a commit has none.
     refs: BTreeMap<String, Option<Revision>>,
+    /// Existing manifests whose history need not be searched for submodules.
+    ids_without_submodules: Vec<Id>,
     warnings: BTreeSet<Warning>,
 }
 
@@ -108,20 +112,18 @@ impl Bridge<'_> {
         sink: &dyn RecordSink,
     ) -> Result<ImportReport> {
         let stream = Parser::new(*self, input, sink, StreamSource::User).parse_stream()?;
-        let existing =
-            ExistingCommits::load_matching(self, stream.commits.iter().map(|commit| &commit.text))?;
-        self.store_stream(stream, &existing, options, sink)
+        self.store_commits(stream, options, sink)?
+            .finish_import(self, sink)
     }
 
-    fn store_stream(
+    fn store_commits(
         &self,
         mut stream: ParsedStream,
-        existing: &ExistingCommits,
         options: &ImportOptions,
         sink: &dyn RecordSink,
-    ) -> Result<ImportReport> {
+    ) -> Result<StoredCommits> {
         let plan = branches::assign_branches(&mut stream, options)?;
-        let built = manifests::build_manifests(self, &mut stream, &plan.commit_branches, existing)?;
+        let built = manifests::build_manifests(self, &mut stream, &plan.commit_branches)?;
         for manifest in &built.new_manifests {
             sink.write_manifest(manifest)?;
         }
@@ -131,37 +133,82 @@ impl Bridge<'_> {
             Revision::Parsed(index) => built.ids[index],
             Revision::Existing(id) => id,
         };
-        let tips: BTreeMap<String, Id> = plan
-            .tips
-            .into_iter()
-            .map(|(branch, tip)| (branch, get_id(tip)))
-            .collect();
-        let branches = branches::update_heads(self, tips, sink)?;
-        for (ref_name, target) in stream.refs {
+        Ok(StoredCommits {
+            imported_count: built.new_manifests.len(),
+            existing_count: built.ids.len() - built.new_manifests.len(),
+            tips: plan
+                .tips
+                .into_iter()
+                .map(|(branch, tip)| (branch, get_id(tip)))
+                .collect(),
+            refs: stream
+                .refs
+                .into_iter()
+                .map(|(name, target)| (name, target.map(get_id)))
+                .collect(),
+            warnings: stream.warnings,
+        })
+    }
+}
+
+/// The commits of a source, once they are visible.
+pub(crate) struct StoredCommits {
+    imported_count: usize,
+    existing_count: usize,
+    /// The commit of each git branch, by its name in weir.
+    tips: BTreeMap<String, Id>,
+    /// The commit of each ref, if it names one.
+    pub refs: BTreeMap<String, Option<Id>>,
+    pub warnings: BTreeSet<Warning>,
+}
+
+impl StoredCommits {
+    /// Gives each branch its head.
+    fn finish_import(mut self, bridge: &Bridge<'_>, sink: &dyn RecordSink) -> Result<ImportReport> {
+        let branches = branches::update_heads(bridge, self.tips, sink)?;
+        for (ref_name, target) in self.refs {
             if let Some(tag) = ref_name.strip_prefix("refs/tags/") {
-                let target = target.map_or("no commit".to_owned(), |target| {
-                    format!("manifest {}", get_id(target))
-                });
-                stream.warnings.insert(Warning::new(
-                    WarningKind::Tag,
-                    tag,
-                    format!("not kept; it names {target}"),
-                ));
+                let target = target.map_or("no commit".to_owned(), |id| format!("manifest {id}"));
+                let message = format!("not kept; it names {target}");
+                self.warnings
+                    .insert(Warning::new(WarningKind::Tag, tag, message));
             } else if branches::find_branch_name(&ref_name).is_none()
                 && !ref_name.starts_with("refs/weir/")
             {
-                stream.warnings.insert(Warning::new(
-                    WarningKind::Ref,
-                    ref_name,
-                    "not kept: it is not a branch",
-                ));
+                let message = "not kept: it is not a branch";
+                self.warnings
+                    .insert(Warning::new(WarningKind::Ref, ref_name, message));
             }
         }
         Ok(ImportReport {
-            imported_count: built.new_manifests.len(),
-            existing_count: built.ids.len() - built.new_manifests.len(),
+            imported_count: self.imported_count,
+            existing_count: self.existing_count,
             branches,
-            warnings: stream.warnings.into_iter().collect(),
+            warnings: summarize_skipped_refs(self.warnings),
         })
     }
+}
+
+/// Replaces many equal warnings about the refs of one namespace, such as `refs/pull/`, with one.
+fn summarize_skipped_refs(warnings: BTreeSet<Warning>) -> Vec<Warning> {
+    let mut groups: BTreeMap<Warning, Vec<Warning>> = BTreeMap::new();
+    for warning in warnings {
+        let mut summary = warning.clone();
+        if warning.kind == WarningKind::Ref
+            && let Some((end, _)) = warning.name.match_indices('/').nth(1)
+        {
+            summary.name.replace_range(end.., "/*");
+        }
+        groups.entry(summary).or_default().push(warning);
+    }
+    let mut warnings = Vec::new();
+    for (mut summary, group) in groups {
+        if group.len() > MAX_LISTED_REF_COUNT {
+            summary.message = format!("each of {} refs is {}", group.len(), summary.message);
+            warnings.push(summary);
+        } else {
+            warnings.extend(group);
+        }
+    }
+    warnings
 }

@@ -5,13 +5,12 @@ use std::io::BufRead;
 
 use bstr::ByteSlice;
 use weir_format::limits::MAX_EXTENSION_VALUE_BYTES;
-use weir_format::{FileState, Mode, Reference, escape_path, validate_path};
+use weir_format::{FileState, Id, Mode, Reference, escape_path, validate_path};
 use weir_history::RecordSink;
 
 use super::blobs::{BlobWriter, LfsObject};
 use super::{Commit, Item, Operation, ParsedStream, Revision};
 use crate::commit::{CommitText, is_git_id, parse_identity_time, skip_ref_manifests};
-use crate::existing::ExistingCommits;
 use crate::export::list_branch_heads;
 use crate::lfs::LfsStore;
 use crate::stream::{EntryMode, StreamReader, parse_mark, parse_mode, parse_path, parse_path_pair};
@@ -40,8 +39,8 @@ pub(super) enum StreamSource<'a> {
     User,
     /// git wrote it for this import, so its line numbers mean nothing to the user.
     Repository {
-        /// The commits that the stream leaves out.
-        existing: &'a ExistingCommits,
+        /// The manifests of the commits that the stream leaves out.
+        known_ids: &'a HashMap<String, Id>,
         lfs_store: &'a LfsStore,
     },
 }
@@ -51,8 +50,6 @@ pub(super) struct Parser<'a> {
     reader: StreamReader<'a>,
     blobs: BlobWriter<'a>,
     marks: HashMap<u64, Object>,
-    /// Loaded when a user's stream first names a commit by its git id.
-    existing: Option<ExistingCommits>,
     stream: ParsedStream,
     /// The `original-oid` of the commit that is being parsed, in a repository's stream.
     current_git_id: Option<String>,
@@ -76,7 +73,6 @@ impl<'a> Parser<'a> {
             blobs: BlobWriter::new(bridge.history, sink, lfs_store),
             marks: HashMap::new(),
             source,
-            existing: None,
             stream: ParsedStream::default(),
             current_git_id: None,
         }
@@ -412,14 +408,13 @@ impl<'a> Parser<'a> {
         } else if let Some(target) = self.stream.refs.get(&text) {
             Some(target.map_or(Object::Skipped, Object::Commit))
         } else if is_git_id(name) {
-            let existing = match (self.source, &mut self.existing) {
-                (StreamSource::Repository { existing, .. }, _) => existing,
-                (StreamSource::User, Some(existing)) => existing,
-                (StreamSource::User, existing) => {
-                    existing.insert(ExistingCommits::load_all(&self.bridge)?)
-                }
+            let id = match self.source {
+                StreamSource::Repository { known_ids, .. } => known_ids.get(&text).copied(),
+                StreamSource::User => self
+                    .bridge
+                    .store
+                    .find_imported(std::slice::from_ref(&text))?[0],
             };
-            let id = existing.find_by_git_id(&text);
             id.map(|id| Object::Commit(Revision::Existing(id)))
         } else if let Some(branch) = text.trim_end_matches("^0").strip_prefix("refs/heads/") {
             let head = match list_branch_heads(&self.bridge, &[branch.to_owned()]) {

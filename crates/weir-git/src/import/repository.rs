@@ -1,18 +1,18 @@
 //! Import from a git repository: `git fast-export` supplies the files, and the objects themselves everything else.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
 use bstr::ByteSlice;
 use weir_history::RecordSink;
 
-use super::commit_graph::{CommitGraph, join_lines};
+use super::commit_graph::{CommitGraph, GraphLoader};
 use super::parser::{Parser, StreamSource, decode_ref_name};
-use super::{ImportOptions, ImportReport, ParsedStream, Revision};
-use crate::existing::ExistingCommits;
+use super::{ImportOptions, ImportReport, ParsedStream, Revision, StoredCommits};
+use crate::id_map::IdMap;
 use crate::lfs::LfsStore;
-use crate::process::GitRepository;
-use crate::trees::IrregularTrees;
+use crate::process::{GitRepository, join_lines};
+use crate::trees::{IrregularTrees, TREES_EXTENSION};
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
 const EXPORT_ARGUMENTS: [&str; 11] = [
@@ -63,13 +63,10 @@ impl Bridge<'_> {
             "--",
         ];
         let has_detached_commits = !repository.run(&arguments, b"")?.is_empty();
-        let importer = RepositoryImporter {
-            bridge: *self,
-            lfs_store: LfsStore::open(&repository)?,
-            repository,
-            sink,
-        };
-        let mut report = importer.import_refs(list_refs(&importer.repository)?, options)?;
+        let id_map = IdMap::open_read_only(&repository.find_git_directory()?);
+        let mut report = self
+            .import_commits(path, &id_map, options, sink)?
+            .finish_import(self, sink)?;
         if has_detached_commits {
             report.warnings.push(Warning::new(
                 WarningKind::Ref,
@@ -79,21 +76,54 @@ impl Bridge<'_> {
         }
         Ok(report)
     }
+
+    /// Stores the commits of the repository at `path`, and changes no other head.
+    pub(crate) fn import_commits(
+        &self,
+        path: &Path,
+        id_map: &IdMap,
+        options: &ImportOptions,
+        sink: &dyn RecordSink,
+    ) -> Result<StoredCommits> {
+        let repository = GitRepository(path);
+        let importer = RepositoryImporter {
+            bridge: *self,
+            lfs_store: LfsStore::open(&repository)?,
+            repository,
+            id_map,
+            sink,
+        };
+        importer.import_refs(list_refs(&importer.repository)?, options)
+    }
 }
 
 struct RepositoryImporter<'a> {
     bridge: Bridge<'a>,
     repository: GitRepository<'a>,
     lfs_store: LfsStore,
+    id_map: &'a IdMap,
     sink: &'a dyn RecordSink,
 }
 
 impl RepositoryImporter<'_> {
-    fn import_refs(&self, refs: Vec<GitRef>, options: &ImportOptions) -> Result<ImportReport> {
-        let tip_lines = join_lines(refs.iter().filter_map(|git_ref| git_ref.commit_id.as_ref()));
-        let graph = CommitGraph::load(&self.bridge, &self.repository, &tip_lines)?;
+    fn import_refs(&self, refs: Vec<GitRef>, options: &ImportOptions) -> Result<StoredCommits> {
+        let tips: BTreeSet<String> = refs
+            .iter()
+            .filter_map(|git_ref| git_ref.commit_id.clone())
+            .collect();
+        let graph =
+            GraphLoader::new(&self.bridge, &self.repository, self.id_map).load_graph(&tips)?;
 
-        let mut stream = self.read_new_commits(&graph, &refs, &tip_lines)?;
+        let mut stream = self.read_new_commits(&graph, &refs)?;
+        for &id in graph.known_ids.values() {
+            if self
+                .id_map
+                .find_commit(id)?
+                .is_some_and(|commit| commit.lacks_submodules)
+            {
+                stream.ids_without_submodules.push(id);
+            }
+        }
         self.connect_shallow_commits(&graph, &mut stream)?;
         let indexes: HashMap<&String, usize> = stream
             .commits
@@ -112,9 +142,9 @@ impl RepositoryImporter<'_> {
             };
             let revision = if let Some(&index) = indexes.get(&git_id) {
                 Revision::Parsed(index)
-            } else if let Some(id) = graph.existing.find_by_git_id(&git_id) {
+            } else if let Some(&id) = graph.known_ids.get(&git_id) {
                 Revision::Existing(id)
-            } else if graph.is_new(&git_id) {
+            } else if graph.new_commits.contains_key(&git_id) {
                 return Err(make_race_error(&git_id));
             } else {
                 let message =
@@ -127,42 +157,30 @@ impl RepositoryImporter<'_> {
             stream.refs.insert(name, Some(revision));
         }
 
-        let mut report = self
-            .bridge
-            .store_stream(stream, &graph.existing, options, self.sink)?;
-        report.existing_count += graph.iterate_known_ids().count();
-        Ok(report)
+        let mut stored = self.bridge.store_commits(stream, options, self.sink)?;
+        stored.existing_count += graph.known_ids.len();
+        Ok(stored)
     }
 
-    fn read_new_commits(
-        &self,
-        graph: &CommitGraph,
-        refs: &[GitRef],
-        tip_lines: &[u8],
-    ) -> Result<ParsedStream> {
+    fn read_new_commits(&self, graph: &CommitGraph, refs: &[GitRef]) -> Result<ParsedStream> {
         let new_refs = refs.iter().filter(|git_ref| {
             git_ref
                 .commit_id
                 .as_ref()
-                .is_some_and(|git_id| graph.is_new(git_id))
+                .is_some_and(|git_id| graph.new_commits.contains_key(git_id))
         });
         let revision_lines = join_lines(new_refs.map(|git_ref| &git_ref.revision));
         if revision_lines.is_empty() {
             return Ok(ParsedStream::default());
         }
-        let exclusion_lines =
-            join_lines(graph.iterate_known_ids().map(|git_id| format!("^{git_id}")));
-        // A new commit may keep an irregular tree of an old one.
-        let mut tree_revisions = tip_lines.to_vec();
-        if !graph.existing.has_irregular_trees {
-            tree_revisions.extend_from_slice(&exclusion_lines);
-        }
+        let exclusion_lines = join_lines(graph.known_ids.keys().map(|git_id| format!("^{git_id}")));
+        let tree_revisions = self.list_tree_revisions(graph)?;
         let repository = &self.repository;
         let (stream, trees) = std::thread::scope(|scope| {
             let trees = std::thread::Builder::new()
                 .spawn_scoped(scope, || IrregularTrees::find(repository, &tree_revisions))?;
             let source = StreamSource::Repository {
-                existing: &graph.existing,
+                known_ids: &graph.known_ids,
                 lfs_store: &self.lfs_store,
             };
             let stream = repository.read_output(
@@ -182,7 +200,7 @@ impl RepositoryImporter<'_> {
         for commit in &mut stream.commits {
             let git_id = commit.git_id.as_deref().unwrap_or_default();
             let object = graph
-                .commits
+                .new_commits
                 .get(git_id)
                 .ok_or_else(|| make_race_error(git_id))?;
             // fast-export leaves out signatures and other headers.
@@ -190,6 +208,26 @@ impl RepositoryImporter<'_> {
             commit.irregular_trees = trees.encode_extension(&object.tree_id);
         }
         Ok(stream)
+    }
+
+    /// Returns the input of `git rev-list` for the trees of the new commits that may be irregular.
+    fn list_tree_revisions(&self, graph: &CommitGraph) -> Result<Vec<u8>> {
+        // In order of time, git finds most delta bases in its cache.
+        let mut commits = Vec::from_iter(graph.new_commits.values());
+        commits.sort_by_cached_key(|commit| -commit.text.get_time_microseconds());
+        let mut revisions = Vec::new();
+        for commit in commits {
+            revisions.push(commit.tree_id.clone());
+            for parent_id in &commit.parent_ids {
+                if let Some(&id) = graph.known_ids.get(parent_id) {
+                    let parent = self.bridge.history.read_manifest(id)?;
+                    if !parent.header().extensions.contains_key(TREES_EXTENSION) {
+                        revisions.push(format!("^{parent_id}^{{tree}}"));
+                    }
+                }
+            }
+        }
+        Ok(join_lines(revisions))
     }
 
     /// Gives each new commit at the boundary of a shallow clone its parents, if they were imported before.
@@ -205,19 +243,17 @@ impl RepositoryImporter<'_> {
             .filter(|commit| commit.parents.is_empty())
         {
             if let Some(git_id) = &commit.git_id
-                && !graph.commits[git_id].parent_ids.is_empty()
+                && !graph.new_commits[git_id].parent_ids.is_empty()
             {
                 boundary.push((git_id, &mut commit.parents));
             }
         }
-        if boundary.is_empty() {
-            return Ok(());
-        }
-        let existing = ExistingCommits::load_all(&self.bridge)?;
         for (git_id, parents) in boundary {
-            let parent_ids = graph.commits[git_id].parent_ids.iter();
-            match parent_ids
-                .map(|parent_id| existing.find_by_git_id(parent_id).map(Revision::Existing))
+            let parent_ids = &graph.new_commits[git_id].parent_ids;
+            let imported_ids = self.bridge.store.find_imported(parent_ids)?;
+            match imported_ids
+                .into_iter()
+                .map(|id| id.map(Revision::Existing))
                 .collect()
             {
                 Some(existing_parents) => *parents = existing_parents,

@@ -1,10 +1,10 @@
 //! Which head becomes a git branch, and how later exports move it.
 
 use weir_format::{Id, LandingTerm, ManifestHeader};
-use weir_git::{Bridge, Catalog, ExportedRef, Result};
+use weir_git::{Bridge, Catalog, ExportedRef, Result, TimeQuery};
 use weir_history::RecordSink;
 use weir_protocol::{BranchRecord, BranchState, TipPosition};
-use weir_store::{Head, ManifestInfo, Store};
+use weir_store::{Head, Store};
 
 use crate::support::{Git, Leaf, commit_file, format_commit};
 
@@ -19,8 +19,20 @@ impl Catalog for ProtectedMain<'_> {
         Catalog::list_heads(self.store, branch, open_only)
     }
 
-    fn list_timeline_after(&self, ordinal: u64, limit: usize) -> Result<Vec<ManifestInfo>> {
-        Catalog::list_timeline_after(self.store, ordinal, limit)
+    fn list_open_heads(&self, prefix: &str, limit: usize) -> Result<Vec<Head>> {
+        self.store.list_open_heads(prefix, limit)
+    }
+
+    fn find_imported(&self, git_ids: &[String]) -> Result<Vec<Option<Id>>> {
+        Catalog::find_imported(self.store, git_ids)
+    }
+
+    fn list_imported_roots(&self) -> Result<Vec<String>> {
+        Catalog::list_imported_roots(self.store)
+    }
+
+    fn find_by_time(&self, query: &TimeQuery) -> Result<Vec<Id>> {
+        self.store.find_by_time(query)
     }
 
     fn list_branch_records(&self) -> Result<Vec<BranchRecord>> {

@@ -47,7 +47,7 @@ fn an_import_that_would_extend_a_shallow_one_fails_and_a_shallow_one_continues_i
     );
     git.import_stream(format_commit("main", 11, "from refs/heads/main^0\n"));
     let report = leaf.import_repository(&clone_shallowly(&git, "3"));
-    assert_eq!((report.imported_count, report.existing_count), (1, 2));
+    assert_eq!((report.imported_count, report.existing_count), (1, 1));
 }
 
 #[test]

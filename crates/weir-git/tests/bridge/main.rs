@@ -3,6 +3,7 @@
 mod bad_streams;
 mod exported_refs;
 mod incomplete_sources;
+mod increments;
 mod lfs;
 mod real_merges;
 mod repositories;

@@ -230,7 +230,7 @@ fn work_goes_from_weir_to_git_and_back_without_duplicates() {
         "an export must not discard git's commit: {error}"
     );
     let report = leaf.import_repository(&git);
-    assert_eq!((report.imported_count, report.existing_count), (1, 5));
+    assert_eq!((report.imported_count, report.existing_count), (1, 4));
     assert_eq!(leaf.list_open_branches().len(), 4);
 }
 

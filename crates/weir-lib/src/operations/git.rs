@@ -58,7 +58,7 @@ pub fn import_history(
                 BufReader::with_capacity(STREAM_BUFFER_BYTES, context.open_input(source)?);
             bridge.import_stream(&mut input, &options, store.sink)
         };
-        result.map_err(convert_error)
+        Ok(result?)
     })
 }
 
@@ -167,17 +167,15 @@ fn run_export(
         let path = context.resolve_path(destination);
         bridge
             .export_repository(branches, &path)
-            .map_err(|error| convert_error(error).with_context(path.display()))?
+            .map_err(|error| ApiError::from(error).with_context(path.display()))?
     } else if options.stream {
         let mut output = BufWriter::with_capacity(STREAM_BUFFER_BYTES, context.get_output());
-        bridge
-            .export_stream(branches, &mut output)
-            .map_err(convert_error)?
+        bridge.export_stream(branches, &mut output)?
     } else {
         let (report, encoding, stream) = JsonContent::collect(|output| {
             bridge
                 .export_stream(branches, output)
-                .map_err(convert_error)
+                .map_err(ApiError::from)
         })?;
         return Ok(GitExportResult {
             report,
@@ -223,9 +221,10 @@ fn refuse_url(argument: &Path, hint: &str) -> ApiResult<()> {
     Ok(())
 }
 
-fn convert_error(error: GitError) -> ApiError {
-    let invalid_input = ApiError::new(ErrorCode::InvalidInput, error.to_string());
-    match error {
+impl From<GitError> for ApiError {
+    fn from(error: GitError) -> Self {
+        let invalid_input = ApiError::new(ErrorCode::InvalidInput, error.to_string());
+        match error {
         GitError::Stream { line_number, .. } => {
             invalid_input.with_detail("line", line_number).with_hint(
                 "no commit was imported; run the import again with a whole, corrected stream",
@@ -246,5 +245,6 @@ fn convert_error(error: GitError) -> ApiError {
             ..invalid_input
         },
         GitError::History(error) => error.into(),
+    }
     }
 }

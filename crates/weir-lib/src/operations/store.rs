@@ -6,8 +6,9 @@ use std::io::{Read, Write};
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MAX_MANIFEST_BYTES;
 use weir_format::{FormatError, Id, Reference, parse_records};
+use weir_git::{Catalog, TimeQuery};
 use weir_history::{GraphNode, RecordSink, Repository};
-use weir_store::{Head, HeadQuery, ManifestInfo};
+use weir_store::{Head, HeadQuery};
 
 use super::branch::refresh_tips;
 use super::{Access, Operation};
@@ -39,13 +40,19 @@ pub enum StoreRequest {
         /// Whether to leave out closed heads.
         open_only: bool,
     },
-    /// Answers manifests, in the order in which they became visible.
-    ListTimeline {
-        /// The ordinal of the manifest before the first.
-        after_ordinal: u64,
-        /// The most manifests.
+    /// Answers open heads.
+    ListOpenHeads {
+        /// The start of their branches' names.
+        prefix: String,
+        /// The most heads.
         limit: usize,
     },
+    /// Answers the manifest of each git commit, if it was imported.
+    FindImported(Vec<String>),
+    /// Answers the git commits that were imported without a parent.
+    ListImportedRoots,
+    /// Answers the manifests that match.
+    FindByTime(TimeQuery),
     /// Answers the wire encoding of each branch record.
     ListBranchRecords,
     /// Makes the encoded records of the caller's input durable.
@@ -65,8 +72,12 @@ pub struct StoreResult {
     pub graph_node: Option<SerializedNode>,
     /// The heads.
     pub heads: Vec<SerializedHead>,
-    /// The manifests of the timeline.
-    pub timeline: Vec<SerializedInfo>,
+    /// The manifest of each git commit.
+    pub imported_ids: Vec<Option<Id>>,
+    /// The git commits.
+    pub git_ids: Vec<String>,
+    /// The manifests.
+    pub ids: Vec<Id>,
     /// The encoded branch records.
     pub branch_records: Vec<Vec<u8>>,
 }
@@ -125,13 +136,15 @@ impl Operation for StoreRequest {
                 let heads = store.list_heads(query, usize::MAX)?;
                 result.heads = heads.into_iter().map(SerializedHead).collect();
             }
-            Self::ListTimeline {
-                after_ordinal,
-                limit,
-            } => {
-                let timeline = store.list_timeline_after(after_ordinal, limit)?;
-                result.timeline = timeline.into_iter().map(SerializedInfo).collect();
+            Self::ListOpenHeads { ref prefix, limit } => {
+                let heads = store.list_open_heads_by_prefix(prefix, limit)?;
+                result.heads = heads.into_iter().map(SerializedHead).collect();
             }
+            Self::FindImported(ref git_ids) => {
+                result.imported_ids = Catalog::find_imported(store, git_ids)?
+            }
+            Self::ListImportedRoots => result.git_ids = store.list_imported_roots()?,
+            Self::FindByTime(ref query) => result.ids = store.find_by_time(query)?,
             Self::ListBranchRecords => {
                 refresh_tips(session, context)?;
                 for record in weir_sync::list_branch_records(store)? {
@@ -178,24 +191,6 @@ pub struct SerializedHead(#[serde(with = "HeadFields")] pub Head);
 #[serde(remote = "Head")]
 struct HeadFields {
     id: Id,
-    branch: String,
-    time_microseconds: i64,
-    closed: bool,
-}
-
-/// A [`ManifestInfo`] in a result.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct SerializedInfo(#[serde(with = "ManifestInfoFields")] pub ManifestInfo);
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "ManifestInfo")]
-struct ManifestInfoFields {
-    id: Id,
-    ordinal: u64,
-    timeline_checksum: u64,
-    generation: u64,
-    has_complete_history: bool,
-    parents: Vec<Id>,
     branch: String,
     time_microseconds: i64,
     closed: bool,

@@ -8,21 +8,23 @@ use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use weir_format::codec::Reader;
 use weir_format::{Artifact, Id, Record, Reference, encode_records};
-use weir_git::Catalog;
+use weir_git::{Catalog, TimeQuery};
 use weir_history::{GraphNode, HistoryError, RecordGrouper, RecordSink, Repository};
 use weir_lib::location::Location;
 use weir_lib::operations::store::{StoreRequest, StoreResult};
 use weir_lib::progress::ProgressUpdate;
 use weir_lib::{ApiError, ApiResult, Caller, Context, ErrorCode};
 use weir_protocol::BranchRecord;
-use weir_store::{Head, ManifestInfo};
+use weir_store::Head;
 
 use super::client::{DaemonClient, Dispatch};
 
 /// The limits of one request with records. Each request waits for an fsync.
 const MAX_GROUP_CONTENT_BYTES: usize = 64 << 20;
 const MAX_GROUP_PAYLOAD_BYTES: usize = 16 << 20;
-/// The most blob ids in one request.
+/// The most times in one request.
+const MAX_REQUEST_TIME_COUNT: usize = 65_536;
+/// The most ids in one request.
 const MAX_REQUEST_ID_COUNT: usize = 512;
 
 /// Makes each call of the store a request to the daemon.
@@ -154,16 +156,40 @@ impl Catalog for RemoteStore {
         Ok(result.heads.into_iter().map(|head| head.0).collect())
     }
 
-    fn list_timeline_after(
-        &self,
-        after_ordinal: u64,
-        limit: usize,
-    ) -> weir_git::Result<Vec<ManifestInfo>> {
-        let result = self.send_query(&StoreRequest::ListTimeline {
-            after_ordinal,
-            limit,
-        })?;
-        Ok(result.timeline.into_iter().map(|info| info.0).collect())
+    fn list_open_heads(&self, prefix: &str, limit: usize) -> weir_git::Result<Vec<Head>> {
+        let prefix = prefix.to_owned();
+        let result = self.send_query(&StoreRequest::ListOpenHeads { prefix, limit })?;
+        Ok(result.heads.into_iter().map(|head| head.0).collect())
+    }
+
+    fn find_imported(&self, git_ids: &[String]) -> weir_git::Result<Vec<Option<Id>>> {
+        let mut ids = Vec::new();
+        for git_ids in git_ids.chunks(MAX_REQUEST_ID_COUNT) {
+            let result = self.send_query(&StoreRequest::FindImported(git_ids.to_vec()))?;
+            ids.extend(result.imported_ids);
+        }
+        Ok(ids)
+    }
+
+    fn list_imported_roots(&self) -> weir_git::Result<Vec<String>> {
+        Ok(self.send_query(&StoreRequest::ListImportedRoots)?.git_ids)
+    }
+
+    fn find_by_time(&self, query: &TimeQuery) -> weir_git::Result<Vec<Id>> {
+        let mut part = TimeQuery::default();
+        if query.ancestors.len() <= MAX_REQUEST_ID_COUNT {
+            part.ancestors.clone_from(&query.ancestors);
+        }
+        let mut ids = Vec::new();
+        for seconds in Vec::from_iter(query.seconds.iter().copied()).chunks(MAX_REQUEST_TIME_COUNT)
+        {
+            part.seconds = seconds.iter().copied().collect();
+            ids.extend(
+                self.send_query(&StoreRequest::FindByTime(part.clone()))?
+                    .ids,
+            );
+        }
+        Ok(ids)
     }
 
     fn list_branch_records(&self) -> weir_git::Result<Vec<BranchRecord>> {
