@@ -28,6 +28,11 @@ pub trait Repository: Send + Sync {
         Ok(None)
     }
 
+    /// Returns the length of the blob `id`. It need not be checked against the hash, unless it is 0.
+    fn read_blob_length(&self, id: Id) -> Result<usize> {
+        Ok(self.read_artifact(Reference::blob(id))?.content().len())
+    }
+
     /// Returns whether the artifact is durable here, without reading it.
     fn contains_artifact(&self, reference: Reference) -> Result<bool>;
 

@@ -19,6 +19,15 @@ impl Repository for Store {
         Ok(record.filter(|record| record.base().is_some()))
     }
 
+    fn read_blob_length(&self, id: Id) -> Result<usize> {
+        let reference = Reference::blob(id);
+        match self.load_record(reference) {
+            Ok(Some(record)) if record.content_length > 0 => Ok(record.content_length as usize),
+            // This also reports and records any damage.
+            _ => Ok(Repository::read_artifact(self, reference)?.content().len()),
+        }
+    }
+
     fn contains_artifact(&self, reference: Reference) -> Result<bool> {
         // Damaged content counts as absent, so that writing it again repairs it.
         if self.get_presence(reference)? != Presence::Durable {

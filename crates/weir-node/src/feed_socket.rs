@@ -7,11 +7,11 @@ use std::sync::Arc;
 use tokio::io::BufReader;
 use tokio::net::UnixListener;
 use tokio::sync::Semaphore;
+use weir_os::unix_socket::bind_unix_socket;
 
 use crate::descriptors::{ACCEPT_RETRY_DELAY, get_client_connection_limit};
 use crate::driver::DriverHandle;
 use crate::frames::READ_BUFFER_BYTES;
-use crate::unix_socket::bind_unix_socket;
 
 /// Listens on `path`, in the current tokio runtime.
 pub(crate) fn bind_feed_socket(path: &Path) -> io::Result<UnixListener> {

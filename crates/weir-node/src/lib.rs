@@ -40,4 +40,3 @@ pub use hub::{
 };
 pub use leaf::{Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
 pub use storage::lock_directory;
-pub use unix_socket::{bind_unix_socket, connect_unix_socket};

@@ -7,3 +7,4 @@ pub mod lease;
 pub mod memory;
 pub mod process;
 pub mod threads;
+pub mod unix_socket;

@@ -1,5 +1,11 @@
-//! Attributes of this process.
+//! Attributes of this process, and starting its program again in the background.
 
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 
 /// Returns the umask that this process had at the first call.
@@ -21,6 +27,52 @@ fn exchange_umask() -> u32 {
     let umask = rustix::process::umask(0o077.into());
     rustix::process::umask(umask);
     umask.bits()
+}
+
+/// Builds a command that runs this executable in a new session, with no stdin, and without the caller's
+/// current directory or descriptors: an inherited pipe would keep whoever reads it waiting.
+pub fn build_detached_command() -> io::Result<Command> {
+    let mut command = Command::new(find_executable()?);
+    command.current_dir("/").stdin(Stdio::null());
+    // SAFETY: between fork and exec, the closure makes three system calls and allocates nothing.
+    unsafe {
+        command.pre_exec(|| {
+            rustix::process::setsid()?;
+            unblock_signals();
+            // Kernels before 5.11 lack this call, and the descriptors are then inherited.
+            libc::syscall(
+                libc::SYS_close_range,
+                3,
+                libc::c_uint::MAX,
+                libc::CLOSE_RANGE_CLOEXEC,
+            );
+            Ok(())
+        });
+    }
+    Ok(command)
+}
+
+/// Returns the path that this process was started from, which holds a newer build after an upgrade.
+fn find_executable() -> io::Result<PathBuf> {
+    let path = std::env::current_exe()?;
+    // The kernel appends this to the path of a replaced executable: see proc_pid_exe(5).
+    Ok(
+        match path.as_os_str().as_bytes().strip_suffix(b" (deleted)") {
+            Some(original_path) => OsStr::from_bytes(original_path).into(),
+            None => path,
+        },
+    )
+}
+
+/// Clears this thread's signal mask. A parent that uses `sigwait` or `signalfd` passes on a mask
+/// that blocks SIGTERM.
+pub fn unblock_signals() {
+    let mut signals = std::mem::MaybeUninit::uninit();
+    // SAFETY: `sigemptyset` initializes the set before it is read. Both calls are async-signal-safe.
+    unsafe {
+        libc::sigemptyset(signals.as_mut_ptr());
+        libc::pthread_sigmask(libc::SIG_SETMASK, signals.as_ptr(), std::ptr::null_mut());
+    }
 }
 
 #[cfg(test)]

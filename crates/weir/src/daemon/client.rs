@@ -11,7 +11,7 @@ use weir_format::Id;
 use weir_lib::location::{LeafLock, Location, is_trusted_user};
 use weir_lib::operations::Operation;
 use weir_lib::{ApiError, ApiResult, Context, ErrorCode, LocalPath, PathContext};
-use weir_node::connect_unix_socket;
+use weir_os::unix_socket::connect_unix_socket;
 
 use super::callbacks::CallbackHandler;
 use super::peer::PeerCredentials;

@@ -9,7 +9,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use weir_lib::location::{LeafLock, Location};
 use weir_lib::{ApiError, ApiResult, ErrorCode, Leaf, PathContext};
-use weir_node::{Connectivity, bind_unix_socket};
+use weir_node::Connectivity;
+use weir_os::unix_socket::bind_unix_socket;
 
 use super::connection::Connection;
 use super::handler::RequestHandler;
