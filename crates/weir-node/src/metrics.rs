@@ -55,6 +55,7 @@ pub(crate) struct StageMetrics {
     histograms: [Histogram; STAGE_NAMES.len()],
     pub failed_handshakes: Counter,
     pub connections_over_limit: Counter,
+    blocking_reads: Counter,
 }
 
 impl Default for StageMetrics {
@@ -63,11 +64,19 @@ impl Default for StageMetrics {
             histograms: STAGE_NAMES.map(|_| Histogram::new(exponential_buckets(8e-6, 2.0, 21))),
             failed_handshakes: Counter::default(),
             connections_over_limit: Counter::default(),
+            blocking_reads: Counter::default(),
         }
     }
 }
 
 impl StageMetrics {
+    /// Counts reads for which the state machine's or a connection's thread waited (I13).
+    pub(crate) fn count_blocking_reads(&self, read_count: u64) {
+        if read_count > 0 {
+            self.blocking_reads.inc_by(read_count);
+        }
+    }
+
     /// Records that `stage` ran from `start_time` until now.
     pub(crate) fn observe(&self, stage: Stage, start_time: Instant) {
         self.histograms[stage as usize].observe(start_time.elapsed().as_secs_f64());
@@ -271,6 +280,11 @@ impl Snapshot {
                 counters.sent_bytes,
             ),
             ("flushes", "Group commits", counters.flush_count),
+            (
+                "blocking_reads",
+                "Reads for which the state machine or a connection waited for the disk",
+                stages.blocking_reads.get(),
+            ),
             (
                 "requested_references",
                 "Missing artifacts requested by id",

@@ -39,6 +39,8 @@ mod verify;
 mod verify_log;
 mod writer;
 
+pub use disk::Priority;
+pub use disk::read_policy::{count_blocking_reads, try_without_waiting};
 pub use error::StoreError;
 pub use format_file::{INCOMPLETE_RESTORE_NAME, check_restore_finished, require_store};
 pub use gate::Arrival;

@@ -22,8 +22,10 @@ pub struct StoreOptions {
     pub verification_thread_count: usize,
     /// The decoded bytes that justify each of those threads.
     pub verification_thread_bytes: usize,
-    /// The most threads on which one verification or scan waits for the disk. It is 1 where the page cache is
-    /// expected to hold what is read.
+    /// Whether the store may be far larger than the page cache. It then keeps its Bloom filters in memory, and
+    /// preloads and paces its reads (I13).
+    pub expects_cold_reads: bool,
+    /// The most threads on which one verification or scan waits for the disk.
     pub read_thread_count: usize,
     /// The largest stored manifest or chunk list whose references the writer looks up itself. A job scans a larger one.
     pub max_inline_scan_bytes: u32,
@@ -51,6 +53,7 @@ impl StoreOptions {
             base_cache_bytes: 64 << 20,
             verification_thread_count: get_core_count().min(MAX_VERIFICATION_THREAD_COUNT),
             verification_thread_bytes: 2 << 20,
+            expects_cold_reads: true,
             read_thread_count: 32,
             max_inline_scan_bytes: 4 << 10,
             max_inline_load_bytes: 64 << 10,
@@ -68,6 +71,7 @@ impl StoreOptions {
             max_prewritten_bytes: 4 << 20,
             frame_buffer_bytes: 256 << 10,
             base_cache_bytes: 6 << 20,
+            expects_cold_reads: false,
             read_thread_count: 1,
             max_inline_scan_bytes: u32::MAX,
             max_inline_load_bytes: u32::MAX,
@@ -88,6 +92,7 @@ impl StoreOptions {
             // Threads would make the order of disk operations, and so a seed's run, vary.
             verification_thread_count: 1,
             verification_thread_bytes: 2 << 20,
+            expects_cold_reads: true,
             read_thread_count: 1,
             max_inline_scan_bytes: 192,
             max_inline_load_bytes: 256,

@@ -4,8 +4,11 @@ use bytes::Bytes;
 use weir_format::limits::{MAX_FRAME_BYTES, MAX_MESSAGE_REFERENCE_COUNT};
 use weir_format::{Artifact, Batch, FormatError, Kind, Record, Reference};
 use weir_store::gate::Lookup;
-use weir_store::{Presence, Store, StoreError, UnverifiedRecords, VerifiedRecords};
+use weir_store::{
+    Presence, Priority, Store, StoreError, UnverifiedRecords, VerifiedRecords, try_without_waiting,
+};
 
+use crate::replica::preload_message;
 use crate::{Condition, FRAME_HEADER_BYTES, Message, SyncError};
 
 /// A decoded frame whose records have been verified.
@@ -44,7 +47,7 @@ pub(crate) struct PreparedPush {
 /// A decoded frame whose records have not been verified.
 #[derive(Debug)]
 pub struct ParsedFrame {
-    body_bytes: usize,
+    body: Bytes,
     message: Result<Message, SyncError>,
     records: Option<UnverifiedRecords>,
 }
@@ -60,7 +63,7 @@ impl ParsedFrame {
             _ => None,
         };
         Self {
-            body_bytes: body.len(),
+            body,
             message,
             records,
         }
@@ -68,7 +71,7 @@ impl ParsedFrame {
 
     /// The size of the frame, without its header.
     pub fn body_bytes(&self) -> usize {
-        self.body_bytes
+        self.body.len()
     }
 
     /// Returns about how many bytes its verification hashes. A short frame of deltas can stand for megabytes.
@@ -76,7 +79,7 @@ impl ParsedFrame {
         self.list_records()
             .map(|record| record.content_length as usize)
             .sum::<usize>()
-            .max(self.body_bytes)
+            .max(self.body.len())
     }
 
     /// Whether it is a batch whose delta bases may be in the batches just before it.
@@ -85,7 +88,7 @@ impl ParsedFrame {
     }
 
     /// Whether its verification may read delta bases from the log.
-    pub fn has_deltas(&self) -> bool {
+    fn has_deltas(&self) -> bool {
         self.list_records().any(|record| record.base().is_some())
     }
 
@@ -117,17 +120,38 @@ impl Inbound {
 
     /// Verifies consecutive frames of one connection. Their batches are verified together, so that one may hold the
     /// delta bases of the next, and so that they can share several threads.
-    pub fn verify_frames(store: &Store, mut frames: Vec<ParsedFrame>) -> Vec<Self> {
+    pub fn verify_frames(store: &Store, frames: Vec<ParsedFrame>) -> Vec<Self> {
+        store.with_priority(Priority::Interactive, || {
+            Self::convert_frames(store, frames)
+        })
+    }
+
+    /// Like [`Inbound::verify_frames`], but gives the frames back if a hub would have to wait for its disk (I13).
+    pub fn verify_cached_frames(
+        store: &Store,
+        frames: Vec<ParsedFrame>,
+    ) -> Result<Vec<Self>, Vec<ParsedFrame>> {
+        if !store.expects_cold_reads() {
+            return Ok(Self::convert_frames(store, frames));
+        }
+        let bodies: Vec<Bytes> = frames.iter().map(|frame| frame.body.clone()).collect();
+        try_without_waiting(|| Self::convert_frames(store, frames))
+            .ok_or_else(|| bodies.into_iter().map(ParsedFrame::parse).collect())
+    }
+
+    fn convert_frames(store: &Store, mut frames: Vec<ParsedFrame>) -> Vec<Self> {
         let new_batches = frames
             .iter_mut()
             .filter_map(|frame| frame.take_new_batch(store))
             .collect();
         let mut results = store.verify_bodies(new_batches).into_iter();
-        let convert_frame = |ParsedFrame {
-                                 body_bytes,
-                                 message,
-                                 records,
-                             }| {
+        let convert_frame = |frame: ParsedFrame| {
+            let ParsedFrame {
+                body,
+                message,
+                records,
+            } = frame;
+            let frame_bytes = FRAME_HEADER_BYTES + body.len();
             let content = message.map(|message| match (message, records) {
                 (Message::Batch(batch), None) => Content::Batch(batch, results.next()),
                 (Message::Batch(batch), Some(_)) => Content::Batch(batch, None),
@@ -147,10 +171,13 @@ impl Inbound {
                     let prepared = push.prepare_records(store, records);
                     Content::Push(push, prepared)
                 }
-                (message, _) => Content::Other(message),
+                (message, _) => {
+                    preload_message(store, &message);
+                    Content::Other(message)
+                }
             });
             Self {
-                frame_bytes: FRAME_HEADER_BYTES + body_bytes,
+                frame_bytes,
                 content,
             }
         };
@@ -246,10 +273,10 @@ fn is_complete(store: &Store, records: &VerifiedRecords) -> bool {
             // Neither takes the gate's lock, which the writer holds while it publishes.
             || if reference.kind == Kind::Blob { store.is_durable(reference) } else { store.is_complete(reference) }
     };
-    let mut references = records.artifacts().iter().flat_map(Artifact::references);
+    let list_references = || records.artifacts().iter().flat_map(Artifact::references);
     records.records().len() <= MAX_CHECKED_COUNT
-        && references.by_ref().take(MAX_CHECKED_COUNT).all(is_closed)
-        && references.next().is_none()
+        && list_references().nth(MAX_CHECKED_COUNT).is_none()
+        && list_references().all(is_closed)
 }
 
 /// Checks that `records` fit every message that will carry or name them.

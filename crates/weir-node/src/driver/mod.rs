@@ -192,6 +192,14 @@ impl<M: StateMachine> Driver<M> {
     }
 
     fn run_iteration(&mut self, events: &mut Vec<Event>, actions: &mut Vec<Action>) {
+        if !self.handle.store().expects_cold_reads() {
+            return self.run_step(events, actions);
+        }
+        let read_count = weir_store::count_blocking_reads(|| self.run_step(events, actions));
+        self.handle.metrics().count_blocking_reads(read_count);
+    }
+
+    fn run_step(&mut self, events: &mut Vec<Event>, actions: &mut Vec<Action>) {
         let iteration_start = Instant::now();
         self.handle.machine_timer().begin_step(iteration_start);
         let unix_time = get_unix_time();

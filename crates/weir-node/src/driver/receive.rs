@@ -260,18 +260,16 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
 
     async fn verify_group(&mut self, group: FrameGroup) -> io::Result<Vec<Inbound>> {
         let FrameGroup {
-            frames,
+            mut frames,
             body_bytes,
             decoded_bytes,
         } = group;
-        // Other connections share this thread, and must not wait for the disk (I13).
-        let may_block =
-            self.driver.store().expects_cold_reads() && frames.iter().any(ParsedFrame::has_deltas);
-        if !may_block
-            && body_bytes <= MAX_INLINE_FRAME_BYTES
-            && decoded_bytes <= MAX_INLINE_DECODED_BYTES
-        {
-            return Ok(Inbound::verify_frames(self.driver.store(), frames));
+        if body_bytes <= MAX_INLINE_FRAME_BYTES && decoded_bytes <= MAX_INLINE_DECODED_BYTES {
+            // Other connections share this thread, and must not wait for the disk (I13).
+            match Inbound::verify_cached_frames(self.driver.store(), frames) {
+                Ok(inbounds) => return Ok(inbounds),
+                Err(cold_frames) => frames = cold_frames,
+            }
         }
         let store = self.driver.store().clone();
         let mut task = pin!(tokio::task::spawn_blocking(move || Inbound::verify_frames(

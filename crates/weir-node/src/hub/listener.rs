@@ -90,7 +90,8 @@ pub(super) async fn accept_connections(
                 let Ok((number, admitted)) = result else { continue };
                 handshakes_by_age.remove(&number);
                 if let Some(admitted) = admitted {
-                    connections.spawn(serve_connection(hub.clone(), admitted, http_handler.clone()));
+                    let task = serve_connection(hub.clone(), admitted, http_handler.clone());
+                    connections.spawn(count_blocking_reads(hub.clone(), task));
                 }
             }
             result = listener.accept() => match result {
@@ -160,6 +161,17 @@ impl Admission {
             _client_permit: client_permit,
         })
     }
+}
+
+async fn count_blocking_reads(hub: HubHandle, task: impl Future<Output = ()>) {
+    let mut task = std::pin::pin!(task);
+    std::future::poll_fn(|context| {
+        let mut poll = std::task::Poll::Pending;
+        let read_count = weir_store::count_blocking_reads(|| poll = task.as_mut().poll(context));
+        hub.driver.metrics().count_blocking_reads(read_count);
+        poll
+    })
+    .await;
 }
 
 async fn serve_connection(hub: HubHandle, admitted: AdmittedConnection, http_handler: HttpHandler) {

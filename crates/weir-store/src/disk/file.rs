@@ -7,13 +7,24 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 use weir_os::files::{create_directory, sync_directory};
 
-use super::{Access, Disk, DiskFile};
+use super::pacer::Pacer;
+use super::read_policy::prepare_read;
+use super::residency::Residency;
+use super::{Access, Disk, DiskFile, Priority};
+
+/// The size of a paced read: a push queues behind it for 2 ms at 125 MB/s.
+const PACED_READ_BYTES: u64 = 256 << 10;
+/// The same while nothing is being pushed.
+const IDLE_READ_BYTES: u64 = 4 << 20;
+/// A miss that follows this many cached bytes counts as sequential.
+const SEQUENTIAL_BYTES: u64 = 32 << 10;
 
 /// Alignment of cache evictions. The kernel evicts only whole folios, which are at most this big.
 const EVICTION_ALIGNMENT_BYTES: u64 = 2 << 20;
@@ -31,6 +42,7 @@ pub struct FileDisk {
     is_writable: bool,
     /// The user and group of the directory, if this process is root's and the directory is not.
     foreign_owner: Option<(u32, u32)>,
+    pacer: Arc<Pacer>,
 }
 
 impl FileDisk {
@@ -56,6 +68,7 @@ impl FileDisk {
             directory: std::path::absolute(directory)?,
             is_writable: false,
             foreign_owner: None,
+            pacer: Arc::new(Pacer::new()),
         })
     }
 
@@ -79,6 +92,15 @@ impl FileDisk {
                 .map_err(|error| add_path(error, &path))?;
         }
         Ok(file)
+    }
+
+    fn wrap_file(&self, file: File) -> Arc<dyn DiskFile> {
+        Arc::new(OpenFile {
+            file,
+            pacer: self.pacer.clone(),
+            residency: Residency::default(),
+            is_read_randomly: AtomicBool::new(false),
+        })
     }
 
     fn get_open_options(&self) -> OpenOptions {
@@ -126,7 +148,7 @@ fn add_path(error: io::Error, path: &Path) -> io::Error {
 
 impl Disk for FileDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(OpenFile(self.create_file(name)?)))
+        Ok(self.wrap_file(self.create_file(name)?))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -135,7 +157,7 @@ impl Disk for FileDisk {
             .get_open_options()
             .open(&path)
             .map_err(|error| add_path(error, &path))?;
-        Ok(Arc::new(OpenFile(file)))
+        Ok(self.wrap_file(file))
     }
 
     fn get_size(&self, name: &str) -> io::Result<u64> {
@@ -171,6 +193,10 @@ impl Disk for FileDisk {
         fs::rename(&path, self.directory.join(new_name)).map_err(|error| add_path(error, &path))
     }
 
+    fn record_foreground_activity(&self) {
+        self.pacer.record_flush();
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         sync_directory(&self.directory)
     }
@@ -182,11 +208,30 @@ impl Disk for FileDisk {
 }
 
 #[derive(Debug)]
-struct OpenFile(File);
+struct OpenFile {
+    file: File,
+    pacer: Arc<Pacer>,
+    residency: Residency,
+    is_read_randomly: AtomicBool,
+}
+
+impl OpenFile {
+    /// Returns how much to read at a miss at `offset`. The kernel's own readahead, of up to megabytes, cannot be paced.
+    fn choose_readahead_bytes(&self, offset: u64, max_bytes: u64) -> u64 {
+        let follows_cached = |length| offset >= length && self.is_cached(offset - length..offset);
+        if self.is_read_randomly.load(Ordering::Relaxed) || !follows_cached(SEQUENTIAL_BYTES) {
+            0
+        } else if follows_cached(max_bytes / 4) {
+            max_bytes
+        } else {
+            PACED_READ_BYTES / 4
+        }
+    }
+}
 
 impl DiskFile for OpenFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn read_uncached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
@@ -195,25 +240,32 @@ impl DiskFile for OpenFile {
         let start = offset - offset % EVICTION_ALIGNMENT_BYTES;
         let end = (offset + buffer.len() as u64).next_multiple_of(EVICTION_ALIGNMENT_BYTES);
         if let Some(length) = NonZeroU64::new(end - start) {
-            rustix::fs::fadvise(&self.0, start, Some(length), rustix::fs::Advice::DontNeed)?;
+            rustix::fs::fadvise(
+                &self.file,
+                start,
+                Some(length),
+                rustix::fs::Advice::DontNeed,
+            )?;
         }
-        self.0.read_exact_at(buffer, offset)
+        prepare_read(self, offset..offset + buffer.len() as u64)?;
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 
     fn get_size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn reserve(&self, size_bytes: u64) -> io::Result<()> {
-        let allocate = || rustix::fs::fallocate(&self.0, FallocateFlags::KEEP_SIZE, 0, size_bytes);
+        let allocate =
+            || rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, 0, size_bytes);
         match rustix::io::retry_on_intr(allocate) {
             Err(Errno::OPNOTSUPP | Errno::NOSYS) => Ok(()),
             result => Ok(result?),
@@ -221,13 +273,13 @@ impl DiskFile for OpenFile {
     }
 
     fn set_size(&self, size_bytes: u64) -> io::Result<()> {
-        self.0.set_len(size_bytes)
+        self.file.set_len(size_bytes)
     }
 
     fn map(&self, access: Access) -> io::Result<Bytes> {
         // SAFETY: `DiskFile::map` forbids later modification, and `create` replaces a file by
         // unlinking it, so the mapped bytes never change.
-        let map = unsafe { memmap2::Mmap::map(&self.0)? };
+        let map = unsafe { memmap2::Mmap::map(&self.file)? };
         if !map.is_empty() {
             map.advise(match access {
                 Access::Random => memmap2::Advice::Random,
@@ -239,19 +291,61 @@ impl DiskFile for OpenFile {
             Access::Sequential => rustix::fs::Advice::Sequential,
         };
         // The same for `load_page`.
-        rustix::fs::fadvise(&self.0, 0, None, advice)?;
+        rustix::fs::fadvise(&self.file, 0, None, advice)?;
+        self.is_read_randomly
+            .store(access == Access::Random, Ordering::Relaxed);
         Ok(Bytes::from_owner(map))
     }
 
     fn load_page(&self, end_offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(&mut [0], end_offset - 1)
+        self.file.read_exact_at(&mut [0], end_offset - 1)
+    }
+
+    fn is_cached(&self, range: Range<u64>) -> bool {
+        self.residency.is_cached(&self.file, range)
+    }
+
+    fn load(&self, range: Range<u64>, priority: Option<Priority>) {
+        let step_bytes = if self.pacer.is_idle() {
+            IDLE_READ_BYTES
+        } else {
+            PACED_READ_BYTES
+        };
+        let readahead_end = range.start + self.choose_readahead_bytes(range.start, step_bytes);
+        let end = range
+            .end
+            .max(readahead_end)
+            .min(self.get_size().unwrap_or(0));
+        for start in (range.start..end).step_by(step_bytes as usize) {
+            let step = start..end.min(start + step_bytes);
+            if self.is_cached(step.clone()) {
+                continue;
+            }
+            let result = self
+                .pacer
+                .run_operation(priority, step.end - step.start, || {
+                    self.prefetch(step.clone());
+                    self.load_page(step.end)
+                });
+            if result.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn write_in_background(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)?;
+        self.pacer
+            .run_operation(Some(Priority::Background), bytes.len() as u64, || {
+                self.file.sync_data()
+            })
     }
 
     fn prefetch(&self, range: Range<u64>) {
         for start in range.clone().step_by(PREFETCH_STEP_BYTES as usize) {
             let length = NonZeroU64::new((range.end - start).min(PREFETCH_STEP_BYTES));
             // A failed hint changes no result.
-            let _ = rustix::fs::fadvise(&self.0, start, length, rustix::fs::Advice::WillNeed);
+            let _ = rustix::fs::fadvise(&self.file, start, length, rustix::fs::Advice::WillNeed);
         }
     }
 }

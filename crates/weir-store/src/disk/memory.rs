@@ -168,6 +168,13 @@ impl MemoryDisk {
         }
     }
 
+    /// Makes the next read of each part of each file a miss of the page cache.
+    pub fn evict_cache(&self) {
+        for content in self.state.lock().directory.values() {
+            content.lock().mark_cold();
+        }
+    }
+
     /// Returns an independent disk with exactly the synced state of this one: an old disk to
     /// restore later, or the worst outcome of a power loss.
     pub fn snapshot(&self, seed: u64) -> Self {
@@ -428,6 +435,14 @@ impl DiskFile for MemoryFile {
     fn map(&self, _access: Access) -> io::Result<Bytes> {
         self.lock_disk()?.begin_operation(DiskOperation::Read)?;
         Ok(Bytes::copy_from_slice(&self.content.lock().cached))
+    }
+
+    fn is_cached(&self, range: std::ops::Range<u64>) -> bool {
+        self.content.lock().is_cached(range)
+    }
+
+    fn load(&self, range: std::ops::Range<u64>, _priority: Option<super::Priority>) {
+        self.content.lock().mark_cached(range);
     }
 
     fn load_page(&self, end_offset: u64) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! The content of one [`MemoryDisk`](super::MemoryDisk) file: a page cache over a device.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
@@ -21,12 +22,32 @@ pub(super) struct Content {
     pub bad_ranges: Vec<Range<usize>>,
     /// The ranges of `cached` that were modified since the last sync, in order of modification.
     dirty_ranges: Vec<Range<usize>>,
+    /// The sectors whose next read counts as a miss of the page cache. This changes no content.
+    cold_sectors: BTreeSet<usize>,
+}
+
+fn get_sectors(range: Range<u64>) -> Range<usize> {
+    range.start as usize / SECTOR_SIZE_BYTES..(range.end as usize).div_ceil(SECTOR_SIZE_BYTES)
 }
 
 impl Content {
     /// Returns the space that the file takes on the disk.
     pub(super) fn get_allocated_bytes(&self) -> u64 {
         self.reserved_bytes.max(self.cached.len() as u64)
+    }
+
+    pub(super) fn mark_cold(&mut self) {
+        self.cold_sectors = get_sectors(0..self.cached.len() as u64).collect();
+    }
+
+    pub(super) fn mark_cached(&mut self, range: Range<u64>) {
+        for sector in get_sectors(range) {
+            self.cold_sectors.remove(&sector);
+        }
+    }
+
+    pub(super) fn is_cached(&self, range: Range<u64>) -> bool {
+        self.cold_sectors.range(get_sectors(range)).next().is_none()
     }
 
     pub(super) fn read(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
@@ -51,6 +72,7 @@ impl Content {
             self.resize(range.end);
         }
         self.cached[range.clone()].copy_from_slice(bytes);
+        self.mark_cached(range.start as u64..range.end as u64);
         self.dirty_ranges.push(range);
     }
 

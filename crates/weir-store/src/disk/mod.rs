@@ -6,6 +6,9 @@
 mod file;
 mod memory;
 mod memory_file;
+mod pacer;
+pub(crate) mod read_policy;
+mod residency;
 #[cfg(test)]
 mod tests;
 
@@ -48,6 +51,9 @@ pub trait Disk: Debug + Send + Sync {
 
     /// Returns the free space of the file system.
     fn get_available_bytes(&self) -> io::Result<u64>;
+
+    /// Notes that pushes are using the device, so that reads with a [`Priority`] are paced for the next seconds.
+    fn record_foreground_activity(&self) {}
 }
 
 /// How a memory map will be read.
@@ -57,6 +63,15 @@ pub enum Access {
     Random,
     /// A page fault reads ahead.
     Sequential,
+}
+
+/// Which work gets the I/O that pushes leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// A handoff may be waiting for it: a fetch, or the scan of a large manifest.
+    Interactive,
+    /// A clone, a catch-up, a backup, a merge or the scrub.
+    Background,
 }
 
 /// An open file of a [`Disk`].
@@ -100,4 +115,16 @@ pub trait DiskFile: Debug + Send + Sync {
 
     /// Starts to read `range` into the page cache, and returns at once. It is only a hint.
     fn prefetch(&self, _range: Range<u64>) {}
+
+    /// Returns whether a read of `range` would not wait for the device. It starts no read.
+    fn is_cached(&self, range: Range<u64>) -> bool;
+
+    /// Reads `range` into the page cache: at once, or in the turn of `priority`. The next read meets any error.
+    fn load(&self, range: Range<u64>, priority: Option<Priority>);
+
+    /// Writes and syncs `bytes` in the turn of [`Priority::Background`].
+    fn write_in_background(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)?;
+        self.sync_data()
+    }
 }

@@ -8,6 +8,7 @@
 mod deferred;
 mod references;
 mod report;
+mod resolution;
 mod scan_jobs;
 mod snapshot;
 #[cfg(test)]
@@ -53,6 +54,11 @@ pub trait Lookup {
     /// Whether `manifest` may close without `parent`, which is beyond a scoped leaf's horizon.
     /// An exemption must be durable, and is never withdrawn.
     fn is_parent_exempt(&self, manifest: Id, parent: Id) -> bool;
+
+    /// Whether the artifact can be loaded, scanned and published without waiting for the disk.
+    fn is_cached(&self, _reference: Reference, _is_scan_complete: bool) -> bool {
+        true
+    }
 
     /// Whether the artifact is so large that a job must load it, and scan what remains of its references.
     fn needs_scan_job(&self, _reference: Reference, _is_scan_complete: bool) -> bool {
@@ -338,7 +344,11 @@ impl Gate {
         let Some(deferred) = self.deferred.get_mut(&sequence).map(Arc::make_mut) else {
             return;
         };
-        if lookup.needs_scan_job(deferred.reference, deferred.is_scan_complete) {
+        // An artifact that comes with its references has just been verified, which cached what it needs.
+        if lookup.needs_scan_job(deferred.reference, deferred.is_scan_complete)
+            || (references.is_none()
+                && !lookup.is_cached(deferred.reference, deferred.is_scan_complete))
+        {
             if deferred.watched.is_empty() {
                 self.scan_queue.insert(sequence);
             }

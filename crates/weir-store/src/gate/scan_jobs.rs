@@ -4,21 +4,17 @@
 //! artifacts as closed, which is never withdrawn, and the gate looks up again the few that the job found open.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 
-use foldhash::HashSet;
-use weir_format::{Kind, Manifest, Reference};
-use weir_os::threads::map_on_threads;
+use weir_format::{Artifact, Kind, Manifest};
+
+use super::resolution::find_open;
 
 use super::{Deferred, Lookup, References};
+use crate::Priority;
 use crate::Store;
-use crate::index::Table;
-use crate::schema::make_reference_key;
 
 /// Bounds the threads and the decoded manifests of scans.
 const MAX_RUNNING_JOB_COUNT: usize = 16;
-/// The lookups that justify a thread, and that one takes at a time.
-const LOOKUPS_PER_THREAD: usize = 64;
 
 /// The deferred artifacts, by sequence number, whose scans are left to jobs.
 #[derive(Debug, Default)]
@@ -92,8 +88,19 @@ pub(crate) struct ScanResult {
 }
 
 impl ScanJob {
-    /// Looks the references up on at most `max_thread_count` threads.
-    pub(crate) fn run(self, store: &Store, max_thread_count: usize) -> ScanResult {
+    pub(crate) fn run(self, store: &Store) -> ScanResult {
+        store.with_priority(Priority::Interactive, || {
+            let result = self.scan(store);
+            // The writer looks up the open references again, and then the parents.
+            store.preload_publication(result.deferred.watched.iter().copied(), std::iter::empty());
+            if let Some(manifest) = &result.manifest {
+                store.preload_closure(&Artifact::Manifest(manifest.clone()));
+            }
+            result
+        })
+    }
+
+    fn scan(self, store: &Store) -> ScanResult {
         let mut deferred = self.deferred;
         let mut manifest = None;
         let references = if deferred.reference.kind == Kind::Manifest {
@@ -106,7 +113,7 @@ impl ScanJob {
         if let Some(references) = &references {
             let unscanned = deferred.list_unscanned(references, store);
             lookup_count = unscanned.len();
-            let open = find_open(store, &unscanned, max_thread_count);
+            let open = find_open(store, &unscanned, &references.parents);
             let is_closed = |reference| !open.contains(&reference);
             deferred.advance_scan(references, store, is_closed, usize::MAX);
         }
@@ -118,34 +125,4 @@ impl ScanJob {
             lookup_count,
         }
     }
-}
-
-/// Returns those of `references` that have not been published as closed.
-fn find_open(
-    store: &Store,
-    references: &[Reference],
-    max_thread_count: usize,
-) -> HashSet<Reference> {
-    let get_table = |reference: Reference| match reference.kind {
-        Kind::Blob | Kind::Admin => Table::Artifacts,
-        Kind::Manifest | Kind::ChunkList | Kind::LedgerPage => Table::Complete,
-    };
-    // The threads take no lock, since the writer would wait for any that is preempted while it holds one.
-    let layers = store.shared.state.read().layers.clone();
-    let is_unresolved = |&reference: &Reference| {
-        !matches!(
-            layers.get(get_table(reference), &make_reference_key(reference)),
-            Ok(Some(_))
-        )
-    };
-    let chunks: Vec<_> = references.chunks(LOOKUPS_PER_THREAD).collect();
-    let thread_count = (references.len() / LOOKUPS_PER_THREAD).clamp(1, max_thread_count);
-    let Ok(unresolved) = map_on_threads(&chunks, thread_count, |chunk| {
-        Ok::<Vec<_>, Infallible>(chunk.iter().copied().filter(is_unresolved).collect())
-    });
-    // This adds the memtable. Index damage fails the store here, so the writer does not use the result.
-    let is_open = |&reference: &Reference| {
-        store.contains_key(get_table(reference), &make_reference_key(reference)) != Ok(true)
-    };
-    unresolved.into_iter().flatten().filter(is_open).collect()
 }

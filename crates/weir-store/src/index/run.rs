@@ -23,6 +23,7 @@ use super::page::{
     get_key_prefix,
 };
 use super::{IndexDamage, Key, Table, bloom};
+use crate::disk::read_policy::prepare_read;
 use crate::disk::{Access, Disk, DiskFile};
 
 /// The pages of one table in a run.
@@ -68,6 +69,10 @@ impl Section {
         self.first_page + self.data_page_count
     }
 
+    fn get_end_page(&self) -> usize {
+        self.get_first_bloom_page() + self.bloom_block_count.div_ceil(bloom::BLOCKS_PER_PAGE)
+    }
+
     fn get_first_bloom_page(&self) -> usize {
         self.get_first_fence_page() + self.data_page_count.div_ceil(FENCES_PER_PAGE)
     }
@@ -81,6 +86,8 @@ pub(crate) struct Run {
     /// One bit for each page whose checksum was verified.
     verified_pages: Box<[AtomicU64]>,
     sections: [Section; Table::ALL.len()],
+    /// Copies of each table's fence and filter pages, with the index of the first. The kernel cannot evict them.
+    pinned_pages: Vec<(usize, Vec<u8>)>,
 }
 
 impl Run {
@@ -106,6 +113,7 @@ impl Run {
             bytes,
             verified_pages,
             sections: Default::default(),
+            pinned_pages: Vec::new(),
         };
         let footer = run
             .get_page(page_count - 1)
@@ -127,14 +135,27 @@ impl Run {
         run.sections = sections;
         // Every lookup reads fences and filters, which are 3% of a run. Data pages are read on demand.
         for section in &sections {
-            let end_page = section.get_first_bloom_page()
-                + section.bloom_block_count.div_ceil(bloom::BLOCKS_PER_PAGE);
+            let end_page = section.get_end_page();
             run.file.prefetch(
                 (section.get_first_fence_page() * PAGE_BYTES) as u64
                     ..(end_page * PAGE_BYTES) as u64,
             );
         }
         Ok(run)
+    }
+
+    /// Copies the fences and filters into memory. Each of their pages is used too seldom to stay in a busy page cache,
+    /// and a lookup would then read every run.
+    pub(crate) fn pin_filters(&mut self) -> Result<(), IndexDamage> {
+        for section in self.sections {
+            let pages = section.get_first_fence_page()..section.get_end_page();
+            let mut payloads = Vec::with_capacity(pages.len() * PAYLOAD_BYTES);
+            for page_index in pages.clone() {
+                payloads.extend_from_slice(self.get_page(page_index)?);
+            }
+            self.pinned_pages.push((pages.start, payloads));
+        }
+        Ok(())
     }
 
     pub(crate) fn number(&self) -> u64 {
@@ -204,8 +225,9 @@ impl Run {
             return Ok(None);
         }
         let block_index = bloom::get_block_index(key, section.bloom_block_count);
-        let page =
-            self.get_page(section.get_first_bloom_page() + block_index / bloom::BLOCKS_PER_PAGE)?;
+        let page = self.get_filter_page(
+            section.get_first_bloom_page() + block_index / bloom::BLOCKS_PER_PAGE,
+        )?;
         Ok(Some(
             &page[block_index % bloom::BLOCKS_PER_PAGE * bloom::BLOCK_BYTES..],
         ))
@@ -252,8 +274,17 @@ impl Run {
     #[inline]
     fn get_fence(&self, section: &Section, page_offset: usize) -> Result<u64, IndexDamage> {
         let fences =
-            self.get_page(section.get_first_fence_page() + page_offset / FENCES_PER_PAGE)?;
+            self.get_filter_page(section.get_first_fence_page() + page_offset / FENCES_PER_PAGE)?;
         Ok(get_key_prefix(&fences[page_offset % FENCES_PER_PAGE * 8..]))
+    }
+
+    #[inline]
+    fn get_filter_page(&self, page_index: usize) -> Result<&[u8], IndexDamage> {
+        let pinned = self.pinned_pages.iter().find_map(|(first_page, payloads)| {
+            let start = page_index.checked_sub(*first_page)? * PAYLOAD_BYTES;
+            payloads.get(start..start + PAYLOAD_BYTES)
+        });
+        pinned.map_or_else(|| self.get_page(page_index), Ok)
     }
 
     #[inline]
@@ -266,6 +297,9 @@ impl Run {
             page_index,
         };
         let page = page.ok_or(damage)?;
+        let offset = (page_index * PAGE_BYTES) as u64;
+        // `Store::discard_index` tells a refused read from damage.
+        prepare_read(&*self.file, offset..offset + PAGE_BYTES as u64).map_err(|_| damage)?;
         let (word, bit) = (
             &self.verified_pages[page_index / 64],
             1 << (page_index % 64),

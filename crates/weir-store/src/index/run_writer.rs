@@ -12,6 +12,7 @@ use super::page::{
 use super::run::Section;
 use super::{END_KEY, IndexDamage, Layers, Run, RunError, Table, bloom};
 use crate::StoreError;
+use crate::disk::read_policy::ReadPolicy;
 use crate::disk::{Access, Disk, DiskFile};
 
 /// A run is synced in pieces of this size, so that the log's fsync never queues behind a long writeback.
@@ -125,9 +126,14 @@ impl RunWriter {
     }
 
     fn sync_buffer(&mut self) -> io::Result<()> {
-        self.file.write_all_at(&self.buffer, self.offset)?;
+        if matches!(ReadPolicy::get_current(), ReadPolicy::Pace { .. }) {
+            self.file.write_in_background(&self.buffer, self.offset)?;
+        } else {
+            self.file.write_all_at(&self.buffer, self.offset)?;
+            self.file.sync_data()?;
+        }
         self.offset += self.buffer.len() as u64;
         self.buffer.clear();
-        self.file.sync_data()
+        Ok(())
     }
 }

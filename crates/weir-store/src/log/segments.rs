@@ -11,6 +11,7 @@ use weir_format::{Record, Reference};
 
 use super::{Extent, Part};
 use crate::StoreError;
+use crate::disk::read_policy::{check_may_wait, prepare_read};
 use crate::disk::{Disk, DiskFile};
 
 /// Far below the usual limit of 1,024 descriptors, which sockets share. A miss costs one `open`.
@@ -127,6 +128,8 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
         if let Some(file) = self.cache.read().files.get(&key) {
             return Ok(file.clone());
         }
+        // The inode may not be cached.
+        check_may_wait()?;
         let file = self.disk.open(&part.format_name(segment))?;
         let mut cache = self.cache.write();
         if cache.files.insert(key, file.clone()).is_none() {
@@ -159,9 +162,13 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
     }
 
     pub(crate) fn read(&self, part: Part, extent: Extent) -> io::Result<Bytes> {
+        let file = self.open(extent.segment, part)?;
+        prepare_read(
+            &*file,
+            extent.offset.into()..u64::from(extent.offset) + u64::from(extent.length),
+        )?;
         let mut buffer = vec![0; extent.length as usize];
-        self.open(extent.segment, part)?
-            .read_exact_at(&mut buffer, extent.offset.into())?;
+        file.read_exact_at(&mut buffer, extent.offset.into())?;
         Ok(buffer.into())
     }
 

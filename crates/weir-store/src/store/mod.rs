@@ -6,6 +6,7 @@ mod deferred;
 mod ledgers;
 mod loss;
 mod missing_data;
+mod preload;
 mod visible;
 
 use std::collections::BTreeSet;
@@ -140,7 +141,7 @@ impl Store {
 
     /// Whether the log may be far larger than the page cache, so that reading a delta base may wait for the disk.
     pub fn expects_cold_reads(&self) -> bool {
-        self.shared.options.read_thread_count > 1
+        self.shared.options.expects_cold_reads
     }
 
     /// Returns the counters.
@@ -236,8 +237,12 @@ impl Store {
         Ok(items)
     }
 
-    /// Fails the store, so that the next open rebuilds the index from the log.
+    /// Fails the store, so that the next open rebuilds the index from the log. A read that
+    /// [`crate::try_without_waiting`] refused is no damage, and only gets a retryable error.
     pub(crate) fn discard_index(&self, damage: impl fmt::Display) -> StoreError {
+        if crate::disk::read_policy::has_refused_read() {
+            return StoreError::from_io("read the index", &std::io::ErrorKind::WouldBlock.into());
+        }
         // If the removal fails, the next process finds the same damage and tries again.
         let _ = self.shared.segments.disk.remove(CHECKPOINT_NAME);
         self.set_failure(damage.to_string())

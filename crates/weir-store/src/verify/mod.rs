@@ -82,6 +82,18 @@ impl VerifiedRecords {
             .sum()
     }
 
+    /// Returns the artifacts whose references the writer of `store` scans itself.
+    fn list_inline_artifacts(&self, store: &Store) -> impl Iterator<Item = &Artifact> {
+        let records = self
+            .records
+            .iter()
+            .filter(|record| record.kind != Kind::Blob);
+        records
+            .zip(&self.artifacts)
+            .filter(|(record, _)| store.is_scanned_inline(record.get_encoded_length()))
+            .map(|(_, artifact)| artifact)
+    }
+
     /// Keeps the records for which `predicate` is true. The base of a kept delta must be kept or stored.
     pub fn retain(&mut self, predicate: impl FnMut(&Record) -> bool) {
         let old_count = self.records.len();
@@ -204,6 +216,14 @@ impl Store {
             }
             first_error.map_or(Ok(verified), Err)
         };
-        bodies.into_iter().enumerate().map(collect_body).collect()
+        let results: Vec<_> = bodies.into_iter().enumerate().map(collect_body).collect();
+        let verified = || results.iter().flatten();
+        self.preload_publication(
+            verified()
+                .flat_map(VerifiedRecords::records)
+                .map(Record::reference),
+            verified().flat_map(|records| records.list_inline_artifacts(self)),
+        );
+        results
     }
 }

@@ -14,9 +14,6 @@ use weir_os::threads::map_on_threads;
 use super::record::{RecordVerifier, VerifiedRecord};
 use crate::{Store, StoreError};
 
-/// The delta bases that justify a thread, since reading each may wait for the disk.
-const BASES_PER_THREAD: usize = 8;
-
 /// The result for the record at an index of a body.
 pub(super) struct Outcome {
     pub address: RecordAddress,
@@ -43,15 +40,20 @@ pub(super) fn verify_all(store: &Store, bodies: &[&[Record]]) -> Vec<Outcome> {
     };
     let options = &store.shared.options;
     let decoded_bytes: usize = records().map(|record| record.content_length as usize).sum();
-    let decoding_thread_count =
+    let thread_count =
         (decoded_bytes / options.verification_thread_bytes).min(options.verification_thread_count);
-    let read_thread_count = (run.base_ids.len() / BASES_PER_THREAD).min(options.read_thread_count);
-    let thread_count = decoding_thread_count.max(read_thread_count);
+    store.preload_bases(records());
     let mut outcomes = Vec::with_capacity(bodies.iter().map(|records| records.len()).sum());
     if thread_count > 1 {
         run.verify_on_threads(thread_count, &mut outcomes);
     } else {
         run.verify_task(run.list_addresses(), &mut outcomes);
+    }
+    // The state machine then looks up every base, to request those that are absent.
+    if outcomes.iter().any(|outcome| outcome.result.is_err()) {
+        store.preload(records().filter_map(Record::base), |&id| {
+            store.get_presence(weir_format::Reference::blob(id))
+        });
     }
     outcomes
 }

@@ -9,7 +9,10 @@ use crate::disk::{Access, DiskFile};
 use crate::gate::{GateSnapshot, ScanJob, ScanResult};
 use crate::index::{Layers, Memtable, Run, RunError, write_run};
 use crate::log::{Part, PrewriteJob, sync_summary_file};
-use crate::{Store, StoreError};
+use crate::{Priority, Store, StoreError};
+
+/// With more runs than this, lookups are slow, so merges no longer yield to pushes.
+const MAX_PACED_RUN_COUNT: usize = 20;
 
 /// Maintenance that runs off the writer's thread.
 #[derive(Debug)]
@@ -56,13 +59,13 @@ pub(super) struct CheckpointTask {
 pub(super) enum Outcome {
     /// `run` holds the first `frozen_count` memtables, even if the checkpoint file could not be written.
     Checkpoint {
-        run: Option<Run>,
+        run: Option<Arc<Run>>,
         frozen_count: usize,
         result: Result<u32, StoreError>,
     },
     Merge {
         run_numbers: Vec<u64>,
-        result: Result<Run, StoreError>,
+        result: Result<Arc<Run>, StoreError>,
     },
     Prewrite(PrewriteJob, Result<(), StoreError>),
     Scan(Box<ScanResult>),
@@ -80,17 +83,17 @@ impl BackgroundJob {
                 run_number,
                 input_numbers,
             } => Outcome::Merge {
-                result: merge_runs(store, run_number, &input_numbers),
+                result: pace_merge(store, || merge_runs(store, run_number, &input_numbers)),
                 run_numbers: input_numbers,
             },
             Task::Prewrite(job) => {
                 let result = job.run();
                 Outcome::Prewrite(job, result)
             }
-            Task::Scan(job) => Outcome::Scan(Box::new(
-                job.run(store, store.shared.options.read_thread_count),
-            )),
-            Task::Scrub(position) => Outcome::Scrub(scrub_step(store, position)),
+            Task::Scan(job) => Outcome::Scan(Box::new(job.run(store))),
+            Task::Scrub(position) => Outcome::Scrub(
+                store.with_priority(Priority::Background, || scrub_step(store, position)),
+            ),
             Task::Remove {
                 runs,
                 memtables,
@@ -116,7 +119,7 @@ impl CheckpointTask {
             Ok(run) => {
                 self.checkpoint
                     .run_numbers
-                    .extend(run.as_ref().map(Run::number));
+                    .extend(run.as_ref().map(|run| run.number()));
                 Outcome::Checkpoint {
                     run,
                     frozen_count,
@@ -157,8 +160,19 @@ pub(super) fn sync_summary(store: &Store, file: &dyn DiskFile) -> Result<(), Sto
         .map_err(|error| store.set_failure(format!("cannot fsync a segment summary: {error}")))
 }
 
+fn pace_merge<T>(store: &Store, merge: impl FnOnce() -> T) -> T {
+    if store.shared.state.read().layers.runs.len() > MAX_PACED_RUN_COUNT {
+        return merge();
+    }
+    store.with_priority(Priority::Background, merge)
+}
+
 /// Maps the inputs again, so that the merge reads ahead and leaves their pages out of the long-lived maps.
-fn merge_runs(store: &Store, run_number: u64, input_numbers: &[u64]) -> Result<Run, StoreError> {
+fn merge_runs(
+    store: &Store,
+    run_number: u64,
+    input_numbers: &[u64],
+) -> Result<Arc<Run>, StoreError> {
     let open_input =
         |&number: &u64| match Run::open(&*store.shared.segments.disk, number, Access::Sequential) {
             Ok(run) => Ok(Arc::new(run)),
@@ -197,8 +211,15 @@ fn merge_runs(store: &Store, run_number: u64, input_numbers: &[u64]) -> Result<R
     )
 }
 
-fn write_layers(store: &Store, run_number: u64, layers: &Layers) -> Result<Run, StoreError> {
-    write_run(&*store.shared.segments.disk, run_number, layers).map_err(|error| match error {
+fn write_layers(store: &Store, run_number: u64, layers: &Layers) -> Result<Arc<Run>, StoreError> {
+    let write = || {
+        let mut run = write_run(&*store.shared.segments.disk, run_number, layers)?;
+        if store.expects_cold_reads() {
+            run.pin_filters()?;
+        }
+        Ok(Arc::new(run))
+    };
+    write().map_err(|error| match error {
         RunError::Input(damage) => store.discard_index(damage),
         RunError::Output(error) => error,
     })

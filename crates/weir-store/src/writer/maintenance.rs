@@ -98,6 +98,14 @@ impl Maintenance {
         self.retry_delay_flush_count = 0;
     }
 
+    /// Makes a checkpoint due if a replay on a cold disk would take long. It is called on a timer, so it adds few
+    /// checkpoints at high write rates.
+    pub(super) fn limit_cold_replay(&mut self, store: &Store) {
+        let max_entry_count = store.shared.options.checkpoint_entry_count / LARGE_SCAN_DIVISOR;
+        self.is_checkpoint_requested |= store.shared.options.read_thread_count > 1
+            && store.shared.state.read().memtable.get_write_count() > max_entry_count;
+    }
+
     pub(super) fn has_scan_result(&self) -> bool {
         !self.scan_results.is_empty()
     }
@@ -281,7 +289,7 @@ impl Maintenance {
     fn finish_checkpoint(
         &mut self,
         store: &Store,
-        run: Option<Run>,
+        run: Option<Arc<Run>>,
         frozen_count: usize,
         result: Result<u32, StoreError>,
     ) -> Result<(), StoreError> {
@@ -290,7 +298,7 @@ impl Maintenance {
             let layers = Arc::make_mut(&mut state.layers);
             self.removable_memtables
                 .extend(layers.frozen.drain(..frozen_count));
-            layers.runs.push(Arc::new(run));
+            layers.runs.push(run);
         }
         let unreferenced_runs = self.running_checkpoint.take().unwrap_or_default();
         match result {
@@ -338,7 +346,7 @@ impl Maintenance {
         })
     }
 
-    fn replace_runs(&mut self, store: &Store, run_numbers: &[u64], merged_run: Run) {
+    fn replace_runs(&mut self, store: &Store, run_numbers: &[u64], merged_run: Arc<Run>) {
         let mut state = store.shared.state.write();
         let runs = &mut Arc::make_mut(&mut state.layers).runs;
         let start = runs
@@ -346,7 +354,7 @@ impl Maintenance {
             .position(|run| run.number() == run_numbers[0])
             .expect("only a merge removes a run");
         self.replaced_runs
-            .extend(runs.splice(start..start + run_numbers.len(), [Arc::new(merged_run)]));
+            .extend(runs.splice(start..start + run_numbers.len(), [merged_run]));
     }
 
     fn poll_prewrite(&mut self, tail: &mut Tail) -> Option<Task> {

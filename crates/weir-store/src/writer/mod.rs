@@ -401,6 +401,7 @@ impl StoreWriter {
         let step_count = pass_step_count * interval.div_duration_f64(options.scrub_pass_duration);
         self.maintenance
             .request_scrub_steps((step_count.ceil() as u64).max(1));
+        self.maintenance.limit_cold_replay(&self.store);
         self.store.shared.gate.lock().retry_unreadable();
     }
 

@@ -13,12 +13,14 @@ use crate::disk::{Access, Disk};
 use crate::format_file::{check_format, check_restore_finished, write_format};
 use crate::gate::Gate;
 use crate::index::{Layers, Run};
-use crate::log::{Frame, LogScanner, Part, Segments, Tail};
+use crate::log::{Entry, Frame, LogCursor, LogScanner, Part, Segments, Tail};
 use crate::store::State;
 use crate::{RecoveryReport, Store, StoreError, StoreOptions};
 
 /// A replay checkpoints only when it is this many times over due, so an ordinary restart writes no run.
 const MAX_REPLAYED_CHECKPOINT_COUNT: usize = 4;
+/// The records of a replay whose lookups are preloaded together.
+const PRELOADED_RECORD_COUNT: usize = 2048;
 
 impl StoreWriter {
     /// Creates or recovers the store on `disk`. The caller holds the lock that keeps other processes out.
@@ -79,6 +81,7 @@ impl StoreWriter {
             upgrade_index(&store)?;
             maintenance.request_checkpoint();
         }
+        preload_replay(&store, start);
         let mut scanner = LogScanner::new(segments, start);
         promote_all(&store)?;
         let mut position = start.position;
@@ -157,6 +160,36 @@ impl StoreWriter {
     }
 }
 
+/// Reads concurrently the index pages that the replay from `start` would read one at a time. It stops once a
+/// group of records finds all its pages cached. The replay meets any error again.
+fn preload_replay(store: &Store, start: LogCursor) {
+    if store.shared.options.read_thread_count == 1 {
+        return;
+    }
+    let mut scanner = LogScanner::new(&store.shared.segments, start);
+    loop {
+        let (mut references, mut artifacts) = (Vec::new(), Vec::new());
+        while references.len() < PRELOADED_RECORD_COUNT
+            && let Ok(Some(scanned)) = scanner.read_next()
+        {
+            let entries = scanned.frame.parse_entries().unwrap_or_default();
+            for record in entries.iter().flat_map(Entry::get_records) {
+                references.push(record.reference);
+                if let Some((_, copy)) = &record.copy
+                    && store.is_scanned_inline(record.extent.length as usize)
+                {
+                    artifacts.extend(copy.decode(&[]));
+                }
+            }
+        }
+        let preload = || store.preload_publication(references.iter().copied(), artifacts.iter());
+        if crate::try_without_waiting(preload).is_some() {
+            return;
+        }
+        preload();
+    }
+}
+
 /// Returns `None` if a run is missing or damaged, or if the log ends before the checkpoint.
 fn load_checkpoint(
     segments: &Arc<Segments>,
@@ -173,9 +206,11 @@ fn load_checkpoint(
         return None;
     }
     let runs = checkpoint.run_numbers.iter().map(|&number| {
-        Run::open(&*segments.disk, number, Access::Random)
-            .ok()
-            .map(Arc::new)
+        let mut run = Run::open(&*segments.disk, number, Access::Random).ok()?;
+        if options.expects_cold_reads {
+            run.pin_filters().ok()?;
+        }
+        Some(Arc::new(run))
     });
     let layers = Arc::new(Layers {
         runs: runs.collect::<Option<_>>()?,

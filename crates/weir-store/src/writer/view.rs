@@ -7,7 +7,7 @@ use crate::gate::{Lookup, References};
 use crate::index::Table;
 use crate::schema::{ArtifactLocation, ScopeKey, make_reference_key};
 use crate::store::State;
-use crate::{Store, StoreError};
+use crate::{Store, StoreError, try_without_waiting};
 
 /// Many lookups under one read lock, which spares each its contended atomic operations.
 ///
@@ -75,10 +75,32 @@ impl Lookup for IndexView<'_> {
         } else {
             return false;
         };
-        matches!(
-            self.get(Table::Artifacts, &make_reference_key(reference)),
-            Ok(Some(value)) if ArtifactLocation::decode(value).extent.length > max_bytes
-        )
+        let is_large = || {
+            matches!(
+                self.get(Table::Artifacts, &make_reference_key(reference)),
+                Ok(Some(value)) if ArtifactLocation::decode(value).extent.length > max_bytes
+            )
+        };
+        if self.store.expects_cold_reads() {
+            try_without_waiting(is_large).unwrap_or(true)
+        } else {
+            is_large()
+        }
+    }
+
+    fn is_cached(&self, reference: Reference, is_scan_complete: bool) -> bool {
+        let preload = || {
+            let Ok(Some(artifact)) = self.store.read_artifact(reference) else {
+                return;
+            };
+            if is_scan_complete {
+                self.store.preload_closure(&artifact);
+            } else {
+                self.store
+                    .preload_publication(std::iter::empty(), [&artifact].into_iter());
+            }
+        };
+        !self.store.expects_cold_reads() || try_without_waiting(preload).is_some()
     }
 
     fn is_parent_exempt(&self, manifest: Id, parent: Id) -> bool {

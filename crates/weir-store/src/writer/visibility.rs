@@ -84,7 +84,7 @@ pub(super) fn promote_until_idle(store: &Store) -> Result<Vec<Id>, StoreError> {
         let Some(job) = gate.lock().poll_scan_job() else {
             return Ok(visible);
         };
-        let result = job.run(store, options.read_thread_count);
+        let result = job.run(store);
         visible.extend(promote_scanned(store, options.promotion_step_size, result)?);
     }
 }
@@ -316,9 +316,13 @@ fn find_info(view: &IndexView<'_>, id: Id) -> Result<Option<ManifestInfo>, Store
 }
 
 fn is_head(view: &IndexView<'_>, info: &ManifestInfo) -> Result<bool, StoreError> {
-    Ok(view
-        .get(Table::Heads, &make_head_key(info))?
-        .is_some_and(|value| !value.is_empty()))
+    let (memtable, key) = (&view.state.memtable, make_head_key(info));
+    // Heads have no Bloom filter, so runs that are older than the manifest are not read.
+    let value = match memtable.get(Table::Timeline, &make_timeline_key(info.ordinal)) {
+        Some(_) => memtable.get(Table::Heads, &key).map(|value| &value[..]),
+        None => view.get(Table::Heads, &key)?,
+    };
+    Ok(value.is_some_and(|value| !value.is_empty()))
 }
 
 fn is_head_suppressed(view: &IndexView<'_>, id: Id) -> Result<bool, StoreError> {

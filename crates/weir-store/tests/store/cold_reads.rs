@@ -67,6 +67,12 @@ impl DiskFile for Slow<Arc<dyn DiskFile>> {
         self.record_read();
         self.0.load_page(end_offset)
     }
+    fn is_cached(&self, range: std::ops::Range<u64>) -> bool {
+        self.0.is_cached(range)
+    }
+    fn load(&self, range: std::ops::Range<u64>, priority: Option<weir_store::Priority>) {
+        self.0.load(range, priority);
+    }
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.0.write_all_at(bytes, offset)
     }
@@ -120,6 +126,7 @@ impl ColdStore {
             &Vec::from_iter(blobs.iter().map(Record::from_artifact)),
         );
         let writer = open_writer();
+        disk.0.evict_cache();
         Self {
             disk,
             writer,
@@ -252,4 +259,134 @@ fn the_bases_of_many_small_deltas_are_read_concurrently() {
     store.take_reads();
     store.writer.store().verify_records(&deltas).unwrap();
     assert!(count_threads(&store.take_reads()) > 1);
+}
+
+/// Runs the writer's share of storing `records`, and fails if it misses the page cache. Returns the number of
+/// manifests that became visible.
+fn publish_without_blocking(store: &mut ColdStore, records: &[Record]) -> usize {
+    store.disk.0.evict_cache();
+    let records = store.writer.store().verify_records(records).unwrap();
+    let mut visible_count = 0;
+    let mut read_count = weir_store::count_blocking_reads(|| {
+        let sequence = store.writer.get_last_sequence(ORIGIN) + 1;
+        store
+            .writer
+            .append(ORIGIN, sequence, records, Default::default())
+            .unwrap();
+        let result = store.writer.begin_flush().unwrap().run();
+        visible_count += store.writer.finish_flush(result).unwrap().visible.len();
+    });
+    while store.writer.has_promotion_work() {
+        let results = store.run_due_jobs();
+        read_count +=
+            weir_store::count_blocking_reads(|| visible_count += store.apply_results(results));
+    }
+    assert_eq!(read_count, 0);
+    store.writer.request_checkpoint();
+    store.writer.run_jobs().unwrap();
+    visible_count
+}
+
+fn make_tree(parents: &[&Artifact], time: i64, blobs: &[Artifact]) -> Artifact {
+    let paths: Vec<_> = (0..blobs.len())
+        .map(|index| format!("{time}/{index:06}"))
+        .collect();
+    let entries = paths
+        .iter()
+        .zip(blobs)
+        .map(|(path, blob)| weir_format::Entry {
+            path: path.as_bytes(),
+            file: Some(weir_format::FileState {
+                mode: weir_format::Mode::File,
+                content: blob.reference(),
+            }),
+        });
+    let mut header = make_header("main", time, &[]);
+    header.parents = parents.iter().map(|parent| parent.reference().id).collect();
+    Artifact::Manifest(weir_format::Manifest::build(&header, entries).unwrap())
+}
+
+#[test]
+fn the_writer_never_waits_for_old_parents_blobs_bases_or_deferred_manifests() {
+    let mut store = ColdStore::new();
+    let late_blob = make_blob([store.blobs[7].content(), &b"edit"[..]].concat());
+    let root = make_tree(&[], 0, &store.blobs[..50]);
+    let child = make_tree(&[&root], 1, &store.blobs[50..100]);
+    let fork = make_tree(&[&root], 2, &store.blobs[100..400]);
+    let deferred = make_tree(&[&child, &fork], 3, std::slice::from_ref(&late_blob));
+    let deferred_child = make_tree(&[&deferred], 4, &store.blobs[..1]);
+    for (artifact, expected_count) in [
+        (&root, 1),
+        (&child, 1),
+        (&child, 0),
+        (&fork, 1),
+        (&deferred, 0),
+        (&deferred_child, 0),
+    ] {
+        assert_eq!(
+            publish_without_blocking(&mut store, &[Record::from_artifact(artifact)]),
+            expected_count
+        );
+    }
+    let delta = make_delta(&late_blob, &store.blobs[7]);
+    assert_eq!(publish_without_blocking(&mut store, &[delta]), 2);
+
+    store.disk.0.evict_cache();
+    let read_blob = || {
+        drop(
+            store
+                .writer
+                .store()
+                .read_artifact(late_blob.reference())
+                .unwrap(),
+        )
+    };
+    assert!(weir_store::count_blocking_reads(read_blob) >= 4);
+}
+
+#[test]
+fn a_refused_read_is_not_taken_for_damage() {
+    let store = ColdStore::new();
+    let (reader, reference) = (store.writer.store(), store.blobs[0].reference());
+    let read_if_cached = || weir_store::try_without_waiting(|| reader.read_artifact(reference));
+    assert!(read_if_cached().is_none());
+    reader.preload([reference], |&reference| reader.get_presence(reference));
+    assert!(read_if_cached().is_none());
+    let status = reader.get_status();
+    assert_eq!((status.failure, status.damaged_count), (None, 0));
+    reader.preload([reference], |&reference| reader.read_artifact(reference));
+    assert!(matches!(read_if_cached(), Some(Ok(Some(_)))));
+}
+
+#[test]
+fn only_the_files_of_a_visible_parent_need_no_lookup() {
+    for is_parent_visible in [true, false] {
+        let mut store = ColdStore::new();
+        let mut blobs = store.blobs.clone();
+        if !is_parent_visible {
+            // Some of these pass the Bloom filter, and so count as uncached lookups.
+            blobs.extend((0..2000).map(|index| make_blob(format!("absent {index}"))));
+        }
+        let parent = make_tree(&[], 0, &blobs);
+        publish_without_blocking(&mut store, &[Record::from_artifact(&parent)]);
+        let reader = store.writer.store().clone();
+        let is_cold = |blob: &Artifact| {
+            weir_store::try_without_waiting(|| reader.get_presence(blob.reference())).is_none()
+        };
+        store.disk.0.evict_cache();
+        blobs.retain(is_cold);
+        assert_eq!(blobs.len() == BLOB_COUNT, is_parent_visible);
+
+        let renamed = Record::from_artifact(&make_tree(&[&parent], 1, &blobs));
+        assert_eq!(
+            publish_without_blocking(&mut store, &[renamed]),
+            usize::from(is_parent_visible)
+        );
+        let cold_count = blobs.iter().filter(|blob| is_cold(blob)).count();
+        assert_eq!(
+            cold_count > BLOB_COUNT * 9 / 10,
+            is_parent_visible,
+            "{cold_count}"
+        );
+    }
 }

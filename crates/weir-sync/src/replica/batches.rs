@@ -122,6 +122,16 @@ pub(crate) fn read_batches(
     ranges: &[(Origin, u64, u64)],
     budget_bytes: usize,
 ) -> (Vec<Batch>, Option<StoreError>) {
+    store.with_priority(weir_store::Priority::Background, || {
+        read_in_log_order(store, ranges, budget_bytes)
+    })
+}
+
+fn read_in_log_order(
+    store: &Store,
+    ranges: &[(Origin, u64, u64)],
+    budget_bytes: usize,
+) -> (Vec<Batch>, Option<StoreError>) {
     let (mut batches, mut first_error, mut total_bytes) = (Vec::new(), None, 0);
     let locate = |origin, sequence, last| {
         let position = if sequence <= last {

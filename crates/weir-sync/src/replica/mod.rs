@@ -12,6 +12,7 @@ mod fetch;
 #[cfg(test)]
 pub(crate) mod fixture;
 mod messaging;
+mod preload;
 mod publisher;
 mod storage;
 
@@ -33,6 +34,7 @@ pub(crate) use self::batches::read_batches;
 use self::bulk_sender::BulkSender;
 pub(crate) use self::connection::{Connection, Role};
 pub(crate) use self::fetch::{FetchPurpose, FetchReply, FetchRequest};
+pub(crate) use self::preload::preload_message;
 use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
 use crate::{
@@ -321,7 +323,7 @@ impl Replica {
         let store = self.store.clone();
         self.actions
             .push(Action::RunJob(Job::new(JobKind::Background, move || {
-                work(&store)
+                store.with_priority(weir_store::Priority::Interactive, || work(&store))
             })));
     }
 
@@ -566,6 +568,9 @@ impl Replica {
         self.wake_at(wake_time);
         if let Some(flush) = flush {
             self.counters.flush_count += 1;
+            if self.state != NodeState::Recovering {
+                self.store.record_foreground_activity();
+            }
             let job = Job::new(JobKind::StoreFlush, move || Output::Flushed(flush.run()));
             self.push_action(Action::RunJob(job));
         }
