@@ -130,6 +130,20 @@ impl Leaves {
         Ok(())
     }
 
+    /// Discards the edits that an earlier run left. All but the last `idle_agent_count` agents also pull, as one that
+    /// is at work has lately done, so that their leaves follow `main` from the start of the run.
+    pub(super) fn prepare_agents(&self, idle_agent_count: usize) -> Result<()> {
+        let weir = Weir::find()?;
+        for index in 0..self.options.agents {
+            let root = self.get_root(index);
+            weir.run(&root, &["checkout", "HEAD", "--force"])?;
+            if index + idle_agent_count < self.options.agents {
+                weir.run(&root, &["pull"])?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn get_root(&self, agent_index: usize) -> PathBuf {
         self.directory.join(format!("agent-{agent_index}"))
     }

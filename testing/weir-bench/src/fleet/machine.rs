@@ -38,10 +38,13 @@ pub(crate) struct LoadOptions {
     resolution_seconds: f64,
     /// The agents of each machine that run no command until they receive a handoff
     #[arg(long, default_value_t = 0)]
-    idle_agents: usize,
+    pub(super) idle_agents: usize,
     /// The seconds of the run in which they receive none
     #[arg(long, default_value_t = 3600.0)]
     idle_seconds: f64,
+    /// Make every push a landing, so that one machine moves main as fast as a whole fleet does
+    #[arg(long)]
+    landings_only: bool,
     /// The seed of the arrivals and the tasks; each run on one cluster needs its own
     #[arg(long)]
     pub(super) seed: u64,
@@ -97,7 +100,7 @@ pub(super) fn run_machine(
         index,
         hub_index: leaves.get_hub_index(machine_index, index),
         is_idle: index + load.idle_agents >= leaves.options.agents,
-        has_failed: true,
+        has_failed: false,
         task: None,
         resolution_duration: Duration::from_secs_f64(load.resolution_seconds),
         client: SocketClient::new(
@@ -190,6 +193,7 @@ impl Machine<'_> {
 
     fn run_push(&self, peers: &[(usize, Peer)], mut time: Instant, random: &mut impl Rng) {
         let kind = match random.random_range(0..10) {
+            _ if self.load.landings_only => PushKind::Land,
             0 => PushKind::Land,
             1 => PushKind::MergeMain,
             _ => PushKind::Commit,

@@ -167,6 +167,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
         } => {
             let leaves = Leaves::open(&directory)?;
             leaves.control_daemons("start")?;
+            leaves.prepare_agents(load.idle_agents)?;
             print_json(&run_machine(&leaves, &load, &machines)?)
         }
         Command::SampleHubs { pid_files, clock } => print_json(&sample_hubs(&pid_files, clock)),
