@@ -13,6 +13,7 @@ use weir_os::files::allow_absence;
 use weir_os::threads::get_core_count;
 
 use crate::disk::{FileStat, FileSystem, read_superblock_id};
+use crate::scan::notifier::Fanotify;
 
 /// The operating system of a working tree. Tests simulate one that is killed, loses power or has a coarse clock.
 pub(crate) trait System: Sync {
@@ -62,6 +63,9 @@ pub(crate) trait System: Sync {
         target: BorrowedFd<'_>,
         flags: WatchFlags,
     ) -> Result<i32>;
+
+    /// Fails unless the process may have any number of fanotify marks.
+    fn open_fanotify(&self) -> Result<Fanotify>;
 
     /// Returns the user's limit of inotify watches.
     fn read_watch_limit(&self) -> io::Result<usize>;
@@ -159,6 +163,10 @@ impl System for Linux {
     ) -> Result<i32> {
         let path = format!("/proc/self/fd/{}", target.as_raw_fd());
         inotify::add_watch(inotify, path, flags)
+    }
+
+    fn open_fanotify(&self) -> Result<Fanotify> {
+        Fanotify::open(&Self, 0, rustix::process::getpid().as_raw_pid())
     }
 
     fn read_watch_limit(&self) -> io::Result<usize> {

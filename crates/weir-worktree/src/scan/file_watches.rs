@@ -1,4 +1,4 @@
-//! One-shot inotify watches on the inodes of tracked files.
+//! One-shot watches on the inodes of tracked files.
 //!
 //! A directory's watch misses writes through a mapping, and through a hard link in another directory. But a new writer
 //! must first open the file, and a watch on the inode reports that through any name. So a file that had no writer
@@ -8,20 +8,21 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::os::fd::{AsFd, BorrowedFd};
 
-use rustix::fs::inotify::{self, WatchFlags};
 use rustix::io::Errno;
 use weir_format::Reference;
 use weir_format::path::split_path;
 use weir_history::hash_file;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::notifier::{Notifier, WatchId};
 use super::watch_quota::WatchQuota;
 use crate::disk::{Fingerprint, has_writer, open_for_reading};
 use crate::system::System;
 
 /// The result of [`FileWatches::add`].
 pub(crate) enum WatchOutcome {
-    Added,
+    /// An inode has one watch, so another path of it may have lost that.
+    Added { displaced_path: Option<Box<[u8]>> },
     /// The file has a writer or has changed, so another attempt may succeed.
     Busy,
     /// The kernel does not tell whether the file has a writer.
@@ -34,34 +35,32 @@ pub(crate) enum WatchOutcome {
 
 pub(crate) struct FileWatches {
     system: &'static dyn System,
-    /// The path and key of each watch descriptor.
-    files: HashMap<i32, (Box<[u8]>, u64)>,
-    /// The newest watch descriptor of each key, which is a hash of a path and an inode number.
-    descriptors: HashMap<u64, i32>,
+    /// The path and key of each watch.
+    files: HashMap<WatchId, (Box<[u8]>, u64)>,
+    /// The newest watch of each key, which is a hash of a path and an inode number.
+    ids: HashMap<u64, WatchId>,
     quota: Option<WatchQuota>,
 }
 
 impl FileWatches {
-    pub(crate) fn new(system: &'static dyn System) -> Self {
-        let quota = WatchQuota::open(system).ok();
+    pub(crate) fn new(system: &'static dyn System, quota: Option<WatchQuota>) -> Self {
         Self {
             system,
             files: HashMap::new(),
-            descriptors: HashMap::new(),
+            ids: HashMap::new(),
             quota,
         }
     }
 
     /// Whether the file with `inode` has been watched as `path`, and no event has been read since.
     pub(crate) fn contains(&self, path: &[u8], inode: u64) -> bool {
-        self.descriptors
-            .contains_key(&xxh3_64_with_seed(path, inode))
+        self.ids.contains_key(&xxh3_64_with_seed(path, inode))
     }
 
     /// Watches `path`, which is in `directory`, if it has `fingerprint`, any `expected_content` and no writer.
     pub(crate) fn add(
         &mut self,
-        inotify: BorrowedFd<'_>,
+        notifier: &dyn Notifier,
         directory: BorrowedFd<'_>,
         path: &[u8],
         fingerprint: Fingerprint,
@@ -78,11 +77,8 @@ impl FileWatches {
         let Ok(file) = open_for_reading(directory, split_path(path).1).map(File::from) else {
             return WatchOutcome::Busy;
         };
-        // A file that is opened often, such as a header in a build, queues one event instead of one each time.
-        let flags =
-            WatchFlags::OPEN | WatchFlags::MODIFY | WatchFlags::ATTRIB | WatchFlags::ONESHOT;
-        let descriptor = match self.system.add_watch(inotify, file.as_fd(), flags) {
-            Ok(descriptor) => descriptor,
+        let id = match notifier.watch_file(file.as_fd()) {
+            Ok(id) => id,
             Err(Errno::NOSPC) => return WatchOutcome::LimitReached,
             Err(_) => return WatchOutcome::Unsupported,
         };
@@ -94,40 +90,40 @@ impl FileWatches {
                         .is_none_or(|content| hash_file(&file).ok() == Some(content)) =>
             {
                 let key = xxh3_64_with_seed(path, stat.inode);
-                self.files.insert(descriptor, (path.into(), key));
-                self.descriptors.insert(key, descriptor);
-                return WatchOutcome::Added;
+                let displaced_path = self.take_path(id);
+                self.files.insert(id, (path.into(), key));
+                self.ids.insert(key, id);
+                return WatchOutcome::Added { displaced_path };
             }
             (Ok(_), _) => WatchOutcome::Busy,
             (Err(_), _) => WatchOutcome::Unsupported,
         };
-        // This fails only if the watch has fired, which also removes it.
-        let _ = inotify::remove_watch(inotify, descriptor);
+        notifier.release_watch(id);
         outcome
     }
 
-    /// Drops the record of the watch with `descriptor`, which has fired, and returns its path.
-    pub(crate) fn take_path(&mut self, descriptor: i32) -> Option<Box<[u8]>> {
-        let (path, key) = self.files.remove(&descriptor)?;
-        if self.descriptors.get(&key) == Some(&descriptor) {
-            self.descriptors.remove(&key);
+    /// Drops the record of the watch with `id`, which has fired, and returns its path.
+    pub(crate) fn take_path(&mut self, id: WatchId) -> Option<Box<[u8]>> {
+        let (path, key) = self.files.remove(&id)?;
+        if self.ids.get(&key) == Some(&id) {
+            self.ids.remove(&key);
         }
         Some(path)
     }
 
-    /// Drops the record of every watch, since any may have fired. Watching a file again ends its old watch.
+    /// Drops the record of every watch, since any may have fired.
     pub(crate) fn clear_tables(&mut self) {
         self.files.clear();
-        self.descriptors.clear();
+        self.ids.clear();
     }
 
     /// Removes every watch, and from now on uses half as many, so that other programs get some.
-    pub(crate) fn halve_quota(&mut self, inotify: BorrowedFd<'_>) {
+    pub(crate) fn halve_quota(&mut self, notifier: &dyn Notifier) {
         if let Some(quota) = &mut self.quota {
             quota.restrict(self.files.len() / 2);
         }
-        for &descriptor in self.files.keys() {
-            let _ = inotify::remove_watch(inotify, descriptor);
+        for &id in self.files.keys() {
+            notifier.release_watch(id);
         }
         self.clear_tables();
     }

@@ -11,6 +11,7 @@ mod file_watches;
 mod ignore;
 mod masks;
 mod moves;
+pub(crate) mod notifier;
 mod scope;
 mod watch_quota;
 mod watch_registry;

@@ -1,4 +1,4 @@
-//! Divides half of the user's inotify watches among that user's working trees, in any number of processes.
+//! Divides half of the user's watches among that user's working trees, in any number of processes.
 //!
 //! The kernel does not report how many watches are in use. So a tree claims each block of watches by locking one
 //! byte of files that every process can open. That needs no state on disk, and a claim ends with its process.
@@ -13,6 +13,18 @@ use crate::system::System;
 const MIN_WATCHES_PER_BLOCK: usize = 512;
 /// Every lock command walks all locks of the file, under one kernel lock. So a high limit gives larger blocks, not more.
 const MAX_BLOCK_COUNT: usize = 256;
+
+/// A watch keeps about 1.2 KB of its inode in memory, so the files' half of the marks takes at most 15% of it.
+const MEMORY_BYTES_PER_MARK: usize = 4096;
+
+/// The watches that are divided.
+#[derive(Clone, Copy)]
+pub(crate) enum WatchPool {
+    /// `fs.inotify.max_user_watches` of them.
+    Inotify,
+    /// The kernel sets no limit, so there is one for each [`MEMORY_BYTES_PER_MARK`].
+    Fanotify,
+}
 
 /// How many files one tree may watch. The other half of the limit is left to directories and to other programs.
 pub(crate) struct WatchQuota {
@@ -29,15 +41,26 @@ pub(crate) struct WatchQuota {
 }
 
 impl WatchQuota {
-    pub(crate) fn open(system: &dyn System) -> io::Result<Self> {
+    pub(crate) fn open(system: &dyn System, pool: WatchPool) -> io::Result<Self> {
+        let user_watch_count = match pool {
+            WatchPool::Inotify => system.read_watch_limit()?,
+            WatchPool::Fanotify => {
+                // SAFETY: `sysconf` has no preconditions.
+                let read_value = |name| unsafe { libc::sysconf(name) }.max(0) as usize;
+                read_value(libc::_SC_PHYS_PAGES)
+                    * (read_value(libc::_SC_PAGESIZE) / MEMORY_BYTES_PER_MARK)
+            }
+        };
         Ok(Self::new(
-            system.read_watch_limit()?,
+            pool,
+            user_watch_count,
             system.open_shared_files()?,
         ))
     }
 
-    fn new(user_watch_count: usize, shared_files: Vec<File>) -> Self {
-        let first_offset = i64::from(rustix::process::geteuid().as_raw()) << 24;
+    fn new(pool: WatchPool, user_watch_count: usize, shared_files: Vec<File>) -> Self {
+        let user_offset = i64::from(rustix::process::geteuid().as_raw()) << 24;
+        let first_offset = user_offset + pool as i64 * MAX_BLOCK_COUNT as i64;
         let watches_per_block = (user_watch_count / 2 / MAX_BLOCK_COUNT).max(MIN_WATCHES_PER_BLOCK);
         let block_count = (user_watch_count / 2 / watches_per_block) as i64;
         Self {
@@ -131,8 +154,13 @@ mod tests {
     fn trees_share_half_of_the_limit_and_a_closed_tree_returns_its_blocks() {
         let shared_file = tempfile::NamedTempFile::new().unwrap();
         let limit = 8192;
-        let [mut first, mut second, mut third] =
-            [(); 3].map(|()| WatchQuota::new(limit, vec![shared_file.reopen().unwrap()]));
+        let [mut first, mut second, mut third] = [(); 3].map(|()| {
+            WatchQuota::new(
+                WatchPool::Inotify,
+                limit,
+                vec![shared_file.reopen().unwrap()],
+            )
+        });
         assert_eq!(reserve_up_to(&mut first, 1000), 1000);
         assert_eq!(reserve_up_to(&mut second, 10_000), 3072);
         assert_eq!(reserve_up_to(&mut third, 10_000), 0);
@@ -145,8 +173,13 @@ mod tests {
     fn trees_that_grow_together_each_pass_over_the_blocks_once() {
         let shared_file = tempfile::NamedTempFile::new().unwrap();
         let limit = 4_194_304;
-        let mut quotas =
-            [(); 24].map(|()| WatchQuota::new(limit, vec![shared_file.reopen().unwrap()]));
+        let mut quotas = [(); 24].map(|()| {
+            WatchQuota::new(
+                WatchPool::Inotify,
+                limit,
+                vec![shared_file.reopen().unwrap()],
+            )
+        });
         for watch_count in 1..=60_000 {
             assert!(
                 quotas

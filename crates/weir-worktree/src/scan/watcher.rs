@@ -8,13 +8,13 @@
 //! tree, and a directory that cannot be watched turns the watcher off.
 
 use std::collections::{BTreeMap, HashMap};
-use std::os::fd::AsFd;
 use std::time::{Duration, SystemTime};
 
 use weir_format::path::{split_path, to_path};
 
 use super::file_watches::WatchOutcome;
 use super::ignore::{IgnoreFileVersion, read_ignore_file};
+use super::notifier::Inotify;
 use super::watch_registry::WatchRegistry;
 use super::{Backlog, ChangeDetector, DIRECTORIES_PER_THREAD, Purpose, ScanResult, Scanner, Scope};
 use crate::Result;
@@ -41,6 +41,7 @@ pub(crate) type UnwatchedFiles = BTreeMap<Box<[u8]>, UnwatchedFile>;
 /// Tracks the paths that may differ from the index. When it is off, every scan is a full scan.
 pub(crate) struct Watcher {
     watches: Option<WatchRegistry>,
+    uses_fanotify: bool,
     /// Everything outside this scope matched the index when it was last examined, and has had no event since.
     dirty: Scope,
     /// By directory prefix.
@@ -70,10 +71,8 @@ impl ChangeDetector for Watcher {
     fn get_backlog(&self) -> Backlog {
         match &self.watches {
             None => Backlog::Unsupported,
-            Some(watches) if rustix::io::ioctl_fionread(&watches.inotify) == Ok(0) => {
-                Backlog::Empty
-            }
-            Some(_) => Backlog::Pending,
+            Some(watches) if watches.has_events() => Backlog::Pending,
+            Some(_) => Backlog::Empty,
         }
     }
 
@@ -94,13 +93,27 @@ impl ChangeDetector for Watcher {
 impl Watcher {
     /// Creates a watcher whose first scan is full and watches the directories.
     pub(crate) fn new(system: &'static dyn System) -> Self {
-        let watches = WatchRegistry::open(system).inspect_err(|error| log_fallback(error));
-        Self::from_registry(watches.ok())
+        let watches = system
+            .open_fanotify()
+            .map(|notifier| WatchRegistry::open(system, notifier));
+        match watches {
+            Ok(Ok(watches)) => Self {
+                uses_fanotify: true,
+                ..Self::from_registry(Some(watches))
+            },
+            _ => Self::with_inotify(system),
+        }
+    }
+
+    fn with_inotify(system: &'static dyn System) -> Self {
+        let open = || WatchRegistry::open(system, Inotify::open(system)?);
+        Self::from_registry(open().inspect_err(|error| log_fallback(error)).ok())
     }
 
     fn from_registry(watches: Option<WatchRegistry>) -> Self {
         Self {
             watches,
+            uses_fanotify: false,
             dirty: Scope::all(),
             unwatched_files: BTreeMap::new(),
             ignore_files: HashMap::new(),
@@ -183,8 +196,14 @@ impl Watcher {
             .as_ref()
             .and_then(|watches| watches.failure.get())
         {
-            log_fallback(error);
-            *self = Self::from_registry(None);
+            // fanotify needs file handles, which some file systems lack.
+            *self = if self.uses_fanotify {
+                Self::with_inotify(scanner.disk.system)
+            } else {
+                log_fallback(error);
+                Self::from_registry(None)
+            };
+            return Ok(result);
         }
         if self.watches.is_some() {
             self.dirty = result
@@ -245,14 +264,17 @@ impl Watcher {
                     expected_content = Some(tracked.content);
                 }
                 match watches.files.add(
-                    watches.inotify.as_fd(),
+                    &*watches.notifier,
                     directory,
                     &path,
                     file.fingerprint,
                     expected_content,
                 ) {
-                    WatchOutcome::Added => {
+                    WatchOutcome::Added { displaced_path } => {
                         files.remove(&name);
+                        if let Some(path) = displaced_path {
+                            self.dirty.insert(&path);
+                        }
                     }
                     WatchOutcome::Busy => {}
                     WatchOutcome::Unsupported => file.is_watchable = false,
@@ -261,7 +283,7 @@ impl Watcher {
                         tracing::info!(
                             "fs.inotify.max_user_watches is used up, so fewer files are watched"
                         );
-                        watches.files.halve_quota(watches.inotify.as_fd());
+                        watches.files.halve_quota(&*watches.notifier);
                         self.dirty.insert(b"");
                         return Ok(());
                     }

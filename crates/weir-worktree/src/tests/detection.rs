@@ -35,7 +35,7 @@ fn an_edit_within_one_timestamp_tick_is_found() {
 }
 
 #[test]
-fn an_edit_that_keeps_size_and_mtime_is_found() {
+pub(super) fn an_edit_that_keeps_size_and_mtime_is_found() {
     let mut fixture = Fixture::with_files(true, &[("a", "old")]);
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);
     let modified = fs::metadata(fixture.get_path("a"))
@@ -90,7 +90,7 @@ fn running_out_of_watches_loses_no_change() {
 }
 
 #[test]
-fn a_write_through_another_hard_link_is_found() {
+pub(super) fn a_write_through_another_hard_link_is_found() {
     let mut fixture = Fixture::with_files(true, &[("a", "old"), ("b", "old")]);
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);
     fs::hard_link(fixture.get_path("a"), fixture.get_path("inside")).unwrap();
@@ -107,7 +107,7 @@ fn a_write_through_another_hard_link_is_found() {
 }
 
 #[test]
-fn a_tracked_file_in_an_ignored_directory_is_watched() {
+pub(super) fn a_tracked_file_in_an_ignored_directory_is_watched() {
     let mut fixture = Fixture::with_files(true, &[(".gitignore", "build/\n")]);
     fixture.write("build/deep/output", "");
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);

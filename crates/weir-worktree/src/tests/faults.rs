@@ -1,6 +1,6 @@
 //! Fault injection. The state is per thread: a simulated tree is small enough to be processed on the test's thread.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -13,6 +13,7 @@ use rustix::fs::{AtFlags, Timestamps};
 use rustix::io::{Errno, Result};
 
 use crate::disk::{FileStat, FileSystem, Timestamp};
+use crate::scan::notifier::Fanotify;
 use crate::system::{Linux, System};
 
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -58,6 +59,17 @@ pub(crate) struct Faults {
 
 thread_local! {
     pub static FAULTS: RefCell<Faults> = RefCell::default();
+    static MAY_USE_FANOTIFY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `test` with trees that are watched through fanotify, and not inotify.
+pub(crate) fn run_with_fanotify(test: impl FnOnce()) {
+    match Linux.open_fanotify() {
+        Ok(_) => MAY_USE_FANOTIFY.set(true),
+        Err(error) => return eprintln!("skipped, since this user cannot use fanotify: {error}"),
+    }
+    test();
+    MAY_USE_FANOTIFY.set(false);
 }
 
 fn reach_fault_point() -> Result<()> {
@@ -233,6 +245,15 @@ impl System for SimulatedSystem {
             }
             Linux.add_watch(inotify, target, flags)
         })
+    }
+
+    /// Every thread but the test's counts as another process.
+    fn open_fanotify(&self) -> Result<Fanotify> {
+        if !MAY_USE_FANOTIFY.get() {
+            return Err(Errno::PERM);
+        }
+        // SAFETY: `gettid` has no preconditions.
+        Fanotify::open(&Self, libc::FAN_REPORT_TID, unsafe { libc::gettid() })
     }
 
     fn read_watch_limit(&self) -> io::Result<usize> {

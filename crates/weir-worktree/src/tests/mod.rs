@@ -5,6 +5,7 @@ mod behavior;
 mod conflicts;
 mod crash;
 mod detection;
+mod fanotify;
 pub(crate) mod faults;
 mod fixture;
 mod ignore_rules;

@@ -431,7 +431,7 @@ fn check_command(fixture: &mut Fixture, command: &Command, description: &str) ->
 }
 
 #[test]
-fn random_commands_match_the_model() {
+pub(super) fn random_commands_match_the_model() {
     let mut outcome_counts: BTreeMap<&str, usize> = BTreeMap::new();
     for seed in 0..get_seed_count(150) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);

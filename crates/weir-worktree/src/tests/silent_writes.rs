@@ -17,17 +17,16 @@ use crate::disk::FileSystem;
 const NO_CHANGES: [&str; 0] = [];
 
 /// Returns a shared mapping of `path`, whose descriptor is closed.
-fn map_file(fixture: &Fixture, path: &str) -> MmapMut {
-    let file = File::options()
-        .read(true)
-        .write(true)
-        .open(fixture.get_path(path))
-        .unwrap();
+pub(super) fn map_file(fixture: &Fixture, path: &str) -> MmapMut {
+    let path = fixture.get_path(path);
+    // To the simulated fanotify, another thread is another process.
+    let opener = std::thread::spawn(|| File::options().read(true).write(true).open(path));
+    let file = opener.join().unwrap().unwrap();
     // SAFETY: only the test's thread uses the file, and it never truncates a mapped one.
     unsafe { MmapMut::map_mut(&file) }.unwrap()
 }
 
-fn refresh_watcher(fixture: &mut Fixture) {
+pub(super) fn refresh_watcher(fixture: &mut Fixture) {
     let (scanner, watcher) = fixture.tree.create_scanner();
     watcher.refresh(scanner, Duration::ZERO).unwrap();
 }
@@ -39,7 +38,7 @@ fn wait_for_timestamps_to_age() {
 
 /// Hashes the clean tree's files and watches them, and checks how many are left without a watch.
 #[track_caller]
-fn watch_files(fixture: &mut Fixture, expected_unwatched_count: usize) {
+pub(super) fn watch_files(fixture: &mut Fixture, expected_unwatched_count: usize) {
     wait_for_timestamps_to_age();
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);
     refresh_watcher(fixture);
@@ -54,7 +53,7 @@ fn write_through_new_link(fixture: &Fixture, path: &str, text: &str) {
 }
 
 #[test]
-fn a_write_through_a_new_link_outside_the_tree_is_committed_with_other_edits() {
+pub(super) fn a_write_through_a_new_link_outside_the_tree_is_committed_with_other_edits() {
     let mut fixture = Fixture::with_files(true, &[("a", "old"), ("directory/b", "old")]);
     for text in ["first", "second"] {
         watch_files(&mut fixture, 0);
@@ -74,7 +73,7 @@ fn a_write_through_a_new_link_outside_the_tree_is_committed_with_other_edits() {
 }
 
 #[test]
-fn a_write_through_a_link_that_is_older_than_the_watcher_is_found() {
+pub(super) fn a_write_through_a_link_that_is_older_than_the_watcher_is_found() {
     let mut fixture = Fixture::with_files(true, &[("a", "old"), ("b", "old")]);
     let outside_path = fixture.directory.path().join("outside");
     fs::hard_link(fixture.get_path("a"), &outside_path).unwrap();
@@ -84,7 +83,7 @@ fn a_write_through_a_link_that_is_older_than_the_watcher_is_found() {
 }
 
 #[test]
-fn a_write_through_a_mapping_is_found_whether_it_was_made_before_or_after_the_watch() {
+pub(super) fn a_write_through_a_mapping_is_found_whether_it_was_made_before_or_after_the_watch() {
     let mut fixture = Fixture::with_files(true, &[("after", "old"), ("before", "old")]);
     let mut early_mapping = map_file(&fixture, "before");
     watch_files(&mut fixture, 1);
@@ -102,7 +101,7 @@ fn a_write_through_a_mapping_is_found_whether_it_was_made_before_or_after_the_wa
 }
 
 #[test]
-fn a_write_through_a_mapping_that_changes_no_timestamp_is_found() {
+pub(super) fn a_write_through_a_mapping_that_changes_no_timestamp_is_found() {
     for should_watch in [true, false] {
         let mut fixture = Fixture::with_files(should_watch, &[("a", "old")]);
         let first_id = fixture.get_state().id.unwrap();
@@ -129,7 +128,7 @@ fn a_write_through_a_mapping_that_changes_no_timestamp_is_found() {
 }
 
 #[test]
-fn a_write_through_a_mapping_that_was_read_first_is_found_on_tmpfs() {
+pub(super) fn a_write_through_a_mapping_that_was_read_first_is_found_on_tmpfs() {
     for should_watch in [true, false] {
         let mut fixture = Fixture::with_files(should_watch, &[("a", "old"), ("b", "old")]);
         FAULTS.with_borrow_mut(|faults| faults.file_system = Some(FileSystem::Memory));
@@ -159,7 +158,7 @@ fn a_write_through_a_mapping_that_was_read_first_is_found_on_tmpfs() {
 }
 
 #[test]
-fn a_silent_write_to_an_ignore_file_changes_what_is_ignored() {
+pub(super) fn a_silent_write_to_an_ignore_file_changes_what_is_ignored() {
     let mut fixture = Fixture::with_files(true, &[(".gitignore", "*.a\n")]);
     fixture.write("cache/.gitignore", "*\n");
     for path in ["deep/file.a", "cache/file"] {
@@ -297,7 +296,7 @@ fn a_writer_that_opens_a_file_during_a_probe_succeeds_and_the_process_survives()
 }
 
 #[test]
-fn random_silent_writes_match_the_content_on_disk() {
+pub(super) fn random_silent_writes_match_the_content_on_disk() {
     const PATHS: [&str; 4] = ["left/a", "left/b", "right/a", "right/b"];
     for seed in 0..get_seed_count(20) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
