@@ -44,6 +44,9 @@ pub(crate) struct MixedOptions {
     /// Confine the temporary cluster to this many cores, and the agents to the others
     #[arg(long)]
     hub_cores: Option<usize>,
+    /// The most files that a wire client's task edits; fewer save disk space
+    #[arg(long, default_value_t = 100)]
+    max_task_files: usize,
     #[command(flatten)]
     leaves: LeafOptions,
     #[command(flatten)]
@@ -110,7 +113,7 @@ pub(super) fn run_mixed_load(
         .prefix("weir-bench-")
         .tempdir_in(&options.directory)?;
     let mut pid_files = Vec::new();
-    let (_cluster, config_path) = match options.client_config {
+    let (_cluster, config_path) = match options.client_config.clone() {
         Some(path) => (None, path),
         None => {
             let path = directory.path().join("cluster");
@@ -134,7 +137,7 @@ pub(super) fn run_mixed_load(
         run_agents(
             &config,
             &leaves,
-            options.load,
+            &options,
             &pid_files,
             pushes_per_second,
             |agents| run_other_load(agents, &config_path, directory.path()),
@@ -147,7 +150,7 @@ pub(super) fn run_mixed_load(
 fn run_agents(
     config: &ClientConfig,
     leaves: &Leaves,
-    mut load: LoadOptions,
+    options: &MixedOptions,
     pid_files: &[PathBuf],
     pushes_per_second: f64,
     run_other_load: impl FnOnce(&Arc<WireAgents>) -> Result<()> + Send,
@@ -161,11 +164,13 @@ fn run_agents(
     let mut follower = MainlineFollower::new(connection.clone());
     follower.apply_landings(&model, earlier_landings)?;
 
+    let mut load = options.load;
     load.clock = load.clock.fix_start_time();
     let agents = Arc::new(WireAgents {
         tree,
         model,
         recorder: Recorder::new(load.clock),
+        max_task_file_count: options.max_task_files,
         new_landings: Mutex::default(),
     });
     let tasks = runtime.spawn(agents.clone().run_tasks(

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use parking_lot::{Mutex, RwLock};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 use weir_format::{Id, Record};
@@ -36,6 +37,7 @@ pub(super) struct WireAgents {
     pub(super) tree: &'static TaskTree,
     pub(super) model: RwLock<Model<'static>>,
     pub(super) recorder: Recorder,
+    pub(super) max_task_file_count: usize,
     /// The sources and landings that have been acknowledged since the model last advanced.
     pub(super) new_landings: Mutex<Vec<[Id; 2]>>,
 }
@@ -155,12 +157,15 @@ impl WireAgents {
         commit_count: usize,
         random: &mut impl Rng,
     ) -> Result<GeneratedTask> {
-        let (mut keys, other_key) = self.tree.choose_task_keys(random);
+        let (keys, other_key) = self.tree.choose_task_keys(random);
+        let mut keys = keys
+            .into_iter()
+            .choose_multiple(random, self.max_task_file_count);
         let model = self.model.read();
         keys.retain(|key| model.files.contains_key(key));
         if keys.is_empty() {
             // The most popular file is never deleted.
-            keys.insert(0);
+            keys.push(0);
         }
         let mut base_files = BTreeMap::new();
         for key in keys.iter().chain([&other_key]) {
