@@ -13,6 +13,8 @@ use crate::{Change, History, Result, Tree};
 /// The extension header of a skip delta whose baseline is an ancestor, and whose entries name every path that
 /// changed on the way from it. A path's history jumps over such a delta.
 const SKIP_EXTENSION: &str = "skip";
+/// Its value on a landing, if that way is along first parents. Other manifests keep the ids that 0.3.0 gave them.
+const MAINLINE_SKIP: &[u8] = b"mainline";
 /// How many parents of a merge are tried as its baseline. Each costs a diff.
 const MAX_CANDIDATE_PARENT_COUNT: usize = 16;
 /// The length at which the first attempt at each parent's diff gives up.
@@ -140,9 +142,14 @@ impl Tree {
             .iter()
             .all(|layer| find_skip_target(layer).is_some())
         {
+            let is_mainline = header.get_landing_term().is_some()
+                && collapsed_layers
+                    .iter()
+                    .all(|layer| find_mainline_skip_target(layer).is_some());
+            let value = if is_mainline { MAINLINE_SKIP } else { b"" };
             header
                 .extensions
-                .insert(SKIP_EXTENSION.to_owned(), Vec::new());
+                .insert(SKIP_EXTENSION.to_owned(), value.to_vec());
         }
         let mut entries = Vec::new();
         let mut removed_paths = BTreeSet::new();
@@ -186,6 +193,18 @@ pub(crate) fn find_skip_target(manifest: &Manifest) -> Option<Id> {
     } = manifest.header();
     baseline
         .filter(|baseline| parents.contains(baseline) || extensions.contains_key(SKIP_EXTENSION))
+}
+
+/// As [`find_skip_target`], if the way is known to be along first parents.
+pub(crate) fn find_mainline_skip_target(manifest: &Manifest) -> Option<Id> {
+    let header = manifest.header();
+    header.baseline.filter(|baseline| {
+        (header.has_ordered_parents() && header.parents.first() == Some(baseline))
+            || header
+                .extensions
+                .get(SKIP_EXTENSION)
+                .is_some_and(|value| value == MAINLINE_SKIP)
+    })
 }
 
 /// Returns how many of the newest links become one. `entry_counts` lists the chain newest first, starting with the

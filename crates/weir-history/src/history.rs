@@ -6,6 +6,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use weir_format::{Artifact, Id, Manifest, Record, Reference};
 
+use crate::graph::SpanCache;
 use crate::local_blobs::LocalBlobRepository;
 use crate::{Change, GraphNode, HistoryError, KnownMergeBases, Layer, Repository, Result, Tree};
 
@@ -22,6 +23,7 @@ pub struct History {
     repository: Arc<dyn Repository>,
     cache: Arc<Mutex<ManifestCache>>,
     known_merge_bases: Arc<KnownMergeBases>,
+    pub(crate) spans: Arc<SpanCache>,
 }
 
 impl History {
@@ -35,6 +37,7 @@ impl History {
             repository,
             cache: Arc::new(Mutex::new(cache)),
             known_merge_bases: Arc::new(KnownMergeBases::new()),
+            spans: Arc::default(),
         }
     }
 
@@ -58,6 +61,7 @@ impl History {
             repository,
             cache: self.cache.clone(),
             known_merge_bases: self.known_merge_bases.clone(),
+            spans: self.spans.clone(),
         }
     }
 

@@ -6,9 +6,18 @@ use std::sync::Arc;
 use weir_format::path::is_within;
 use weir_format::{Id, Manifest};
 
-use crate::baseline::find_skip_target;
+use super::walk_trace::WalkTrace;
+use crate::baseline::{find_mainline_skip_target, find_skip_target};
 use crate::tree::touches_path;
 use crate::{GraphNode, History, HistoryError, Result, Tree};
+
+/// The most heads in a log's position, which keeps a cursor under 3 KB.
+const MAX_POSITION_HEAD_COUNT: usize = 64;
+/// A log shortens its trace when that has doubled, and has at least this many visits.
+const MIN_TRACE_LIMIT: usize = 16_384;
+
+/// A manifest's rank, time and id. A rank exceeds those of the manifest's visible parents.
+type QueueKey = (i64, i64, Id);
 
 /// Manifests with children before their parents, read as they are requested. It ends at a scoped leaf's horizon.
 #[derive(Clone)]
@@ -17,12 +26,13 @@ pub struct Log {
     paths: Vec<Vec<u8>>,
     filter: LogFilter,
     /// The excluded manifests whose parents have not been visited, with the keys of `queue`.
-    excluded_queue: BTreeSet<(i64, i64, Id)>,
-    /// Rank, time and id. A manifest's rank exceeds those of its visible parents.
-    queue: BTreeSet<(i64, i64, Id)>,
+    excluded_queue: BTreeSet<QueueKey>,
+    queue: BTreeSet<QueueKey>,
     /// The ranks that are not stored generations.
     ranks: Arc<HashMap<Id, i64>>,
     is_truncated: bool,
+    trace: WalkTrace,
+    trace_limit: usize,
 }
 
 /// Which ancestors a [`Log`] lists.
@@ -121,6 +131,8 @@ impl History {
             queue: BTreeSet::new(),
             ranks: Arc::new(ranks),
             is_truncated: false,
+            trace: WalkTrace::default(),
+            trace_limit: MIN_TRACE_LIMIT,
         };
         for &head in heads {
             self.get_visible_node(head)?;
@@ -198,9 +210,42 @@ fn has_changes(old: &Tree, new: &Tree, paths: &[Vec<u8>]) -> bool {
 }
 
 impl Log {
-    /// Returns the heads from which a new log continues this one.
-    pub fn list_pending(&self) -> Vec<Id> {
-        self.queue.iter().map(|&(_, _, id)| id).collect()
+    /// Returns the manifest that the log visits next, unless it has ended.
+    pub fn get_next_id(&self) -> Option<Id> {
+        self.queue.last().map(|&(_, _, id)| id)
+    }
+
+    /// Returns heads from which a new log continues this one, after [`Log::advance_to`] the next manifest. There are
+    /// at most 64, or as many as the log began with. They must have complete history on the node that continues.
+    pub fn find_restart_heads(&mut self) -> Vec<Id> {
+        let pending_ids = self.queue.iter().map(|&(_, _, id)| id);
+        let heads = self.trace.find_heads(pending_ids, MAX_POSITION_HEAD_COUNT);
+        self.trace_limit = MIN_TRACE_LIMIT.max(2 * self.trace.len());
+        heads
+    }
+
+    /// Skips the manifests that precede `id` in the log's order.
+    pub fn advance_to(&mut self, id: Id) -> Result<()> {
+        let key = self
+            .find_queue_key(id)?
+            .ok_or(HistoryError::NotVisible(id))?;
+        while self.queue.last().is_some_and(|&next| next > key) {
+            self.visit_next()?;
+        }
+        Ok(())
+    }
+
+    /// Visits one manifest, and returns it if it is listed. `next` may visit any number.
+    pub fn advance(&mut self) -> Result<Option<Manifest>> {
+        let Some(id) = self.visit_next()? else {
+            return Ok(None);
+        };
+        let manifest = self.history.read_manifest(id)?;
+        Ok(manifest
+            .header()
+            .author
+            .contains(&self.filter.author)
+            .then_some(manifest))
     }
 
     /// Whether the log has so far left out something that is beyond a scoped leaf's horizon.
@@ -209,7 +254,7 @@ impl Log {
     }
 
     /// Returns `None` for a manifest that the heads did not reach when the log began.
-    fn find_queue_key(&self, id: Id) -> Result<Option<(i64, i64, Id)>> {
+    fn find_queue_key(&self, id: Id) -> Result<Option<QueueKey>> {
         let Some(node) = self.history.repository().get_graph_node(id)? else {
             return Ok(None);
         };
@@ -226,12 +271,15 @@ impl Log {
         let key = self
             .find_queue_key(id)?
             .filter(|&(rank, ..)| rank < child_rank);
-        self.queue.extend(key);
+        if let Some(key) = key {
+            self.queue.insert(key);
+            self.trace.add_edge(id);
+        }
         Ok(key.is_some())
     }
 
     /// Keys must be asked for in decreasing order.
-    fn is_excluded(&mut self, key: (i64, i64, Id)) -> Result<bool> {
+    fn is_excluded(&mut self, key: QueueKey) -> Result<bool> {
         while let Some(&excluded_key) = self.excluded_queue.last()
             && excluded_key > key
         {
@@ -243,6 +291,79 @@ impl Log {
             }
         }
         Ok(self.excluded_queue.contains(&key))
+    }
+
+    /// Queues what follows the next manifest, and returns its id if it changes the log's paths.
+    fn visit_next(&mut self) -> Result<Option<Id>> {
+        if self.trace.len() >= self.trace_limit {
+            self.find_restart_heads();
+        }
+        let Some(key @ (rank, time_microseconds, id)) = self.queue.pop_last() else {
+            return Ok(None);
+        };
+        if self.is_excluded(key)? {
+            return Ok(None);
+        }
+        self.trace.add_visit(id);
+        if self.paths.is_empty() && !self.filter.first_parent {
+            for parent in self.history.get_visible_node(id)?.parents {
+                self.is_truncated |= !self.enqueue(parent, rank)?;
+            }
+            return Ok(Some(id));
+        }
+        let span = self.history.spans.get(time_microseconds, id);
+        if let Some(span) = &span
+            && (span.is_mainline || !self.filter.first_parent)
+            && self.skip_to(span.start, rank, |path| span.may_touch(path))?
+        {
+            return Ok(None);
+        }
+        let manifest = self.history.read_manifest(id)?;
+        let skip_target = if self.filter.first_parent {
+            find_mainline_skip_target(&manifest)
+        } else {
+            find_skip_target(&manifest)
+        };
+        if let Some(baseline) = skip_target
+            && self.skip_to(baseline, rank, |path| touches_path(&manifest, path))?
+        {
+            return Ok(None);
+        }
+        if span.is_none() && manifest.header().baseline.is_none() && !self.paths.is_empty() {
+            self.history.spans.add_span(&self.history, &manifest)?;
+        }
+        let is_changed = if self.filter.first_parent {
+            self.follow_first_parent(&manifest, rank)?
+        } else {
+            self.follow_paths(&manifest, rank)?
+        };
+        Ok(is_changed.then_some(id))
+    }
+
+    /// Queues `ancestor` unless `may_touch` one of the log's paths, or it is on the other side of a gap in the history.
+    fn skip_to(
+        &mut self,
+        ancestor: Id,
+        rank: i64,
+        may_touch: impl Fn(&[u8]) -> bool,
+    ) -> Result<bool> {
+        if self.paths.is_empty() || self.paths.iter().any(|path| may_touch(path)) {
+            return Ok(false);
+        }
+        self.enqueue(ancestor, rank)
+    }
+
+    /// Queues the parent from which `manifest` has the log's paths, or else all, and returns whether it changes them.
+    fn follow_paths(&mut self, manifest: &Manifest, rank: i64) -> Result<bool> {
+        let effect = self.history.compare_with_parents(manifest, &self.paths)?;
+        let parents = match &effect {
+            PathEffect::Inherited(parent) => parent.as_slice(),
+            PathEffect::Changed | PathEffect::Unknown => &manifest.header().parents,
+        };
+        for &parent in parents {
+            self.is_truncated |= !self.enqueue(parent, rank)?;
+        }
+        Ok(matches!(effect, PathEffect::Changed))
     }
 
     /// Queues the first parent of `manifest`, and returns whether the two differ in the log's paths.
@@ -263,51 +384,17 @@ impl Log {
                 &self.paths,
             ))
     }
-
-    fn find_next(&mut self) -> Result<Option<Manifest>> {
-        while let Some(key @ (rank, _, id)) = self.queue.pop_last() {
-            if self.is_excluded(key)? {
-                continue;
-            }
-            let manifest = self.history.read_manifest(id)?;
-            let has_author = manifest.header().author.contains(&self.filter.author);
-            if self.filter.first_parent {
-                if self.follow_first_parent(&manifest, rank)? && has_author {
-                    return Ok(Some(manifest));
-                }
-                continue;
-            }
-            let mut effect = self.history.find_path_effect(&manifest, &self.paths)?;
-            if let PathEffect::Inherited(Some(ancestor)) = effect {
-                if self.enqueue(ancestor, rank)? {
-                    continue;
-                }
-                // It is a baseline on the other side of a gap in the history.
-                effect = self.history.compare_with_parents(&manifest, &self.paths)?;
-            }
-            match effect {
-                PathEffect::Inherited(None) => {}
-                PathEffect::Inherited(Some(parent)) => {
-                    self.is_truncated |= !self.enqueue(parent, rank)?
-                }
-                PathEffect::Changed | PathEffect::Unknown => {
-                    for &parent in &manifest.header().parents {
-                        self.is_truncated |= !self.enqueue(parent, rank)?;
-                    }
-                }
-            }
-            if matches!(effect, PathEffect::Changed) && has_author {
-                return Ok(Some(manifest));
-            }
-        }
-        Ok(None)
-    }
 }
 
 impl Iterator for Log {
     type Item = Result<Manifest>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.find_next().transpose()
+        while !self.queue.is_empty() {
+            if let Some(result) = self.advance().transpose() {
+                return Some(result);
+            }
+        }
+        None
     }
 }

@@ -4,7 +4,10 @@ mod ancestry;
 mod known_bases;
 mod log;
 mod mainline;
+mod spans;
+mod walk_trace;
 
 pub(crate) use self::ancestry::Ancestry;
 pub use self::known_bases::KnownMergeBases;
 pub use self::log::{Log, LogFilter};
+pub(crate) use self::spans::SpanCache;

@@ -5,6 +5,7 @@ mod content;
 mod git_merge;
 mod git_oracle;
 mod line_merges;
+mod log;
 mod mainline;
 mod merge;
 mod merge_paths;

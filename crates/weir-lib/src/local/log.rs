@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::str::FromStr;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use weir_format::{Id, Manifest, unescape_path, validate_path};
@@ -15,8 +16,8 @@ use crate::{ApiError, ApiResult, ErrorCode, LogPage, LogQuery, ManifestRecord, P
 
 /// The most manifests that one timeline page examines for a path. It bounds the time of a request.
 const PATH_SCAN_COUNT: usize = 10_000;
-/// The most pending ids in an ancestry cursor, which keeps it under 3 KB.
-const MAX_CURSOR_ID_COUNT: usize = 64;
+/// A page of ancestors ends after this time, however few match.
+const MAX_PAGE_DURATION: Duration = Duration::from_millis(500);
 const MAX_SUSPENDED_LOG_COUNT: usize = 16;
 
 /// A page of a log.
@@ -26,7 +27,7 @@ pub(crate) struct LocalLogPage {
     pub is_truncated: bool,
 }
 
-/// The walks behind the latest cursors that hold a count, so that the next page need not repeat them.
+/// The walks behind the latest cursors, so that the next page need not repeat them.
 #[derive(Default)]
 pub(super) struct SuspendedLogs(Mutex<VecDeque<(LogQuery, String, Log)>>);
 
@@ -275,7 +276,7 @@ impl LocalQueries {
                 .history
                 .iterate_log_by_time(&ids, paths, create_filter(query))?)
         })?;
-        self.read_walk_page(query, log, limit, |listed_count, _| {
+        self.read_walk_page(query, log, limit, Duration::MAX, |listed_count, _| {
             format!("{}.{position}", skip_count + listed_count)
         })
     }
@@ -289,31 +290,33 @@ impl LocalQueries {
         cursor: Option<&str>,
     ) -> ApiResult<LocalLogPage> {
         self.require_visible(start)?;
-        let AncestryCursor { skip_count, heads } = match cursor {
-            None => AncestryCursor {
-                skip_count: 0,
-                heads: vec![start],
-            },
-            Some(cursor) => AncestryCursor::decode(cursor)?,
+        let position = cursor.map_or(Ok(AncestryCursor::Count(0)), AncestryCursor::decode)?;
+        let skip_count = match position {
+            AncestryCursor::Count(count) => count,
+            AncestryCursor::Restart { .. } => 0,
         };
         let log = self.suspended_logs.resume(query, cursor, skip_count, || {
-            Ok(self
-                .history
-                .iterate_filtered_log(&heads, paths, create_filter(query))?)
+            let start_log = |heads| {
+                self.history
+                    .iterate_filtered_log(heads, paths, create_filter(query))
+            };
+            let AncestryCursor::Restart { next_id, heads } = &position else {
+                return Ok(start_log(std::slice::from_ref(&start))?);
+            };
+            let mut log = start_log(heads)?;
+            log.advance_to(*next_id)?;
+            Ok(log)
         })?;
-        let has_complete_history = self.has_complete_history(start)?;
-        self.read_walk_page(query, log, limit, |listed_count, pending_ids| {
-            // A walk from the pending ids would not know that an earlier page reached the horizon.
-            let cursor = if pending_ids.len() <= MAX_CURSOR_ID_COUNT && has_complete_history {
-                AncestryCursor {
-                    skip_count: 0,
-                    heads: pending_ids,
-                }
-            } else {
-                AncestryCursor {
-                    skip_count: skip_count + listed_count,
-                    heads,
-                }
+        if !self.has_complete_history(start)? {
+            // A restarted walk would not know that an earlier page reached the horizon.
+            return self.read_walk_page(query, log, limit, Duration::MAX, |listed_count, _| {
+                AncestryCursor::Count(skip_count + listed_count).encode()
+            });
+        }
+        self.read_walk_page(query, log, limit, MAX_PAGE_DURATION, |_, log| {
+            let cursor = AncestryCursor::Restart {
+                next_id: log.get_next_id().expect("the log has not ended"),
+                heads: log.find_restart_heads(),
             };
             cursor.encode()
         })
@@ -327,21 +330,30 @@ impl LocalQueries {
             .is_some_and(|info| info.has_complete_history))
     }
 
-    /// `make_cursor` takes the number of manifests in the page, and the walk's pending ids.
+    /// `make_cursor` takes the number of manifests in the page, and the walk.
     fn read_walk_page(
         &self,
         query: &LogQuery,
         mut log: Log,
         limit: usize,
-        make_cursor: impl FnOnce(u64, Vec<Id>) -> String,
+        max_duration: Duration,
+        make_cursor: impl FnOnce(u64, &mut Log) -> String,
     ) -> ApiResult<LocalLogPage> {
-        let records = log.by_ref().map(|manifest| self.create_record(&manifest?));
+        let start_time = Instant::now();
+        let mut has_time = true;
+        let visits = std::iter::from_fn(|| {
+            let visit = (has_time && log.get_next_id().is_some()).then(|| log.advance());
+            has_time = start_time.elapsed() < max_duration;
+            visit
+        });
+        let records = visits
+            .filter_map(Result::transpose)
+            .map(|manifest| self.create_record(&manifest?));
         let manifests = fill_page(records, limit, count_record_bytes)?;
         let is_truncated = log.is_truncated();
-        let pending_ids = log.list_pending();
         let mut next_cursor = None;
-        if !pending_ids.is_empty() {
-            let cursor = make_cursor(manifests.len() as u64, pending_ids);
+        if log.get_next_id().is_some() {
+            let cursor = make_cursor(manifests.len() as u64, &mut log);
             self.suspended_logs.insert(query, &cursor, log);
             next_cursor = Some(cursor);
         }
@@ -355,32 +367,32 @@ impl LocalQueries {
     }
 }
 
-/// The rest of a log: the ancestors of `heads`, after the first `skip_count`.
-struct AncestryCursor {
-    skip_count: u64,
-    heads: Vec<Id>,
+/// The rest of a log.
+enum AncestryCursor {
+    /// What follows this many listed manifests.
+    Count(u64),
+    /// The log of `heads`, from `next_id` on.
+    Restart { next_id: Id, heads: Vec<Id> },
 }
 
 impl AncestryCursor {
     fn encode(&self) -> String {
-        let head_bytes = self.heads.iter().flat_map(|id| id.0);
-        encode_cursor(
-            &self
-                .skip_count
-                .to_le_bytes()
-                .into_iter()
-                .chain(head_bytes)
-                .collect::<Vec<u8>>(),
-        )
+        match self {
+            Self::Count(count) => encode_cursor(&count.to_le_bytes()),
+            Self::Restart { next_id, heads } => encode_cursor(&Vec::from_iter(
+                [next_id].into_iter().chain(heads).flat_map(|id| id.0),
+            )),
+        }
     }
 
     fn decode(cursor: &str) -> ApiResult<Self> {
-        match decode_cursor(cursor)?
-            .split_first_chunk()
-            .map(|(count, ids)| (count, ids.as_chunks()))
-        {
-            Some((skip_count, (heads @ [_, ..], []))) => Ok(Self {
-                skip_count: u64::from_le_bytes(*skip_count),
+        let bytes = decode_cursor(cursor)?;
+        if let Ok(count) = bytes[..].try_into() {
+            return Ok(Self::Count(u64::from_le_bytes(count)));
+        }
+        match bytes.as_chunks() {
+            ([next_id, heads @ ..], []) if !heads.is_empty() => Ok(Self::Restart {
+                next_id: Id(*next_id),
                 heads: heads.iter().copied().map(Id).collect(),
             }),
             _ => Err(create_malformed_cursor_error(cursor)),

@@ -13,11 +13,13 @@ use crate::{
     Queries, Revision, Session,
 };
 
-/// Marks the cursors of a path's history that a scoped leaf began to list by itself, and not through a hub.
+/// Marks the cursors of a history that a scoped leaf began to list by itself, and not through a hub.
 const LOCAL_CURSOR_PREFIX: &str = "local.";
-/// How many hubs a scoped leaf tries for a path's history, and how long it waits for each.
+/// How many hubs a scoped leaf tries for a history, and how long it waits for each.
 const MAX_ASKED_HUB_COUNT: usize = 3;
 const HUB_TIMEOUT: Duration = Duration::from_secs(5);
+/// A scoped leaf must sort all ancestors that it has before it lists one. With more manifests it asks a hub instead.
+const MAX_SORTED_MANIFEST_COUNT: u64 = 4096;
 
 /// Lists one page of the timeline.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -144,20 +146,20 @@ fn read_leaf_page(
     context: &Context,
 ) -> ApiResult<(LogPage, bool)> {
     let queries = &session.leaf.queries;
-    let prefers_hub = match query.start {
-        Some(start)
-            if query.path.is_some()
-                || query.exclude.is_some()
-                || query.first_parent
-                || query.author.is_some() =>
-        {
+    let lacks_history = match query.start {
+        Some(start) => {
             queries.store().is_scoped()
                 && !(queries.has_complete_history(start)?
                     && queries.has_complete_history(query.exclude.unwrap_or(start))?)
         }
-        _ => false,
+        None => false,
     };
-    if prefers_hub {
+    let prefers_hub = query.path.is_some()
+        || query.exclude.is_some()
+        || query.first_parent
+        || query.author.is_some()
+        || queries.store().get_visible_count() > MAX_SORTED_MANIFEST_COUNT;
+    if lacks_history {
         match request
             .cursor
             .as_deref()
@@ -165,14 +167,15 @@ fn read_leaf_page(
         {
             Some(Some(local_cursor)) => request.cursor = Some(local_cursor.to_owned()),
             Some(None) => return Ok((ask_hubs(query, &request, session, context)?, false)),
-            None => match ask_hubs(query, &request, session, context) {
+            None if prefers_hub => match ask_hubs(query, &request, session, context) {
                 Ok(page) => return Ok((page, false)),
-                Err(error) => tracing::debug!(%error, "no hub lists the path's history"),
+                Err(error) => tracing::debug!(%error, "no hub lists the history"),
             },
+            None => {}
         }
     }
     let mut local = queries.read_log_page(query, &request)?;
-    if prefers_hub && let Some(cursor) = &mut local.page.next_cursor {
+    if lacks_history && let Some(cursor) = &mut local.page.next_cursor {
         cursor.insert_str(0, LOCAL_CURSOR_PREFIX);
     }
     Ok((local.page, local.is_truncated))
