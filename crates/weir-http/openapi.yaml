@@ -198,6 +198,97 @@ paths:
                         name: { type: string }
                         tip: { $ref: "#/components/schemas/OptionalId" }
                         fork_count: { type: integer, description: The open heads that have not landed. }
+                        allowed_tokens:
+                          type: array
+                          items: { type: string }
+                          description: Globs of the names of the tokens that may land. Absent if every write token may.
+                        required_checks: { type: array, items: { type: string }, description: Absent if there is none. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/tags:
+    get:
+      operationId: listTags
+      summary: List the tags that this hub shows.
+      responses:
+        "200":
+          description: In order of name.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [tags]
+                properties:
+                  tags:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, id, created_by, time]
+                      properties:
+                        name: { type: string }
+                        id: { $ref: "#/components/schemas/Id" }
+                        created_by: { type: string, description: The name of the token. }
+                        time: { type: string, format: date-time }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: postTag
+      summary: Give a stored manifest a name that never moves. A name that is taken gets 409.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, id]
+              properties:
+                name: { type: string }
+                id: { $ref: "#/components/schemas/Id" }
+      responses:
+        "200":
+          description: A majority of the voters has recorded the tag.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [name, id, already_tagged]
+                properties:
+                  name: { type: string }
+                  id: { $ref: "#/components/schemas/Id" }
+                  already_tagged: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manifests/{id}/checks:
+    get:
+      operationId: listChecks
+      summary: Ask the leader for the check results on a manifest.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200": { $ref: "#/components/responses/Checks" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manifests/{id}/checks/{name}:
+    put:
+      operationId: putCheck
+      summary: Record a check's result, in place of any earlier one. It needs a token that was made for that check.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - { name: name, in: path, required: true, schema: { type: string } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [state]
+              properties:
+                state: { enum: [passed, failed] }
+      responses:
+        "200": { $ref: "#/components/responses/Checks" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manifests/{id}:
@@ -493,7 +584,7 @@ paths:
 
 components:
   securitySchemes:
-    bearerToken: { type: http, scheme: bearer, description: POST and PUT need a token with write access. }
+    bearerToken: { type: http, scheme: bearer, description: "POST and PUT need a token with write access, except to set a check." }
     browserToken: { type: http, scheme: basic, description: "Any user name, with a token as the password." }
 
   parameters:
@@ -534,6 +625,27 @@ components:
       description: Hash-checked content. A failure after the first chunks aborts the connection.
       content:
         application/octet-stream: {}
+    Checks:
+      description: The latest result of each check on the manifest, in order of name.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [id, checks]
+            properties:
+              id: { $ref: "#/components/schemas/Id" }
+              checks:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [name, state, set_by, time]
+                  properties:
+                    name: { type: string }
+                    state: { enum: [passed, failed] }
+                    set_by: { type: string, description: The name of the token. }
+                    time: { type: string, format: date-time }
     StoredBlob:
       description: The content is on two hubs.
       content:

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::Id;
-use weir_protocol::{BranchRecord, BranchState, TipPosition};
+use weir_protocol::{BranchRecord, BranchState, Policy, TipPosition};
 
 use crate::bound::Blocker;
 use crate::log::Log;
@@ -147,10 +147,10 @@ impl GroupPlan {
         }
     }
 
-    /// Returns each tip, with a hub on which it is visible.
+    /// Returns each tip and ledger head, with a hub on which it is visible.
     pub(crate) fn list_tips(&self) -> impl Iterator<Item = (Id, &String)> {
         let records = self.records.values();
-        records.filter_map(|(record, holder)| Some((record.get_tip()?, holder)))
+        records.filter_map(|(record, holder)| Some((record.get_content_id()?, holder)))
     }
 
     /// Returns the founding snapshot. Every record gets a position in `epoch`, so that it supersedes any lost tip.
@@ -166,6 +166,7 @@ impl GroupPlan {
             branch: DEFAULT_PROTECTED_BRANCH.to_owned(),
             position,
             state: BranchState::AwaitingFirstTip,
+            policy: Policy::default(),
         });
         for (branch, (record, _)) in self.records {
             let has_tip = record.get_tip().is_some();

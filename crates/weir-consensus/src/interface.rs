@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::Id;
-use weir_protocol::{BranchRecord, BranchState};
+use weir_protocol::{BranchRecord, BranchState, Policy};
 use weir_store::StoreError;
 
 use crate::FlushJob;
@@ -15,8 +15,8 @@ pub type Time = Duration;
 
 /// The hub's store, as far as the tip log depends on it.
 pub trait Host {
-    /// Returns whether `manifest` is visible on this hub (I10).
-    fn is_visible(&self, manifest: Id) -> Result<bool, StoreError>;
+    /// Returns whether the tip or ledger page `id` is durable on this hub, with all that it references (I10).
+    fn is_visible(&self, id: Id) -> Result<bool, StoreError>;
 
     /// Returns the committed records in the hub's store. They seed a rebuilt group.
     fn list_stored_records(&self) -> Vec<BranchRecord>;
@@ -58,6 +58,8 @@ pub struct BranchChange {
     pub branch: String,
     /// The state once the change has committed.
     pub state: BranchState,
+    /// The policy once the change has committed.
+    pub policy: Policy,
     /// Removes the branch from [`Consensus::list_adopting_branches`](crate::Consensus::list_adopting_branches).
     pub ends_adoption: bool,
 }

@@ -411,7 +411,7 @@ pub(crate) fn list_manifests(message: &raft::prelude::Message) -> Vec<Id> {
     let mut manifests = Vec::new();
     for entry in &message.entries {
         if let Command::SetBranches { records, .. } = Command::from_entry(entry) {
-            manifests.extend(records.iter().filter_map(BranchRecord::get_tip));
+            manifests.extend(records.iter().filter_map(BranchRecord::get_content_id));
         }
     }
     manifests

@@ -6,7 +6,7 @@ use raft::prelude::{ConfState, Entry, EntryType};
 use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::limits::{MAX_BRANCH_BYTES, MAX_NAME_BYTES};
 use weir_format::{FormatError, Id};
-use weir_protocol::{BranchRecord, BranchState};
+use weir_protocol::BranchRecord;
 
 use crate::MIN_VOTER_COUNT;
 
@@ -191,9 +191,9 @@ impl ReplicatedState {
 
     pub(crate) fn set_record(&mut self, record: BranchRecord) {
         let previous = self.records.get(&record.branch);
-        if record.state == BranchState::Unprotected {
+        if !record.is_protected() {
             self.adopting_branches.remove(&record.branch);
-        } else if previous.is_none_or(|previous| previous.state == BranchState::Unprotected) {
+        } else if previous.is_none_or(|previous| !previous.is_protected()) {
             self.adopting_branches.insert(record.branch.clone());
         }
         self.records.insert(record.branch.clone(), record);
@@ -203,9 +203,10 @@ impl ReplicatedState {
         self.records.values().cloned().collect()
     }
 
+    /// Returns the tips of the branches and the heads of the ledgers.
     pub(crate) fn list_tips(&self) -> Vec<Id> {
         let records = self.records.values();
-        records.filter_map(BranchRecord::get_tip).collect()
+        records.filter_map(BranchRecord::get_content_id).collect()
     }
 
     pub(crate) fn write_to(&self, output: &mut Vec<u8>) {

@@ -3,19 +3,20 @@
 use std::sync::Arc;
 
 use weir_format::Id;
-use weir_protocol::LandingConflict;
+use weir_protocol::{LandingConflict, Policy};
 
-use crate::Proposal;
 use crate::error::LandingError;
 use crate::landing::{Landing, Requester, SlowWork};
 use crate::view::ProposalView;
 use crate::writer::Artifacts;
+use crate::{LedgerHeads, Proposal};
 
 pub(crate) enum Task {
     Land(Box<Landing>),
     SetProtection {
         ticket: u64,
-        is_protected: bool,
+        /// `None` ends the protection.
+        policy: Option<Policy>,
     },
     /// Gives a newly protected branch its first tip, and lists its other heads.
     BeginAdoption,
@@ -70,6 +71,8 @@ pub(crate) struct Run {
     pub(crate) batch: Batch,
     pub(crate) view: Arc<ProposalView>,
     pub(crate) unix_time: u64,
+    /// The heads that were committed when the job started.
+    pub(crate) ledgers: LedgerHeads,
     /// Whether the batch has one task, so that a content merge delays no other.
     pub(crate) is_idle: bool,
 }

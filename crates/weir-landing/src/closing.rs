@@ -221,7 +221,8 @@ impl Closer {
             .map_err(|error| error.to_string())
             .and_then(|closings| {
                 for body in closings.records {
-                    host.append_records(body).map_err(|error| error.message)?;
+                    host.append_records(body, None)
+                        .map_err(|error| error.message)?;
                 }
                 self.backlog = Some(closings.backlog);
                 Ok((closings.closing_ids, closings.retired_forks))

@@ -1,7 +1,12 @@
 //! What a [`crate::Leader`] needs from the hub that runs it.
 
+use std::sync::Arc;
+
 use weir_format::Id;
-use weir_protocol::{BranchRecord, BranchState, LandingOutcome, SyncError, TipPosition};
+use weir_protocol::{
+    BranchRecord, BranchState, CheckResult, LandingOutcome, Policy, SyncError, TagOutcome,
+    TipPosition,
+};
 use weir_store::VerifiedRecords;
 
 use crate::Job;
@@ -12,8 +17,12 @@ pub trait Host {
     fn get_unix_time(&self) -> u64;
     /// Runs `job` on another thread, and passes its output to [`crate::Leader::finish_job`].
     fn run_job(&mut self, job: Job);
-    /// Appends `records` to a replicated stream. They are readable when this returns.
-    fn append_records(&mut self, records: VerifiedRecords) -> Result<(), SyncError>;
+    /// Appends `records` to a replicated stream, as pushed by `token_name`. They are readable when this returns.
+    fn append_records(
+        &mut self,
+        records: VerifiedRecords,
+        token_name: Option<Arc<str>>,
+    ) -> Result<(), SyncError>;
     /// Proposes one log entry. Returns `None` if the leadership has ended.
     fn propose(&mut self, branch: &str, proposal: Proposal) -> Option<TipPosition>;
     /// Delivers the only answer to the request `ticket`. An error is retryable.
@@ -25,11 +34,13 @@ pub trait Host {
     fn log_warning(&mut self, message: String);
 }
 
-/// A change of one branch. Its tip is visible on this hub (I10).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A change of one branch or ledger. Its tip or page is visible on this hub (I10).
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Proposal {
     /// The new state.
     pub state: BranchState,
+    /// The new policy.
+    pub policy: Policy,
     /// Whether the heads that the branch had when it became protected have all been landed or left as forks.
     pub ends_adoption: bool,
 }
@@ -41,4 +52,8 @@ pub enum Answer {
     Landing(LandingOutcome),
     /// Answers [`crate::Leader::set_protection`] with the committed record, if the branch was ever protected.
     Protection(Option<BranchRecord>),
+    /// The outcome of each requested tag.
+    Tags(Vec<TagOutcome>),
+    /// The latest result of each check on one manifest.
+    Checks(Vec<CheckResult>),
 }

@@ -9,7 +9,9 @@ use weir_store::{ManifestInfo, Store, StoreError, UnverifiedRecords, VerifiedRec
 use crate::batch::Batch;
 use crate::closing::ClosingOutput;
 use crate::landing::Landing;
+use crate::ledger::PageOutput;
 use crate::sequencer::Sequencer;
+use crate::writer::Body;
 
 /// The size after which the records of a job continue in another batch of the hub's stream.
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -80,13 +82,14 @@ pub(crate) enum Output {
     /// For the queue of this branch.
     Queue(String, QueueOutput),
     Closed(ClosingOutput),
+    Page(PageOutput),
 }
 
 pub(crate) enum QueueOutput {
     Sequenced(Box<Sequencer>, Batch),
     /// A landing's slow work is done.
     Prepared(Box<Landing>),
-    Encoded(Result<Vec<VerifiedRecords>, StoreError>),
+    Encoded(Result<Vec<Body>, StoreError>),
 }
 
 impl fmt::Debug for JobOutput {

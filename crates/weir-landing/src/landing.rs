@@ -32,6 +32,8 @@ pub(crate) struct Landing {
     pub(crate) number: u64,
     pub(crate) requester: Requester,
     pub(crate) source: Id,
+    /// The token that asked. The leader lands a head by itself on behalf of the token that pushed it.
+    pub(crate) token_name: Option<Arc<str>>,
     message: Option<String>,
     /// The source's relation to an earlier tip.
     pub(crate) relation: Option<Relation>,
@@ -56,12 +58,14 @@ impl Landing {
         number: u64,
         requester: Requester,
         source: Id,
+        token_name: Option<Arc<str>>,
         message: Option<String>,
     ) -> Self {
         Self {
             number,
             requester,
             source,
+            token_name,
             message,
             relation: None,
             cache: MergeCache::default(),

@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use weir_format::LandingTerm;
+use weir_format::{LandingTerm, Ledger};
 use weir_history::History;
-use weir_protocol::{BranchRecord, BranchState, LandingRequest};
+use weir_protocol::{BranchRecord, BranchState, LandingRequest, Policy};
 use weir_store::{Store, StoreError};
 
 use crate::closing::{BranchSnapshot, Closer};
 use crate::job::{Context, Output};
 use crate::landing::Requester;
+use crate::ledger::LedgerQueue;
 use crate::queue::Queue;
-use crate::{Host, JobOutput};
+use crate::{Host, JobOutput, LedgerHeads, LedgerTask};
 
 /// The least time between two jobs that close heads, so that closing manifests share batches.
 const CLOSING_INTERVAL: Duration = Duration::from_millis(100);
@@ -22,13 +23,15 @@ const IDLE_QUEUE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Orders the landings of one leadership. Drop it when that ends: its unanswered requests may or may not commit.
 pub struct Leader {
     context: Context,
-    /// The committed record of each branch.
+    /// The committed record of each branch and ledger.
     records: BTreeMap<String, BranchRecord>,
     /// Each queue with the last time at which it had work.
     queues: BTreeMap<String, (Queue, Duration)>,
     /// The branches whose queues are not idle.
     active_branches: BTreeSet<String>,
     closer: Closer,
+    /// Indexed by [`Ledger`].
+    ledger_queues: [LedgerQueue; Ledger::ALL.len()],
     next_tick_time: Duration,
 }
 
@@ -49,6 +52,7 @@ impl Leader {
         };
         let mut leader = Self {
             closer: Closer::new(context.clone()),
+            ledger_queues: Ledger::ALL.map(LedgerQueue::new),
             context,
             records: records
                 .into_iter()
@@ -66,23 +70,30 @@ impl Leader {
 
     /// Queues a landing whose source is visible on this hub.
     pub fn land(&mut self, ticket: u64, request: LandingRequest) {
-        self.activate_queue(&request.branch).add_landing(
-            Requester::Client(ticket),
-            request.source,
-            request.message,
-        );
+        self.activate_queue(&request.branch)
+            .add_request(ticket, request);
     }
 
-    /// Protects `branch` or ends its protection, in order with its landings.
-    pub fn set_protection(&mut self, ticket: u64, branch: &str, is_protected: bool) {
-        self.activate_queue(branch)
-            .set_protection(ticket, is_protected);
+    /// Protects `branch` under `policy` or, without one, ends its protection. That happens in order with its landings.
+    pub fn set_protection(&mut self, ticket: u64, branch: &str, policy: Option<Policy>) {
+        self.activate_queue(branch).set_protection(ticket, policy);
+    }
+
+    /// Queues a request to a ledger.
+    pub fn add_ledger_task(&mut self, ticket: u64, task: LedgerTask) {
+        self.ledger_queues[task.get_ledger() as usize].add_task(ticket, task);
     }
 
     /// Takes the record of an entry of this leader's term that has committed. Records must arrive in log order.
     pub fn handle_commit(&mut self, record: BranchRecord, host: &mut dyn Host) {
-        self.activate_queue(&record.branch)
-            .handle_commit(record.clone(), host);
+        match record.state {
+            BranchState::Ledger(head) => {
+                self.ledger_queues[head.ledger as usize].handle_commit(host)
+            }
+            _ => self
+                .activate_queue(&record.branch)
+                .handle_commit(record.clone(), host),
+        }
         self.records.insert(record.branch.clone(), record);
     }
 
@@ -90,11 +101,15 @@ impl Leader {
     pub fn finish_job(&mut self, output: JobOutput, host: &mut dyn Host) {
         match *output.0 {
             Output::Queue(branch, output) => self.activate_queue(&branch).finish_job(output, host),
+            Output::Page(output) => {
+                self.ledger_queues[output.ledger as usize].finish_job(output, host)
+            }
             Output::Closed(output) => {
                 for fork in self.closer.finish_job(output, host) {
                     self.activate_queue(&fork.branch).add_landing(
                         Requester::Recovery(fork.id),
                         fork.id,
+                        None,
                         None,
                     );
                 }
@@ -105,13 +120,14 @@ impl Leader {
     /// Proposes the tips that have become visible, and starts jobs. Call it after every other call, when manifests
     /// become visible, and at least every 100 ms of the monotonic time `now`.
     pub fn poll(&mut self, now: Duration, host: &mut dyn Host) -> Result<(), StoreError> {
-        let mut result = Ok(());
+        let ledgers = self.get_ledger_heads();
+        let mut result = self.advance_ledgers(ledgers, host);
         self.active_branches.retain(|branch| {
             let (queue, active_time) = self
                 .queues
                 .get_mut(branch)
                 .expect("an active branch has a queue");
-            if let Err(error) = queue.advance(host) {
+            if let Err(error) = queue.advance(ledgers, host) {
                 result = Err(error);
             }
             self.closer.add_landed_sources(queue.take_landed_sources());
@@ -128,13 +144,35 @@ impl Leader {
         result
     }
 
+    fn get_ledger_heads(&self) -> LedgerHeads {
+        let get_head = |ledger| {
+            self.records
+                .get(BranchRecord::get_ledger_name(ledger))?
+                .get_ledger_head()
+        };
+        LedgerHeads {
+            tags: get_head(Ledger::Tags),
+            checks: get_head(Ledger::Checks),
+        }
+    }
+
+    fn advance_ledgers(
+        &mut self,
+        heads: LedgerHeads,
+        host: &mut dyn Host,
+    ) -> Result<(), StoreError> {
+        let store = &self.context.store;
+        for queue in &mut self.ledger_queues {
+            queue.propose_page(store, host)?;
+            if queue.can_start_job() {
+                queue.start_job(store, heads, list_protected_branches(&self.records), host);
+            }
+        }
+        Ok(())
+    }
+
     fn tick(&mut self, now: Duration, host: &mut dyn Host) {
-        let mut protected: BTreeSet<String> = self
-            .records
-            .values()
-            .filter(|record| record.state != BranchState::Unprotected)
-            .map(|record| record.branch.clone())
-            .collect();
+        let mut protected = list_protected_branches(&self.records);
         self.queues.retain(|branch, (queue, active_time)| {
             queue.resume_adoption();
             !queue.is_idle()
@@ -167,4 +205,11 @@ impl Leader {
         });
         queue
     }
+}
+
+fn list_protected_branches(records: &BTreeMap<String, BranchRecord>) -> BTreeSet<String> {
+    let protected_records = records.values().filter(|record| record.is_protected());
+    protected_records
+        .map(|record| record.branch.clone())
+        .collect()
 }

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use weir_format::{Id, Reference, escape_path};
-use weir_protocol::{BranchRecord, BranchState, LandingOutcome, SyncError, TipPosition};
+use weir_protocol::{
+    BranchRecord, BranchState, LandingOutcome, LandingRequest, Policy, SyncError, TipPosition,
+};
 use weir_store::{Presence, StoreError};
 
 use crate::batch::{Batch, Decision, Step, Task};
@@ -15,7 +17,7 @@ use crate::landing::{Landing, Requester, SlowWork};
 use crate::sequencer::Sequencer;
 use crate::view::ProposalView;
 use crate::writer::Writer;
-use crate::{Answer, Host, Job};
+use crate::{Answer, Host, Job, LedgerHeads};
 
 /// The most tasks in one job of the sequencer. Its first landing waits for its last.
 const MAX_BATCH_TASK_COUNT: usize = 128;
@@ -97,22 +99,30 @@ impl Queue {
         }
     }
 
+    pub(crate) fn add_request(&mut self, ticket: u64, request: LandingRequest) {
+        let token_name = request.requested_by.map(Arc::from);
+        self.add_landing(
+            Requester::Client(ticket),
+            request.source,
+            token_name,
+            request.message,
+        );
+    }
+
     pub(crate) fn add_landing(
         &mut self,
         requester: Requester,
         source: Id,
+        token_name: Option<Arc<str>>,
         message: Option<String>,
     ) {
         self.last_number += 1;
-        let landing = Landing::new(self.last_number, requester, source, message);
+        let landing = Landing::new(self.last_number, requester, source, token_name, message);
         self.tasks.push_back(Task::Land(Box::new(landing)));
     }
 
-    pub(crate) fn set_protection(&mut self, ticket: u64, is_protected: bool) {
-        self.tasks.push_back(Task::SetProtection {
-            ticket,
-            is_protected,
-        });
+    pub(crate) fn set_protection(&mut self, ticket: u64, policy: Option<Policy>) {
+        self.tasks.push_back(Task::SetProtection { ticket, policy });
     }
 
     pub(crate) fn begin_adoption(&mut self) {
@@ -175,7 +185,11 @@ impl Queue {
     }
 
     /// Proposes what has become visible, and starts the jobs that are due.
-    pub(crate) fn advance(&mut self, host: &mut dyn Host) -> Result<(), StoreError> {
+    pub(crate) fn advance(
+        &mut self,
+        ledgers: LedgerHeads,
+        host: &mut dyn Host,
+    ) -> Result<(), StoreError> {
         if let Err(error) = &self.writer {
             if matches!(self.sequencer, SequencerSlot::Running) {
                 return Ok(());
@@ -184,7 +198,7 @@ impl Queue {
         }
         self.propose_steps(host)?;
         self.send_answers(host);
-        self.start_sequencer(host);
+        self.start_sequencer(ledgers, host);
         if let Ok(writer) = &mut self.writer {
             writer.start_job(&self.context, &self.branch, host);
         }
@@ -268,7 +282,7 @@ impl Queue {
             None => {}
             Some(Ok(heads)) => {
                 for &head in &heads {
-                    self.add_landing(Requester::Adoption(head), head, None);
+                    self.add_landing(Requester::Adoption(head), head, None, None);
                 }
                 self.update_adoption(heads.len(), false);
             }
@@ -289,7 +303,7 @@ impl Queue {
         self.unproposed_steps.len() + self.proposed_steps.len()
     }
 
-    fn start_sequencer(&mut self, host: &mut dyn Host) {
+    fn start_sequencer(&mut self, ledgers: LedgerHeads, host: &mut dyn Host) {
         let max_step_count = match &self.sequencer {
             SequencerSlot::Running => return,
             SequencerSlot::Idle(sequencer) if !sequencer.needs_stored_tip() => MAX_STEP_COUNT,
@@ -303,7 +317,7 @@ impl Queue {
             _ => Box::new(Sequencer::new(
                 self.context.clone(),
                 self.branch.clone(),
-                self.get_committed_state(),
+                self.record.as_ref(),
             )),
         };
         let task_count = self.tasks.len().min(MAX_BATCH_TASK_COUNT);
@@ -311,7 +325,7 @@ impl Queue {
         let unix_time = host.get_unix_time();
         let view = self.view.clone();
         host.run_job(Job::for_queue(&self.branch, move || {
-            let batch = sequencer.run_tasks(tasks, view, unix_time);
+            let batch = sequencer.run_tasks(tasks, view, unix_time, ledgers);
             QueueOutput::Sequenced(sequencer, batch)
         }));
     }
@@ -353,7 +367,7 @@ impl Queue {
                 {
                     break;
                 }
-                position = host.propose(&self.branch, *proposal);
+                position = host.propose(&self.branch, proposal.clone());
                 if position.is_none() {
                     break;
                 }

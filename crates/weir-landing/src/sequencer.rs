@@ -5,34 +5,39 @@
 use std::sync::Arc;
 
 use weir_format::Id;
-use weir_protocol::{BranchState, RefusalReason};
+use weir_protocol::{BranchRecord, BranchState, Policy, RefusalReason};
 use weir_store::ManifestInfo;
 
-use crate::Proposal;
 use crate::batch::{Batch, Decision, Progress, Run, Step, Task};
 use crate::error::LandingError;
 use crate::heads::{list_open_heads, resolve_branch, resolve_branch_before};
 use crate::job::Context;
 use crate::landing::{Landing, Requester};
+use crate::policy::enforce_policy;
 use crate::tip::Tip;
 use crate::view::ProposalView;
+use crate::{LedgerHeads, Proposal};
 
 pub(crate) struct Sequencer {
     context: Context,
     branch: String,
-    /// The state after every step so far.
+    /// The state and the policy after every step so far.
     state: BranchState,
+    policy: Policy,
     /// The tree and the ancestors of the tip, once a landing has needed them.
     tip: Option<Tip>,
 }
 
 impl Sequencer {
-    /// Starts from the committed `state`, whose tip is visible.
-    pub(crate) fn new(context: Context, branch: String, state: BranchState) -> Self {
+    /// Starts from the committed `record`, whose tip is visible.
+    pub(crate) fn new(context: Context, branch: String, record: Option<&BranchRecord>) -> Self {
         Self {
             context,
             branch,
-            state,
+            state: record.map_or(BranchState::Unprotected, |record| record.state),
+            policy: record
+                .map(|record| record.policy.clone())
+                .unwrap_or_default(),
             tip: None,
         }
     }
@@ -43,11 +48,13 @@ impl Sequencer {
         tasks: Vec<Task>,
         view: Arc<ProposalView>,
         unix_time: u64,
+        ledgers: LedgerHeads,
     ) -> Batch {
         let mut run = Run {
             batch: Batch::default(),
             view,
             unix_time,
+            ledgers,
             is_idle: tasks.len() == 1,
         };
         for task in tasks {
@@ -57,11 +64,8 @@ impl Sequencer {
             }
             match task {
                 Task::Land(landing) => self.run_landing(landing, &mut run),
-                Task::SetProtection {
-                    ticket,
-                    is_protected,
-                } => {
-                    let result = self.set_protection(is_protected, &mut run);
+                Task::SetProtection { ticket, policy } => {
+                    let result = self.set_protection(policy, &mut run);
                     let step = Step::Answer(Requester::Client(ticket), result);
                     run.batch.steps.push(step);
                 }
@@ -70,6 +74,7 @@ impl Sequencer {
                 }
                 Task::EndAdoption => run.batch.steps.push(Step::Propose(Proposal {
                     state: self.state,
+                    policy: self.policy.clone(),
                     ends_adoption: true,
                 })),
             }
@@ -86,28 +91,54 @@ impl Sequencer {
         self.state = state;
         run.batch.steps.push(Step::Propose(Proposal {
             state,
+            policy: self.policy.clone(),
             ends_adoption: false,
         }));
     }
 
     fn set_protection(
         &mut self,
-        is_protected: bool,
+        policy: Option<Policy>,
         run: &mut Run,
     ) -> Result<Decision, LandingError> {
         let was_protected = self.state != BranchState::Unprotected;
-        if is_protected && !was_protected {
-            let head = resolve_branch(&self.context, &self.branch)?;
-            self.propose(
-                head.map_or(BranchState::AwaitingFirstTip, BranchState::Tip),
-                run,
-            );
-        } else if was_protected && !is_protected {
-            self.tip = None;
-            run.batch.has_released_paths = true;
-            self.propose(BranchState::Unprotected, run);
+        match policy {
+            Some(policy) if !was_protected || policy != self.policy => {
+                self.refuse_tag_name(run)?;
+                let mut state = self.state;
+                if !matches!(state, BranchState::Tip(_)) && self.policy.is_empty() {
+                    let head = resolve_branch(&self.context, &self.branch)?;
+                    state = head.map_or(BranchState::AwaitingFirstTip, BranchState::Tip);
+                }
+                self.policy = policy;
+                self.propose(state, run);
+            }
+            None if was_protected => {
+                self.tip = None;
+                self.policy = Policy::default();
+                run.batch.has_released_paths = true;
+                self.propose(BranchState::Unprotected, run);
+            }
+            _ => {}
         }
         Ok(Decision::ProtectionSet)
+    }
+
+    /// A protected branch would hide the tag of its name, so no such branch becomes protected.
+    fn refuse_tag_name(&self, run: &Run) -> Result<(), LandingError> {
+        if self.state == BranchState::Unprotected
+            && run
+                .ledgers
+                .find_tag(&self.context.store, &self.branch)?
+                .is_some()
+        {
+            let message = format!(
+                "{} is a tag, so it cannot be a protected branch",
+                self.branch
+            );
+            return Err(LandingError::Refused(RefusalReason::Forbidden, message));
+        }
+        Ok(())
     }
 
     fn begin_adoption(&mut self, run: &mut Run) -> Result<Vec<Id>, LandingError> {
@@ -115,7 +146,9 @@ impl Sequencer {
             return Ok(Vec::new());
         }
         let mut heads = list_open_heads(&self.context, &self.branch)?;
-        if let (BranchState::AwaitingFirstTip, Some(&newest)) = (self.state, heads.first()) {
+        if let (BranchState::AwaitingFirstTip, Some(&newest)) = (self.state, heads.first())
+            && self.policy.is_empty()
+        {
             self.propose(BranchState::Tip(newest), run);
         }
         heads.retain(|&head| self.state != BranchState::Tip(head));
@@ -123,12 +156,7 @@ impl Sequencer {
     }
 
     fn run_landing(&mut self, mut landing: Box<Landing>, run: &mut Run) {
-        let progress = match (landing.failure.take(), self.state) {
-            (Some(error), _) => Err(error),
-            (None, BranchState::Tip(tip_id)) => self.land_on_tip(tip_id, &mut landing, run),
-            (None, _) => self.set_first_tip(&landing, run),
-        };
-        let result = match progress {
+        let result = match self.advance_landing(&mut landing, run) {
             Ok(Progress::Decided(decision)) => Ok(decision),
             Ok(Progress::Slow(work)) => return run.batch.slow_landings.push((landing, work)),
             Ok(Progress::Blocked) => return run.batch.blocked_tasks.push(Task::Land(landing)),
@@ -141,6 +169,27 @@ impl Sequencer {
         run.batch
             .steps
             .push(Step::Answer(landing.requester, result));
+    }
+
+    fn advance_landing(
+        &mut self,
+        landing: &mut Landing,
+        run: &mut Run,
+    ) -> Result<Progress, LandingError> {
+        if let Some(error) = landing.failure.take() {
+            return Err(error);
+        }
+        if !matches!(landing.requester, Requester::Client(_)) {
+            landing.token_name = self
+                .context
+                .store
+                .find_pusher(landing.source)?
+                .map(Arc::from);
+        }
+        match self.state {
+            BranchState::Tip(tip_id) => self.land_on_tip(tip_id, landing, run),
+            _ => self.set_first_tip(landing, run),
+        }
     }
 
     fn read_source_info(&self, source: Id) -> Result<ManifestInfo, LandingError> {
@@ -161,7 +210,18 @@ impl Sequencer {
         run: &mut Run,
     ) -> Result<Progress, LandingError> {
         let source = self.read_source_info(landing.source)?;
-        let head = if source.branch == self.branch {
+        self.refuse_tag_name(run)?;
+        enforce_policy(
+            &self.policy,
+            &self.branch,
+            landing,
+            &self.context.store,
+            &run.ledgers,
+        )?;
+        let head = if !self.policy.is_empty() {
+            // The branch was empty when it got its policy, which no other head has passed.
+            (source.branch == self.branch).then_some(source.id)
+        } else if source.branch == self.branch {
             Some(resolve_branch_before(&self.context, &source)?)
         } else {
             resolve_branch(&self.context, &self.branch)?
@@ -187,7 +247,10 @@ impl Sequencer {
                     run.unix_time,
                 );
                 let manifest = tree.build_child_manifest(header, &[])?;
-                run.batch.artifacts.manifests.push(manifest.clone());
+                run.batch
+                    .artifacts
+                    .manifests
+                    .push((manifest.clone(), landing.token_name.clone()));
                 manifest.id()
             }
         };
@@ -211,7 +274,7 @@ impl Sequencer {
             Some(tip) => tip,
             None => self.tip.insert(Tip::load(&self.context, tip_id)?),
         };
-        let progress = tip.land(&self.context, &self.branch, landing, run)?;
+        let progress = tip.land(&self.context, &self.branch, &self.policy, landing, run)?;
         if let Progress::Decided(Decision::Landed {
             id,
             already_landed: false,

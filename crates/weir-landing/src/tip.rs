@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use weir_format::{Id, Manifest};
 use weir_history::{Change, History, HistoryError, PathMerge, PathMergeRequest, Tree};
-use weir_protocol::{LandingConflict, RefusalReason};
+use weir_protocol::{LandingConflict, Policy, RefusalReason};
 use weir_store::ManifestInfo;
 
 use crate::batch::{Decision, Progress, Run};
@@ -13,6 +13,7 @@ use crate::error::{LandingError, refuse_on_panic};
 use crate::job::Context;
 use crate::landing::{Landing, SlowWork, list_checked_changes};
 use crate::mainline::{Divergence, MainlineIndex, Relation};
+use crate::policy::enforce_policy;
 use crate::prepared::SourceTree;
 use crate::reverted::refuse_reverted_work;
 use crate::view::MeteredView;
@@ -55,6 +56,7 @@ impl Tip {
         &mut self,
         context: &Context,
         branch: &str,
+        policy: &Policy,
         landing: &mut Landing,
         run: &mut Run,
     ) -> Result<Progress, LandingError> {
@@ -79,6 +81,7 @@ impl Tip {
                 merged_ids: Vec::new(),
             }),
             Some(Relation::Diverged(divergence)) => {
+                enforce_policy(policy, branch, landing, &context.store, &run.ledgers)?;
                 refuse_on_panic(|| self.land_divergence(context, branch, landing, divergence, run))?
             }
         };
@@ -165,7 +168,10 @@ impl Tip {
                 run.batch.artifacts.contents.push(record);
             }
         }
-        run.batch.artifacts.manifests.push(manifest.clone());
+        run.batch
+            .artifacts
+            .manifests
+            .push((manifest.clone(), landing.token_name.clone()));
         Ok(self.advance(tree, &[manifest.id()], commits))
     }
 

@@ -55,7 +55,7 @@ error_codes! {
     AmbiguousRevision = "ambiguous_revision", 400, 1;
     /// The token is absent, unknown, expired or revoked.
     Unauthenticated = "unauthenticated", 401, 1;
-    /// The token does not allow the operation.
+    /// The token, or a branch's policy, does not allow the operation.
     Forbidden = "forbidden", 403, 1;
     /// No such branch, path, hub or route.
     NotFound = "not_found", 404, 1;
@@ -67,6 +67,8 @@ error_codes! {
     MethodNotAllowed = "method_not_allowed", 405, 1;
     /// The manifest is deferred: some of its references are missing.
     NotVisible = "not_visible", 409, 4;
+    /// A check that the branch requires has no result on the source yet.
+    ChecksPending = "checks_pending", 409, 4;
     /// The thing to be created exists.
     AlreadyExists = "already_exists", 409, 1;
     /// A merge has conflicts, or some of them are not resolved.

@@ -33,6 +33,6 @@ pub use local_path::LocalPath;
 pub use queries::{DeferredQuery, HeadsQuery, LogQuery, PageRequest, Queries};
 pub use records::{
     BranchList, DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HeadsPage,
-    HubStatus, LogPage, ManifestRecord, MissingRecord, Page, ProtectedBranch, Revision, Timings,
-    VisibleSummary, to_microseconds,
+    HubStatus, LogPage, ManifestRecord, MissingRecord, Page, ProtectedBranch, Revision, TagList,
+    TagRecord, Timings, VisibleSummary, to_microseconds,
 };

@@ -95,6 +95,38 @@ pub struct ProtectedBranch {
     pub tip: Option<Id>,
     /// The open heads other than the tip.
     pub fork_count: usize,
+    /// Globs of the names of the tokens that may land. Without any, every write token may.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub allowed_tokens: Vec<String>,
+    /// The checks that must have passed on a source.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub required_checks: Vec<String>,
+}
+
+/// The tags.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TagList {
+    /// In order of name.
+    pub tags: Vec<TagRecord>,
+}
+
+/// A name that never moves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TagRecord {
+    /// The name.
+    pub name: String,
+    /// The manifest that it means.
+    pub id: Id,
+    /// The name of the token that created the tag.
+    pub created_by: String,
+    /// When the leader recorded it, in RFC 3339.
+    pub time: String,
+}
+
+/// Returns `seconds` since the Unix epoch in RFC 3339.
+pub(crate) fn format_unix_time(seconds: u64) -> String {
+    let timestamp = jiff::Timestamp::from_second(seconds.try_into().unwrap_or(i64::MAX));
+    timestamp.unwrap_or(jiff::Timestamp::MAX).to_string()
 }
 
 /// One file of a tree.

@@ -24,6 +24,7 @@ pub fn generate_token(name: &str, access: Access, expiry_time: Option<u64>) -> (
             hash: hash_token(&secret),
             access,
             expiry_time,
+            checks: Vec::new(),
         },
         secret,
     )

@@ -2,10 +2,13 @@
 
 use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::limits::{MAX_BRANCH_BYTES, MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
-use weir_format::{FormatError, Id, validate_branch};
+use weir_format::{FormatError, Id, Ledger, LedgerHead, Reference, validate_branch};
 
-use crate::SyncError;
-use crate::codec::{read_error, write_error};
+use crate::Policy;
+use crate::codec::read_flag;
+
+/// Is added to the state byte of a record that ends with a policy.
+const POLICY_FLAG: u8 = 0x80;
 
 /// The position of an entry in the tip log. Positions compare by epoch, then by index (I11).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,9 +28,11 @@ pub enum BranchState {
     AwaitingFirstTip,
     /// The branch is protected, and its name means this manifest.
     Tip(Id),
+    /// The record is that of a ledger, under [`BranchRecord::get_ledger_name`], and not of a branch.
+    Ledger(LedgerHead),
 }
 
-/// The committed state of one branch.
+/// The committed state of one branch or ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BranchRecord {
     /// The name of the branch.
@@ -36,6 +41,8 @@ pub struct BranchRecord {
     pub position: TipPosition,
     /// The state from `position` on.
     pub state: BranchState,
+    /// The conditions for a landing. It is empty unless the branch is protected.
+    pub policy: Policy,
 }
 
 /// Asks the leader to merge a pushed commit into a branch.
@@ -74,6 +81,10 @@ pub enum RefusalReason {
     InvalidResult = 3,
     /// The source continues work that has landed, and of which the tip has no change.
     RevertedWork = 4,
+    /// The branch's policy does not allow the token, a required check has failed, or the name is a tag's.
+    Forbidden = 5,
+    /// A required check has no result on the source yet.
+    ChecksPending = 6,
 }
 
 /// The final answer to a [`LandingRequest`].
@@ -104,72 +115,48 @@ pub enum LandingOutcome {
     },
 }
 
-/// A request that needs a majority of the voters.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum BranchRequest {
-    /// Answered by [`BranchResponse::Landing`].
-    Land(LandingRequest),
-    /// Answered by [`BranchResponse::ConfirmedTips`].
-    ConfirmTips,
-    /// Protects a branch or ends its protection. It needs the administrator's token, and is answered like `ConfirmTips`.
-    SetProtection {
-        /// The name of the branch.
-        branch: String,
-        /// Whether it is to be protected.
-        is_protected: bool,
-    },
-}
-
-/// The answer to a [`BranchRequest`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum BranchResponse {
-    /// The outcome of a landing.
-    Landing(LandingOutcome),
-    /// The record of every branch, with each landing that was acknowledged before the request.
-    ConfirmedTips(Vec<BranchRecord>),
-}
-
-/// A message about protected branches between a client and its hub.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum BranchMessage {
-    /// From a client. The hub answers with `Response` or `Rejected`.
-    Request {
-        /// The client's number for the request.
-        request_id: u64,
-        /// The request.
-        request: BranchRequest,
-    },
-    /// From a hub.
-    Response {
-        /// The number of the request.
-        request_id: u64,
-        /// The answer.
-        response: BranchResponse,
-    },
-    /// From a hub. After a retryable error, the outcome of a landing is unknown.
-    Rejected {
-        /// The number of the request.
-        request_id: u64,
-        /// The cause.
-        error: SyncError,
-    },
-    /// From a hub: all its committed records after the handshake, then those that change.
-    /// Each tip is visible on the sender.
-    Records(Vec<BranchRecord>),
-}
-
 impl BranchRecord {
     /// Whether the branch is protected.
     pub fn is_protected(&self) -> bool {
-        self.state != BranchState::Unprotected
+        matches!(
+            self.state,
+            BranchState::AwaitingFirstTip | BranchState::Tip(_)
+        )
     }
 
     /// Returns the tip, if the branch is protected and has one.
     pub fn get_tip(&self) -> Option<Id> {
         match self.state {
             BranchState::Tip(id) => Some(id),
-            BranchState::Unprotected | BranchState::AwaitingFirstTip => None,
+            _ => None,
         }
+    }
+
+    /// Returns the name of the record of `ledger`. It has a space, so no branch can have it.
+    pub fn get_ledger_name(ledger: Ledger) -> &'static str {
+        match ledger {
+            Ledger::Tags => "the tags",
+            Ledger::Checks => "the check results",
+        }
+    }
+
+    /// Returns the head, if the record is that of a ledger.
+    pub fn get_ledger_head(&self) -> Option<LedgerHead> {
+        match self.state {
+            BranchState::Ledger(head) => Some(head),
+            _ => None,
+        }
+    }
+
+    /// Returns the tip or ledger page that a node must hold, with its closure, before it stores the record.
+    pub fn get_content(&self) -> Option<Reference> {
+        let page = self.get_ledger_head().map(LedgerHead::reference);
+        self.get_tip().map(Reference::manifest).or(page)
+    }
+
+    /// Returns the id of [`Self::get_content`].
+    pub fn get_content_id(&self) -> Option<Id> {
+        self.get_content().map(|content| content.id)
     }
 
     /// Appends the wire encoding to `output`.
@@ -177,39 +164,70 @@ impl BranchRecord {
         write_bytes(output, self.branch.as_bytes());
         write_varint(output, self.position.epoch);
         write_varint(output, self.position.index);
+        let flag = if self.policy.is_empty() {
+            0
+        } else {
+            POLICY_FLAG
+        };
         match self.state {
-            BranchState::Unprotected => output.push(0),
-            BranchState::AwaitingFirstTip => output.push(1),
+            BranchState::Unprotected => output.push(flag),
+            BranchState::AwaitingFirstTip => output.push(1 | flag),
             BranchState::Tip(id) => {
-                output.push(2);
+                output.push(2 | flag);
                 output.extend_from_slice(&id.0);
             }
+            BranchState::Ledger(head) => {
+                output.push(3 | flag);
+                head.write_to(output);
+            }
+        }
+        if !self.policy.is_empty() {
+            self.policy.write_to(output);
         }
     }
 
     /// Reads what [`Self::write_to`] wrote.
     pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        let branch = read_branch(reader)?;
+        let branch = reader
+            .read_text("branch name length", MAX_BRANCH_BYTES)?
+            .to_owned();
         let position = TipPosition {
             epoch: reader.read_varint("epoch")?,
             index: reader.read_varint("log index")?,
         };
-        let state = match reader.read_byte("branch state")? {
+        let state_byte = reader.read_byte("branch state")?;
+        let state = match state_byte & !POLICY_FLAG {
             0 => BranchState::Unprotected,
             1 => BranchState::AwaitingFirstTip,
             2 => BranchState::Tip(reader.read_id("tip")?),
+            3 => BranchState::Ledger(LedgerHead::read_from(reader)?),
             tag => return Err(make_tag_error("branch state", tag)),
+        };
+        match state {
+            BranchState::Ledger(head) if branch == Self::get_ledger_name(head.ledger) => {}
+            BranchState::Ledger(_) => {
+                return Err(FormatError::malformed(
+                    "ledger record",
+                    format!("it has the name {branch:?}"),
+                ));
+            }
+            _ => validate_branch(&branch)?,
+        }
+        let policy = match state_byte & POLICY_FLAG {
+            0 => Policy::default(),
+            _ => Policy::read_from(reader)?,
         };
         Ok(Self {
             branch,
             position,
             state,
+            policy,
         })
     }
 }
 
 impl LandingOutcome {
-    fn write_to(&self, output: &mut Vec<u8>) {
+    pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
         match self {
             Self::Landed {
                 id,
@@ -237,11 +255,11 @@ impl LandingOutcome {
         }
     }
 
-    fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+    pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         match reader.read_byte("landing outcome")? {
             0 => Ok(Self::Landed {
                 id: reader.read_id("landing id")?,
-                already_landed: read_flag(reader, "already landed")?,
+                already_landed: read_flag(reader)?,
                 record: BranchRecord::read_from(reader)?,
             }),
             1 => {
@@ -264,6 +282,8 @@ impl LandingOutcome {
                     2 => RefusalReason::ClosingManifest,
                     3 => RefusalReason::InvalidResult,
                     4 => RefusalReason::RevertedWork,
+                    5 => RefusalReason::Forbidden,
+                    6 => RefusalReason::ChecksPending,
                     tag => return Err(make_tag_error("refusal reason", tag)),
                 };
                 Ok(Self::Refused {
@@ -272,141 +292,6 @@ impl LandingOutcome {
                 })
             }
             tag => Err(make_tag_error("landing outcome", tag)),
-        }
-    }
-}
-
-impl BranchRequest {
-    /// Appends the wire encoding to `output`.
-    pub fn write_to(&self, output: &mut Vec<u8>) {
-        match self {
-            Self::Land(request) => {
-                output.push(0);
-                output.extend_from_slice(&request.source.0);
-                write_bytes(output, request.branch.as_bytes());
-                output.push(u8::from(request.message.is_some()));
-                if let Some(message) = &request.message {
-                    write_bytes(output, message.as_bytes());
-                }
-                let token_name = request.requested_by.as_deref().unwrap_or_default();
-                write_bytes(output, token_name.as_bytes());
-            }
-            Self::ConfirmTips => output.push(1),
-            Self::SetProtection {
-                branch,
-                is_protected,
-            } => {
-                output.push(2);
-                write_bytes(output, branch.as_bytes());
-                output.push(u8::from(*is_protected));
-            }
-        }
-    }
-
-    /// Reads what [`Self::write_to`] wrote.
-    pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        match reader.read_byte("branch request")? {
-            0 => {
-                let source = reader.read_id("source")?;
-                let branch = read_branch(reader)?;
-                let message = if read_flag(reader, "has message")? {
-                    Some(read_message(reader)?)
-                } else {
-                    None
-                };
-                let token_name =
-                    reader.read_text("token name", weir_format::limits::MAX_NAME_BYTES)?;
-                Ok(Self::Land(LandingRequest {
-                    source,
-                    branch,
-                    message,
-                    requested_by: (!token_name.is_empty()).then(|| token_name.to_owned()),
-                }))
-            }
-            1 => Ok(Self::ConfirmTips),
-            2 => Ok(Self::SetProtection {
-                branch: read_branch(reader)?,
-                is_protected: read_flag(reader, "is protected")?,
-            }),
-            tag => Err(make_tag_error("branch request", tag)),
-        }
-    }
-}
-
-impl BranchResponse {
-    /// Appends the wire encoding to `output`.
-    pub fn write_to(&self, output: &mut Vec<u8>) {
-        match self {
-            Self::Landing(outcome) => {
-                output.push(0);
-                outcome.write_to(output);
-            }
-            Self::ConfirmedTips(records) => {
-                output.push(1);
-                write_records(output, records);
-            }
-        }
-    }
-
-    /// Reads what [`Self::write_to`] wrote.
-    pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        match reader.read_byte("branch response")? {
-            0 => Ok(Self::Landing(LandingOutcome::read_from(reader)?)),
-            1 => Ok(Self::ConfirmedTips(read_records(reader)?)),
-            tag => Err(make_tag_error("branch response", tag)),
-        }
-    }
-}
-
-impl BranchMessage {
-    /// Appends the wire encoding to `output`.
-    pub fn write_to(&self, output: &mut Vec<u8>) {
-        match self {
-            Self::Request {
-                request_id,
-                request,
-            } => {
-                output.push(0);
-                write_varint(output, *request_id);
-                request.write_to(output);
-            }
-            Self::Response {
-                request_id,
-                response,
-            } => {
-                output.push(1);
-                write_varint(output, *request_id);
-                response.write_to(output);
-            }
-            Self::Rejected { request_id, error } => {
-                output.push(3);
-                write_varint(output, *request_id);
-                write_error(output, error);
-            }
-            Self::Records(records) => {
-                output.push(2);
-                write_records(output, records);
-            }
-        }
-    }
-
-    /// Reads what [`Self::write_to`] wrote.
-    pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        match reader.read_byte("branch message")? {
-            0 => Ok(Self::Request {
-                request_id: reader.read_varint("request id")?,
-                request: BranchRequest::read_from(reader)?,
-            }),
-            1 => Ok(Self::Response {
-                request_id: reader.read_varint("request id")?,
-                response: BranchResponse::read_from(reader)?,
-            }),
-            2 => Ok(Self::Records(read_records(reader)?)),
-            3 => Ok(Self::Rejected {
-                request_id: reader.read_varint("request id")?,
-                error: read_error(reader)?,
-            }),
-            tag => Err(make_tag_error("branch message", tag)),
         }
     }
 }
@@ -426,26 +311,18 @@ pub(crate) fn read_records(reader: &mut Reader<'_>) -> Result<Vec<BranchRecord>,
     Ok(records)
 }
 
-fn read_branch(reader: &mut Reader<'_>) -> Result<String, FormatError> {
+pub(crate) fn read_branch(reader: &mut Reader<'_>) -> Result<String, FormatError> {
     let branch = reader.read_text("branch name length", MAX_BRANCH_BYTES)?;
     validate_branch(branch)?;
     Ok(branch.to_owned())
 }
 
-fn read_message(reader: &mut Reader<'_>) -> Result<String, FormatError> {
+pub(crate) fn read_message(reader: &mut Reader<'_>) -> Result<String, FormatError> {
     Ok(reader
         .read_text("text length", MAX_MESSAGE_BYTES)?
         .to_owned())
 }
 
-fn read_flag(reader: &mut Reader<'_>, field: &'static str) -> Result<bool, FormatError> {
-    match reader.read_byte(field)? {
-        0 => Ok(false),
-        1 => Ok(true),
-        tag => Err(make_tag_error(field, tag)),
-    }
-}
-
-fn make_tag_error(field: &'static str, tag: u8) -> FormatError {
+pub(crate) fn make_tag_error(field: &'static str, tag: u8) -> FormatError {
     FormatError::malformed(field, format!("unknown value {tag}"))
 }

@@ -4,6 +4,8 @@
 
 mod admin;
 mod branch;
+mod branch_request;
+mod check;
 mod codec;
 mod delta_fetch;
 mod error;
@@ -12,15 +14,19 @@ mod listing;
 mod manifest_patch;
 mod message;
 mod ordering;
+mod policy;
+mod tag;
 
 pub use admin::{
     ADMIN_TOKEN_NAME, Access, AdminChange, AdminKey, HubAddress, Membership, Removal, Token,
     hash_token,
 };
 pub use branch::{
-    BranchMessage, BranchRecord, BranchRequest, BranchResponse, BranchState, LandingConflict,
-    LandingOutcome, LandingRequest, RefusalReason, TipPosition,
+    BranchRecord, BranchState, LandingConflict, LandingOutcome, LandingRequest, RefusalReason,
+    TipPosition,
 };
+pub use branch_request::{BranchMessage, BranchRequest, BranchResponse};
+pub use check::{CheckResult, CheckState};
 pub use codec::{FRAME_HEADER_BYTES, parse_frame_header, write_batch_header};
 pub use delta_fetch::{DeltaFetch, DeltaTarget};
 pub use error::{ErrorCode, SyncError};
@@ -31,3 +37,5 @@ pub use message::{
     BatchHash, BatchIdentity, Condition, Digest, Message, NodeState, PeerState, Progress,
 };
 pub use ordering::OrderingMessage;
+pub use policy::Policy;
+pub use tag::{Tag, TagOutcome, split_tag_requests};

@@ -28,6 +28,8 @@ impl BranchRule {
 
 /// Returns the greatest depth among the `rules` that match `branch`.
 pub fn find_depth(rules: &[BranchRule], branch: &str) -> Option<u32> {
+    // No glob matches the name of a ledger's record.
+    weir_format::validate_branch(branch).ok()?;
     let is_match = |rule: &&BranchRule| match rule.pattern.as_str() {
         "*" => true,
         pattern if pattern.contains(['*', '?']) => WildMatch::new(pattern).matches(branch),

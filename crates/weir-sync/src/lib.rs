@@ -28,7 +28,10 @@ pub use leaf::{Leaf, load_membership};
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use scope_metadata::read_scope_rules;
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
-pub use tips::{is_landing_head, list_branch_records, read_branch_record};
+pub use tips::{
+    find_tag, is_landing_head, list_branch_records, list_shown_records, list_tags,
+    read_branch_record, read_ledger_head,
+};
 pub use weir_protocol::{
     Access, AdminChange, AdminKey, BatchHash, BatchIdentity, BranchRule, Capabilities, Condition,
     Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, Listing, ListingQuery, Membership,

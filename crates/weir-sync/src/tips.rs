@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use weir_format::codec::Reader;
-use weir_format::{Artifact, Id, Reference};
-use weir_protocol::{BranchRecord, TipPosition};
+use weir_format::{Artifact, Id, Ledger, LedgerHead, Reference};
+use weir_landing::LedgerHeads;
+use weir_protocol::{BranchRecord, Tag, TipPosition};
 use weir_store::{LogPosition, Store, StoreError};
 
 use crate::replica::Replica;
@@ -47,9 +48,39 @@ pub fn read_branch_record(store: &Store, branch: &str) -> Result<Option<BranchRe
     value.map(|value| decode_record(&value)).transpose()
 }
 
-/// Returns the records that the node of `store` shows, in order of branch name.
+/// Returns the records of the branches that the node of `store` shows, in order of name.
 pub fn list_branch_records(store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
+    let mut records = list_shown_records(store)?;
+    records.retain(|record| record.get_ledger_head().is_none());
+    Ok(records)
+}
+
+/// Returns the records of both branches and ledgers that the node of `store` shows, in order of name.
+pub fn list_shown_records(store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
     RecordStage::Shown.list_records(store)
+}
+
+/// Returns the head of `ledger` that the node of `store` shows. A scoped leaf has only that of the tags.
+pub fn read_ledger_head(store: &Store, ledger: Ledger) -> Result<Option<LedgerHead>, StoreError> {
+    let record = read_branch_record(store, BranchRecord::get_ledger_name(ledger))?;
+    Ok(record.and_then(|record| record.get_ledger_head()))
+}
+
+/// Returns the tag `name`, if the node of `store` shows it. Its target need not be visible there.
+pub fn find_tag(store: &Store, name: &str) -> Result<Option<Tag>, StoreError> {
+    read_tag_ledger(store)?.find_tag(store, name)
+}
+
+/// Returns the tags that the node of `store` shows, in order of name.
+pub fn list_tags(store: &Store) -> Result<Vec<Tag>, StoreError> {
+    read_tag_ledger(store)?.list_tags(store)
+}
+
+fn read_tag_ledger(store: &Store) -> Result<LedgerHeads, StoreError> {
+    Ok(LedgerHeads {
+        tags: read_ledger_head(store, Ledger::Tags)?,
+        checks: None,
+    })
 }
 
 /// Whether the visible manifest `id` is a landing manifest of the current epoch on the protected
@@ -219,7 +250,13 @@ impl BranchTips {
         stage: RecordStage,
     ) -> Result<(), StoreError> {
         let visible_count = Some(replica.store.get_visible_count());
-        if self.checked_visible_count == visible_count {
+        // The arrival of a ledger page does not change that count.
+        let is_ledger = self
+            .pending
+            .values()
+            .next()
+            .is_some_and(|record| record.get_ledger_head().is_some());
+        if self.checked_visible_count == visible_count && !is_ledger {
             return Ok(());
         }
         if let Some(record) = self.find_visible_record(&replica.store)?.cloned() {
@@ -241,8 +278,8 @@ impl BranchTips {
     fn find_visible_record(&self, store: &Store) -> Result<Option<&BranchRecord>, StoreError> {
         for record in self.pending.values().rev() {
             if record
-                .get_tip()
-                .map_or(Ok(true), |id| store.is_visible(id))?
+                .get_content()
+                .map_or(Ok(true), |content| store.has_closure(content))?
             {
                 return Ok(Some(record));
             }
@@ -263,6 +300,7 @@ mod tests {
             branch: "main".to_owned(),
             position: TipPosition { epoch, index },
             state: BranchState::Tip(Id([7; 32])),
+            policy: Default::default(),
         }
     }
 

@@ -169,6 +169,7 @@ fn run_hub(
             let change = BranchChange {
                 branch: "main".to_owned(),
                 state,
+                policy: Default::default(),
                 ends_adoption: false,
             };
             consensus.propose(leadership, vec![change])?;

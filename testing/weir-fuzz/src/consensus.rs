@@ -135,10 +135,14 @@ fn run_group(mut record_step: impl FnMut(&[u8], &MemoryDisk)) {
                 let change = BranchChange {
                     branch: "main".to_owned(),
                     state: BranchState::Tip(Id([step; 32])),
+                    policy: crate::ledger::create_policy(),
                     ends_adoption: true,
                 };
                 hubs[index]
-                    .propose(leadership, vec![change])
+                    .propose(
+                        leadership,
+                        vec![change, crate::ledger::create_ledger_change()],
+                    )
                     .expect("the hub is the leader");
             }
             for (to, payload) in poll_hub(&mut hubs[index], now) {

@@ -5,6 +5,7 @@
 
 mod consensus;
 mod format;
+mod ledger;
 mod merge;
 mod wire;
 
@@ -66,8 +67,14 @@ pub const ATTRIBUTES: Target = Target {
     check: merge::check_attributes,
     create_seeds: merge::create_attribute_seeds,
 };
+/// Ledger pages, with their tags and check results.
+pub const LEDGER: Target = Target {
+    name: "ledger",
+    check: ledger::check_page,
+    create_seeds: ledger::create_page_seeds,
+};
 /// Every target.
-pub const TARGETS: [Target; 8] = [
+pub const TARGETS: [Target; 9] = [
     MANIFEST,
     RECORD,
     DELTA,
@@ -76,4 +83,5 @@ pub const TARGETS: [Target; 8] = [
     TIP_LOG,
     MERGE_RECORD,
     ATTRIBUTES,
+    LEDGER,
 ];

@@ -13,6 +13,7 @@ use weir_protocol::{
 };
 
 use crate::format::create_records;
+use crate::ledger::{create_ledger_messages, create_policy};
 
 /// `input` is a frame body. An accepted message survives encoding, in a frame whose header has its length.
 pub(crate) fn check_message(input: &[u8]) -> bool {
@@ -120,6 +121,7 @@ pub(crate) fn create_message_seeds() -> Vec<Vec<u8>> {
     messages
         .into_iter()
         .chain(create_branch_messages(id))
+        .chain(create_ledger_messages())
         .chain(create_listing_messages(id))
         .map(|message| message.encode()[FRAME_HEADER_BYTES..].to_vec())
         .collect()
@@ -133,6 +135,7 @@ fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
             index: 300,
         },
         state: BranchState::Tip(id),
+        policy: create_policy(),
     };
     let request = BranchRequest::Land(LandingRequest {
         source: id,

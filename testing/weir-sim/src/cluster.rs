@@ -253,6 +253,7 @@ impl Cluster {
                         hash,
                         access: Access::Write,
                         expiry_time: None,
+                        checks: vec!["unit".into()],
                     }],
                     admin_public_key: ADMIN_KEY.get_public_key(),
                     recorded_position: node

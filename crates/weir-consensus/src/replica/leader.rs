@@ -76,6 +76,7 @@ impl Leader {
                 branch: change.branch,
                 position,
                 state: change.state,
+                policy: change.policy,
             });
         }
         self.last_proposal_index = node.append_command(&Command::SetBranches {

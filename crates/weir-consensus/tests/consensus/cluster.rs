@@ -404,6 +404,7 @@ impl Cluster {
         let change = BranchChange {
             branch: BRANCH.to_owned(),
             state: BranchState::Tip(tip),
+            policy: Default::default(),
             ends_adoption: false,
         };
         self.get_hub(name)

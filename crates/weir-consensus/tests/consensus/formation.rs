@@ -199,6 +199,7 @@ fn test_branch_adopts_its_heads_once_for_each_protection() {
         let leader = cluster.wait_for_leader("ab");
         let consensus = &mut cluster.get_hub(leader).consensus;
         let change = BranchChange {
+            policy: Default::default(),
             branch: branch.to_owned(),
             state,
             ends_adoption,

@@ -38,6 +38,7 @@ impl Catalog for ProtectedMain<'_> {
     fn list_branch_records(&self) -> Result<Vec<BranchRecord>> {
         let position = TipPosition { epoch: 1, index: 1 };
         Ok(vec![BranchRecord {
+            policy: Default::default(),
             branch: "main".into(),
             position,
             state: BranchState::Tip(self.tip),

@@ -39,6 +39,27 @@ pub(super) async fn require_token(
     mut request: Request,
     next: Next,
 ) -> HttpResult {
+    let caller = authenticate_caller(&context, &mut request)?;
+    if !request.method().is_safe() {
+        // A hub that is catching up may lack a revocation, so it gives no final answer about a token.
+        context.check_caught_up()?;
+        caller.check_write_access()?;
+    }
+    Ok(next.run(request).await)
+}
+
+/// As [`require_token`], for a route whose handler decides what the token allows.
+pub(super) async fn require_any_token(
+    State(context): State<Context>,
+    mut request: Request,
+    next: Next,
+) -> HttpResult {
+    authenticate_caller(&context, &mut request)?;
+    context.check_caught_up()?;
+    Ok(next.run(request).await)
+}
+
+fn authenticate_caller(context: &Context, request: &mut Request) -> ApiResult<Caller> {
     let secret = get_credentials(request.headers(), "Bearer")
         .ok_or_else(create_missing_token_error)?
         .to_owned();
@@ -48,13 +69,8 @@ pub(super) async fn require_token(
         secret,
         access: token.access,
     };
-    if !request.method().is_safe() {
-        // A hub that is catching up may lack a revocation, so it gives no final answer about a token.
-        context.check_caught_up()?;
-        caller.check_write_access()?;
-    }
-    request.extensions_mut().insert(caller);
-    Ok(next.run(request).await)
+    request.extensions_mut().insert(caller.clone());
+    Ok(caller)
 }
 
 /// Requires a token as a bearer token or as the password of Basic authentication, which makes a browser prompt.

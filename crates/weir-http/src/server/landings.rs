@@ -25,7 +25,7 @@ use super::request::{NoParameters, Parameters, parse_json};
 use super::response::{HttpResult, create_json_response};
 
 /// How long a request waits for all its landings.
-const LANDING_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const LANDING_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a source that another hub has acknowledged gets to arrive.
 const SOURCE_WAIT_SECONDS: f64 = 5.0;
 /// How many landings of one write are in flight.
@@ -58,12 +58,7 @@ pub(super) async fn post_landing(
         message.as_ref().map_or(0, String::len) as u64,
         MAX_MESSAGE_BYTES,
     )?;
-    context
-        .wait_until_visible(source, Some(SOURCE_WAIT_SECONDS))
-        .await?;
-    context
-        .run_blocking(move |queries| queries.require_visible(source))
-        .await?;
+    wait_for_source(&context, source).await?;
     match request_landing(
         &context,
         LandingRequest {
@@ -118,22 +113,34 @@ async fn request_landing(
     request: LandingRequest,
     timeout: Duration,
 ) -> ApiResult<LandingOutcome> {
-    let hint = "send the same request again, here or at another hub: landings are idempotent";
+    let result = context.hub().land(request, timeout).await;
+    result.map_err(describe_leader_error)
+}
+
+/// Fails unless the manifest `id`, which another hub may have acknowledged, becomes visible here soon.
+pub(super) async fn wait_for_source(context: &Context, id: Id) -> ApiResult<()> {
     context
-        .hub()
-        .land(request, timeout)
+        .wait_until_visible(id, Some(SOURCE_WAIT_SECONDS))
+        .await?;
+    context
+        .run_blocking(move |queries| queries.require_visible(id))
         .await
-        .map_err(|error| match error {
-            NodeError::Timeout { .. } | NodeError::Stopped => ApiError::new(
-                ErrorCode::OutcomeUnknown,
-                format!("the landing was not confirmed: {error}"),
-            )
-            .with_hint(hint),
-            NodeError::Refused(error) if error.code.is_retryable() => {
-                ApiError::new(ErrorCode::Unavailable, error.message).with_hint(hint)
-            }
-            error => error.into(),
-        })
+}
+
+/// Converts the error of a request to the leader.
+pub(super) fn describe_leader_error(error: NodeError) -> ApiError {
+    let hint = "send the same request again, here or at another hub: it is idempotent";
+    match error {
+        NodeError::Timeout { .. } | NodeError::Stopped => ApiError::new(
+            ErrorCode::OutcomeUnknown,
+            format!("the request was not confirmed: {error}"),
+        )
+        .with_hint(hint),
+        NodeError::Refused(error) if error.code.is_retryable() => {
+            ApiError::new(ErrorCode::Unavailable, error.message).with_hint(hint)
+        }
+        error => error.into(),
+    }
 }
 
 /// Requests the landings of acknowledged `manifests`. Returns a record for each open one

@@ -8,6 +8,7 @@ mod content;
 mod context;
 mod events;
 mod landings;
+mod ledgers;
 mod monitoring;
 mod reads;
 mod request;
@@ -79,6 +80,7 @@ fn create_router(context: Context) -> Router {
         .route("/v1/push", post(writes::post_push))
         .route("/v1/landings", post(landings::post_landing))
         .route("/v1/branches", get(landings::list_branches))
+        .route("/v1/tags", get(ledgers::list_tags).post(ledgers::post_tag))
         .route("/v1/revision", get(reads::resolve_revision))
         .route("/v1/timeline", get(reads::list_timeline))
         .route("/v1/leaves", get(reads::list_heads))
@@ -101,6 +103,13 @@ fn create_router(context: Context) -> Router {
             }),
         )
         .route_layer(from_fn_with_state(context.clone(), access::require_token));
+    let check_routes = Router::new()
+        .route("/v1/manifests/{id}/checks", get(ledgers::list_checks))
+        .route("/v1/manifests/{id}/checks/{name}", put(ledgers::put_check))
+        .route_layer(from_fn_with_state(
+            context.clone(),
+            access::require_any_token,
+        ));
     let browser_routes = Router::new()
         .route("/", get(status_page::get_status_page))
         .route_layer(from_fn_with_state(
@@ -108,6 +117,7 @@ fn create_router(context: Context) -> Router {
             access::require_browser_token,
         ));
     token_routes
+        .merge(check_routes)
         .merge(browser_routes)
         .route("/healthz", get(monitoring::get_health))
         .fallback(async |method, uri| create_route_error(ErrorCode::NotFound, &method, &uri))

@@ -2,6 +2,8 @@
 
 mod closing;
 mod first_tip;
+mod ledgers;
 mod outcomes;
 mod pipeline;
+mod policy;
 mod support;

@@ -9,9 +9,10 @@ use weir_format::{
     Record,
 };
 use weir_history::History;
-use weir_landing::{Answer, Host, Job, Leader, Proposal};
+use weir_landing::{Answer, Host, Job, Leader, LedgerTask, Proposal};
 use weir_protocol::{
-    BranchRecord, BranchState, ErrorCode, LandingOutcome, LandingRequest, SyncError, TipPosition,
+    BranchRecord, BranchState, ErrorCode, LandingOutcome, LandingRequest, Policy, SyncError,
+    TipPosition,
 };
 use weir_store::disk::MemoryDisk;
 use weir_store::{Arrival, HeadQuery, Store, StoreOptions, StoreWriter, VerifiedRecords};
@@ -38,7 +39,11 @@ impl Host for TestHost {
         self.jobs.push_back(job);
     }
 
-    fn append_records(&mut self, records: VerifiedRecords) -> Result<(), SyncError> {
+    fn append_records(
+        &mut self,
+        records: VerifiedRecords,
+        pushed_by: Option<Arc<str>>,
+    ) -> Result<(), SyncError> {
         if self.is_disk_full {
             return Err(SyncError::new(
                 ErrorCode::StorageFailure,
@@ -48,7 +53,7 @@ impl Host for TestHost {
         let arrival = Arrival {
             time_seconds: 0,
             sender: "test".into(),
-            pushed_by: None,
+            pushed_by,
         };
         self.writer
             .append(Origin::LOCAL, 0, records, arrival)
@@ -66,9 +71,10 @@ impl Host for TestHost {
             branch: branch.to_owned(),
             position,
             state: proposal.state,
+            policy: proposal.policy,
         };
-        if let Some(tip) = record.get_tip() {
-            assert!(self.writer.store().is_visible(tip).unwrap(), "I10");
+        if let Some(content) = record.get_content() {
+            assert!(self.writer.store().has_closure(content).unwrap(), "I10");
         }
         self.entries.push_back((record, proposal.ends_adoption));
         Some(position)
@@ -103,6 +109,8 @@ pub struct Fixture {
     pub adopting_branches: Vec<String>,
     /// The time of the last commit.
     pub time_microseconds: i64,
+    /// The token that pushes and requests landings.
+    pub token_name: Option<&'static str>,
     term: u64,
     now: Duration,
     last_ticket: u64,
@@ -119,6 +127,7 @@ impl Fixture {
             branch: "main".to_owned(),
             position: TipPosition { epoch: 1, index: 0 },
             state: BranchState::AwaitingFirstTip,
+            policy: Policy::default(),
         };
         let term = LandingTerm { epoch: 1, term: 1 };
         Self {
@@ -143,6 +152,7 @@ impl Fixture {
             records: BTreeMap::from([("main".to_owned(), record)]),
             adopting_branches: Vec::new(),
             time_microseconds: 0,
+            token_name: None,
             term: term.term,
             now: Duration::ZERO,
             last_ticket: 0,
@@ -210,7 +220,10 @@ impl Fixture {
         let id = manifest.id();
         records.push(Record::from_artifact(&Artifact::Manifest(manifest)));
         self.host
-            .append_records(self.store.verify_records(&records).unwrap())
+            .append_records(
+                self.store.verify_records(&records).unwrap(),
+                self.token_name.map(Arc::from),
+            )
             .unwrap();
         self.flush();
         id
@@ -280,7 +293,7 @@ impl Fixture {
             source,
             branch: branch.to_owned(),
             message: None,
-            requested_by: None,
+            requested_by: self.token_name.map(str::to_owned),
         };
         self.leader.land(self.last_ticket, request);
         self.last_ticket
@@ -289,12 +302,38 @@ impl Fixture {
     pub fn set_protection(&mut self, branch: &str, is_protected: bool) -> Option<BranchState> {
         self.last_ticket += 1;
         self.leader
-            .set_protection(self.last_ticket, branch, is_protected);
+            .set_protection(self.last_ticket, branch, is_protected.then(Policy::default));
         self.run_until_idle();
         match &self.host.answers[&self.last_ticket] {
             Ok(Answer::Protection(record)) => record.as_ref().map(|record| record.state),
             answer => panic!("unexpected answer {answer:?}"),
         }
+    }
+
+    /// Protects `branch`, and returns the ticket of the answer.
+    pub fn set_policy(&mut self, branch: &str, tokens: &[&str], checks: &[&str]) -> u64 {
+        let [tokens, checks] =
+            [tokens, checks].map(|names| names.iter().copied().map(String::from).collect());
+        self.last_ticket += 1;
+        self.leader.set_protection(
+            self.last_ticket,
+            branch,
+            Some(Policy::new(tokens, checks).unwrap()),
+        );
+        self.run_until_idle();
+        self.last_ticket
+    }
+
+    pub fn submit_ledger_task(&mut self, task: LedgerTask) -> u64 {
+        self.last_ticket += 1;
+        self.leader.add_ledger_task(self.last_ticket, task);
+        self.last_ticket
+    }
+
+    pub fn run_ledger_task(&mut self, task: LedgerTask) -> Result<Answer, SyncError> {
+        let ticket = self.submit_ledger_task(task);
+        self.drain();
+        self.host.answers[&ticket].clone()
     }
 
     #[track_caller]

@@ -129,6 +129,24 @@ impl Leaf {
         }
     }
 
+    /// Returns the leader's response to a request about tags or checks.
+    pub(crate) fn ask_leader(
+        &self,
+        request: BranchRequest,
+        context: &Context,
+    ) -> ApiResult<BranchResponse> {
+        match self.run_request(Request::Branch(request), context) {
+            Ok(Response::Branch(response)) => Ok(response),
+            Ok(response) => unreachable!("a branch request was answered with {response:?}"),
+            Err(error) if error.code == ErrorCode::Timeout => {
+                let message = format!("a majority of the hubs has not answered yet: {error}");
+                Err(ApiError::new(ErrorCode::OutcomeUnknown, message)
+                    .with_hint("run the same command again"))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
     /// Returns the newest known record of `branch`, or else of every branch.
     pub(crate) fn list_known_records(
         &self,

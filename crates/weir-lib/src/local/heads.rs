@@ -139,6 +139,8 @@ pub(super) fn describe_branches(
             }
         }
         branches.push(ProtectedBranch {
+            allowed_tokens: record.policy.allowed_tokens().to_vec(),
+            required_checks: record.policy.required_checks().to_vec(),
             name: record.branch,
             tip,
             fork_count,

@@ -5,6 +5,7 @@ mod deferred;
 mod heads;
 mod log;
 mod revision;
+mod tags;
 #[cfg(test)]
 mod tests;
 
@@ -18,9 +19,11 @@ use weir_sync::SharedState;
 
 use self::cursor::{decode_cursor, encode_cursor};
 pub use self::log::TimelinePosition;
+pub(crate) use self::tags::strip_branch_prefix;
 use crate::{
     ApiError, ApiResult, BranchList, DeferredPage, DeferredQuery, ErrorCode, FileRecord, FilesPage,
-    HeadsPage, HeadsQuery, LogPage, LogQuery, PageRequest, Queries, Revision, VisibleSummary,
+    HeadsPage, HeadsQuery, LogPage, LogQuery, PageRequest, Queries, Revision, TagList,
+    VisibleSummary,
 };
 
 /// The estimated JSON size of a record, apart from its fields of variable length.
@@ -77,6 +80,20 @@ impl LocalQueries {
     /// Lists the protected branches.
     pub fn list_branches(&self) -> ApiResult<BranchList> {
         heads::describe_branches(&self.store, weir_sync::list_branch_records(&self.store)?)
+    }
+
+    /// Lists the tags.
+    pub fn list_tags(&self) -> ApiResult<TagList> {
+        tags::describe_tags(&self.store)
+    }
+
+    /// Returns the target, which need not be visible, if `revision` means a tag. Any token can push to any branch, so
+    /// only a protected branch takes precedence over a tag.
+    pub fn find_tagged_id(&self, revision: &str) -> ApiResult<Option<Id>> {
+        if revision.parse::<Id>().is_ok() || self.is_protected(revision)? {
+            return Ok(None);
+        }
+        tags::find_target(&self.store, revision)
     }
 
     /// Returns the tree of a visible manifest.

@@ -14,6 +14,18 @@ const CANDIDATE_COUNT: usize = 10;
 
 impl LocalQueries {
     pub(super) fn find_revision(&self, revision: &str) -> ApiResult<Revision> {
+        if let Some(id) = self.find_tagged_id(revision)? {
+            self.require_visible(id)?;
+            return Ok(Revision {
+                id,
+                head_count: None,
+            });
+        }
+        if let Some(branch) = super::strip_branch_prefix(revision)
+            && let Some(head) = self.find_branch_head(branch)?
+        {
+            return Ok(head);
+        }
         if revision.parse::<Id>().is_err()
             && let Some(head) = self.find_branch_head(revision)?
         {
@@ -185,7 +197,7 @@ fn create_unknown_prefix_error(prefix: &str) -> ApiError {
 }
 
 fn create_unknown_revision_error(revision: &str) -> ApiError {
-    ApiError::new(ErrorCode::NotFound, format!("no branch or manifest matches {revision:?}")).with_hint(
+    ApiError::new(ErrorCode::NotFound, format!("no branch, tag or manifest matches {revision:?}")).with_hint(
         format!(
             "run `weir leaves` to list the branches; an id prefix needs {MIN_ID_PREFIX_LENGTH} or more digits"
         ),

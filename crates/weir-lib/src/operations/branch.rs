@@ -246,18 +246,29 @@ pub(super) fn check_branch_name(branch: &str, session: &Session) -> ApiResult<()
     validate_branch(branch)?;
     match session.leaf.queries.find_branch_head(branch)? {
         Some(_) => Ok(()),
+        None if session.leaf.queries.find_tagged_id(branch)?.is_some() => Err(ApiError::new(
+            ErrorCode::AlreadyExists,
+            format!("{branch:?} is the name of a tag"),
+        )
+        .with_hint("choose another name for the branch")),
         None => check_new_name(branch),
     }
 }
 
-fn check_new_name(branch: &str) -> ApiResult<()> {
-    if let Some(credential) = weir_worktree::find_credential(branch) {
+/// Fails if `name`, of a new branch or tag as `noun` says, contains a token or a key.
+pub(super) fn check_name_has_no_credential(noun: &str, name: &str) -> ApiResult<()> {
+    if let Some(credential) = weir_worktree::find_credential(name) {
         return Err(ApiError::new(
             ErrorCode::CredentialsFound,
-            format!("the branch name has {credential}"),
+            format!("the {noun} name has {credential}"),
         )
-        .with_hint("every commit is replicated permanently; choose another name"));
+        .with_hint("it would be replicated permanently; choose another name"));
     }
+    Ok(())
+}
+
+fn check_new_name(branch: &str) -> ApiResult<()> {
+    check_name_has_no_credential("branch", branch)?;
     let reason = if branch == CURRENT_REVISION {
         "as a revision it means a manifest, not a branch"
     } else if split_ancestor_suffix(branch).0 != branch {

@@ -259,6 +259,8 @@ fn add_retry_hint(error: ApiError) -> ApiError {
 /// Returns the error for a landing that the leader refused.
 pub fn build_refusal_error(reason: RefusalReason, message: String) -> ApiError {
     match reason {
+        RefusalReason::Forbidden => ApiError::new(ErrorCode::Forbidden, message).with_hint("`weir branch list` shows the policy, and `weir check list` the results"),
+        RefusalReason::ChecksPending => ApiError::new(ErrorCode::ChecksPending, message).with_hint("the commit is pushed; request its landing again once the checks have run"),
         RefusalReason::UnknownBranch => ApiError::new(ErrorCode::NotFound, message).with_hint("`weir branch list` and `weir heads --open` list the branches; a branch starts with `weir commit --branch NAME --push`"),
         RefusalReason::UnrelatedHistories => ApiError::new(ErrorCode::InvalidState, message).with_hint("if joining them is intended, run `weir merge BRANCH` first"),
         RefusalReason::ClosingManifest => ApiError::new(ErrorCode::InvalidState, message).with_hint("to land the closed work, run `weir checkout HEAD~1` first"),

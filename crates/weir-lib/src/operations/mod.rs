@@ -3,6 +3,7 @@
 pub mod blob;
 pub mod branch;
 pub mod cat;
+pub mod check;
 pub mod checkout;
 pub mod clone;
 pub mod close;
@@ -35,6 +36,7 @@ pub mod show;
 mod staging;
 pub mod status;
 pub mod store;
+pub mod tag;
 mod unlanded;
 pub mod wait;
 pub mod worktree;

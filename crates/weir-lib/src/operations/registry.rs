@@ -31,6 +31,10 @@ macro_rules! register_operations {
 register_operations! {
     blob::PutBlobsRequest,
     branch::ListBranchesRequest,
+    check::ListChecksRequest,
+    check::SetCheckRequest,
+    tag::CreateTagRequest,
+    tag::ListTagsRequest,
     cat::CatRequest,
     checkout::CheckoutRequest,
     clone::PopulateRequest,

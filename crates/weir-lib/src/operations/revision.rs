@@ -6,6 +6,7 @@ use weir_node::Connectivity;
 use super::branch::refresh_branch;
 use crate::context::Context;
 use crate::leaf::Session;
+use crate::local::strip_branch_prefix;
 use crate::text::escape_text;
 use crate::{
     ApiError, ApiResult, ErrorCode, LogQuery, ManifestRecord, PageRequest, Queries, Revision,
@@ -109,7 +110,15 @@ impl Resolver<'_> {
         if let Ok(id) = name.parse() {
             (self.wait_for_id)(id)?;
         } else if self.queries.is_local()
-            && let Err(error) = refresh_branch(name, self.session, self.context)
+            && let Some(id) = self.session.leaf.queries.find_tagged_id(name)?
+        {
+            self.fetch_tag_target(name, id)?;
+        } else if self.queries.is_local()
+            && let Err(error) = refresh_branch(
+                strip_branch_prefix(name).unwrap_or(name),
+                self.session,
+                self.context,
+            )
             && self.session.leaf.queries.resolve_id(name).is_err()
         {
             // `name` is not an id prefix, which would need no hub.
@@ -124,6 +133,20 @@ impl Resolver<'_> {
             ));
         }
         Ok(revision)
+    }
+
+    /// Every leaf has all tags, but a scoped one fetches a target only when it is named.
+    fn fetch_tag_target(&self, name: &str, id: Id) -> ApiResult<()> {
+        let leaf = self.session.leaf;
+        if !leaf.queries.list_open_heads(name)?.is_empty() {
+            self.context.report_notice(&escape_text(&format!(
+                "using the tag {name}; the branch of that name is refs/heads/{name}"
+            )));
+        }
+        if leaf.connectivity != Connectivity::Offline {
+            return leaf.wait_until_visible(id, self.context);
+        }
+        leaf.queries.require_visible(id)
     }
 
     /// Returns the mainline parent of `id`, if it has exactly one.

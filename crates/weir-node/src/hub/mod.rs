@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use weir_format::Id;
-use weir_protocol::{LandingOutcome, LandingRequest};
+use weir_protocol::{BranchRequest, BranchResponse, LandingOutcome, LandingRequest};
 use weir_store::disk::FileDisk;
 use weir_store::{Store, StoreError, StoreOptions, VerifiedRecords};
 use weir_sync::{
@@ -274,14 +274,28 @@ impl HubHandle {
         request: LandingRequest,
         timeout: Duration,
     ) -> Result<LandingOutcome, NodeError> {
-        use weir_protocol::{BranchRequest, BranchResponse};
         match self
-            .driver
-            .run_request(Request::Branch(BranchRequest::Land(request)), timeout)
+            .ask_leader(BranchRequest::Land(request), timeout)
             .await?
         {
-            Response::Branch(BranchResponse::Landing(outcome)) => Ok(outcome),
+            BranchResponse::Landing(outcome) => Ok(outcome),
             response => unreachable!("a landing was answered with {response:?}"),
+        }
+    }
+
+    /// Returns the leader's response to a request that the caller has authorized.
+    pub async fn ask_leader(
+        &self,
+        request: BranchRequest,
+        timeout: Duration,
+    ) -> Result<BranchResponse, NodeError> {
+        match self
+            .driver
+            .run_request(Request::Branch(request), timeout)
+            .await?
+        {
+            Response::Branch(response) => Ok(response),
+            response => unreachable!("a branch request was answered with {response:?}"),
         }
     }
 

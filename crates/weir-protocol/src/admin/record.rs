@@ -6,6 +6,8 @@ use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::limits::MAX_NAME_BYTES;
 use weir_format::{FormatError, Id, Kind, Record};
 
+use crate::codec::{read_names, write_names};
+
 const PREAMBLE: [u8; 3] = *b"WA\x01";
 const SIGNATURE_BYTES: usize = 64;
 
@@ -40,6 +42,9 @@ pub struct Token {
     /// When the token stops working, in seconds since the Unix epoch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expiry_time: Option<u64>,
+    /// The checks whose results the token may record, whatever its `access`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub checks: Vec<String>,
 }
 
 /// Returns the hash under which hubs know the token `secret`.
@@ -165,10 +170,18 @@ impl AdminChange {
                 }
             }
             Self::AddToken(token) => {
-                output.push(if token.access == Access::Read { 2 } else { 3 });
+                output.push(match (token.access, token.checks.is_empty()) {
+                    (Access::Read, true) => 2,
+                    (Access::Write, true) => 3,
+                    (Access::Read, false) => 8,
+                    (Access::Write, false) => 9,
+                });
                 write_bytes(output, token.name.as_bytes());
                 output.extend_from_slice(&token.hash.0);
                 write_varint(output, token.expiry_time.map_or(0, |time| time.max(1)));
+                if !token.checks.is_empty() {
+                    write_names(output, &token.checks);
+                }
             }
             Self::RebuildGroup { min_epoch } => {
                 output.push(7);
@@ -198,15 +211,20 @@ impl AdminChange {
                 name: read_name(reader, "hub name")?,
                 removal: Removal::from_generation(reader.read_varint("generation")?),
             },
-            tag @ (2 | 3) => Self::AddToken(Token {
+            tag @ (2 | 3 | 8 | 9) => Self::AddToken(Token {
                 name: read_name(reader, "token name")?,
                 hash: reader.read_id("token hash")?,
-                access: if tag == 2 {
+                access: if matches!(tag, 2 | 8) {
                     Access::Read
                 } else {
                     Access::Write
                 },
                 expiry_time: Some(reader.read_varint("expiry time")?).filter(|&time| time != 0),
+                checks: if matches!(tag, 8 | 9) {
+                    read_names(reader, "check name")?
+                } else {
+                    Vec::new()
+                },
             }),
             4 => Self::RevokeToken {
                 hash: reader.read_id("token hash")?,

@@ -37,6 +37,16 @@ pub(crate) fn read_name(reader: &mut Reader<'_>, field: &'static str) -> ReadRes
     reader.read_text(field, MAX_NAME_BYTES).map(str::to_owned)
 }
 
+pub(crate) fn write_names(output: &mut Vec<u8>, names: &[String]) {
+    write_list(output, names, |output, name| {
+        write_bytes(output, name.as_bytes())
+    });
+}
+
+pub(crate) fn read_names(reader: &mut Reader<'_>, field: &'static str) -> ReadResult<Vec<String>> {
+    read_list(reader, |reader| read_name(reader, field))
+}
+
 pub(crate) fn read_request_id(reader: &mut Reader<'_>) -> ReadResult<u64> {
     reader.read_varint("request id")
 }
@@ -91,6 +101,24 @@ pub(crate) fn read_error(reader: &mut Reader<'_>) -> ReadResult<SyncError> {
         code,
         reader.read_text("error message", MAX_ERROR_BYTES)?,
     ))
+}
+
+pub(crate) fn write_option<T>(
+    output: &mut Vec<u8>,
+    item: Option<T>,
+    write_item: impl Fn(T, &mut Vec<u8>),
+) {
+    output.push(item.is_some().into());
+    if let Some(item) = item {
+        write_item(item, output);
+    }
+}
+
+pub(crate) fn read_option<T>(
+    reader: &mut Reader<'_>,
+    read_item: impl Fn(&mut Reader<'_>) -> ReadResult<T>,
+) -> ReadResult<Option<T>> {
+    read_flag(reader)?.then(|| read_item(reader)).transpose()
 }
 
 pub(crate) fn write_list<T>(

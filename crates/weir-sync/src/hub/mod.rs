@@ -203,7 +203,12 @@ impl Hub {
             Message::HubRecords(records) if connection.role == Role::UnknownHub => {
                 self.handle_hub_records(id, &records)
             }
-            Message::Branch(message) => self.branches.handle_branch_message(replica, id, message),
+            Message::Branch(message) => self.branches.handle_branch_message(
+                replica,
+                &self.administration.membership,
+                id,
+                message,
+            ),
             message if is_peer => self.handle_peer_message(id, message),
             Message::Pull { request_id } => {
                 let vector = replica.storage.staged.clone();

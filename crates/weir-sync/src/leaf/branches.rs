@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, BranchResponse, LandingOutcome};
+use weir_format::Ledger;
+use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, BranchResponse};
 use weir_store::{Store, StoreError};
 
+use super::tag_pages::TagPageFetcher;
 use crate::replica::{Replica, compute_backoff};
 use crate::tips::{RecordStage, TipTable};
 use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
@@ -25,6 +27,7 @@ const HUB_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 /// Sends [`BranchRequest`]s to the current hub, and shows the tips that hubs announce.
 pub(super) struct BranchClient {
     tips: TipTable,
+    tag_pages: TagPageFetcher,
     /// For each connection, the newest record of each branch that its hub has sent.
     announced: BTreeMap<ConnectionId, BTreeMap<String, BranchRecord>>,
     requests: BTreeMap<u64, HubRequest>,
@@ -54,6 +57,7 @@ impl BranchClient {
     pub(super) fn load(store: &Store) -> Result<Self, StoreError> {
         Ok(Self {
             tips: TipTable::load(store, RecordStage::Shown)?,
+            tag_pages: TagPageFetcher::default(),
             announced: BTreeMap::new(),
             requests: BTreeMap::new(),
             waiters: BTreeMap::new(),
@@ -139,8 +143,9 @@ impl BranchClient {
         self.announced.remove(&connection);
     }
 
-    /// Sends every request again, to the next hub. Both kinds of request are idempotent.
+    /// Sends every request again, to the next hub. Each kind of request is idempotent.
     pub(super) fn reset_hub(&mut self) {
+        self.tag_pages.reset_hub();
         self.hub_search_end_time = Time::ZERO;
         for request in self.requests.values_mut() {
             request.delivery = Delivery::Unsent {
@@ -164,29 +169,26 @@ impl BranchClient {
         is_followed: impl Fn(&str) -> bool,
     ) {
         match message {
-            BranchMessage::Records(records) => self.add_records(connection, &records),
+            BranchMessage::Records(records) => self.add_records(replica, connection, &records),
+            BranchMessage::Pages(records) => {
+                self.tag_pages.handle_pages(replica, connection, records)
+            }
             BranchMessage::Response {
                 request_id: wire_id,
                 response,
             } => {
-                let mut awaited = Vec::new();
-                match &response {
-                    BranchResponse::Landing(
-                        LandingOutcome::Landed { record, .. }
-                        | LandingOutcome::Conflicted { record, .. },
-                    ) => {
-                        self.add_records(connection, std::slice::from_ref(record));
+                self.add_records(replica, connection, response.list_records());
+                let mut awaited = match &response {
+                    BranchResponse::Landing(_) => Vec::new(),
+                    _ => response.list_records().to_vec(),
+                };
+                awaited.retain(|record| match record.get_ledger_head() {
+                    Some(_) => is_stored(replica, record),
+                    None => {
+                        is_followed(&record.branch)
+                            || self.tips.get_durable(&record.branch).is_some()
                     }
-                    BranchResponse::Landing(LandingOutcome::Refused { .. }) => {}
-                    BranchResponse::ConfirmedTips(records) => {
-                        self.add_records(connection, records);
-                        awaited.clone_from(records);
-                        awaited.retain(|record| {
-                            is_followed(&record.branch)
-                                || self.tips.get_durable(&record.branch).is_some()
-                        });
-                    }
-                }
+                });
                 if let Some(request_id) = self.find_request_id(wire_id) {
                     self.requests.remove(&request_id);
                     self.reply_when_shown(request_id, awaited, Response::Branch(response));
@@ -200,7 +202,9 @@ impl BranchClient {
                     self.handle_rejection(replica, request_id, error);
                 }
             }
-            BranchMessage::Request { .. } => replica.refuse_message(connection),
+            BranchMessage::Request { .. } | BranchMessage::FetchPages { .. } => {
+                replica.refuse_message(connection)
+            }
         }
     }
 
@@ -209,9 +213,14 @@ impl BranchClient {
         Some(request_id)
     }
 
-    fn add_records(&mut self, connection: ConnectionId, records: &[BranchRecord]) {
+    fn add_records(
+        &mut self,
+        replica: &Replica,
+        connection: ConnectionId,
+        records: &[BranchRecord],
+    ) {
         let announced = self.announced.entry(connection).or_default();
-        for record in records {
+        for record in records.iter().filter(|record| is_stored(replica, record)) {
             if announced
                 .get(&record.branch)
                 .is_none_or(|previous| previous.position < record.position)
@@ -231,7 +240,7 @@ impl BranchClient {
             .requests
             .get_mut(&request_id)
             .expect("the request is pending");
-        if error.code.is_retryable() && matches!(pending.request, BranchRequest::Land(_)) {
+        if error.code.is_retryable() && pending.request.is_retried() {
             let delay =
                 compute_backoff(MIN_RETRY_DELAY, pending.attempt_count - 1, MAX_RETRY_DELAY);
             pending.delivery = Delivery::Unsent {
@@ -245,6 +254,9 @@ impl BranchClient {
 
     /// Sends the requests that are due to the hub of `connection`.
     pub(super) fn send_requests(&mut self, replica: &mut Replica, connection: ConnectionId) {
+        if replica.is_scoped() {
+            self.tag_pages.send_request(replica, connection, &self.tips);
+        }
         for pending in self.requests.values_mut() {
             let Delivery::Unsent { due_time } = pending.delivery else {
                 continue;
@@ -321,4 +333,9 @@ impl BranchClient {
             }
         }
     }
+}
+
+/// Whether the leaf stores such a record. Only the leader reads check results, and only a full leaf can be a backup.
+fn is_stored(replica: &Replica, record: &BranchRecord) -> bool {
+    !replica.is_scoped() || record.branch != BranchRecord::get_ledger_name(Ledger::Checks)
 }

@@ -13,6 +13,7 @@ mod outbox_damage;
 mod pulls;
 mod relay;
 mod scope;
+mod tag_pages;
 
 use std::time::Duration;
 
@@ -272,12 +273,13 @@ impl Leaf {
                 self.branches.reply_when_newest_shown(request_id, &branch)
             }
             (Request::ListBranchRecords { branch }, _) => {
-                let records = match branch {
+                let mut records = match branch {
                     Some(branch) => {
                         Vec::from_iter(self.branches.tips().get_newest(&branch).cloned())
                     }
                     None => self.branches.tips().list_newest(),
                 };
+                records.retain(|record| record.get_ledger_head().is_none());
                 self.replica
                     .reply(request_id, Ok(Response::BranchRecords(records)));
             }
@@ -363,7 +365,10 @@ impl Leaf {
                         let followed = self
                             .branches
                             .list_announced(connection)
-                            .filter(|record| scope.is_followed(&record.branch))
+                            .filter(|record| {
+                                record.get_ledger_head().is_some()
+                                    || scope.is_followed(&record.branch)
+                            })
                             .cloned()
                             .collect();
                         self.branches

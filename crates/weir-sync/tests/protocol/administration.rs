@@ -15,6 +15,7 @@ fn make_token(secret: &str, expiry_time: Option<u64>) -> AdminChange {
         hash: hash_token(secret),
         access: Access::Write,
         expiry_time,
+        checks: Vec::new(),
     })
 }
 

@@ -17,7 +17,9 @@ mod token;
 use clap::Subcommand;
 use weir_lib::ApiResult;
 
-pub(crate) use self::protection::{ProtectionArguments, set_protection};
+pub(crate) use self::protection::{
+    PolicyArguments, ProtectionArguments, format_policy, protect_branch, set_protection,
+};
 use crate::context::Context;
 
 /// The administration commands. They run in the calling process.

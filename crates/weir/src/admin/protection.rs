@@ -6,7 +6,7 @@ use weir_format::{FormatError, validate_branch};
 use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::NodeError;
-use weir_protocol::{BranchRequest, BranchResponse};
+use weir_protocol::{BranchRequest, BranchResponse, LandingOutcome, Policy};
 
 use super::consensus::ask_leader;
 use super::directory::{ClusterDirectory, DirectoryOption};
@@ -22,22 +22,54 @@ pub(crate) struct ProtectionArguments {
     directory: DirectoryOption,
 }
 
+#[derive(Debug, Args)]
+pub(crate) struct PolicyArguments {
+    #[command(flatten)]
+    protection: ProtectionArguments,
+    /// Let only tokens with a matching name land; may be repeated [default: every write token]
+    #[arg(long = "allow-token", value_name = "GLOB")]
+    allowed_tokens: Vec<String>,
+    /// Land only commits on which this check has passed; may be repeated
+    #[arg(long = "require-check", value_name = "NAME")]
+    required_checks: Vec<String>,
+}
+
 fn parse_branch(text: &str) -> Result<String, FormatError> {
     validate_branch(text)?;
     Ok(text.to_owned())
 }
 
-/// Protects a branch or ends its protection, and returns once that has committed.
+/// Runs `branch protect`.
+pub(crate) fn protect_branch(arguments: PolicyArguments, context: &Context) -> ApiResult<()> {
+    let policy = Policy::new(arguments.allowed_tokens, arguments.required_checks)?;
+    set_protection(&arguments.protection, Some(policy), context)
+}
+
+/// Describes a policy as the end of a line. The result is empty for a policy that allows everything.
+pub(crate) fn format_policy(allowed_tokens: &[String], required_checks: &[String]) -> String {
+    let mut text = String::new();
+    for (label, names) in [
+        ("allowed tokens", allowed_tokens),
+        ("required checks", required_checks),
+    ] {
+        if !names.is_empty() {
+            text += &format!("; {label}: {}", escape_text(&names.join(", ")));
+        }
+    }
+    text
+}
+
+/// Protects a branch under `policy` or, without one, ends its protection. Returns once that has committed.
 pub(crate) fn set_protection(
     arguments: &ProtectionArguments,
-    is_protected: bool,
+    policy: Option<Policy>,
     context: &Context,
 ) -> ApiResult<()> {
     let name = arguments.name.clone();
     let cluster = ClusterDirectory::open(&arguments.directory.resolve(context))?;
     let request = BranchRequest::SetProtection {
         branch: name.clone(),
-        is_protected,
+        policy: policy.clone(),
     };
     // Only one hub gets the request: a delayed copy could undo a later command.
     let status = ClusterStatus::collect(&cluster)?;
@@ -49,6 +81,9 @@ pub(crate) fn set_protection(
         context.get_timeout(),
     ) {
         Ok(BranchResponse::ConfirmedTips(records)) => records,
+        Ok(BranchResponse::Landing(LandingOutcome::Refused { message, .. })) => {
+            return Err(ApiError::new(ErrorCode::AlreadyExists, message));
+        }
         Ok(response) => {
             let message = format!("{} answered with {response:?}", hub.name);
             return Err(ApiError::new(ErrorCode::Incompatible, message));
@@ -66,14 +101,24 @@ pub(crate) fn set_protection(
         .iter()
         .find(|record| record.branch == name)
         .and_then(|record| record.get_tip());
+    let is_protected = policy.is_some();
+    let policy = policy.unwrap_or_default();
+    let (allowed_tokens, required_checks) = (policy.allowed_tokens(), policy.required_checks());
     context.print_result(
-        &json!({ "name": name, "protected": is_protected, "tip": tip }),
+        &json!({
+            "name": name,
+            "protected": is_protected,
+            "tip": tip,
+            "allowed_tokens": allowed_tokens,
+            "required_checks": required_checks,
+        }),
         || {
             let name = escape_text(&name);
+            let policy = format_policy(allowed_tokens, required_checks);
             match tip {
                 _ if !is_protected => format!("{name} is not protected"),
-                Some(tip) => format!("{name} is protected, at {tip}"),
-                None => format!("{name} is protected, and has no tip yet"),
+                Some(tip) => format!("{name} is protected, at {tip}{policy}"),
+                None => format!("{name} is protected, and has no tip yet{policy}"),
             }
         },
     )

@@ -7,7 +7,8 @@ use clap::{Args, Subcommand};
 use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
-use weir_format::limits::MAX_NAME_BYTES;
+use weir_format::limits::{MAX_NAME_BYTES, MAX_TOKEN_CHECK_COUNT};
+use weir_format::{FormatError, validate_check_name};
 use weir_lib::secrets::check_secret_path;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
@@ -46,6 +47,9 @@ pub(crate) struct CreateArguments {
     /// Allow clones and queries, but no pushes
     #[arg(long)]
     read_only: bool,
+    /// Allow recording the results of this check, also with --read-only; may be repeated
+    #[arg(long = "check", value_name = "NAME", value_parser = parse_check_name)]
+    checks: Vec<String>,
     /// Expire after this time, such as 90m, 12h or 30d [default: never]
     #[arg(long, value_name = "DURATION", value_parser = parse_lifetime)]
     expires_in: Option<Duration>,
@@ -68,6 +72,7 @@ struct TokenReport {
     access: Access,
     state: TokenState,
     expiry_time: Option<String>,
+    checks: Vec<String>,
 }
 
 impl TokenReport {
@@ -88,6 +93,7 @@ impl TokenReport {
         Self {
             name: token.name.clone(),
             access: token.access,
+            checks: token.checks.clone(),
             state,
             expiry_time,
         }
@@ -102,6 +108,11 @@ fn parse_token_name(text: &str) -> Result<String, String> {
     is_valid.then(|| text.to_owned()).ok_or(format!(
         "expected 1 to {MAX_NAME_BYTES} bytes, without spaces or slashes"
     ))
+}
+
+fn parse_check_name(text: &str) -> Result<String, FormatError> {
+    validate_check_name(text)?;
+    Ok(text.to_owned())
 }
 
 fn parse_lifetime(text: &str) -> Result<Duration, String> {
@@ -127,6 +138,11 @@ pub(super) fn run_token_command(command: TokenCommand, context: &Context) -> Api
 }
 
 fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> {
+    FormatError::check_limit(
+        "check count",
+        arguments.checks.len() as u64,
+        MAX_TOKEN_CHECK_COUNT,
+    )?;
     let cluster = ClusterDirectory::open_locked(&arguments.directory.resolve(context), context)?;
     let output_path = arguments.output.map(|path| context.resolve_path(&path));
     if let Some(path) = &output_path
@@ -155,7 +171,8 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
     let expiry_time = arguments
         .expires_in
         .map(|lifetime| get_unix_time() + lifetime.as_secs());
-    let (token, secret) = generate_token(&arguments.name, access, expiry_time);
+    let (mut token, secret) = generate_token(&arguments.name, access, expiry_time);
+    token.checks = arguments.checks;
     let hubs = cluster.list_members(&membership);
     // The secret is saved first: an unwritable path must not leave an active token that nobody has.
     if let Some(path) = &output_path {
@@ -196,8 +213,13 @@ fn list_tokens(path: &Path, context: &Context) -> ApiResult<()> {
         let format_line = |report: &TokenReport| {
             let (state, access) = (format_variant(report.state), format_variant(report.access));
             let expiry_time = report.expiry_time.as_deref().unwrap_or("no expiry");
+            let checks = if report.checks.is_empty() {
+                String::new()
+            } else {
+                format!("  checks: {}", escape_text(&report.checks.join(", ")))
+            };
             format!(
-                "{state:7}  {access:5}  {expiry_time:20}  {}\n",
+                "{state:7}  {access:5}  {expiry_time:20}  {}{checks}\n",
                 escape_text(&report.name)
             )
         };

@@ -5,16 +5,16 @@ use weir_lib::operations::branch::ListBranchesRequest;
 use weir_lib::text::{escape_text, format_count};
 use weir_lib::{ApiResult, ProtectedBranch};
 
-use crate::admin::ProtectionArguments;
+use crate::admin::{PolicyArguments, ProtectionArguments, format_policy};
 use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum BranchCommand {
-    /// List the protected branches, with their tips
+    /// List the protected branches, with their tips and policies
     List,
-    /// Give a branch one tip that only landings move; its open heads are landed
-    Protect(ProtectionArguments),
+    /// Give a branch one tip that only landings move, and replace its policy; its open heads are landed
+    Protect(PolicyArguments),
     /// Let a branch's name mean its newest head again
     Unprotect(ProtectionArguments),
 }
@@ -31,8 +31,9 @@ fn format_branch(branch: &ProtectedBranch) -> String {
         .tip
         .map_or_else(|| "(no tip yet)".to_owned(), |id| id.to_string());
     format!(
-        "{tip}  {}  {}\n",
+        "{tip}  {}  {}{}\n",
         escape_text(&branch.name),
-        format_count(branch.fork_count, "fork")
+        format_count(branch.fork_count, "fork"),
+        format_policy(&branch.allowed_tokens, &branch.required_checks)
     )
 }

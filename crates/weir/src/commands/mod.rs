@@ -4,6 +4,7 @@
 mod blob;
 mod branch;
 mod cat;
+mod check;
 mod checkout;
 pub(crate) mod clone;
 mod close;
@@ -28,6 +29,7 @@ mod revert;
 mod scope;
 mod show;
 mod status;
+mod tag;
 pub(crate) mod verify;
 mod wait;
 mod worktree;
@@ -37,7 +39,7 @@ use weir_lib::ApiResult;
 use weir_lib::location::Location;
 
 use self::branch::BranchCommand;
-use crate::admin::set_protection;
+use crate::admin::{protect_branch, set_protection};
 use crate::client::LeafClient;
 use crate::context::Context;
 
@@ -81,6 +83,11 @@ pub(crate) enum LeafCommand {
     /// Operate on protected branches
     #[command(subcommand)]
     Branch(branch::BranchCommand),
+    /// Give a revision a name that never moves, or list the tags
+    Tag(tag::TagArguments),
+    /// Record or list the results of checks, which a protected branch may require
+    #[command(subcommand)]
+    Check(check::CheckCommand),
     /// List a revision's files
     Files(files::FilesArguments),
     /// Print a file of a revision
@@ -111,16 +118,14 @@ pub(crate) enum LeafCommand {
 /// status.
 pub(crate) fn run_leaf_command(command: LeafCommand, context: &Context) -> ApiResult<u8> {
     // These two are administration, and need no leaf.
-    if let LeafCommand::Branch(
-        command @ (BranchCommand::Protect(arguments) | BranchCommand::Unprotect(arguments)),
-    ) = &command
-    {
-        set_protection(
-            arguments,
-            matches!(command, BranchCommand::Protect(_)),
-            context,
-        )?;
-        return Ok(0);
+    match command {
+        LeafCommand::Branch(BranchCommand::Protect(arguments)) => {
+            return protect_branch(arguments, context).map(|()| 0);
+        }
+        LeafCommand::Branch(BranchCommand::Unprotect(arguments)) => {
+            return set_protection(&arguments, None, context).map(|()| 0);
+        }
+        _ => {}
     }
     let location = Location::find(&context.environment.working_directory)?;
     let client = LeafClient::new(&location, context)?;
@@ -151,6 +156,8 @@ fn dispatch_command(command: LeafCommand, client: &LeafClient, context: &Context
         LeafCommand::Log(arguments) => log::run_log(arguments, client, context),
         LeafCommand::Show(arguments) => show::run_show(arguments, client, context),
         LeafCommand::Branch(_) => branch::run_list(client, context),
+        LeafCommand::Tag(arguments) => tag::run_tag(arguments, client, context),
+        LeafCommand::Check(command) => check::run_check(command, client, context),
         LeafCommand::Heads(arguments) => heads::run_heads(arguments, client, context),
         LeafCommand::Files(arguments) => files::run_files(arguments, client, context),
         LeafCommand::Cat(arguments) => cat::run_cat(arguments, client, context),

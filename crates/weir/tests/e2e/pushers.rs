@@ -4,23 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::support::{Agent, Cluster, CommandExt, build_command, get_string, wait_until};
-
-fn clone_with_token(cluster: &Cluster, token_name: &str) -> Agent {
-    let config_path = cluster.get_directory().join(format!("{token_name}.toml"));
-    build_command(["token", "create", token_name, "--directory"])
-        .arg(cluster.get_directory())
-        .arg("--output")
-        .arg(&config_path)
-        .run()
-        .expect_success();
-    let agent = Agent::new(cluster.get_root().join(token_name), "same-author");
-    build_command(["clone"])
-        .args([&config_path, &agent.directory])
-        .run()
-        .expect_success();
-    agent
-}
+use crate::support::{Agent, Cluster, get_string, wait_until};
 
 fn wait_for_pusher(agent: &Agent, id: &str, options: &[&str]) -> Value {
     let mut record = Value::Null;
@@ -38,7 +22,8 @@ fn every_replica_names_the_token_of_each_push_and_concurrent_landing() {
     let reader = cluster.clone_agent("reader", &[]);
     reader.write_file("file", "base");
     reader.commit_and_push("Start");
-    let agents = ["first", "second", "third"].map(|name| (name, clone_with_token(&cluster, name)));
+    let agents =
+        ["first", "second", "third"].map(|name| (name, cluster.clone_with_token(name, &[])));
     let mut expected_pushers = Vec::new();
     for (name, agent) in &agents {
         agent.run_json(&["checkout", "--new-branch", name]);

@@ -447,7 +447,7 @@ fn administrator_alone_protects_and_unprotects_a_branch() {
         client
             .ask_leader(BranchRequest::SetProtection {
                 branch: "release".to_owned(),
-                is_protected: true,
+                policy: Some(Default::default()),
             })
             .await
     });

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_consensus::Consensus;
-use weir_protocol::{BranchRequest, BranchResponse, OrderingMessage};
+use weir_protocol::{BranchRequest, BranchResponse, OrderingMessage, Tag};
 
 use super::mesh::{Mesh, Route};
 use super::replies::Caller;
@@ -39,6 +39,9 @@ impl PendingRequest {
         match &self.request {
             BranchRequest::Land(request) => {
                 REQUEST_BYTES + request.message.as_ref().map_or(0, String::len)
+            }
+            BranchRequest::CreateTags(tags) => {
+                REQUEST_BYTES + tags.iter().map(Tag::get_max_bytes).sum::<usize>()
             }
             _ => REQUEST_BYTES,
         }

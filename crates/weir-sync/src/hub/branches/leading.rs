@@ -4,21 +4,19 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use weir_consensus::{BranchChange, Consensus, Leadership, NotLeader};
-use weir_format::{Artifact, Id, LandingTerm, Lane, VersionVector};
+use weir_consensus::{Consensus, Leadership, NotLeader};
+use weir_format::{Id, LandingTerm, Ledger, VersionVector};
 use weir_history::History;
-use weir_landing::{Answer, Leader, Proposal};
+use weir_landing::{Answer, Leader, LedgerTask};
 use weir_protocol::{
     BranchRecord, BranchRequest, BranchResponse, LandingOutcome, LandingRequest, OrderingMessage,
-    RefusalReason, TipPosition,
+    RefusalReason,
 };
-use weir_store::VerifiedRecords;
 
-use super::BranchJobOutput;
 use super::catch_up::CatchUp;
+use super::landing_host::LandingHost;
 use super::mesh::Mesh;
 use super::sources::{Continuation, SourceQuorum};
-use crate::job::Output;
 use crate::replica::Replica;
 use crate::{ErrorCode, SyncError};
 
@@ -57,9 +55,12 @@ impl Origin {
     }
 }
 
+/// The source, the branch and the token of a landing. A policy may give each token another answer.
+type LandingKey = (Id, String, Option<String>);
+
 /// A landing with all the concurrent requests for it. Retries of a slow merge thus share one.
 struct PendingLanding {
-    /// The first request, or `None` for a change of protection.
+    /// The first request, or `None` for a change of protection or a request to a ledger.
     request: Option<LandingRequest>,
     origins: Vec<Origin>,
     /// How many of `origins` arrived before the landing's last [`CatchUp`] began.
@@ -69,8 +70,8 @@ struct PendingLanding {
 /// An answer that needs proof that this hub still leads.
 struct PendingRead {
     origin: Origin,
-    /// An outcome that commits no entry. Without one, the answer is the committed records.
-    outcome: Option<LandingOutcome>,
+    /// An answer that may have committed no entry. Without one, the response is the committed records.
+    answer: Option<Answer>,
 }
 
 pub(super) struct Leading {
@@ -82,10 +83,7 @@ pub(super) struct Leading {
     catch_up: CatchUp,
     /// By ticket.
     landings: BTreeMap<u64, PendingLanding>,
-    /// The ticket of each source and branch.
-    tickets: BTreeMap<(Id, String), u64>,
-    /// The token of the first request for each source and branch.
-    requesters: BTreeMap<(Id, String), Arc<str>>,
+    tickets: BTreeMap<LandingKey, u64>,
     /// The tickets that have been answered since the last poll.
     answers: Vec<(u64, Result<Answer, SyncError>)>,
     unstarted_reads: Vec<PendingRead>,
@@ -117,7 +115,6 @@ impl Leading {
             catch_up: CatchUp::default(),
             landings: BTreeMap::new(),
             tickets: BTreeMap::new(),
-            requesters: BTreeMap::new(),
             answers: Vec::new(),
             unstarted_reads: Vec::new(),
             reads: BTreeMap::new(),
@@ -134,20 +131,21 @@ impl Leading {
         match request {
             BranchRequest::ConfirmTips => self.unstarted_reads.push(PendingRead {
                 origin,
-                outcome: None,
+                answer: None,
             }),
-            BranchRequest::SetProtection {
-                branch,
-                is_protected,
-            } => {
-                let ticket = replica.allocate_number();
-                let landing = PendingLanding {
-                    request: None,
-                    origins: vec![origin],
-                    caught_up_origin_count: 0,
-                };
-                self.landings.insert(ticket, landing);
-                self.leader.set_protection(ticket, &branch, is_protected);
+            BranchRequest::SetProtection { branch, policy } => {
+                let ticket = self.add_ticket(replica, origin);
+                self.leader.set_protection(ticket, &branch, policy);
+            }
+            BranchRequest::CreateTags(tags) => {
+                let ids = tags.iter().map(|tag| tag.target).collect();
+                self.add_ledger_task(replica, origin, ids, LedgerTask::CreateTags(tags));
+            }
+            BranchRequest::SetCheck(id, result) => {
+                self.add_ledger_task(replica, origin, vec![id], LedgerTask::SetCheck(id, result))
+            }
+            BranchRequest::ListChecks(id) => {
+                self.add_ledger_task(replica, origin, Vec::new(), LedgerTask::ListChecks(id))
             }
             BranchRequest::Land(request) => {
                 let (hub, source) = (origin.hub.clone(), request.source);
@@ -218,6 +216,7 @@ impl Leading {
         for (ticket, result) in self.quorum.poll(replica, consensus, mesh) {
             match result {
                 Ok(Continuation::Land(request)) => self.leader.land(ticket, request),
+                Ok(Continuation::Record(task)) => self.leader.add_ledger_task(ticket, task),
                 Ok(Continuation::Answer(outcome)) => {
                     self.answers.push((ticket, Ok(Answer::Landing(outcome))))
                 }
@@ -248,14 +247,23 @@ impl Leading {
         read_id: u64,
         result: Result<(), NotLeader>,
     ) {
-        for PendingRead { origin, outcome } in self.reads.remove(&read_id).unwrap_or_default() {
+        for PendingRead { origin, answer } in self.reads.remove(&read_id).unwrap_or_default() {
             if result.is_err() {
                 origin.redirect(replica, mesh);
                 continue;
             }
-            let response = match outcome {
-                Some(outcome) => BranchResponse::Landing(outcome),
-                None => BranchResponse::ConfirmedTips(consensus.list_records()),
+            let response = match answer {
+                Some(Answer::Landing(outcome)) => BranchResponse::Landing(outcome),
+                Some(Answer::Tags(outcomes)) => BranchResponse::Tags {
+                    outcomes,
+                    record: consensus
+                        .get_record(BranchRecord::get_ledger_name(Ledger::Tags))
+                        .cloned(),
+                },
+                Some(Answer::Checks(results)) => BranchResponse::Checks(results),
+                Some(Answer::Protection(_)) | None => {
+                    BranchResponse::ConfirmedTips(consensus.list_records())
+                }
             };
             origin.answer(replica, mesh, Ok(response));
         }
@@ -280,9 +288,41 @@ impl Leading {
         }
     }
 
+    fn add_ticket(&mut self, replica: &mut Replica, origin: Origin) -> u64 {
+        let ticket = replica.allocate_number();
+        let landing = PendingLanding {
+            request: None,
+            origins: vec![origin],
+            caught_up_origin_count: 0,
+        };
+        self.landings.insert(ticket, landing);
+        ticket
+    }
+
+    /// Queues `task` once a majority of the voters shows the manifests `ids`.
+    fn add_ledger_task(
+        &mut self,
+        replica: &mut Replica,
+        origin: Origin,
+        ids: Vec<Id>,
+        task: LedgerTask,
+    ) {
+        let ticket = self.add_ticket(replica, origin);
+        if ids.is_empty() {
+            self.leader.add_ledger_task(ticket, task);
+        } else {
+            self.quorum
+                .add_request(replica.now, ticket, &ids, Continuation::Record(task));
+        }
+    }
+
     fn add_landing(&mut self, replica: &mut Replica, origin: Origin, request: LandingRequest) {
-        let key = (request.source, request.branch.clone());
-        let ticket = match self.tickets.entry(key.clone()) {
+        let key = (
+            request.source,
+            request.branch.clone(),
+            request.requested_by.clone(),
+        );
+        let ticket = match self.tickets.entry(key) {
             Entry::Occupied(entry) => {
                 let landing = self
                     .landings
@@ -292,9 +332,6 @@ impl Leading {
             }
             Entry::Vacant(entry) => *entry.insert(replica.allocate_number()),
         };
-        if let Some(token_name) = request.requested_by.as_deref() {
-            self.requesters.insert(key, token_name.into());
-        }
         self.landings.insert(
             ticket,
             PendingLanding {
@@ -311,10 +348,10 @@ impl Leading {
             self.answers
                 .push((ticket, Err(SyncError::new(ErrorCode::Overloaded, message))));
         } else {
-            self.quorum.add_landing(
+            self.quorum.add_request(
                 replica.now,
                 ticket,
-                request.source,
+                &[request.source],
                 Continuation::Land(request),
             );
         }
@@ -335,9 +372,8 @@ impl Leading {
                 self.catch_up.add_ticket(ticket);
                 replica.wake_at(replica.now);
             } else if let Some(request) = landing.request {
-                let key = (request.source, request.branch);
+                let key = (request.source, request.branch, request.requested_by);
                 self.tickets.remove(&key);
-                self.requesters.remove(&key);
             }
             for origin in origins {
                 match &mut result {
@@ -356,13 +392,9 @@ impl Leading {
                         origin.answer(replica, mesh, Ok(BranchResponse::Landing(outcome)));
                     }
                     // A deposed leader would report a conflict with a tip that has been superseded.
-                    Ok(Answer::Landing(outcome)) => self.unstarted_reads.push(PendingRead {
+                    Ok(answer) => self.unstarted_reads.push(PendingRead {
                         origin,
-                        outcome: Some(outcome.clone()),
-                    }),
-                    Ok(Answer::Protection(_)) => self.unstarted_reads.push(PendingRead {
-                        origin,
-                        outcome: None,
+                        answer: Some(answer.clone()),
                     }),
                 }
             }
@@ -381,7 +413,6 @@ impl Leading {
             leadership: self.leadership,
             answers: &mut self.answers,
             quorum: &mut self.quorum,
-            requesters: &self.requesters,
         };
         (&mut self.leader, host)
     }
@@ -395,100 +426,4 @@ fn is_unknown_branch(result: &Result<Answer, SyncError>) -> bool {
             ..
         }))
     )
-}
-
-struct LandingHost<'a> {
-    replica: &'a mut Replica,
-    consensus: &'a mut Consensus,
-    leadership: Leadership,
-    number: u64,
-    quorum: &'a mut SourceQuorum,
-    requesters: &'a BTreeMap<(Id, String), Arc<str>>,
-    answers: &'a mut Vec<(u64, Result<Answer, SyncError>)>,
-}
-
-impl LandingHost<'_> {
-    /// Returns the token that asked for the landing in `records`, whose last parent is its source.
-    fn find_requester(&self, records: &VerifiedRecords) -> Option<Arc<str>> {
-        let [Artifact::Manifest(manifest)] = records.artifacts() else {
-            return None;
-        };
-        let header = manifest.header();
-        let key = (*header.parents.last()?, header.branch.clone());
-        self.requesters.get(&key).cloned()
-    }
-
-    fn append_batch(
-        &mut self,
-        parts: Vec<VerifiedRecords>,
-        requester: Option<Arc<str>>,
-    ) -> Result<(), SyncError> {
-        let origin = self.replica.get_origins()[Lane::Small as usize];
-        let records = VerifiedRecords::concatenate(parts);
-        let sender = self.replica.name.clone();
-        self.replica
-            .append_pushed(origin, records, sender, requester)?;
-        Ok(())
-    }
-}
-
-impl weir_landing::Host for LandingHost<'_> {
-    fn get_unix_time(&self) -> u64 {
-        self.replica.unix_time
-    }
-
-    fn run_job(&mut self, job: weir_landing::Job) {
-        let number = self.number;
-        self.replica
-            .spawn_job(move |_| Output::Branch(BranchJobOutput::Landing(number, job.run())));
-    }
-
-    /// Peers get a batch of the small lane before its fsync, and on the connection that later carries its entry.
-    fn append_records(&mut self, mut records: VerifiedRecords) -> Result<(), SyncError> {
-        if let Some(fault) = self.replica.storage.describe_fault() {
-            return Err(SyncError::new(ErrorCode::StorageFailure, fault));
-        }
-        // A batch names one token, so each change of requester starts another.
-        let manifests = records.take_manifests();
-        let mut requester = manifests
-            .first()
-            .and_then(|first| self.find_requester(first));
-        let mut parts = vec![records];
-        for manifest in manifests {
-            let next_requester = self.find_requester(&manifest);
-            if next_requester != requester {
-                self.append_batch(std::mem::take(&mut parts), requester)?;
-                requester = next_requester;
-            }
-            parts.push(manifest);
-        }
-        self.append_batch(parts, requester)
-    }
-
-    fn propose(&mut self, branch: &str, proposal: Proposal) -> Option<TipPosition> {
-        let change = BranchChange {
-            branch: branch.to_owned(),
-            state: proposal.state,
-            ends_adoption: proposal.ends_adoption,
-        };
-        self.consensus.propose(self.leadership, vec![change]).ok()
-    }
-
-    fn answer(&mut self, ticket: u64, result: Result<Answer, SyncError>) {
-        self.answers.push((ticket, result));
-    }
-
-    fn answer_after_closing(&mut self, ticket: u64, closing_id: Id, outcome: LandingOutcome) {
-        self.quorum.add_landing(
-            self.replica.now,
-            ticket,
-            closing_id,
-            Continuation::Answer(outcome),
-        );
-        self.replica.wake_at(self.replica.now);
-    }
-
-    fn log_warning(&mut self, message: String) {
-        self.replica.log_warning(message);
-    }
 }

@@ -6,8 +6,10 @@
 mod catch_up;
 mod feed;
 mod forwarder;
+mod landing_host;
 mod leading;
 mod mesh;
+mod pages;
 mod records;
 mod replies;
 mod sources;
@@ -17,11 +19,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::Rng;
 use weir_consensus::{Consensus, ConsensusStatus, FlushResult, Leadership};
-use weir_format::Id;
+use weir_format::{Id, Reference};
 use weir_history::History;
-use weir_protocol::{
-    ADMIN_TOKEN_NAME, BranchMessage, BranchRecord, BranchRequest, OrderingMessage,
-};
+use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, OrderingMessage};
 use weir_store::disk::Disk;
 use weir_store::{LogPosition, Store, StoreError};
 
@@ -32,12 +32,10 @@ use self::mesh::Mesh;
 use self::records::HubRecords;
 use self::replies::{Caller, HeldReplies};
 use self::sources::SourceWatches;
-use super::quotas::get_token_name;
 use crate::job::Output;
 use crate::replica::{Replica, Role};
 use crate::{
-    Access, Action, AdminChange, ConnectionId, ErrorCode, Job, JobKind, Membership, NodeState,
-    Removal, SyncError, Time,
+    Action, AdminChange, ConnectionId, Job, JobKind, Membership, NodeState, Removal, Time,
 };
 
 /// A leader whose store's flush takes longer hands over its leadership.
@@ -168,37 +166,30 @@ impl Branches {
     pub(super) fn handle_branch_message(
         &mut self,
         replica: &mut Replica,
+        membership: &Membership,
         id: ConnectionId,
         message: BranchMessage,
     ) {
         match (&replica.connections[&id].role, message) {
             (
-                &Role::Client { access, .. },
+                &Role::Client {
+                    token_hash: Some(token_hash),
+                    ..
+                },
                 BranchMessage::Request {
                     request_id,
                     mut request,
                 },
             ) => {
-                if let BranchRequest::Land(landing) = &mut request {
-                    let token_name = get_token_name(&replica.connections[&id].name);
-                    landing.requested_by = Some(token_name.to_owned());
-                }
                 let caller = Caller::Client(id, request_id);
-                if access == Access::Read && request != BranchRequest::ConfirmTips {
-                    let error =
-                        SyncError::new(ErrorCode::PermissionDenied, "the token is read-only");
-                    caller.reply(replica, Err(error));
-                } else if matches!(request, BranchRequest::SetProtection { .. })
-                    && get_token_name(&replica.connections[&id].name) != ADMIN_TOKEN_NAME
-                {
-                    let message = "only the administrator's token can change a branch's protection";
-                    caller.reply(
-                        replica,
-                        Err(SyncError::new(ErrorCode::PermissionDenied, message)),
-                    );
-                } else {
-                    self.forwarder.add_request(replica, caller, request);
+                let token = membership.check_token(token_hash, replica.unix_time);
+                match token.and_then(|token| request.authorize(token)) {
+                    Ok(()) => self.forwarder.add_request(replica, caller, request),
+                    Err(error) => caller.reply(replica, Err(error)),
                 }
+            }
+            (Role::Client { .. }, BranchMessage::FetchPages { head, known }) => {
+                pages::send_pages(replica, id, head, known)
             }
             _ => replica.refuse_message(id),
         }
@@ -458,8 +449,9 @@ struct ConsensusHost<'a> {
 }
 
 impl weir_consensus::Host for ConsensusHost<'_> {
-    fn is_visible(&self, manifest: Id) -> Result<bool, StoreError> {
-        self.store.is_visible(manifest)
+    fn is_visible(&self, id: Id) -> Result<bool, StoreError> {
+        // Each kind has its own hash domain, so no id is that of both.
+        Ok(self.store.is_visible(id)? || self.store.has_closure(Reference::ledger_page(id))?)
     }
 
     fn list_stored_records(&self) -> Vec<BranchRecord> {

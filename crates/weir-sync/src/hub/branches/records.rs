@@ -83,8 +83,8 @@ impl HubRecords {
             .retain(|record| !self.shown.includes(record));
         self.recovery_records.iter().all(|record| {
             record
-                .get_tip()
-                .is_some_and(|tip| matches!(store.is_visible(tip), Ok(false)))
+                .get_content()
+                .is_some_and(|content| matches!(store.has_closure(content), Ok(false)))
         })
     }
 
@@ -148,6 +148,7 @@ mod tests {
             branch: "main".to_owned(),
             position: TipPosition { epoch: 1, index },
             state: BranchState::Unprotected,
+            policy: Default::default(),
         }
     }
 

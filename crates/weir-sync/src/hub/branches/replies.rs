@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_protocol::{BranchMessage, BranchRecord, BranchResponse, LandingOutcome};
+use weir_protocol::{BranchMessage, BranchResponse};
 
 use super::records::HubRecords;
 use crate::replica::Replica;
@@ -56,7 +56,7 @@ impl HeldReplies {
         caller: Caller,
         response: BranchResponse,
     ) {
-        for record in list_records(&response) {
+        for record in response.list_records() {
             records.add_committed(record.clone());
         }
         self.replies.push(HeldReply {
@@ -80,7 +80,7 @@ impl HeldReplies {
     /// response also waits until the hub shows them.
     pub(super) fn poll(&mut self, replica: &mut Replica, records: &HubRecords) {
         for reply in std::mem::take(&mut self.replies) {
-            let required = list_records(&reply.response);
+            let required = reply.response.list_records();
             let is_replicated = required.iter().all(|record| records.is_replicated(record));
             let is_ready = match reply.caller {
                 Caller::Client(..) => is_replicated,
@@ -103,15 +103,5 @@ impl HeldReplies {
                 self.replies.push(reply);
             }
         }
-    }
-}
-
-fn list_records(response: &BranchResponse) -> &[BranchRecord] {
-    match response {
-        BranchResponse::ConfirmedTips(records) => records,
-        BranchResponse::Landing(
-            LandingOutcome::Landed { record, .. } | LandingOutcome::Conflicted { record, .. },
-        ) => std::slice::from_ref(record),
-        BranchResponse::Landing(LandingOutcome::Refused { .. }) => &[],
     }
 }

@@ -1,12 +1,14 @@
 //! Holds back a landing until a majority of the voters shows its source (I10). A proposal with a source that is still
-//! in transit would delay every later entry.
+//! in transit would delay every later entry. The manifests of tags and check results are awaited in the same way.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use weir_consensus::Consensus;
 use weir_format::Id;
+use weir_landing::LedgerTask;
 use weir_protocol::{LandingOutcome, LandingRequest, OrderingMessage};
 
 use super::mesh::Mesh;
@@ -93,47 +95,53 @@ impl SourceWatches {
     }
 }
 
-/// What a landing does next, once a majority of the voters shows a manifest.
+/// What a request does next, once a majority of the voters shows its manifests.
 pub(super) enum Continuation {
     /// The manifest is the source.
     Land(LandingRequest),
     /// The manifest closes a source that was already landed.
     Answer(LandingOutcome),
+    /// The manifests are the targets of tags, or have been checked.
+    Record(LedgerTask),
 }
 
-/// The leader's side: the landings that wait for manifests which too few voters have reported.
+/// The leader's side: the requests that wait for manifests which too few voters have reported.
 #[derive(Default)]
 pub(super) struct SourceQuorum {
     sources: BTreeMap<Id, AwaitedSource>,
+    /// By ticket, each with the number of manifests that it still waits for.
+    requests: BTreeMap<u64, (Continuation, usize)>,
     /// The sources that are new or have gained a holder since the last poll, in that order.
     changed_ids: Vec<Id>,
     next_repeat_time: Time,
 }
 
 struct AwaitedSource {
-    /// Each landing with its ticket.
-    landings: Vec<(u64, Continuation)>,
+    tickets: Vec<u64>,
     holders: BTreeSet<Arc<str>>,
     start_time: Time,
     is_watched: bool,
 }
 
 impl SourceQuorum {
-    pub(super) fn add_landing(
+    pub(super) fn add_request(
         &mut self,
         now: Time,
         ticket: u64,
-        id: Id,
+        ids: &[Id],
         continuation: Continuation,
     ) {
-        self.changed_ids.push(id);
-        let source = self.sources.entry(id).or_insert(AwaitedSource {
-            landings: Vec::new(),
-            holders: BTreeSet::new(),
-            start_time: now,
-            is_watched: false,
-        });
-        source.landings.push((ticket, continuation));
+        self.requests.insert(ticket, (continuation, ids.len()));
+        for &id in ids {
+            self.changed_ids.push(id);
+            let source = self.sources.entry(id).or_insert(AwaitedSource {
+                tickets: Vec::new(),
+                holders: BTreeSet::new(),
+                start_time: now,
+                is_watched: false,
+            });
+            source.tickets.push(ticket);
+        }
     }
 
     pub(super) fn add_holder(&mut self, hub: &Arc<str>, id: Id) {
@@ -143,7 +151,7 @@ impl SourceQuorum {
         }
     }
 
-    /// Asks the voters, and returns the tickets whose landings may continue or have timed out.
+    /// Asks the voters, and returns the tickets whose requests may continue or have timed out.
     pub(super) fn poll(
         &mut self,
         replica: &mut Replica,
@@ -185,8 +193,15 @@ impl SourceQuorum {
                 }
                 continue;
             };
-            for (ticket, continuation) in std::mem::take(&mut source.landings) {
-                results.push((ticket, result.clone().map(|()| continuation)));
+            for &ticket in &source.tickets {
+                // The timeout of another manifest may have ended the request.
+                if let Entry::Occupied(mut request) = self.requests.entry(ticket) {
+                    request.get_mut().1 -= 1;
+                    if request.get().1 == 0 || result.is_err() {
+                        let (continuation, _) = request.remove();
+                        results.push((ticket, result.clone().map(|()| continuation)));
+                    }
+                }
             }
             self.sources.remove(&id);
         }

@@ -135,6 +135,7 @@ impl Cluster {
             hash: hash_token(secret),
             access,
             expiry_time: None,
+            checks: Vec::new(),
         });
         let options = HubOptions {
             repository: REPOSITORY.to_owned(),

@@ -91,6 +91,34 @@ impl Cluster {
         self.run_cluster_command(&["down"]).expect_success();
     }
 
+    /// Creates the token `name` with `token_options`, and a clone of that name which uses it.
+    #[track_caller]
+    pub fn clone_with_token(&self, name: &str, token_options: &[&str]) -> Agent {
+        let config_path = self.get_directory().join(format!("{name}.toml"));
+        build_command(["token", "create", name, "--directory"])
+            .arg(self.get_directory())
+            .args(token_options)
+            .arg("--output")
+            .arg(&config_path)
+            .run()
+            .expect_success();
+        let agent = Agent::new(self.get_root().join(name), "same-author");
+        build_command(["clone"])
+            .args([&config_path, &agent.directory])
+            .run()
+            .expect_success();
+        agent
+    }
+
+    /// Runs `weir --json ARGUMENTS --directory DIR`.
+    pub fn run_admin_command(&self, arguments: &[&str]) -> Outcome {
+        build_command(["--json"])
+            .args(arguments)
+            .arg("--directory")
+            .arg(self.get_directory())
+            .run()
+    }
+
     /// Returns the hub named `name`.
     pub fn get_hub(&self, name: &str) -> Hub {
         self.hubs

@@ -1,0 +1,108 @@
+//! Tags and check results.
+
+use axum::extract::{Extension, State};
+use axum::http::Uri;
+use serde::Deserialize;
+use weir_format::Id;
+use weir_lib::operations::check::{CheckList, build_check_request};
+use weir_lib::operations::tag::{CreateTagResult, check_tag_hides_no_branch};
+use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
+use weir_protocol::{BranchRequest, BranchResponse, CheckState, Tag};
+
+use super::access::Caller;
+use super::body::RequestBody;
+use super::context::Context;
+use super::landings::{LANDING_TIMEOUT, describe_leader_error, wait_for_source};
+use super::request::{NoParameters, Parameters, PathId, parse_json};
+use super::response::{HttpResult, create_json_response};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TagDocument {
+    name: String,
+    id: Id,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CheckDocument {
+    state: CheckState,
+}
+
+/// `GET /v1/tags`
+pub(super) async fn list_tags(
+    State(context): State<Context>,
+    _: Parameters<NoParameters>,
+) -> HttpResult {
+    context.answer_query(LocalQueries::list_tags).await
+}
+
+/// `POST /v1/tags`
+pub(super) async fn post_tag(
+    State(context): State<Context>,
+    Extension(caller): Extension<Caller>,
+    _: Parameters<NoParameters>,
+    mut body: RequestBody,
+) -> HttpResult {
+    let content = body.read_json().await?;
+    let parse_tag = move |queries: &LocalQueries| {
+        let TagDocument { name, id } = parse_json(&content)?;
+        let tag = Tag::new(name, id, Vec::new())?;
+        check_tag_hides_no_branch(&tag.name, queries)?;
+        Ok(tag)
+    };
+    let tag = context.run_blocking(parse_tag).await?;
+    let request = BranchRequest::CreateTags(vec![tag.clone()]);
+    let response = ask_leader(&context, &caller, tag.target, request).await?;
+    Ok(create_json_response(&CreateTagResult::from_response(
+        tag, response,
+    )?))
+}
+
+/// `GET /v1/manifests/{id}/checks`
+pub(super) async fn list_checks(
+    State(context): State<Context>,
+    Extension(caller): Extension<Caller>,
+    PathId(id): PathId,
+    _: Parameters<NoParameters>,
+) -> HttpResult {
+    let response = ask_leader(&context, &caller, id, BranchRequest::ListChecks(id)).await?;
+    Ok(create_json_response(&CheckList::from_response(
+        id, response,
+    )))
+}
+
+/// `PUT /v1/manifests/{id}/checks/{name}`
+pub(super) async fn put_check(
+    State(context): State<Context>,
+    Extension(caller): Extension<Caller>,
+    PathId(id): PathId,
+    _: Parameters<NoParameters>,
+    uri: Uri,
+    mut body: RequestBody,
+) -> HttpResult {
+    let (_, name) = uri.path().rsplit_once('/').expect("the route has a name");
+    let name = percent_encoding::percent_decode_str(name).decode_utf8_lossy();
+    let content = body.read_json().await?;
+    let CheckDocument { state } = context.run_blocking(move |_| parse_json(&content)).await?;
+    let request = build_check_request(id, name.into_owned(), state)?;
+    let response = ask_leader(&context, &caller, id, request).await?;
+    Ok(create_json_response(&CheckList::from_response(
+        id, response,
+    )))
+}
+
+/// Sends the `request` of `caller` about the manifest `id`, once that is visible here.
+async fn ask_leader(
+    context: &Context,
+    caller: &Caller,
+    id: Id,
+    mut request: BranchRequest,
+) -> ApiResult<BranchResponse> {
+    request
+        .authorize(&context.authenticate_token(&caller.secret)?)
+        .map_err(|error| ApiError::new(ErrorCode::Forbidden, error.message))?;
+    wait_for_source(context, id).await?;
+    let result = context.hub().ask_leader(request, LANDING_TIMEOUT).await;
+    result.map_err(describe_leader_error)
+}

@@ -1,0 +1,80 @@
+//! The ledgers of tags and check results, as of one commit of the tip log (journal/ledgers.md).
+
+mod page;
+mod queue;
+
+use std::collections::BTreeMap;
+
+use weir_format::codec::Reader;
+use weir_format::{Id, LedgerHead};
+use weir_protocol::{CheckResult, Tag};
+use weir_store::{Store, StoreError};
+
+pub use self::page::LedgerTask;
+pub(crate) use self::page::PageOutput;
+pub(crate) use self::queue::LedgerQueue;
+
+/// The committed head of each ledger, or `None` for an empty one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LedgerHeads {
+    /// The head of the tags.
+    pub tags: Option<LedgerHead>,
+    /// The head of the check results.
+    pub checks: Option<LedgerHead>,
+}
+
+impl LedgerHeads {
+    /// Returns the tag `name`.
+    pub fn find_tag(&self, store: &Store, name: &str) -> Result<Option<Tag>, StoreError> {
+        let Some(head) = self.tags else {
+            return Ok(None);
+        };
+        match store.find_ledger_values(head, name.as_bytes())?.first() {
+            Some(value) => Ok(Some(Tag::read_from(&mut Reader::new(value))?)),
+            None => Ok(None),
+        }
+    }
+
+    /// Returns all tags, sorted by name.
+    pub fn list_tags(&self, store: &Store) -> Result<Vec<Tag>, StoreError> {
+        let mut tags = Vec::new();
+        let mut next_head = self.tags;
+        while let Some(head) = next_head {
+            let page = store.read_ledger_page(head.id)?;
+            for (_, value) in page.entries() {
+                tags.push(Tag::read_from(&mut Reader::new(value))?);
+            }
+            next_head = page.get_previous();
+        }
+        tags.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        Ok(tags)
+    }
+
+    /// Returns the latest result of each check on the manifest `id`, sorted by name.
+    pub fn list_check_results(
+        &self,
+        store: &Store,
+        id: Id,
+    ) -> Result<Vec<CheckResult>, StoreError> {
+        Ok(select_latest_results(&self.read_check_history(store, id)?))
+    }
+
+    /// Returns every result on the manifest `id`, oldest first.
+    fn read_check_history(&self, store: &Store, id: Id) -> Result<Vec<CheckResult>, StoreError> {
+        let mut results = Vec::new();
+        if let Some(head) = self.checks {
+            for value in store.find_ledger_values(head, &id.0)? {
+                results.push(CheckResult::read_from(&mut Reader::new(&value))?);
+            }
+        }
+        Ok(results)
+    }
+}
+
+fn select_latest_results(history: &[CheckResult]) -> Vec<CheckResult> {
+    let mut results = BTreeMap::new();
+    for result in history {
+        results.insert(&result.name, result);
+    }
+    results.into_values().cloned().collect()
+}

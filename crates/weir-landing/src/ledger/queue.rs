@@ -1,0 +1,136 @@
+//! Extends one ledger, a page at a time. The requests that arrive meanwhile share the next page.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use weir_format::limits::MAX_TAG_REQUEST_BYTES;
+use weir_format::{Ledger, LedgerHead};
+use weir_protocol::{BranchRecord, BranchState, Policy};
+use weir_store::{Store, StoreError};
+
+use super::page::{Answers, PageBuilder};
+use super::{LedgerHeads, LedgerTask, PageOutput};
+use crate::error::make_storage_error;
+use crate::job::Output;
+use crate::{Host, Job, Proposal};
+
+pub(crate) struct LedgerQueue {
+    ledger: Ledger,
+    tasks: VecDeque<(u64, LedgerTask)>,
+    stage: Stage,
+    /// The answers that wait for the current page's commit.
+    answers: Answers,
+}
+
+/// How far the current page is.
+#[derive(PartialEq, Eq)]
+enum Stage {
+    Idle,
+    Building,
+    Flushing(LedgerHead),
+    Committing,
+}
+
+impl LedgerQueue {
+    pub(crate) fn new(ledger: Ledger) -> Self {
+        Self {
+            ledger,
+            tasks: VecDeque::new(),
+            stage: Stage::Idle,
+            answers: Vec::new(),
+        }
+    }
+
+    pub(crate) fn add_task(&mut self, ticket: u64, task: LedgerTask) {
+        self.tasks.push_back((ticket, task));
+    }
+
+    pub(crate) fn can_start_job(&self) -> bool {
+        self.stage == Stage::Idle && !self.tasks.is_empty()
+    }
+
+    /// Starts to build the page that follows the committed `heads`.
+    pub(crate) fn start_job(
+        &mut self,
+        store: &Store,
+        heads: LedgerHeads,
+        protected_branches: BTreeSet<String>,
+        host: &mut dyn Host,
+    ) {
+        assert!(self.can_start_job());
+        self.stage = Stage::Building;
+        let mut tasks = Vec::new();
+        let mut page_bytes = 0;
+        while let Some((ticket, task)) = self.tasks.pop_front_if(|(_, task)| {
+            tasks.is_empty() || page_bytes + task.get_max_bytes() <= MAX_TAG_REQUEST_BYTES
+        }) {
+            page_bytes += task.get_max_bytes();
+            tasks.push((ticket, task));
+        }
+        let ledger = self.ledger;
+        let builder = PageBuilder::new(
+            store.clone(),
+            heads,
+            protected_branches,
+            host.get_unix_time(),
+        );
+        host.run_job(Job::new(move || {
+            Output::Page(builder.run_tasks(ledger, tasks))
+        }));
+    }
+
+    pub(crate) fn finish_job(&mut self, output: PageOutput, host: &mut dyn Host) {
+        self.answers = output.answers;
+        let result = match output.page {
+            Ok(None) => return self.send_answers(host),
+            Ok(Some((head, records))) => host.append_records(records, None).map(|()| head),
+            Err(error) => Err(error.into()),
+        };
+        match result {
+            Ok(head) => self.stage = Stage::Flushing(head),
+            Err(error) => {
+                for (_, answer) in &mut self.answers {
+                    *answer = Err(make_storage_error(&error));
+                }
+                self.send_answers(host);
+            }
+        }
+    }
+
+    /// Proposes the current page once it is durable on this hub (I10).
+    pub(crate) fn propose_page(
+        &mut self,
+        store: &Store,
+        host: &mut dyn Host,
+    ) -> Result<(), StoreError> {
+        if let Stage::Flushing(head) = self.stage
+            && store.has_closure(head.reference())?
+        {
+            let proposal = Proposal {
+                state: BranchState::Ledger(head),
+                policy: Policy::default(),
+                ends_adoption: false,
+            };
+            if host
+                .propose(BranchRecord::get_ledger_name(self.ledger), proposal)
+                .is_some()
+            {
+                self.stage = Stage::Committing;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the commit of a page that this leader proposed.
+    pub(crate) fn handle_commit(&mut self, host: &mut dyn Host) {
+        if self.stage == Stage::Committing {
+            self.send_answers(host);
+        }
+    }
+
+    fn send_answers(&mut self, host: &mut dyn Host) {
+        self.stage = Stage::Idle;
+        for (ticket, answer) in self.answers.drain(..) {
+            host.answer(ticket, answer);
+        }
+    }
+}

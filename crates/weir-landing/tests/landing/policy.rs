@@ -1,0 +1,112 @@
+//! A branch's policy, on every way in which a commit can enter the branch.
+
+use weir_format::{Id, LandingTerm, Manifest, ManifestHeader};
+use weir_protocol::{BranchState, CheckState, LandingOutcome, RefusalReason};
+
+use crate::ledgers::make_check_task;
+use crate::support::Fixture;
+
+#[track_caller]
+fn get_refusal(fixture: &Fixture, ticket: u64) -> RefusalReason {
+    match fixture.get_outcome(ticket) {
+        LandingOutcome::Refused { reason, .. } => reason,
+        outcome => panic!("unexpected outcome {outcome:?}"),
+    }
+}
+
+#[track_caller]
+fn expect_refusal(fixture: &mut Fixture, source: Id, expected: RefusalReason) {
+    let ticket = fixture.land(source, "main");
+    assert_eq!(get_refusal(fixture, ticket), expected);
+}
+
+#[test]
+fn each_required_check_must_have_passed_on_the_source_itself() {
+    let (mut fixture, root) = Fixture::with_root(&[("a", "a")]);
+    fixture.set_policy("main", &[], &["lint", "unit"]);
+    let source = fixture.commit("task", &[root], &[("b", "b")]);
+    let child = fixture.commit("task", &[source], &[("c", "c")]);
+    let steps = [
+        (RefusalReason::ChecksPending, "lint", CheckState::Failed),
+        (RefusalReason::Forbidden, "lint", CheckState::Passed),
+        (RefusalReason::ChecksPending, "optional", CheckState::Failed),
+        (RefusalReason::ChecksPending, "unit", CheckState::Passed),
+    ];
+    for (nonce, (expected, name, state)) in (0..).zip(steps) {
+        expect_refusal(&mut fixture, source, expected);
+        fixture
+            .run_ledger_task(make_check_task(source, name, state, nonce))
+            .unwrap();
+        fixture.elect_leader();
+    }
+    expect_refusal(&mut fixture, child, RefusalReason::ChecksPending);
+    let id = fixture.land_cleanly(source);
+
+    // A retry must learn that its source has landed, whatever has been recorded since.
+    fixture
+        .run_ledger_task(make_check_task(source, "unit", CheckState::Failed, 9))
+        .unwrap();
+    let ticket = fixture.land(source, "main");
+    assert_eq!(fixture.get_landing(ticket), (id, true));
+}
+
+#[test]
+fn a_policy_applies_to_a_landing_whose_merge_began_before_it() {
+    let (mut fixture, root) = Fixture::with_root(&[("a", "a")]);
+    let source = fixture.commit("task", &[root], &[("b", "b")]);
+    let ticket = fixture.submit(source, "main");
+    fixture.set_policy("main", &["release"], &[]);
+    assert_eq!(get_refusal(&fixture, ticket), RefusalReason::Forbidden);
+    assert_eq!(fixture.get_tip("main"), root);
+}
+
+#[test]
+fn a_refused_head_does_not_become_the_first_tip() {
+    let mut fixture = Fixture::new();
+    fixture.set_policy("main", &["release"], &[]);
+    fixture.token_name = Some("agent");
+    let refused = fixture.commit("main", &[], &[("refused", "a")]);
+    expect_refusal(&mut fixture, refused, RefusalReason::Forbidden);
+    fixture.adopting_branches.push("main".to_owned());
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.records["main"].state, BranchState::AwaitingFirstTip);
+
+    fixture.token_name = Some("release");
+    let allowed = fixture.commit("main", &[], &[("allowed", "a")]);
+    assert_eq!(fixture.land_cleanly(allowed), allowed);
+}
+
+#[test]
+fn protection_lands_only_the_earlier_heads_that_its_policy_allows() {
+    let (mut fixture, root) = Fixture::with_root(&[("a", "a")]);
+    for name in ["release-1", "agent", "release-2"] {
+        fixture.token_name = Some(name);
+        fixture.commit("stable", &[root], &[(name, "text")]);
+    }
+    fixture.set_policy("stable", &["release-*"], &[]);
+    assert_eq!(
+        fixture.list_paths("stable"),
+        ["a", "release-1", "release-2"]
+    );
+}
+
+#[test]
+fn a_pushed_copy_of_a_deposed_proposal_does_not_land_its_source() {
+    let (mut fixture, root) = Fixture::with_root(&[("a", "a")]);
+    fixture.set_policy("main", &["release"], &[]);
+    fixture.token_name = Some("agent");
+    let fork = fixture.commit("main", &[root], &[("b", "b")]);
+    let mut header = ManifestHeader {
+        parents: vec![root, fork],
+        baseline: Some(fork),
+        branch: "main".to_owned(),
+        ..ManifestHeader::default()
+    };
+    header.mark_landing(LandingTerm { epoch: 1, term: 1 });
+    fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap());
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.get_tip("main"), root);
+    assert!(fixture.host.warnings[0].contains("\"agent\" may not land"));
+}

@@ -1,0 +1,130 @@
+//! `check set` and `check list`.
+
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+use weir_protocol::{BranchRequest, BranchResponse, CheckResult, CheckState};
+
+use super::revision::{CURRENT_REVISION, wait_for_revision};
+use super::{Access, Operation};
+use crate::records::format_unix_time;
+use crate::{ApiResult, Context, ErrorCode, Session};
+
+/// Records the result of a check, in place of any earlier one. The leaf's token must have been made for that check.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SetCheckRequest {
+    /// The revision that was checked.
+    pub revision: String,
+    /// The name of the check.
+    pub name: String,
+    /// How it ended.
+    pub state: CheckState,
+}
+
+/// Asks the leader for the check results on a revision.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListChecksRequest {
+    /// The revision, or else the checked-out one.
+    pub revision: Option<String>,
+}
+
+/// The check results on one manifest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckList {
+    /// The manifest.
+    pub id: Id,
+    /// The latest result of each check, in order of name.
+    pub checks: Vec<CheckRecord>,
+}
+
+/// One result of a check.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckRecord {
+    /// The name of the check.
+    pub name: String,
+    /// How it ended.
+    pub state: CheckState,
+    /// The name of the token that recorded the result.
+    pub set_by: String,
+    /// When the leader recorded it, in RFC 3339.
+    pub time: String,
+}
+
+impl Operation for SetCheckRequest {
+    const NAME: &str = "set_check";
+    type Output = CheckList;
+
+    fn get_access(&self) -> Access {
+        Access::Network
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<CheckList> {
+        let id = resolve_checked_id(&self.revision, session, context)?;
+        let request = build_check_request(id, self.name.clone(), self.state)?;
+        let response =
+            session
+                .leaf
+                .ask_leader(request, context)
+                .map_err(|error| match error.code {
+                    ErrorCode::Forbidden => {
+                        error.with_hint("run it in a clone that has such a token")
+                    }
+                    _ => error,
+                })?;
+        Ok(CheckList::from_response(id, response))
+    }
+}
+
+impl Operation for ListChecksRequest {
+    const NAME: &str = "list_checks";
+    type Output = CheckList;
+
+    fn get_access(&self) -> Access {
+        Access::Network
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<CheckList> {
+        let revision = self.revision.as_deref().unwrap_or(CURRENT_REVISION);
+        let id = resolve_checked_id(revision, session, context)?;
+        let response = session
+            .leaf
+            .ask_leader(BranchRequest::ListChecks(id), context)?;
+        Ok(CheckList::from_response(id, response))
+    }
+}
+
+impl CheckList {
+    /// Interprets the `response` to a request about the checks on `id`.
+    pub fn from_response(id: Id, response: BranchResponse) -> Self {
+        let BranchResponse::Checks(results) = response else {
+            unreachable!("a request about checks was answered with {response:?}");
+        };
+        let to_record = |result: CheckResult| CheckRecord {
+            name: result.name,
+            state: result.state,
+            set_by: result.set_by,
+            time: format_unix_time(result.time),
+        };
+        Self {
+            id,
+            checks: results.into_iter().map(to_record).collect(),
+        }
+    }
+}
+
+/// Returns a request, with a new nonce, to record a result on `id`.
+pub fn build_check_request(id: Id, name: String, state: CheckState) -> ApiResult<BranchRequest> {
+    Ok(BranchRequest::SetCheck(
+        id,
+        CheckResult::new(name, state, rand::random())?,
+    ))
+}
+
+/// The leaf need not hold a manifest that is named by its full id.
+fn resolve_checked_id(revision: &str, session: &Session, context: &Context) -> ApiResult<Id> {
+    match revision.parse() {
+        Ok(id) => Ok(id),
+        Err(_) => Ok(wait_for_revision(revision, session, context)?.id),
+    }
+}

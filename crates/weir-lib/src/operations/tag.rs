@@ -1,0 +1,114 @@
+//! `tag` and `tag --list`.
+
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+use weir_protocol::{BranchRequest, BranchResponse, Tag, TagOutcome};
+
+use super::branch::{check_name_has_no_credential, refresh_branch};
+use super::revision::{CURRENT_REVISION, wait_for_revision};
+use super::{Access, Operation};
+use crate::{ApiError, ApiResult, Context, ErrorCode, LocalQueries, Session, TagList};
+
+/// Pushes a revision, and gives it a name that never moves. Repeating it with the same revision is safe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CreateTagRequest {
+    /// The name.
+    pub name: String,
+    /// The revision, or else the checked-out one.
+    pub revision: Option<String>,
+}
+
+/// A tag that a majority of the hubs has recorded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateTagResult {
+    /// The name.
+    pub name: String,
+    /// The manifest that it means.
+    pub id: Id,
+    /// Whether an earlier request, or an earlier attempt of this one, created the tag.
+    pub already_tagged: bool,
+}
+
+/// Lists the tags that this leaf knows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListTagsRequest {}
+
+impl Operation for CreateTagRequest {
+    const NAME: &str = "create_tag";
+    const RESTARTS_AFTER_REPAIR: bool = true;
+    type Output = CreateTagResult;
+
+    fn get_access(&self) -> Access {
+        Access::Network
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<CreateTagResult> {
+        check_name_has_no_credential("tag", &self.name)?;
+        let revision = self.revision.as_deref().unwrap_or(CURRENT_REVISION);
+        let id = wait_for_revision(revision, session, context)?.id;
+        let tag = Tag::new(self.name.clone(), id, Vec::new())?;
+        refresh_branch(&tag.name, session, context)?;
+        check_tag_hides_no_branch(&tag.name, &session.leaf.queries)?;
+        session.leaf.push_manifest(id, context)?;
+        let request = BranchRequest::CreateTags(vec![tag.clone()]);
+        CreateTagResult::from_response(tag, session.leaf.ask_leader(request, context)?)
+    }
+}
+
+impl CreateTagResult {
+    /// Interprets the `response` to a request for `tag` alone.
+    pub fn from_response(tag: Tag, response: BranchResponse) -> ApiResult<Self> {
+        let Tag {
+            name, target: id, ..
+        } = tag;
+        let BranchResponse::Tags { outcomes, .. } = response else {
+            unreachable!("a request for a tag was answered with {response:?}");
+        };
+        match outcomes[0] {
+            outcome @ (TagOutcome::Created | TagOutcome::Unchanged) => Ok(Self {
+                name,
+                id,
+                already_tagged: outcome == TagOutcome::Unchanged,
+            }),
+            TagOutcome::Taken(other_id) => {
+                let message = format!("the tag {name:?} exists, at {other_id:.12}");
+                Err(ApiError::new(ErrorCode::AlreadyExists, message)
+                    .with_hint("a tag never moves; choose another name")
+                    .with_detail("id", other_id))
+            }
+            TagOutcome::ProtectedBranch => Err(create_branch_exists_error(&name)),
+        }
+    }
+}
+
+impl Operation for ListTagsRequest {
+    const NAME: &str = "list_tags";
+    const RESTARTS_AFTER_REPAIR: bool = true;
+    type Output = TagList;
+
+    fn get_access(&self) -> Access {
+        Access::Query
+    }
+
+    fn run(&self, session: &Session, _: &Context) -> ApiResult<TagList> {
+        session.leaf.queries.list_tags()
+    }
+}
+
+/// Fails if a new tag `name` would take precedence over a branch with an open head.
+pub fn check_tag_hides_no_branch(name: &str, queries: &LocalQueries) -> ApiResult<()> {
+    if !queries.list_open_heads(name)?.is_empty() && queries.find_tagged_id(name)?.is_none() {
+        return Err(create_branch_exists_error(name));
+    }
+    Ok(())
+}
+
+fn create_branch_exists_error(name: &str) -> ApiError {
+    ApiError::new(
+        ErrorCode::AlreadyExists,
+        format!("{name:?} is the name of a branch"),
+    )
+    .with_hint("choose another name for the tag")
+}

@@ -1,0 +1,319 @@
+//! A client's requests about protected branches, tags and checks, and their answers.
+
+use bytes::Bytes;
+use weir_format::codec::{Reader, write_bytes, write_varint};
+use weir_format::limits::MAX_FRAME_BYTES;
+use weir_format::{FormatError, Id, LedgerHead};
+
+use crate::branch::{make_tag_error, read_branch, read_message, read_records, write_records};
+use crate::codec::{read_error, read_list, read_option, write_error, write_list, write_option};
+use crate::tag::read_requested_tags;
+use crate::{
+    ADMIN_TOKEN_NAME, Access, BranchRecord, CheckResult, ErrorCode, LandingOutcome, LandingRequest,
+    Policy, SyncError, Tag, TagOutcome, Token,
+};
+
+/// A request that needs a majority of the voters.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BranchRequest {
+    /// Answered by [`BranchResponse::Landing`].
+    Land(LandingRequest),
+    /// Answered by [`BranchResponse::ConfirmedTips`].
+    ConfirmTips,
+    /// Protects a branch or ends its protection. It needs the administrator's token, and is answered like `ConfirmTips`.
+    SetProtection {
+        /// The name of the branch.
+        branch: String,
+        /// The policy that replaces the present one, or `None` to end the protection.
+        policy: Option<Policy>,
+    },
+    /// Answered by [`BranchResponse::Tags`]. [`crate::split_tag_requests`] keeps a request within its size limit.
+    CreateTags(Vec<Tag>),
+    /// Records a result on a manifest. Answered by [`BranchResponse::Checks`].
+    SetCheck(Id, CheckResult),
+    /// Asks for the results on a manifest. Answered by [`BranchResponse::Checks`].
+    ListChecks(Id),
+}
+
+/// The answer to a [`BranchRequest`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BranchResponse {
+    /// The outcome of a landing.
+    Landing(LandingOutcome),
+    /// The record of every branch and ledger, with each landing that was acknowledged before the request.
+    ConfirmedTips(Vec<BranchRecord>),
+    /// The outcome of a request for tags.
+    Tags {
+        /// One for each requested tag, in order.
+        outcomes: Vec<TagOutcome>,
+        /// A committed record of the ledger that has those tags, unless it is empty.
+        record: Option<BranchRecord>,
+    },
+    /// The latest result of each check on the manifest, sorted by name.
+    Checks(Vec<CheckResult>),
+}
+
+/// A message about protected branches between a client and its hub.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BranchMessage {
+    /// From a client. The hub answers with `Response` or `Rejected`.
+    Request {
+        /// The client's number for the request.
+        request_id: u64,
+        /// The request.
+        request: BranchRequest,
+    },
+    /// From a hub.
+    Response {
+        /// The number of the request.
+        request_id: u64,
+        /// The answer.
+        response: BranchResponse,
+    },
+    /// From a hub. After a retryable error, the outcome of a landing is unknown.
+    Rejected {
+        /// The number of the request.
+        request_id: u64,
+        /// The cause.
+        error: SyncError,
+    },
+    /// From a hub: all its committed records after the handshake, then those that change.
+    /// Each tip is visible on the sender.
+    Records(Vec<BranchRecord>),
+    /// From a scoped leaf, which has no feed. The hub answers with `Pages`.
+    FetchPages {
+        /// A head that a hub has announced.
+        head: LedgerHead,
+        /// The newest page whose chain the leaf has.
+        known: Option<LedgerHead>,
+    },
+    /// From a hub: the records of the next pages of the requested chain, oldest first. It has none if the hub cannot
+    /// read them.
+    Pages(Bytes),
+}
+
+impl BranchRequest {
+    /// Fails unless `token` may send the request, and otherwise records it as the requester.
+    pub fn authorize(&mut self, token: &Token) -> Result<(), SyncError> {
+        let deny = |message: String| Err(SyncError::new(ErrorCode::PermissionDenied, message));
+        match self {
+            Self::ConfirmTips | Self::ListChecks(_) => {}
+            Self::SetCheck(_, result) if token.checks.contains(&result.name) => {
+                result.set_by.clone_from(&token.name)
+            }
+            Self::SetCheck(_, CheckResult { name, .. }) => {
+                return deny(format!(
+                    "the token {:?} may not set the check {name}, which needs one from `weir token create --check {name}`",
+                    token.name
+                ));
+            }
+            _ if token.access == Access::Read => return deny("the token is read-only".into()),
+            Self::SetProtection { .. } if token.name == ADMIN_TOKEN_NAME => {}
+            Self::SetProtection { .. } => {
+                return deny(
+                    "only the administrator's token can change a branch's protection".into(),
+                );
+            }
+            Self::Land(request) => request.requested_by = Some(token.name.clone()),
+            Self::CreateTags(tags) => {
+                for tag in tags {
+                    tag.created_by.clone_from(&token.name);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a client repeats the request after a retryable error, until its timeout. A delayed copy of a change of
+    /// protection could undo a later one, and a `pull` goes on without confirmed tips.
+    pub fn is_retried(&self) -> bool {
+        !matches!(self, Self::ConfirmTips | Self::SetProtection { .. })
+    }
+
+    /// Appends the wire encoding to `output`.
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Land(request) => {
+                output.push(0);
+                output.extend_from_slice(&request.source.0);
+                write_bytes(output, request.branch.as_bytes());
+                output.push(u8::from(request.message.is_some()));
+                if let Some(message) = &request.message {
+                    write_bytes(output, message.as_bytes());
+                }
+                let token_name = request.requested_by.as_deref().unwrap_or_default();
+                write_bytes(output, token_name.as_bytes());
+            }
+            Self::ConfirmTips => output.push(1),
+            Self::SetProtection { branch, policy } => {
+                output.push(2);
+                write_bytes(output, branch.as_bytes());
+                write_option(output, policy.as_ref(), Policy::write_to);
+            }
+            Self::CreateTags(tags) => {
+                output.push(3);
+                write_list(output, tags, |output, tag| tag.write_to(output));
+            }
+            Self::SetCheck(id, result) => {
+                output.push(4);
+                output.extend_from_slice(&id.0);
+                result.write_to(output);
+            }
+            Self::ListChecks(id) => {
+                output.push(5);
+                output.extend_from_slice(&id.0);
+            }
+        }
+    }
+
+    /// Reads what [`Self::write_to`] wrote.
+    pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        match reader.read_byte("branch request")? {
+            0 => {
+                let source = reader.read_id("source")?;
+                let branch = read_branch(reader)?;
+                let message = read_option(reader, read_message)?;
+                let token_name =
+                    reader.read_text("token name", weir_format::limits::MAX_NAME_BYTES)?;
+                Ok(Self::Land(LandingRequest {
+                    source,
+                    branch,
+                    message,
+                    requested_by: (!token_name.is_empty()).then(|| token_name.to_owned()),
+                }))
+            }
+            1 => Ok(Self::ConfirmTips),
+            2 => Ok(Self::SetProtection {
+                branch: read_branch(reader)?,
+                policy: read_option(reader, Policy::read_from)?,
+            }),
+            3 => Ok(Self::CreateTags(read_requested_tags(reader)?)),
+            4 => Ok(Self::SetCheck(
+                reader.read_id("manifest id")?,
+                CheckResult::read_from(reader)?,
+            )),
+            5 => Ok(Self::ListChecks(reader.read_id("manifest id")?)),
+            tag => Err(make_tag_error("branch request", tag)),
+        }
+    }
+}
+
+impl BranchResponse {
+    /// Returns the committed records that the response carries.
+    pub fn list_records(&self) -> &[BranchRecord] {
+        match self {
+            Self::ConfirmedTips(records) => records,
+            Self::Landing(
+                LandingOutcome::Landed { record, .. } | LandingOutcome::Conflicted { record, .. },
+            ) => std::slice::from_ref(record),
+            Self::Tags { record, .. } => record.as_slice(),
+            Self::Landing(LandingOutcome::Refused { .. }) | Self::Checks(_) => &[],
+        }
+    }
+
+    /// Appends the wire encoding to `output`.
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Landing(outcome) => {
+                output.push(0);
+                outcome.write_to(output);
+            }
+            Self::ConfirmedTips(records) => {
+                output.push(1);
+                write_records(output, records);
+            }
+            Self::Tags { outcomes, record } => {
+                output.push(2);
+                write_list(output, outcomes, |output, outcome| outcome.write_to(output));
+                write_option(output, record.as_ref(), BranchRecord::write_to);
+            }
+            Self::Checks(results) => {
+                output.push(3);
+                write_list(output, results, |output, result| result.write_to(output));
+            }
+        }
+    }
+
+    /// Reads what [`Self::write_to`] wrote.
+    pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        match reader.read_byte("branch response")? {
+            0 => Ok(Self::Landing(LandingOutcome::read_from(reader)?)),
+            1 => Ok(Self::ConfirmedTips(read_records(reader)?)),
+            2 => Ok(Self::Tags {
+                outcomes: read_list(reader, TagOutcome::read_from)?,
+                record: read_option(reader, BranchRecord::read_from)?,
+            }),
+            3 => Ok(Self::Checks(read_list(reader, CheckResult::read_from)?)),
+            tag => Err(make_tag_error("branch response", tag)),
+        }
+    }
+}
+
+impl BranchMessage {
+    /// Appends the wire encoding to `output`.
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Request {
+                request_id,
+                request,
+            } => {
+                output.push(0);
+                write_varint(output, *request_id);
+                request.write_to(output);
+            }
+            Self::Response {
+                request_id,
+                response,
+            } => {
+                output.push(1);
+                write_varint(output, *request_id);
+                response.write_to(output);
+            }
+            Self::Rejected { request_id, error } => {
+                output.push(3);
+                write_varint(output, *request_id);
+                write_error(output, error);
+            }
+            Self::Records(records) => {
+                output.push(2);
+                write_records(output, records);
+            }
+            Self::FetchPages { head, known } => {
+                output.push(4);
+                head.write_to(output);
+                write_option(output, *known, LedgerHead::write_to);
+            }
+            Self::Pages(records) => {
+                output.push(5);
+                write_bytes(output, records);
+            }
+        }
+    }
+
+    /// Reads what [`Self::write_to`] wrote.
+    pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        match reader.read_byte("branch message")? {
+            0 => Ok(Self::Request {
+                request_id: reader.read_varint("request id")?,
+                request: BranchRequest::read_from(reader)?,
+            }),
+            1 => Ok(Self::Response {
+                request_id: reader.read_varint("request id")?,
+                response: BranchResponse::read_from(reader)?,
+            }),
+            2 => Ok(Self::Records(read_records(reader)?)),
+            3 => Ok(Self::Rejected {
+                request_id: reader.read_varint("request id")?,
+                error: read_error(reader)?,
+            }),
+            4 => Ok(Self::FetchPages {
+                head: LedgerHead::read_from(reader)?,
+                known: read_option(reader, LedgerHead::read_from)?,
+            }),
+            5 => Ok(Self::Pages(Bytes::copy_from_slice(
+                reader.read_bytes("records", MAX_FRAME_BYTES)?,
+            ))),
+            tag => Err(make_tag_error("branch message", tag)),
+        }
+    }
+}

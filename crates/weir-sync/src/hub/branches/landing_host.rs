@@ -1,0 +1,80 @@
+//! The hub, as the landing queues and the ledgers of its leadership use it.
+
+use std::sync::Arc;
+
+use weir_consensus::{BranchChange, Consensus, Leadership};
+use weir_format::{Id, Lane};
+use weir_landing::{Answer, Proposal};
+use weir_protocol::{LandingOutcome, TipPosition};
+use weir_store::VerifiedRecords;
+
+use super::BranchJobOutput;
+use super::sources::{Continuation, SourceQuorum};
+use crate::job::Output;
+use crate::replica::Replica;
+use crate::{ErrorCode, SyncError};
+
+pub(super) struct LandingHost<'a> {
+    pub(super) replica: &'a mut Replica,
+    pub(super) consensus: &'a mut Consensus,
+    pub(super) leadership: Leadership,
+    pub(super) number: u64,
+    pub(super) quorum: &'a mut SourceQuorum,
+    pub(super) answers: &'a mut Vec<(u64, Result<Answer, SyncError>)>,
+}
+
+impl weir_landing::Host for LandingHost<'_> {
+    fn get_unix_time(&self) -> u64 {
+        self.replica.unix_time
+    }
+
+    fn run_job(&mut self, job: weir_landing::Job) {
+        let number = self.number;
+        self.replica
+            .spawn_job(move |_| Output::Branch(BranchJobOutput::Landing(number, job.run())));
+    }
+
+    /// Peers get a batch of the small lane before its fsync, and on the connection that later carries its entry.
+    fn append_records(
+        &mut self,
+        records: VerifiedRecords,
+        token_name: Option<Arc<str>>,
+    ) -> Result<(), SyncError> {
+        if let Some(fault) = self.replica.storage.describe_fault() {
+            return Err(SyncError::new(ErrorCode::StorageFailure, fault));
+        }
+        let origin = self.replica.get_origins()[Lane::Small as usize];
+        let sender = self.replica.name.clone();
+        self.replica
+            .append_pushed(origin, records, sender, token_name)?;
+        Ok(())
+    }
+
+    fn propose(&mut self, branch: &str, proposal: Proposal) -> Option<TipPosition> {
+        let change = BranchChange {
+            branch: branch.to_owned(),
+            state: proposal.state,
+            policy: proposal.policy,
+            ends_adoption: proposal.ends_adoption,
+        };
+        self.consensus.propose(self.leadership, vec![change]).ok()
+    }
+
+    fn answer(&mut self, ticket: u64, result: Result<Answer, SyncError>) {
+        self.answers.push((ticket, result));
+    }
+
+    fn answer_after_closing(&mut self, ticket: u64, closing_id: Id, outcome: LandingOutcome) {
+        self.quorum.add_request(
+            self.replica.now,
+            ticket,
+            &[closing_id],
+            Continuation::Answer(outcome),
+        );
+        self.replica.wake_at(self.replica.now);
+    }
+
+    fn log_warning(&mut self, message: String) {
+        self.replica.log_warning(message);
+    }
+}
