@@ -9,6 +9,7 @@ mod history;
 mod leaves;
 mod machine;
 mod mainline;
+mod overload;
 mod pool;
 mod record;
 mod soak;
@@ -70,6 +71,8 @@ pub(crate) enum Command {
     },
     /// Put a day's pushes through a cluster from wire clients, with real agents beside them, and report each tenth
     Soak(soak::Arguments),
+    /// Report the other agents' latencies while one floods a hub
+    Overload(overload::Arguments),
     /// Report each tenth of records, such as those of `sample-hubs` during a soak
     Tenths {
         #[arg(required = true)]
@@ -139,6 +142,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             load,
         } => run_locally(&directory, hubs, history.as_deref(), leaves, load),
         Command::Soak(arguments) => soak::run(arguments),
+        Command::Overload(arguments) => overload::run(arguments),
         Command::Tenths {
             record_files,
             duration,

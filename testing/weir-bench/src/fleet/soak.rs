@@ -1,13 +1,17 @@
 //! A day's pushes at an accelerated rate from [`WireAgents`], with the real agents of one machine beside them.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use parking_lot::{Mutex, RwLock};
+use rustix::io::Errno;
+use rustix::thread::{CpuSet, Pid, sched_setaffinity};
 use serde::Serialize;
 use serde_json::json;
 use tokio::runtime::Runtime;
@@ -20,10 +24,13 @@ use super::mainline::MainlineFollower;
 use super::record::{MachineRecord, Recorder, group_samples};
 use super::wire_agents::{REQUEST_TIMEOUT, WireAgents};
 use super::{print_json, push_tree, sample_hubs};
-use crate::landing_throughput::connect_to_hubs;
+use crate::connection::Connection;
 use crate::process::{LocalCluster, Weir, confine_to_cores};
 use crate::statistics::summarize_samples;
 
+const WIRE_AGENTS_PER_HUB: usize = 100;
+/// How long before the start the wire clients connect.
+const CONNECT_DURATION: Duration = Duration::from_secs(10);
 /// The pause between two advances of the model.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
 /// The most failures and violations that a report prints.
@@ -41,7 +48,7 @@ pub(crate) struct MixedOptions {
     /// The number of hubs of the temporary cluster
     #[arg(long, default_value_t = 3)]
     hubs: usize,
-    /// Confine the temporary cluster to this many cores, and the agents to the others
+    /// Give each hub of the temporary cluster this many cores of its own, and the agents the others
     #[arg(long)]
     hub_cores: Option<usize>,
     /// The most files that a wire client's task edits; fewer save disk space
@@ -103,7 +110,7 @@ impl Outcome {
 }
 
 /// Runs the real agents, wire clients at `pushes_per_second`, and `run_other_load`. That gets the path of the client
-/// configuration and a scratch directory, and runs in the context of the wire clients' runtime.
+/// configuration and a scratch directory.
 pub(super) fn run_mixed_load(
     options: MixedOptions,
     pushes_per_second: f64,
@@ -124,7 +131,10 @@ pub(super) fn run_mixed_load(
             }
             let cluster = LocalCluster::start(&Weir::find()?, &path, options.hubs)?;
             if let Some(count) = options.hub_cores {
-                confine_to_cores(count..rustix::thread::CpuSet::MAX_CPU)?;
+                for (index, pid_file) in pid_files.iter().enumerate() {
+                    confine_process(pid_file, index * count..(index + 1) * count)?;
+                }
+                confine_to_cores(options.hubs * count..CpuSet::MAX_CPU)?;
             }
             let config_path = cluster.get_client_config();
             push_tree(&config_path, options.leaves.tree)?;
@@ -147,6 +157,36 @@ pub(super) fn run_mixed_load(
     outcome.and_then(|outcome| stopped.map(|()| outcome))
 }
 
+/// Moves every thread of the process in `pid_file` to `cores`.
+fn confine_process(pid_file: &Path, cores: Range<usize>) -> Result<()> {
+    let mut set = CpuSet::new();
+    for core in cores {
+        set.set(core);
+    }
+    for entry in fs::read_dir(format!(
+        "/proc/{}/task",
+        fs::read_to_string(pid_file)?.trim()
+    ))? {
+        let thread_id = entry?.file_name().to_string_lossy().parse()?;
+        match sched_setaffinity(Pid::from_raw(thread_id), &set) {
+            Ok(()) | Err(Errno::SRCH) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+/// Returns connections that alternate between the hubs, each with a name of its own.
+async fn connect_wire_agents(config: &ClientConfig) -> Result<Vec<Connection>> {
+    let mut connections = Vec::new();
+    for index in 0..WIRE_AGENTS_PER_HUB {
+        for hub in &config.hubs {
+            connections.push(Connection::open_as(config, hub, &format!("agent-{index}")).await?);
+        }
+    }
+    Ok(connections)
+}
+
 fn run_agents(
     config: &ClientConfig,
     leaves: &Leaves,
@@ -159,8 +199,16 @@ fn run_agents(
     let tree = &*Box::leak(Box::new(leaves.options.tree.build_tree()?));
     let (root, earlier_landings) = runtime.block_on(fetch_mainline(config))?;
     let model = RwLock::new(Model::new(tree, &root)?);
-    let connections = runtime.block_on(connect_to_hubs(config))?;
-    let connection = connections[0].clone();
+    // A hub closes a connection that is silent for long.
+    let delay = Recorder::new(options.load.clock)
+        .start_time
+        .saturating_duration_since(Instant::now());
+    std::thread::sleep(delay.saturating_sub(CONNECT_DURATION));
+    let connections = runtime.block_on(connect_wire_agents(config))?;
+    let connection = runtime.block_on(Connection::open(
+        config,
+        &config.hubs[config.hubs.len() - 1],
+    ))?;
     let mut follower = MainlineFollower::new(connection.clone());
     follower.apply_landings(&model, earlier_landings)?;
 
@@ -182,10 +230,7 @@ fn run_agents(
     let mut records = std::thread::scope(|scope| {
         let hubs = scope.spawn(|| sample_hubs(pid_files, load.clock));
         let machine = scope.spawn(|| run_machine(leaves, &load, &[]));
-        let other_load = scope.spawn(|| {
-            let _guard = runtime.enter();
-            run_other_load(&agents)
-        });
+        let other_load = scope.spawn(|| run_other_load(&agents));
         loop {
             let has_ended =
                 tasks.is_finished() && machine.is_finished() && other_load.is_finished();
