@@ -391,6 +391,99 @@ paths:
         "409": { $ref: "#/components/responses/Deferred" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/diff:
+    get:
+      operationId: getDiff
+      summary: Compare the trees of two revisions, each in a form that `/v1/revision` takes.
+      parameters:
+        - { name: from, in: query, required: true, schema: { type: string } }
+        - { name: to, in: query, required: true, schema: { type: string } }
+        - { name: merge_base, in: query, description: Compare their merge base with `to`., schema: { type: boolean } }
+        - { name: path, in: query, description: Compare only this file or directory., schema: { type: string } }
+        - { name: name_only, in: query, description: Return only `files`., schema: { type: boolean } }
+        - { name: stat, in: query, description: Return counts of changed lines as `diff`., schema: { type: boolean } }
+      responses:
+        "200":
+          description: The changed files, and a patch of at most 64 MiB that `git apply` accepts.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [files]
+                properties:
+                  diff: { type: string }
+                  encoding: { enum: [utf-8, base64] }
+                  files:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [path, change, mode, id, old_mode, old_id]
+                      properties:
+                        path: { type: string }
+                        change: { enum: [added, modified, deleted] }
+                        mode: { enum: [file, executable, symlink, deleted] }
+                        id: { type: [string, "null"] }
+                        old_mode: { enum: [file, executable, symlink, null] }
+                        old_id: { type: [string, "null"] }
+        "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/merge-base:
+    get:
+      operationId: getMergeBase
+      summary: Find the best common ancestors of two revisions.
+      parameters:
+        - { name: a, in: query, required: true, schema: { type: string } }
+        - { name: b, in: query, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: All of them as `bases`, and the newest as `id`.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, bases]
+                properties:
+                  id: { $ref: "#/components/schemas/Id" }
+                  bases: { type: array, items: { $ref: "#/components/schemas/Id" } }
+        "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/blame:
+    get:
+      operationId: getBlame
+      summary: Find the commit that last changed each line of a text file.
+      parameters:
+        - { name: revision, in: query, required: true, schema: { type: string } }
+        - { name: path, in: query, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/WaitSeconds"
+      responses:
+        "200":
+          description: The file's lines, without their line feeds.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [lines]
+                properties:
+                  lines:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [id, author, time, text]
+                      properties:
+                        id: { $ref: "#/components/schemas/Id" }
+                        author: { type: string }
+                        time: { type: string, format: date-time }
+                        text: { type: string }
+        "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/timeline:
     get:
       operationId: listTimeline
@@ -580,6 +673,23 @@ paths:
           description: A page without scripts.
           content:
             text/html: {}
+        default: { $ref: "#/components/responses/Error" }
+
+  /commits/{revision}:
+    get:
+      operationId: getCommitPage
+      summary: A revision's message, and the first 512 KiB of its diff from its first parent.
+      security:
+        - bearerToken: []
+        - browserToken: []
+      parameters:
+        - { name: revision, in: path, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: A page without scripts.
+          content:
+            text/html: {}
+        "409": { $ref: "#/components/responses/Deferred" }
         default: { $ref: "#/components/responses/Error" }
 
 components:

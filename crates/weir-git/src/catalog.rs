@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use weir_format::Id;
-use weir_protocol::BranchRecord;
+use weir_format::{Id, Ledger};
+use weir_protocol::{BranchRecord, Tag};
 use weir_store::{Head, HeadQuery, Store};
 
 use crate::Result;
@@ -39,6 +39,12 @@ pub trait Catalog {
 
     /// Returns the record of each branch that is or was protected.
     fn list_branch_records(&self) -> Result<Vec<BranchRecord>>;
+
+    /// Returns the tags, in order of name.
+    fn list_tags(&self) -> Result<Vec<Tag>>;
+
+    /// Returns a value that changes whenever the tags do.
+    fn get_tags_version(&self) -> Result<Option<Id>>;
 }
 
 impl Catalog for Store {
@@ -98,5 +104,13 @@ impl Catalog for Store {
 
     fn list_branch_records(&self) -> Result<Vec<BranchRecord>> {
         Ok(weir_sync::list_branch_records(self)?)
+    }
+
+    fn list_tags(&self) -> Result<Vec<Tag>> {
+        Ok(weir_sync::list_tags(self)?)
+    }
+
+    fn get_tags_version(&self) -> Result<Option<Id>> {
+        Ok(weir_sync::read_ledger_head(self, Ledger::Tags)?.map(|head| head.id))
     }
 }

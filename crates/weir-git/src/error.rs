@@ -34,6 +34,9 @@ pub enum GitError {
     /// An option names a branch that does not exist.
     #[error("there is no branch {0:?}")]
     UnknownBranch(String),
+    /// A request of a git client is malformed, or over a limit.
+    #[error("invalid git request: {0}")]
+    Request(String),
     /// git could not be started, or it failed.
     #[error("`git {subcommand}` failed: {reason}")]
     Process {

@@ -10,8 +10,11 @@ mod export;
 mod id_map;
 mod import;
 mod lfs;
+mod mirror;
 mod process;
+mod ref_manifests;
 mod stream;
+mod tags;
 mod trees;
 mod warning;
 
@@ -22,7 +25,11 @@ pub use self::catalog::{Catalog, TimeQuery};
 pub use self::commit::{encode_commit, list_git_parents, skip_ref_manifests};
 pub use self::error::{GitError, Result};
 pub use self::export::{ExportReport, ExportedRef};
-pub use self::import::{ImportOptions, ImportReport, ImportedBranch};
+pub use self::import::{ImportOptions, ImportReport, ImportedBranch, ImportedTag};
+pub use self::mirror::{
+    FetchRequest, ImportedPush, Mirror, PushRequest, RefChange, RefOutcome, RefUpdate, Service,
+};
+pub use self::tags::encode_tag;
 pub use self::warning::{Warning, WarningKind};
 
 /// A leaf's repository, as the destination of an import or the source of an export.

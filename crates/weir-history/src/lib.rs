@@ -21,6 +21,7 @@
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
 mod baseline;
+mod blame;
 mod content;
 mod error;
 mod graph;
@@ -37,6 +38,7 @@ mod store;
 mod text;
 mod tree;
 
+pub use blame::BlamedLine;
 pub use content::{ContentChunks, hash_file};
 pub use error::{HistoryError, Result};
 pub use graph::{KnownMergeBases, Log, LogFilter};

@@ -21,8 +21,8 @@ use weir_node::tls::{ClientTlsConfig, HTTP_PROTOCOL, build_client_config, connec
 use weir_sync::{HubAddress, Membership};
 
 use crate::{
-    ApiError, ApiResult, DeferredPage, DeferredQuery, ErrorCode, ErrorDocument, FilesPage,
-    HeadsPage, HeadsQuery, HubStatus, LogPage, LogQuery, PageRequest, Queries, Revision,
+    ApiError, ApiResult, BlameResult, DeferredPage, DeferredQuery, ErrorCode, ErrorDocument,
+    FilesPage, HeadsPage, HeadsQuery, HubStatus, LogPage, LogQuery, PageRequest, Queries, Revision,
 };
 
 type Connection = SendRequest<Empty<Bytes>>;
@@ -83,6 +83,16 @@ impl HubClient {
     /// Returns the hubs and tokens that the hub knows. It needs a write token, and a recovering hub answers too.
     pub fn get_membership(&self) -> ApiResult<Membership> {
         self.get_json("/v1/membership")
+    }
+
+    /// Attributes each line of the file `path` in the manifest `id`, whose push may still be on its way.
+    pub fn blame_file(&self, id: Id, path: &[u8]) -> ApiResult<BlameResult> {
+        let parameters = encode_parameters(&[
+            ("revision", &*id.to_string()),
+            ("path", &escape_path(path)),
+            ("wait_seconds", "0.5"),
+        ]);
+        self.get_json(&format!("/v1/blame?{parameters}"))
     }
 
     fn get_page<T: DeserializeOwned>(

@@ -8,6 +8,7 @@
 
 mod context;
 mod conversions;
+mod diff;
 mod error;
 mod hub_client;
 mod json_content;
@@ -24,11 +25,12 @@ pub mod text;
 mod worktree_errors;
 
 pub use context::{Caller, Context, DEFAULT_TIMEOUT, Environment};
+pub use diff::{Diff, DiffFormat, DiffResult, DiffSource, FileChangeRecord, NewMode};
 pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument, PathContext, is_absent};
 pub use hub_client::HubClient;
 pub use json_content::Encoding;
 pub use leaf::{Leaf, Session};
-pub use local::{LocalQueries, TimelinePosition};
+pub use local::{BlameResult, LineRecord, LocalQueries, MergeBaseResult, TimelinePosition};
 pub use local_path::LocalPath;
 pub use queries::{DeferredQuery, HeadsQuery, LogQuery, PageRequest, Queries};
 pub use records::{

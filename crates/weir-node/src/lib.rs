@@ -15,6 +15,7 @@ mod error;
 mod feed_socket;
 mod files;
 mod frames;
+pub mod https;
 mod hub;
 mod leaf;
 mod metrics;

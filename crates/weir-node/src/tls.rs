@@ -150,13 +150,16 @@ pub(crate) fn build_root_store(ca_certificate: &str) -> Result<RootCertStore, No
     Ok(roots)
 }
 
-fn parse_certified_key(
+pub(crate) fn parse_certified_key(
     key: &CertifiedKey,
 ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), NodeError> {
-    Ok((
-        vec![parse_pem("certificate", &key.certificate)?],
-        parse_pem("private_key", &key.private_key)?,
-    ))
+    let mut chain = vec![parse_pem("certificate", &key.certificate)?];
+    chain.extend(
+        CertificateDer::pem_slice_iter(key.certificate.as_bytes())
+            .skip(1)
+            .map_while(Result::ok),
+    );
+    Ok((chain, parse_pem("private_key", &key.private_key)?))
 }
 
 pub(crate) fn parse_pem<T: PemObject>(key_name: &str, text: &str) -> Result<T, NodeError> {
@@ -169,11 +172,11 @@ pub(crate) fn parse_pem<T: PemObject>(key_name: &str, text: &str) -> Result<T, N
     deprecated,
     reason = "ring has no post-quantum key exchange, which docs/deployment.md states"
 )]
-fn build_provider() -> Arc<CryptoProvider> {
+pub(crate) fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-fn describe_tls_error(error: impl std::fmt::Display) -> NodeError {
+pub(crate) fn describe_tls_error(error: impl std::fmt::Display) -> NodeError {
     NodeError::InvalidArgument(format!(
         "`certificate` and `private_key` are not usable for TLS: {error}"
     ))

@@ -55,7 +55,6 @@ fn find_git_hint(git_word: &str) -> Option<&'static str> {
         "reset" => {
             "`weir restore PATH` discards uncommitted changes, and `weir revert REV` undoes a commit"
         }
-        "blame" => "`weir log -- PATH` lists the commits that changed a file",
         "rev-parse" => {
             "`weir status --json` has the checked-out `id`, and `weir show REV --name-only --json` any other"
         }

@@ -6,6 +6,7 @@ use std::fs;
 
 use weir_format::Id;
 
+use super::ExportedTags;
 use super::plan::ExportPlan;
 use super::writer::{Destination, StreamWriter, WrittenCommit};
 use crate::commit::{encode_commit, get_tree_id};
@@ -45,17 +46,17 @@ impl CommitExporter<'_> {
             "--quiet",
             &format!("--export-marks={}", marks_path.display()),
         ];
-        let commits = self
-            .repository
-            .interact(&arguments, |mut input, mut output| {
-                let destination = Destination {
-                    repository: self.repository,
-                    lfs_store: self.lfs_store,
-                    replies: &mut output,
-                };
-                StreamWriter::new(self.bridge, plan, Some(destination), &mut input)
-                    .write_stream(&[], warnings)
-            })?;
+        let commits =
+            self.repository
+                .interact(&arguments, |mut input, mut output| {
+                    let destination = Destination {
+                        repository: self.repository,
+                        lfs_store: self.lfs_store,
+                        replies: &mut output,
+                    };
+                    StreamWriter::new(self.bridge, plan, Some(destination), &mut input)
+                        .write_stream(&[], &ExportedTags::default(), warnings)
+                })?;
         let marks = fs::read_to_string(&marks_path)?;
         warnings.extend(self.write_exact_commits(plan, &commits, &marks, &mut git_ids)?);
         let entries: Vec<_> = commits

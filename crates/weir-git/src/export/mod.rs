@@ -4,6 +4,7 @@ mod commits;
 mod plan;
 mod refs;
 mod repository;
+mod tags;
 mod update_refs;
 mod writer;
 
@@ -15,7 +16,8 @@ use weir_format::Id;
 
 pub(crate) use self::commits::CommitExporter;
 pub(crate) use self::plan::ExportPlan;
-pub(crate) use self::refs::list_branch_heads;
+pub(crate) use self::refs::{check_ref_name, find_landed_source, list_branch_heads};
+pub(crate) use self::tags::ExportedTags;
 use self::writer::StreamWriter;
 use crate::{Bridge, Result, Warning};
 
@@ -41,8 +43,8 @@ pub struct ExportedRef {
 }
 
 impl Bridge<'_> {
-    /// Writes the heads of `branches`, or of all branches if that is empty, and their history as a fast-import stream.
-    /// The stream carries no signatures, since git before 2.51 cannot read them.
+    /// Writes the heads of `branches`, or all heads and tags if that is empty, and their history as a fast-import
+    /// stream. The stream carries no signatures, since git before 2.51 cannot read them.
     pub fn export_stream(
         &self,
         branches: &[String],
@@ -50,18 +52,32 @@ impl Bridge<'_> {
     ) -> Result<ExportReport> {
         let (refs, mut warnings) =
             refs::choose_refs(self, &list_branch_heads(self, branches)?, BTreeSet::new())?;
-        let plan = ExportPlan::build(
-            self.history,
-            refs.iter().map(|exported| exported.id),
-            |_| Ok(None),
+        let tags = self.list_exported_tags(branches, &mut warnings)?;
+        let all_refs = [refs.clone(), tags.list_refs()].concat();
+        let tips = all_refs.iter().map(|exported| exported.id);
+        let plan = ExportPlan::build(self.history, tips, |_| Ok(None))?;
+        let commits = StreamWriter::new(self, &plan, None, output).write_stream(
+            &refs,
+            &tags,
+            &mut warnings,
         )?;
-        let commits =
-            StreamWriter::new(self, &plan, None, output).write_stream(&refs, &mut warnings)?;
         warnings.extend(commits.iter().filter_map(|commit| commit.loss.clone()));
         Ok(ExportReport {
             commit_count: commits.len(),
-            refs,
+            refs: all_refs,
             warnings,
         })
+    }
+
+    fn list_exported_tags(
+        &self,
+        branches: &[String],
+        warnings: &mut Vec<Warning>,
+    ) -> Result<ExportedTags> {
+        if branches.is_empty() {
+            ExportedTags::list(self, warnings)
+        } else {
+            Ok(ExportedTags::default())
+        }
     }
 }

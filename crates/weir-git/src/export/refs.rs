@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::Id;
 use weir_protocol::BranchRecord;
+use weir_store::Head;
 
 use super::ExportedRef;
 use crate::commit::skip_ref_manifests;
@@ -13,7 +14,7 @@ use crate::{Bridge, GitError, Result, Warning, WarningKind};
 const MAX_REF_COMPONENT_BYTES: usize = 250;
 
 /// The manifests to export from each branch. The first is the one that the branch's name means.
-pub(super) type BranchHeads = BTreeMap<String, Vec<Id>>;
+pub(crate) type BranchHeads = BTreeMap<String, Vec<Id>>;
 
 /// Returns the tips and the open heads of `branches`, or of all branches if that is empty.
 pub(crate) fn list_branch_heads(bridge: &Bridge<'_>, branches: &[String]) -> Result<BranchHeads> {
@@ -63,16 +64,20 @@ pub(crate) fn list_branch_heads(bridge: &Bridge<'_>, branches: &[String]) -> Res
         let newest_head = heads
             .first()
             .ok_or_else(|| GitError::UnknownBranch(branch.clone()))?;
-        if let Some(source) = bridge
-            .history
-            .read_manifest(newest_head.id)?
-            .header()
-            .get_landed_source()
-        {
+        if let Some(source) = find_landed_source(bridge, newest_head)? {
             branch_heads.insert(branch.clone(), vec![source]);
         }
     }
     Ok(branch_heads)
+}
+
+/// Returns the commit whose landing the closed `head` records, if it records one.
+pub(crate) fn find_landed_source(bridge: &Bridge<'_>, head: &Head) -> Result<Option<Id>> {
+    Ok(bridge
+        .history
+        .read_manifest(head.id)?
+        .header()
+        .get_landed_source())
 }
 
 /// The first head of a branch becomes the git branch, if git can hold that beside `existing_ref_names`. Every other
@@ -122,7 +127,11 @@ pub(super) fn choose_head_ref(
     ref_name
 }
 
-fn check_ref_name(name: &str, used_names: &BTreeSet<String>) -> Result<(), &'static str> {
+/// Returns why git cannot hold the ref `name` beside `used_names`.
+pub(crate) fn check_ref_name(
+    name: &str,
+    used_names: &BTreeSet<String>,
+) -> Result<(), &'static str> {
     if gix_validate::reference::branch_name(name.into()).is_err()
         || name
             .split('/')

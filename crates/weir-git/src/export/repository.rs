@@ -55,9 +55,20 @@ impl Bridge<'_> {
             lfs_store: &LfsStore::open(&repository)?,
             id_map: &id_map,
         };
-        let plan = plan_export(&exporter, &git_refs, &refs)?;
+        let tags = self.list_exported_tags(branches, &mut warnings)?;
+        let plan = plan_export(
+            &exporter,
+            &git_refs,
+            &[refs.clone(), tags.list_refs()].concat(),
+        )?;
         let git_ids = exporter.write_commits(&plan, &mut warnings)?;
         git_refs.update(self, &mut refs, &git_ids, &mut warnings)?;
+        refs.extend(tags.create_refs(
+            &repository,
+            &git_refs.list_names(),
+            &git_ids,
+            &mut warnings,
+        )?);
         Ok(ExportReport {
             commit_count: plan.new_commits.len(),
             refs,

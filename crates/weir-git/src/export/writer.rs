@@ -11,6 +11,7 @@ use weir_history::{Change, GitAttributes, SubmoduleCache, Tree, get_git_mode, qu
 
 use super::ExportedRef;
 use super::plan::ExportPlan;
+use super::tags::{ExportedTags, write_tag_command};
 use crate::commit::{CommitText, format_identity, is_imported, parse_identity_time};
 use crate::lfs::{LfsStore, is_pointer, read_lfs_changes};
 use crate::process::GitRepository;
@@ -87,10 +88,11 @@ impl<'a> StreamWriter<'a> {
         }
     }
 
-    /// Writes the plan's new commits, and then sets `refs`. Returns the commits, parents first.
+    /// Writes the plan's new commits, and then sets `refs` and `tags`. Returns the commits, parents first.
     pub(super) fn write_stream(
         mut self,
         refs: &[ExportedRef],
+        tags: &ExportedTags,
         warnings: &mut Vec<Warning>,
     ) -> Result<Vec<WrittenCommit>> {
         writeln!(
@@ -109,6 +111,9 @@ impl<'a> StreamWriter<'a> {
                 "reset {ref_name}\nfrom {}\n",
                 self.format_commit_name(*id)
             )?;
+        }
+        for (exported, tag) in &tags.tags {
+            write_tag_command(tag, &self.format_commit_name(exported.id), self.output)?;
         }
         writeln!(self.output, "done")?;
         self.output.flush()?;

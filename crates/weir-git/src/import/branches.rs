@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use weir_format::limits::MAX_BRANCH_BYTES;
-use weir_format::{Id, Manifest, ManifestHeader, validate_branch};
+use weir_format::{Id, validate_branch};
 use weir_history::RecordSink;
 
 use super::{ImportOptions, ImportedBranch, ParsedStream, Revision};
-use crate::commit::{REF_EXTENSION, skip_ref_manifests};
+use crate::ref_manifests::RefManifestWriter;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
 /// These branches claim their commits first, in this order.
@@ -110,35 +110,13 @@ pub(super) fn assign_branches(
     })
 }
 
-/// Gives each branch a head at its visible tip, and closes its older heads that the tip descends from. A head that
-/// the tip does not descend from stays open: it is work that git lacks. So does a protected branch's tip.
+/// Gives each branch a head at its visible tip.
 pub(super) fn update_heads(
     bridge: &Bridge<'_>,
     tips: BTreeMap<String, Id>,
     sink: &dyn RecordSink,
 ) -> Result<Vec<ImportedBranch>> {
-    let history = bridge.history;
-    let write_ref_manifest = |parent: Id, branch: &str, closed: bool| -> Result<Id> {
-        let header = ManifestHeader {
-            parents: vec![parent],
-            closed,
-            branch: branch.to_owned(),
-            author: "weir".to_owned(),
-            time_microseconds: history.read_manifest(parent)?.header().time_microseconds,
-            message: if closed {
-                "Close a head that git has moved past".to_owned()
-            } else {
-                format!("Point {branch} at a git commit")
-            },
-            extensions: [(REF_EXTENSION.to_owned(), Vec::new())].into(),
-            ..ManifestHeader::default()
-        };
-        let manifest: Manifest = history.build_manifest(header, Some(parent), [])?;
-        if !bridge.is_visible(manifest.id())? {
-            sink.write_manifest(&manifest)?;
-        }
-        Ok(manifest.id())
-    };
+    let writer = RefManifestWriter { bridge, sink };
     let records = bridge.store.list_branch_records()?;
     let protected_tips: Vec<Id> = records
         .iter()
@@ -146,23 +124,7 @@ pub(super) fn update_heads(
         .collect();
     let mut branches = Vec::new();
     for (branch, tip) in tips {
-        let is_on_branch = history.read_manifest(tip)?.header().branch == branch;
-        let id = if is_on_branch {
-            tip
-        } else {
-            write_ref_manifest(tip, &branch, false)?
-        };
-        for head in bridge
-            .store
-            .list_heads(Some(&branch), true)?
-            .into_iter()
-            .filter(|head| head.id != id && !protected_tips.contains(&head.id))
-        {
-            let commit = skip_ref_manifests(history, head.id)?;
-            if history.find_independent_heads(&[commit, tip])? == [tip] {
-                write_ref_manifest(head.id, &branch, true)?;
-            }
-        }
+        let id = writer.advance_branch(&branch, tip, &protected_tips)?;
         branches.push(ImportedBranch { branch, id });
     }
     sink.flush()?;

@@ -9,16 +9,18 @@ mod parser;
 mod repository;
 mod tree_builder;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::BufRead;
 
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};
 use weir_history::RecordSink;
+use weir_protocol::Tag;
 
 use self::parser::{Parser, StreamSource};
 use crate::commit::CommitText;
-use crate::{Bridge, Result, Warning, WarningKind};
+use crate::tags::TAG_PREFIX;
+use crate::{Bridge, Result, Warning, WarningKind, skip_ref_manifests};
 
 /// More skipped refs than this in one namespace get one warning.
 const MAX_LISTED_REF_COUNT: usize = 5;
@@ -39,6 +41,11 @@ pub struct ImportReport {
     pub existing_count: usize,
     /// Each git branch, whether or not it has new commits.
     pub branches: Vec<ImportedBranch>,
+    /// Each git tag that is kept.
+    pub tags: Vec<ImportedTag>,
+    /// Those of them that the hubs have yet to record.
+    #[serde(skip)]
+    pub new_tags: Vec<Tag>,
     /// What was left out or changed.
     pub warnings: Vec<Warning>,
 }
@@ -52,6 +59,15 @@ pub struct ImportedBranch {
     pub id: Id,
 }
 
+/// A git tag, and the manifest that it names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportedTag {
+    /// Its name.
+    pub name: String,
+    /// The manifest.
+    pub id: Id,
+}
+
 /// A stream without its file content.
 #[derive(Default)]
 struct ParsedStream {
@@ -59,6 +75,8 @@ struct ParsedStream {
     commits: Vec<Commit>,
     /// The final value of each ref. A tag of something other than a commit has none.
     refs: BTreeMap<String, Option<Revision>>,
+    /// The annotation of each ref that names a tag object.
+    annotations: HashMap<String, Vec<u8>>,
     /// Existing manifests whose history need not be searched for submodules.
     ids_without_submodules: Vec<Id>,
     warnings: BTreeSet<Warning>,
@@ -146,6 +164,7 @@ impl Bridge<'_> {
                 .into_iter()
                 .map(|(name, target)| (name, target.map(get_id)))
                 .collect(),
+            annotations: stream.annotations,
             warnings: stream.warnings,
         })
     }
@@ -159,20 +178,54 @@ pub(crate) struct StoredCommits {
     tips: BTreeMap<String, Id>,
     /// The commit of each ref, if it names one.
     pub refs: BTreeMap<String, Option<Id>>,
+    annotations: HashMap<String, Vec<u8>>,
     pub warnings: BTreeSet<Warning>,
 }
 
 impl StoredCommits {
-    /// Gives each branch its head.
+    /// Returns the tag of the ref `ref_name`, or why it cannot be kept.
+    pub(crate) fn build_tag(&self, ref_name: &str) -> Result<Tag, String> {
+        let id = self.refs[ref_name].ok_or("it names no commit")?;
+        let annotation = self.annotations.get(ref_name).cloned().unwrap_or_default();
+        Tag::new(ref_name[TAG_PREFIX.len()..].to_owned(), id, annotation)
+            .map_err(|error| error.to_string())
+    }
+
+    /// Gives each branch its head, and finds the new tags.
     fn finish_import(mut self, bridge: &Bridge<'_>, sink: &dyn RecordSink) -> Result<ImportReport> {
-        let branches = branches::update_heads(bridge, self.tips, sink)?;
-        for (ref_name, target) in self.refs {
-            if let Some(tag) = ref_name.strip_prefix("refs/tags/") {
-                let target = target.map_or("no commit".to_owned(), |id| format!("manifest {id}"));
-                let message = format!("not kept; it names {target}");
-                self.warnings
-                    .insert(Warning::new(WarningKind::Tag, tag, message));
-            } else if branches::find_branch_name(&ref_name).is_none()
+        let mut report = ImportReport {
+            imported_count: self.imported_count,
+            existing_count: self.existing_count,
+            branches: branches::update_heads(bridge, std::mem::take(&mut self.tips), sink)?,
+            ..ImportReport::default()
+        };
+        let tags = bridge.store.list_tags()?.into_iter();
+        let tagged_ids: HashMap<String, Id> = tags.map(|tag| (tag.name, tag.target)).collect();
+        for ref_name in self.refs.keys() {
+            if let Some(name) = ref_name.strip_prefix(TAG_PREFIX) {
+                let reason = match (self.build_tag(ref_name), tagged_ids.get(name)) {
+                    (Err(reason), _) => reason,
+                    (Ok(tag), Some(&id))
+                        if !bridge.is_visible(id)?
+                            || skip_ref_manifests(bridge.history, id)? != tag.target =>
+                    {
+                        format!("it names {id:.12} in weir, and a tag never moves")
+                    }
+                    (Ok(tag), tagged_id) => {
+                        report.tags.push(ImportedTag {
+                            name: name.to_owned(),
+                            id: tag.target,
+                        });
+                        report.new_tags.extend(tagged_id.is_none().then_some(tag));
+                        continue;
+                    }
+                };
+                self.warnings.insert(Warning::new(
+                    WarningKind::Tag,
+                    name,
+                    format!("not kept: {reason}"),
+                ));
+            } else if branches::find_branch_name(ref_name).is_none()
                 && !ref_name.starts_with("refs/weir/")
             {
                 let message = "not kept: it is not a branch";
@@ -180,12 +233,8 @@ impl StoredCommits {
                     .insert(Warning::new(WarningKind::Ref, ref_name, message));
             }
         }
-        Ok(ImportReport {
-            imported_count: self.imported_count,
-            existing_count: self.existing_count,
-            branches,
-            warnings: summarize_skipped_refs(self.warnings),
-        })
+        report.warnings = summarize_skipped_refs(self.warnings);
+        Ok(report)
     }
 }
 

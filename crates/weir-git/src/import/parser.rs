@@ -14,6 +14,7 @@ use crate::commit::{CommitText, is_git_id, parse_identity_time, skip_ref_manifes
 use crate::export::list_branch_heads;
 use crate::lfs::LfsStore;
 use crate::stream::{EntryMode, StreamReader, parse_mark, parse_mode, parse_path, parse_path_pair};
+use crate::tags::TAG_PREFIX;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
 /// What a mark names.
@@ -155,17 +156,22 @@ impl<'a> Parser<'a> {
             self.resolve_object(&target)?
         };
         self.reader.read_prefixed("original-oid ")?;
-        self.reader.read_prefixed("tagger ")?;
-        self.reader
-            .stream_data(|source, _| Ok(std::io::copy(source, &mut std::io::sink())?))?;
+        let mut text = CommitText::default();
+        text.append_header("tag", name.as_bytes());
+        if let Some(tagger) = self.reader.read_prefixed("tagger ")? {
+            text.append_header("tagger", &tagger);
+        }
+        let message = self.reader.read_data(MAX_EXTENSION_VALUE_BYTES)?;
         self.marks.extend(mark.map(|mark| (mark, target)));
-        self.stream
-            .refs
-            .insert(format!("refs/tags/{name}"), target.to_revision());
+        let ref_name = format!("{TAG_PREFIX}{name}");
+        let annotation = [&text.headers, &b"\n"[..], &message].concat();
+        self.stream.annotations.insert(ref_name.clone(), annotation);
+        self.stream.refs.insert(ref_name, target.to_revision());
         Ok(())
     }
 
     fn parse_reset(&mut self, ref_name: String) -> Result<()> {
+        self.stream.annotations.remove(&ref_name);
         match self.parse_from()? {
             FromLine::Object(object) => self.stream.refs.insert(ref_name, object.to_revision()),
             FromLine::Absent | FromLine::Null => self.stream.refs.remove(&ref_name),

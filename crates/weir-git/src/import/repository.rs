@@ -12,6 +12,7 @@ use super::{ImportOptions, ImportReport, ParsedStream, Revision, StoredCommits};
 use crate::id_map::IdMap;
 use crate::lfs::LfsStore;
 use crate::process::{GitRepository, join_lines};
+use crate::tags::{TAG_PREFIX, extract_annotation};
 use crate::trees::{IrregularTrees, TREES_EXTENSION};
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
@@ -124,6 +125,7 @@ impl RepositoryImporter<'_> {
                 stream.ids_without_submodules.push(id);
             }
         }
+        stream.annotations = self.read_annotations(&refs)?;
         self.connect_shallow_commits(&graph, &mut stream)?;
         let indexes: HashMap<&String, usize> = stream
             .commits
@@ -160,6 +162,22 @@ impl RepositoryImporter<'_> {
         let mut stored = self.bridge.store_commits(stream, options, self.sink)?;
         stored.existing_count += graph.known_ids.len();
         Ok(stored)
+    }
+
+    fn read_annotations(&self, refs: &[GitRef]) -> Result<HashMap<String, Vec<u8>>> {
+        let mut tags = refs
+            .iter()
+            .filter(|git_ref| git_ref.name.starts_with(TAG_PREFIX) && git_ref.commit_id.is_some());
+        let revisions = join_lines(tags.clone().map(|git_ref| &git_ref.revision));
+        let mut annotations = HashMap::new();
+        self.repository.read_objects(&revisions, |_, object| {
+            let git_ref = tags.next().expect("git answers once for each tag");
+            if object.starts_with(b"object ") {
+                annotations.insert(git_ref.name.clone(), extract_annotation(&object));
+            }
+            Ok(())
+        })?;
+        Ok(annotations)
     }
 
     fn read_new_commits(&self, graph: &CommitGraph, refs: &[GitRef]) -> Result<ParsedStream> {

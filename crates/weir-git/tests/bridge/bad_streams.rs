@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use weir_git::{GitError, WarningKind};
+use weir_git::GitError;
 use weir_history::RecordSink;
 
 use crate::support::{Git, Leaf, format_commit};
@@ -77,13 +77,10 @@ fn unusual_metadata_is_kept_or_listed() {
         commit refs/heads/signed\ncommitter C <c> 3 +0000\ngpgsig sha1 openpgp\ndata 10\nBEGIN\n\nEND\ndata 7\nSigned\nfrom :1\n";
     let leaf = Leaf::new();
     let report = leaf.import_stream(stream).unwrap();
+    assert_eq!(report.warnings, []);
     assert_eq!(
-        report
-            .warnings
-            .iter()
-            .map(|warning| (warning.kind, &*warning.name))
-            .collect::<Vec<_>>(),
-        [(WarningKind::Tag, "undated")]
+        report.new_tags[0].annotation,
+        b"tag undated\ntagger T <t>\n\n"
     );
     let manifest = leaf.history.read_manifest(report.branches[0].id).unwrap();
     assert_eq!(

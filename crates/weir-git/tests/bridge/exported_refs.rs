@@ -3,7 +3,7 @@
 use weir_format::{Id, LandingTerm, ManifestHeader};
 use weir_git::{Bridge, Catalog, ExportedRef, Result, TimeQuery};
 use weir_history::RecordSink;
-use weir_protocol::{BranchRecord, BranchState, TipPosition};
+use weir_protocol::{BranchRecord, BranchState, Tag, TipPosition};
 use weir_store::{Head, Store};
 
 use crate::support::{Git, Leaf, commit_file, format_commit};
@@ -33,6 +33,14 @@ impl Catalog for ProtectedMain<'_> {
 
     fn find_by_time(&self, query: &TimeQuery) -> Result<Vec<Id>> {
         self.store.find_by_time(query)
+    }
+
+    fn list_tags(&self) -> Result<Vec<Tag>> {
+        self.store.list_tags()
+    }
+
+    fn get_tags_version(&self) -> Result<Option<Id>> {
+        self.store.get_tags_version()
     }
 
     fn list_branch_records(&self) -> Result<Vec<BranchRecord>> {

@@ -1,6 +1,7 @@
 //! Tests of import and export against stock git.
 
 mod bad_streams;
+mod blame;
 mod exported_refs;
 mod incomplete_sources;
 mod increments;

@@ -158,8 +158,6 @@ fn tags_notes_other_refs_and_submodules_are_listed_by_name() {
                commit refs/notes/commits\ncommitter A <a> 1 +0000\ndata 0\nN inline :1\ndata 4\nnote\n",
     );
     let expected = [
-        (WarningKind::Tag, "only"),
-        (WarningKind::Tag, "v1"),
         (WarningKind::Ref, "refs/notes/commits"),
         (WarningKind::Ref, "refs/remotes/origin/x"),
         (WarningKind::Submodule, "vendor/library"),
@@ -175,11 +173,25 @@ fn tags_notes_other_refs_and_submodules_are_listed_by_name() {
         .import_repository(git.0.path(), &options, &leaf.sink)
         .unwrap();
     assert_eq!(list_names(&report.warnings), expected);
+    assert!(
+        report
+            .new_tags
+            .iter()
+            .map(|tag| &tag.name)
+            .eq(["only", "v1"])
+    );
     assert_eq!(leaf.list_open_branches(), ["main", "tags/only"]);
     let report = Leaf::new()
         .import_stream(git.run(&["fast-export", "--all"], "") + "\n")
         .unwrap();
     assert_eq!(list_names(&report.warnings), expected);
+    assert!(
+        report
+            .new_tags
+            .iter()
+            .map(|tag| &tag.name)
+            .eq(["only", "v1"])
+    );
 
     git.import_stream(format_commit("master", 3, "from refs/heads/master^0\n"));
     let report = leaf

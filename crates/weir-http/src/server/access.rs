@@ -1,7 +1,7 @@
 //! The checks that precede a handler: the token, its access, and the hub's readiness.
 
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, HeaderValue, header};
+use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
@@ -11,6 +11,9 @@ use weir_sync::Access;
 
 use super::context::Context;
 use super::response::{HttpError, HttpResult};
+
+/// Makes a browser or git ask for a password.
+pub(crate) const BASIC_CHALLENGE: &str = "Basic realm=\"weir: the password is a token\"";
 
 /// The authenticated client of a request.
 #[derive(Clone)]
@@ -75,27 +78,23 @@ fn authenticate_caller(context: &Context, request: &mut Request) -> ApiResult<Ca
 
 /// Requires a token as a bearer token or as the password of Basic authentication, which makes a browser prompt.
 ///
-/// Only the status page accepts Basic credentials. A browser attaches them to cross-site requests too, so they must
-/// never authorize a write or serve a user's file.
+/// Only the HTML pages accept Basic credentials. A browser attaches them to cross-site requests too, so they must
+/// never authorize a write or serve a user's file as it is.
 pub(super) async fn require_browser_token(
     State(context): State<Context>,
     request: Request,
     next: Next,
 ) -> Response {
-    let headers = request.headers();
-    let secret = get_credentials(headers, "Bearer")
-        .map(str::to_owned)
-        .or_else(|| get_basic_password(headers));
-    match secret
+    match find_token(request.headers())
         .ok_or_else(create_missing_token_error)
         .and_then(|secret| context.authenticate_token(&secret))
     {
         Ok(_) => next.run(request).await,
-        Err(error) => {
-            let challenge =
-                HeaderValue::from_static("Basic realm=\"weir: the password is a token\"");
-            ([(header::WWW_AUTHENTICATE, challenge)], HttpError(error)).into_response()
-        }
+        Err(error) => (
+            [(header::WWW_AUTHENTICATE, BASIC_CHALLENGE)],
+            HttpError(error),
+        )
+            .into_response(),
     }
 }
 
@@ -126,6 +125,13 @@ pub(super) async fn require_caught_up_or_found(
         }
     }
     Err(error.into())
+}
+
+/// Returns the bearer token, or else the password of Basic authentication.
+pub(crate) fn find_token(headers: &HeaderMap) -> Option<String> {
+    get_credentials(headers, "Bearer")
+        .map(str::to_owned)
+        .or_else(|| get_basic_password(headers))
 }
 
 fn get_credentials<'a>(headers: &'a HeaderMap, expected_scheme: &str) -> Option<&'a str> {

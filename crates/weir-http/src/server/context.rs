@@ -20,6 +20,8 @@ use super::response::{HttpResult, create_json_response};
 
 /// How many threads of the runtime's blocking pool HTTP requests may occupy. The hub's own jobs need the rest.
 const BLOCKING_THREAD_COUNT: usize = 64;
+/// How many of those may compute a diff or search the history, which can take seconds and 200 MB.
+const LONG_QUERY_THREAD_COUNT: usize = 4;
 /// How long a group of records may wait for its acknowledgement.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -31,6 +33,7 @@ struct ContextInner {
     hub: HubHandle,
     queries: LocalQueries,
     blocking_threads: Arc<Semaphore>,
+    long_query_threads: Arc<Semaphore>,
     body_memory: FrameMemory,
     chunk_layouts: LayoutCache,
 }
@@ -42,6 +45,7 @@ impl Context {
             queries: LocalQueries::new(hub.store().clone(), history, hub.shared().clone()),
             hub,
             blocking_threads: Arc::new(Semaphore::new(BLOCKING_THREAD_COUNT)),
+            long_query_threads: Arc::new(Semaphore::new(LONG_QUERY_THREAD_COUNT)),
             body_memory: FrameMemory::new(MAX_BUFFERED_BODY_BYTES),
             chunk_layouts: LayoutCache::default(),
         }))
@@ -69,6 +73,19 @@ impl Context {
             work(&context.0.queries)
         });
         task.await.map_err(convert_join_error)?
+    }
+
+    /// As [`Context::run_blocking`], on only a few threads, so that reads and writes keep the rest.
+    pub(super) async fn run_long_query<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let permit = self.0.long_query_threads.clone().acquire_owned().await;
+        self.run_blocking(move |queries| {
+            let _permit = permit;
+            query(queries)
+        })
+        .await
     }
 
     /// Runs `query` and serializes its result, both off the runtime's threads.
@@ -192,7 +209,7 @@ impl Context {
 }
 
 /// A task is cancelled when the hub stops, which is retryable. A panic is a bug.
-pub(super) fn convert_join_error(error: JoinError) -> ApiError {
+pub(crate) fn convert_join_error(error: JoinError) -> ApiError {
     let code = if error.is_cancelled() {
         ErrorCode::Unavailable
     } else {

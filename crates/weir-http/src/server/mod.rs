@@ -13,6 +13,7 @@ mod monitoring;
 mod reads;
 mod request;
 mod response;
+mod review;
 mod status_page;
 mod writes;
 
@@ -33,7 +34,9 @@ use weir_lib::{ApiError, ErrorCode};
 use weir_node::tls::ServerStream;
 use weir_node::{HttpHandler, HubHandle};
 
+pub(crate) use self::access::{BASIC_CHALLENGE, find_token};
 use self::context::Context;
+pub(crate) use self::context::convert_join_error;
 use self::request::{NoParameters, Parameters};
 use self::response::{HttpError, create_response};
 
@@ -82,6 +85,9 @@ fn create_router(context: Context) -> Router {
         .route("/v1/branches", get(landings::list_branches))
         .route("/v1/tags", get(ledgers::list_tags).post(ledgers::post_tag))
         .route("/v1/revision", get(reads::resolve_revision))
+        .route("/v1/diff", get(review::get_diff))
+        .route("/v1/merge-base", get(review::get_merge_base))
+        .route("/v1/blame", get(review::get_blame))
         .route("/v1/timeline", get(reads::list_timeline))
         .route("/v1/leaves", get(reads::list_heads))
         .route("/v1/deferred", get(reads::list_deferred))
@@ -111,6 +117,14 @@ fn create_router(context: Context) -> Router {
             access::require_any_token,
         ));
     let browser_routes = Router::new()
+        .route(
+            "/commits/{revision}",
+            get(status_page::commit::get_commit_page),
+        )
+        .route_layer(from_fn_with_state(
+            context.clone(),
+            access::require_caught_up,
+        ))
         .route("/", get(status_page::get_status_page))
         .route_layer(from_fn_with_state(
             context.clone(),
@@ -151,7 +165,7 @@ async fn add_security_headers(mut response: Response) -> Response {
     response
 }
 
-async fn serve_connection(router: Router, mut stream: ServerStream) {
+pub(crate) async fn serve_connection(router: Router, mut stream: ServerStream) {
     let result = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)

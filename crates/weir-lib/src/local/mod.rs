@@ -4,6 +4,7 @@ mod cursor;
 mod deferred;
 mod heads;
 mod log;
+mod review;
 mod revision;
 mod tags;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use weir_sync::SharedState;
 
 use self::cursor::{decode_cursor, encode_cursor};
 pub use self::log::TimelinePosition;
+pub use self::review::{BlameResult, LineRecord, MergeBaseResult};
 pub(crate) use self::tags::strip_branch_prefix;
 use crate::{
     ApiError, ApiResult, BranchList, DeferredPage, DeferredQuery, ErrorCode, FileRecord, FilesPage,

@@ -1,23 +1,19 @@
 //! `log`.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path};
 
+use super::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use super::merge_base::split_range;
 use super::revision::resolve_revision;
 use super::{Access, Operation};
 use crate::{
-    ApiError, ApiResult, Context, ErrorCode, HubClient, LocalPath, LogPage, LogQuery, PageRequest,
-    Queries, Revision, Session,
+    ApiError, ApiResult, Context, ErrorCode, LocalPath, LogPage, LogQuery, PageRequest, Queries,
+    Revision, Session,
 };
 
 /// Marks the cursors of a history that a scoped leaf began to list by itself, and not through a hub.
 const LOCAL_CURSOR_PREFIX: &str = "local.";
-/// How many hubs a scoped leaf tries for a history, and how long it waits for each.
-const MAX_ASKED_HUB_COUNT: usize = 3;
-const HUB_TIMEOUT: Duration = Duration::from_secs(5);
 /// A scoped leaf must sort all ancestors that it has before it lists one. With more manifests it asks a hub instead.
 const MAX_SORTED_MANIFEST_COUNT: u64 = 4096;
 
@@ -166,8 +162,8 @@ fn read_leaf_page(
             .map(|cursor| cursor.strip_prefix(LOCAL_CURSOR_PREFIX))
         {
             Some(Some(local_cursor)) => request.cursor = Some(local_cursor.to_owned()),
-            Some(None) => return Ok((ask_hubs(query, &request, session, context)?, false)),
-            None if prefers_hub => match ask_hubs(query, &request, session, context) {
+            Some(None) => return Ok((read_hub_page(query, &request, session, context)?, false)),
+            None if prefers_hub => match read_hub_page(query, &request, session, context) {
                 Ok(page) => return Ok((page, false)),
                 Err(error) => tracing::debug!(%error, "no hub lists the history"),
             },
@@ -181,37 +177,13 @@ fn read_leaf_page(
     Ok((local.page, local.is_truncated))
 }
 
-/// Asks the leaf's own hub first.
-fn ask_hubs(
+fn read_hub_page(
     query: &LogQuery,
     request: &PageRequest,
     session: &Session,
     context: &Context,
 ) -> ApiResult<LogPage> {
-    let mut config = session.leaf.node.get_config();
-    if let Some(token) = &context.environment.token {
-        config.token.clone_from(token);
-    }
-    let own_hub = session
-        .leaf
-        .node
-        .get_status()?
-        .hub
-        .or(config.preferred_hub.clone());
-    config
-        .hubs
-        .sort_by_key(|hub| Some(&hub.name) != own_hub.as_ref());
-    let timeout = context.explicit_timeout.unwrap_or(HUB_TIMEOUT);
-    let mut result = Err(ApiError::new(
-        ErrorCode::Unavailable,
-        "this leaf knows no hub",
-    ));
-    for hub in config.hubs.iter().take(MAX_ASKED_HUB_COUNT) {
-        result = HubClient::connect(&config, &hub.name, timeout)
-            .and_then(|client| client.list_manifests(query, request));
-        if !result.as_ref().is_err_and(|error| error.retryable) {
-            break;
-        }
-    }
-    result
+    ask_hubs(session, context, HUB_TIMEOUT, |hub| {
+        hub.list_manifests(query, request)
+    })
 }

@@ -6,7 +6,7 @@ use weir_format::Id;
 use super::history::find_or_fetch_merge_bases;
 use super::revision::{CURRENT_REVISION, resolve_revision};
 use super::{Access, Operation};
-use crate::{ApiError, ApiResult, Context, ErrorCode, Queries, Session};
+use crate::{ApiResult, Context, ErrorCode, MergeBaseResult, Queries, Session};
 
 /// Finds the best common ancestors of two revisions. A scoped leaf asks its hub if it lacks history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -14,15 +14,6 @@ use crate::{ApiError, ApiResult, Context, ErrorCode, Queries, Session};
 pub struct MergeBaseRequest {
     /// The two revisions.
     pub revisions: [String; 2],
-}
-
-/// The result of a [`MergeBaseRequest`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MergeBaseResult {
-    /// The newest of `bases`.
-    pub id: Id,
-    /// Each common ancestor that is not an ancestor of another, sorted.
-    pub bases: Vec<Id>,
 }
 
 impl Operation for MergeBaseRequest {
@@ -46,25 +37,8 @@ pub(super) fn find_merge_base(
     session: &Session,
     context: &Context,
 ) -> ApiResult<MergeBaseResult> {
-    let history = session.leaf.queries.history();
     let bases = find_or_fetch_merge_bases(heads, session, context)?;
-    let mut newest = None;
-    for &id in &bases {
-        newest = newest.max(Some((
-            history.read_manifest(id)?.header().time_microseconds,
-            id,
-        )));
-    }
-    match newest {
-        Some((_, id)) => Ok(MergeBaseResult { id, bases }),
-        None => Err(ApiError::new(
-            ErrorCode::NotFound,
-            format!(
-                "{:.12} and {:.12} have no common ancestor",
-                heads[0], heads[1]
-            ),
-        )),
-    }
+    session.leaf.queries.describe_merge_bases(heads, bases)
 }
 
 /// Splits a range at `separator`, unless all of `text` names a branch. An empty side is `HEAD`.

@@ -1,5 +1,6 @@
 //! The operations on a leaf: one module for each, with its request and its result.
 
+pub mod blame;
 pub mod blob;
 pub mod branch;
 pub mod cat;
@@ -15,6 +16,8 @@ pub mod git;
 mod head_selection;
 pub mod heads;
 mod history;
+mod hub_queries;
+pub mod imported_tags;
 pub mod land;
 mod landing_message;
 pub mod log;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path};
 use weir_protocol::{LandingOutcome, LandingRequest};
 
+use super::imported_tags::create_queued_tags;
 use super::landing_message::find_landing_message;
 use super::record::OperationRecord;
 use super::unlanded::{UnlandedCommit, UnlandedSet};
@@ -73,7 +74,7 @@ impl Operation for PushRequest {
     }
 }
 
-/// Pushes everything, and lands the commits of `sets`.
+/// Pushes everything, lands the commits of `sets`, and creates the tags of imports.
 pub(super) fn push_and_land(
     sets: &[UnlandedSet],
     session: &Session,
@@ -98,6 +99,7 @@ pub(super) fn push_and_land(
             landings.push(land_pushed_commit(commit, set, session, context)?);
         }
     }
+    create_queued_tags(session, context)?;
     Ok(PushResult {
         acknowledged_by,
         landing: LandingReport::from_records(landings),

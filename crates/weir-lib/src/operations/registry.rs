@@ -29,6 +29,7 @@ macro_rules! register_operations {
 }
 
 register_operations! {
+    blame::BlameRequest,
     blob::PutBlobsRequest,
     branch::ListBranchesRequest,
     check::ListChecksRequest,

@@ -4,7 +4,6 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Manifest};
-use weir_history::PickDirection;
 use weir_worktree::Description;
 
 use super::history::run_with_history;
@@ -17,53 +16,17 @@ use crate::context::Context;
 use crate::leaf::Session;
 use crate::{ApiError, ApiResult, ErrorCode};
 
-/// Commits the inverse of a revision's changes. A retry reverts what the first attempt did, or
-/// returns the commit that it made.
+/// Commits the inverse of a revision's changes.
+pub type RevertRequest = PickRequest<true>;
+/// Commits a revision's changes again, with its author.
+pub type CherryPickRequest = PickRequest<false>;
+
+/// A revert or a cherry-pick. A retry takes the revision that the first attempt did, or returns the
+/// commit that it made.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct RevertRequest {
-    /// The revision whose changes to undo.
-    pub revision: String,
-    /// The commit message. It has a default.
-    pub message: Option<String>,
-    /// Whether to wait until two hubs have acknowledged the revert.
-    #[serde(default)]
-    pub push: bool,
-}
-
-impl Operation for RevertRequest {
-    const NAME: &str = "revert";
-    type Output = CommitResult;
-
-    fn get_access(&self) -> Access {
-        Access::Network
-    }
-
-    fn keeps_record(&self) -> bool {
-        true
-    }
-
-    fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
-        let pick = Pick {
-            revision: &self.revision,
-            message: self.message.as_deref(),
-            push: self.push,
-            direction: PickDirection::Reverse,
-        };
-        pick.run(
-            &OperationRecord::locate(self, session.tree_root, context),
-            session,
-            context,
-        )
-    }
-}
-
-/// Commits a revision's changes again, with its author. A retry applies what the first attempt did, or
-/// returns the commit that it made.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CherryPickRequest {
-    /// The revision whose changes to apply.
+pub struct PickRequest<const REVERTS: bool> {
+    /// The revision whose changes to undo or to apply.
     pub revision: String,
     /// The commit message. It has a default.
     pub message: Option<String>,
@@ -72,8 +35,8 @@ pub struct CherryPickRequest {
     pub push: bool,
 }
 
-impl Operation for CherryPickRequest {
-    const NAME: &str = "cherry_pick";
+impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
+    const NAME: &'static str = if REVERTS { "revert" } else { "cherry_pick" };
     type Output = CommitResult;
 
     fn get_access(&self) -> Access {
@@ -85,39 +48,11 @@ impl Operation for CherryPickRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
-        let pick = Pick {
-            revision: &self.revision,
-            message: self.message.as_deref(),
-            push: self.push,
-            direction: PickDirection::Forward,
-        };
-        pick.run(
-            &OperationRecord::locate(self, session.tree_root, context),
-            session,
-            context,
-        )
-    }
-}
-
-/// A revert or a cherry-pick.
-struct Pick<'a> {
-    revision: &'a str,
-    message: Option<&'a str>,
-    push: bool,
-    direction: PickDirection,
-}
-
-impl Pick<'_> {
-    fn run(
-        &self,
-        record: &OperationRecord,
-        session: &Session,
-        context: &Context,
-    ) -> ApiResult<CommitResult> {
-        check_message(self.message)?;
+        check_message(self.message.as_deref())?;
+        let record = &OperationRecord::locate(self, session.tree_root, context);
 
         // This comes first, so that if `REV` already means an earlier attempt's commit, that attempt's record exists.
-        let mut target_id = wait_for_revision(self.revision, session, context)?.id;
+        let mut target_id = wait_for_revision(&self.revision, session, context)?.id;
         let start_time = Instant::now();
         let start_id = session.get_current_id(context)?;
         if let Some(outcome) = find_pending_outcome(record, session, context)? {
@@ -155,37 +90,28 @@ impl Pick<'_> {
         }
         let message = self.format_message(target_id, session)?;
         let target = session.leaf.queries.history().read_manifest(target_id)?;
-        if self.direction == PickDirection::Reverse {
+        if REVERTS {
             check_revert_target(&target, session, context)?;
         }
         let outcome = record.run_attempt(Some(target_id), session, context, |attempt| {
             let description = attempt.describe_commit(&message, context);
             run_with_history(session, context, |tree, tree_context| {
-                match self.direction {
-                    PickDirection::Forward => {
-                        let author = &target.header().author;
-                        tree.cherry_pick(
-                            tree_context,
-                            target_id,
-                            Some(Description {
-                                author,
-                                ..description
-                            }),
-                        )
-                    }
-                    PickDirection::Reverse => {
-                        tree.revert(tree_context, target_id, Some(description))
-                    }
+                if REVERTS {
+                    return tree.revert(tree_context, target_id, Some(description));
                 }
+                let author = &target.header().author;
+                let description = Description {
+                    author,
+                    ..description
+                };
+                tree.cherry_pick(tree_context, target_id, Some(description))
             })
         });
         let outcome = outcome.map_err(|error| match error.code {
-            ErrorCode::NothingToCommit if self.direction == PickDirection::Forward => {
-                ApiError::new(
-                    error.code,
-                    format!("the checked-out commit already has the changes of {target_id:.12}"),
-                )
-            }
+            ErrorCode::NothingToCommit if !REVERTS => ApiError::new(
+                error.code,
+                format!("the checked-out commit already has the changes of {target_id:.12}"),
+            ),
             ErrorCode::NothingToCommit => ApiError::new(
                 error.code,
                 format!("the checked-out commit has none of the changes of {target_id:.12}"),
@@ -195,15 +121,17 @@ impl Pick<'_> {
         })?;
         require_commit(outcome, start_time, self.push)?.finish(self.push, session, context)
     }
+}
 
+impl<const REVERTS: bool> PickRequest<REVERTS> {
     fn format_message(&self, target_id: Id, session: &Session) -> ApiResult<String> {
         let target = session.leaf.queries.history().read_manifest(target_id)?;
         let original = target.header().message.trim_end();
         let subject = original.lines().next().unwrap_or_default();
-        Ok(match (self.message, self.direction) {
-            (Some(message), _) => message.to_owned(),
-            (None, PickDirection::Forward) => format!("{original}\n\nThis repeats {target_id}."),
-            (None, PickDirection::Reverse) => {
+        Ok(match &self.message {
+            Some(message) => message.to_owned(),
+            None if !REVERTS => format!("{original}\n\nThis repeats {target_id}."),
+            None => {
                 format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.")
             }
         })

@@ -4,27 +4,42 @@ use weir_format::Id;
 use weir_node::Connectivity;
 
 use super::branch::refresh_branch;
+use super::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use crate::context::Context;
 use crate::leaf::Session;
 use crate::local::strip_branch_prefix;
 use crate::text::escape_text;
 use crate::{
-    ApiError, ApiResult, ErrorCode, LogQuery, ManifestRecord, PageRequest, Queries, Revision,
+    ApiError, ApiResult, ErrorCode, HubClient, LogQuery, ManifestRecord, PageRequest, Queries,
+    Revision,
 };
 
 /// Names the checked-out manifest, even if someone has pushed a branch with this name.
 pub(crate) const CURRENT_REVISION: &str = "HEAD";
 
-/// Resolves `text` without waiting, with a notice if it is a branch that has several open heads.
+/// Resolves `text` without waiting for a push, with a notice if it is a branch that has several open heads. A scoped
+/// leaf with a daemon fetches a manifest that a hub shows.
 pub(crate) fn resolve_revision(
     text: &str,
     queries: &dyn Queries,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Revision> {
+    let wait_for_id = &|id: Id| {
+        if queries.is_local()
+            && !session.leaf.queries.store().is_visible(id)?
+            && ask_beyond_scope(session, context, |hub| {
+                hub.resolve_revision(&id.to_string())
+            })
+            .is_some_and(|result| result.is_ok())
+        {
+            session.leaf.wait_until_visible(id, context)?;
+        }
+        Ok(())
+    };
     Resolver {
         queries,
-        wait_for_id: &|_| Ok(()),
+        wait_for_id,
         session,
         context,
     }
@@ -63,6 +78,18 @@ pub(crate) fn require_current_id(session: &Session, context: &Context) -> ApiRes
     })
 }
 
+/// Returns a hub's answer to `query`, if the leaf is scoped and could fetch what that names.
+fn ask_beyond_scope<T>(
+    session: &Session,
+    context: &Context,
+    query: impl Fn(&HubClient) -> ApiResult<T>,
+) -> Option<ApiResult<T>> {
+    let leaf = session.leaf;
+    let can_fetch =
+        leaf.connectivity != Connectivity::Offline && !leaf.node.get_config().scope.is_full();
+    can_fetch.then(|| ask_hubs(session, context, HUB_TIMEOUT, query))
+}
+
 struct Resolver<'a> {
     queries: &'a dyn Queries,
     /// Is called before a manifest is looked up by its id.
@@ -85,6 +112,9 @@ impl Resolver<'_> {
             Err(error) => return Err(self.add_hint(error, name)),
         };
         let id = (0..generation_count).try_fold(revision.id, |id, _| self.find_parent(id))?;
+        if generation_count > 0 {
+            (self.wait_for_id)(id)?;
+        }
         if name != text
             && name != CURRENT_REVISION
             && let Ok(head) = self.resolve_name(text)
@@ -107,8 +137,8 @@ impl Resolver<'_> {
                 head_count: None,
             });
         }
-        if let Ok(id) = name.parse() {
-            (self.wait_for_id)(id)?;
+        if name.parse::<Id>().is_ok() {
+            (self.wait_for_id)(self.session.leaf.queries.resolve_id(name)?)?;
         } else if self.queries.is_local()
             && let Some(id) = self.session.leaf.queries.find_tagged_id(name)?
         {
@@ -124,7 +154,12 @@ impl Resolver<'_> {
             // `name` is not an id prefix, which would need no hub.
             return Err(error);
         }
-        let revision = self.queries.resolve_revision(name)?;
+        let revision = match self.queries.resolve_revision(name) {
+            Err(error) if error.code == ErrorCode::NotFound => {
+                self.resolve_prefix_on_hub(name).ok_or(error)??
+            }
+            result => result?,
+        };
         if let Some(head_count) = revision.head_count {
             self.context.report_notice(&format!(
                 "{} has {head_count} open heads; using the newest, {:.12}",
@@ -149,13 +184,22 @@ impl Resolver<'_> {
         leaf.queries.require_visible(id)
     }
 
+    /// Resolves the start of a manifest's or a git commit's id that is outside the leaf's scope.
+    fn resolve_prefix_on_hub(&self, name: &str) -> Option<ApiResult<Revision>> {
+        if !self.queries.is_local() || !name.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            return None;
+        }
+        let result =
+            ask_beyond_scope(self.session, self.context, |hub| hub.resolve_revision(name))?;
+        Some(result.and_then(|revision| (self.wait_for_id)(revision.id).map(|()| revision)))
+    }
+
     /// Returns the mainline parent of `id`, if it has exactly one.
     fn find_parent(&self, id: Id) -> ApiResult<Id> {
         let manifest = self.read_manifest(id)?;
         if let (Some(parent_id), _) | (None, &[parent_id]) =
             (manifest.mainline_parent, &manifest.parents[..])
         {
-            (self.wait_for_id)(parent_id)?;
             return Ok(parent_id);
         }
         let mut parents = Vec::new();
@@ -185,8 +229,8 @@ impl Resolver<'_> {
         }
     }
 
+    /// Asks a hub about a manifest outside the scope, which spares fetching its files.
     fn read_manifest(&self, id: Id) -> ApiResult<ManifestRecord> {
-        (self.wait_for_id)(id)?;
         let query = LogQuery {
             start: Some(id),
             ..LogQuery::default()
@@ -195,8 +239,18 @@ impl Resolver<'_> {
             limit: Some(1),
             cursor: None,
         };
-        let manifest = self.queries.list_manifests(&query, &page)?.manifests.pop();
-        manifest
+        let mut page = if self.queries.is_local()
+            && !self.session.leaf.queries.store().is_visible(id)?
+            && let Some(Ok(page)) = ask_beyond_scope(self.session, self.context, |hub| {
+                hub.list_manifests(&query, &page)
+            }) {
+            page
+        } else {
+            (self.wait_for_id)(id)?;
+            self.queries.list_manifests(&query, &page)?
+        };
+        page.manifests
+            .pop()
             .ok_or_else(|| ApiError::new(ErrorCode::Internal, format!("the log of {id} is empty")))
     }
 

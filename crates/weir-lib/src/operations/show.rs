@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
-use super::diff::{Diff, DiffFormat, DiffResult, describe_diff};
+use super::diff::{DiffOptions, DiffPrinter};
 use super::revision::{CURRENT_REVISION, resolve_revision};
 use super::{Access, Operation};
-use crate::{ApiResult, Context, ErrorCode, LocalPath, ManifestRecord, Session};
+use crate::{ApiResult, Context, DiffResult, ErrorCode, ManifestRecord, Session};
 
 /// Describes a revision and its changes. A merge is compared with `REV^`, or with its first parent
 /// if that is ambiguous.
@@ -15,18 +15,9 @@ use crate::{ApiResult, Context, ErrorCode, LocalPath, ManifestRecord, Session};
 pub struct ShowRequest {
     /// The revision, or else the checked-out one.
     pub revision: Option<String>,
-    /// The files or directories to compare. Empty means all.
-    #[serde(default)]
-    pub paths: Vec<LocalPath>,
-    /// Whether to list the changed files without a patch.
-    #[serde(default)]
-    pub name_only: bool,
-    /// Whether to count each file's changed lines, in place of the patch.
-    #[serde(default)]
-    pub stat: bool,
-    /// Whether the bytes go to the caller's output stream, instead of into the result.
-    #[serde(default)]
-    pub stream: bool,
+    /// What to print.
+    #[serde(flatten)]
+    pub options: DiffOptions,
 }
 
 /// The result of a [`ShowRequest`].
@@ -59,21 +50,15 @@ impl Operation for ShowRequest {
             None => None,
             Some(&first_id) => {
                 match resolve_revision(&format!("{}^", manifest.id), queries, session, context) {
-                    Err(error) if error.code == ErrorCode::AmbiguousRevision => Some(first_id),
+                    Err(error) if error.code == ErrorCode::AmbiguousRevision => {
+                        Some(resolve_revision(&first_id.to_string(), queries, session, context)?.id)
+                    }
                     result => Some(result?.id),
                 }
             }
         };
-        let paths = session.to_tree_paths(&self.paths, context)?;
-        let diff = Diff::between_manifests(parent_id, manifest.id, &paths, session)?;
-        let diff = describe_diff(
-            &diff,
-            &paths,
-            DiffFormat::choose(self.name_only, self.stat),
-            self.stream,
-            session,
-            context,
-        )?;
+        let diff = DiffPrinter::new(&self.options, session, context)?
+            .print_diff(parent_id, Some(manifest.id))?;
         Ok(ShowResult {
             manifest,
             old_id: parent_id,

@@ -9,8 +9,10 @@ use weir_format::{FormatError, Id, Reference, parse_records};
 use weir_git::{Catalog, TimeQuery};
 use weir_history::{GraphNode, RecordSink, Repository};
 use weir_store::{Head, HeadQuery};
+use weir_sync::HubAddress;
 
 use super::branch::refresh_tips;
+use super::imported_tags::{encode_tags, queue_tags};
 use super::{Access, Operation};
 use crate::{ApiResult, Context, Session};
 
@@ -55,6 +57,14 @@ pub enum StoreRequest {
     FindByTime(TimeQuery),
     /// Answers the wire encoding of each branch record.
     ListBranchRecords,
+    /// Streams the encoded tags.
+    ListTags,
+    /// Answers an id that changes whenever the tags do, if there is any tag.
+    GetTagsVersion,
+    /// Keeps these encoded tags for the next push to create.
+    QueueTags(Vec<u8>),
+    /// Answers the hubs that the leaf knows.
+    ListHubs,
     /// Makes the encoded records of the caller's input durable.
     WriteRecords,
 }
@@ -78,6 +88,8 @@ pub struct StoreResult {
     pub git_ids: Vec<String>,
     /// The manifests.
     pub ids: Vec<Id>,
+    /// The hubs.
+    pub hubs: Vec<HubAddress>,
     /// The encoded branch records.
     pub branch_records: Vec<Vec<u8>>,
 }
@@ -88,7 +100,7 @@ impl Operation for StoreRequest {
 
     fn get_access(&self) -> Access {
         match self {
-            Self::WriteRecords => Access::Local,
+            Self::WriteRecords | Self::QueueTags(_) => Access::Local,
             _ => Access::Query,
         }
     }
@@ -153,6 +165,12 @@ impl Operation for StoreRequest {
                     result.branch_records.push(bytes);
                 }
             }
+            Self::ListTags => context
+                .get_output()
+                .write_all(&encode_tags(&store.list_tags()?))?,
+            Self::GetTagsVersion => result.ids.extend(store.get_tags_version()?),
+            Self::QueueTags(ref encoded_tags) => queue_tags(encoded_tags, session)?,
+            Self::ListHubs => result.hubs = session.leaf.node.get_config().hubs,
             Self::WriteRecords => {
                 let mut bytes = Vec::new();
                 let input = context.open_input("-".as_ref())?;

@@ -4,7 +4,7 @@ use clap::Args;
 use weir_lib::ApiResult;
 use weir_lib::operations::diff::DiffRequest;
 
-use super::options::{DiffOptions, unescape_arguments};
+use super::options::DiffOutputOptions;
 use crate::client::LeafClient;
 use crate::context::Context;
 
@@ -17,7 +17,7 @@ pub(crate) struct DiffArguments {
     #[arg(value_name = "REV")]
     new_revision: Option<String>,
     #[command(flatten)]
-    options: DiffOptions,
+    options: DiffOutputOptions,
 }
 
 /// Runs `diff`.
@@ -29,10 +29,7 @@ pub(crate) fn run_diff(
     let request = DiffRequest {
         old_revision: arguments.old_revision,
         new_revision: arguments.new_revision,
-        paths: unescape_arguments(&arguments.options.paths),
-        name_only: arguments.options.name_only,
-        stat: arguments.options.stat,
-        stream: !context.json,
+        options: arguments.options.to_request_options(context.json),
         output_file: crate::console::identify_stdout_file(),
     };
     context.print_output(&client.run(&request)?, |_| String::new())

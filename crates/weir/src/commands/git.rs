@@ -9,9 +9,13 @@ use weir_lib::operations::git::{
     FinishImportRequest, GitExportOptions, GitImportOptions, GitImportResult, export_history,
     import_history,
 };
+use weir_lib::operations::imported_tags::encode_tags;
+use weir_lib::operations::store::StoreRequest;
 use weir_lib::text::{escape_text, format_count};
 use weir_lib::{ApiResult, LocalPath};
+use weir_protocol::{BranchRequest, split_tag_requests};
 
+use super::git_serve::{ServeArguments, run_serve};
 use super::push::format_landings;
 use crate::client::LeafClient;
 use crate::context::Context;
@@ -23,6 +27,8 @@ pub(crate) enum GitCommand {
     Import(ImportArguments),
     /// Write a fast-import stream to stdout, or export into a git repository
     Export(ExportArguments),
+    /// Serve this leaf to git clients over HTTPS, with weir tokens as passwords
+    Serve(ServeArguments),
 }
 
 #[derive(Debug, Args)]
@@ -57,6 +63,7 @@ pub(crate) fn run_git(
     match arguments {
         GitCommand::Import(arguments) => run_import(arguments, client, context),
         GitCommand::Export(arguments) => run_export(arguments, client, context),
+        GitCommand::Serve(arguments) => run_serve(&arguments, context),
     }
 }
 
@@ -65,7 +72,12 @@ fn run_import(arguments: ImportArguments, client: &LeafClient, context: &Context
         source: arguments.source.into(),
         main_branch: arguments.main_branch,
     };
-    let report = client.use_store(|store| import_history(&options, store, context))?;
+    let mut report = client.use_store(|store| import_history(&options, store, context))?;
+    for request in split_tag_requests(std::mem::take(&mut report.new_tags)) {
+        if let BranchRequest::CreateTags(tags) = request {
+            client.run(&StoreRequest::QueueTags(encode_tags(&tags)))?;
+        }
+    }
     let push = arguments.push;
     let result = client.run(&FinishImportRequest { report, push })?;
     print_warnings(&result.report.warnings, context);
@@ -81,6 +93,14 @@ fn format_import(result: &GitImportResult) -> String {
     );
     for branch in &report.branches {
         let _ = writeln!(text, "{:.12} {}", branch.id, escape_text(&branch.branch));
+    }
+    if !report.tags.is_empty() {
+        let remark = if result.acknowledged_by.is_some() {
+            ""
+        } else {
+            "; `weir push` creates the new ones"
+        };
+        let _ = writeln!(text, "{}{remark}", format_count(report.tags.len(), "tag"));
     }
     if let Some(hub_names) = &result.acknowledged_by {
         let _ = writeln!(text, "acknowledged by {}", hub_names.join(", "));

@@ -1,6 +1,7 @@
 //! The commands that operate on a leaf. Each module has one command's arguments, turns them into a
 //! request of `weir_lib::operations`, and prints the result.
 
+mod blame;
 mod blob;
 mod branch;
 mod cat;
@@ -13,6 +14,7 @@ mod deferred;
 mod diff;
 mod files;
 mod git;
+mod git_serve;
 mod heads;
 mod land;
 mod listing;
@@ -64,9 +66,9 @@ pub(crate) enum LeafCommand {
     /// Push, and have the hubs merge this commit into the tip of `main`
     Land(land::LandArguments),
     /// Commit the inverse of a revision's changes
-    Revert(revert::RevertArguments),
+    Revert(revert::PickArguments),
     /// Commit a revision's changes again, here
-    CherryPick(revert::CherryPickArguments),
+    CherryPick(revert::PickArguments),
     /// Mark conflicts as resolved where no edit can show it, or where marker text is intended
     Resolve(resolve::ResolveArguments),
     /// Discard the working tree's changes to paths, or take them from another revision
@@ -94,6 +96,8 @@ pub(crate) enum LeafCommand {
     Cat(cat::CatArguments),
     /// Print a unified diff that `git apply` accepts
     Diff(diff::DiffArguments),
+    /// Print the commit that last changed each line of a file
+    Blame(blame::BlameArguments),
     /// Print the best common ancestor of two revisions
     MergeBase(merge_base::MergeBaseArguments),
     /// List deferred manifests with exactly what each is missing
@@ -109,7 +113,7 @@ pub(crate) enum LeafCommand {
     /// Change the part of the repository that a scoped leaf holds
     #[command(subcommand)]
     Scope(scope::ScopeCommand),
-    /// Import from or export to git
+    /// Import from git, export to git, or serve git clients
     #[command(subcommand)]
     Git(git::GitCommand),
 }
@@ -147,8 +151,8 @@ fn dispatch_command(command: LeafCommand, client: &LeafClient, context: &Context
         LeafCommand::Checkout(arguments) => checkout::run_checkout(arguments, client, context),
         LeafCommand::Merge(arguments) => merge::run_merge(arguments, client, context),
         LeafCommand::Land(arguments) => land::run_land(arguments, client, context),
-        LeafCommand::Revert(arguments) => revert::run_revert(arguments, client, context),
-        LeafCommand::CherryPick(arguments) => revert::run_cherry_pick(arguments, client, context),
+        LeafCommand::Revert(arguments) => revert::run_pick::<true>(arguments, client, context),
+        LeafCommand::CherryPick(arguments) => revert::run_pick::<false>(arguments, client, context),
         LeafCommand::MergeBase(arguments) => merge_base::run_merge_base(arguments, client, context),
         LeafCommand::Resolve(arguments) => resolve::run_resolve(arguments, client, context),
         LeafCommand::Restore(arguments) => restore::run_restore(arguments, client, context),
@@ -160,6 +164,7 @@ fn dispatch_command(command: LeafCommand, client: &LeafClient, context: &Context
         LeafCommand::Check(command) => check::run_check(command, client, context),
         LeafCommand::Heads(arguments) => heads::run_heads(arguments, client, context),
         LeafCommand::Files(arguments) => files::run_files(arguments, client, context),
+        LeafCommand::Blame(arguments) => blame::run_blame(arguments, client, context),
         LeafCommand::Cat(arguments) => cat::run_cat(arguments, client, context),
         LeafCommand::Diff(arguments) => diff::run_diff(arguments, client, context),
         LeafCommand::Deferred(arguments) => deferred::run_deferred(arguments, client, context),

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use clap::Args;
 use weir_format::{Id, escape_path, unescape_path};
 use weir_lib::LocalPath;
+use weir_lib::operations::diff::DiffOptions;
 
 // Selects a hub to answer a query instead of the local store.
 #[derive(Debug, Args)]
@@ -57,16 +58,28 @@ pub(crate) struct PageOptions {
 
 // Selects what is printed of a difference.
 #[derive(Debug, Args)]
-pub(crate) struct DiffOptions {
+pub(crate) struct DiffOutputOptions {
     /// List the changed files instead of printing a patch
     #[arg(long)]
-    pub name_only: bool,
+    name_only: bool,
     /// Count each file's changed lines instead of printing a patch
     #[arg(long, conflicts_with = "name_only")]
-    pub stat: bool,
+    stat: bool,
     /// Compare only these files or directories
     #[arg(value_name = "PATH", last = true)]
-    pub paths: Vec<PathBuf>,
+    paths: Vec<PathBuf>,
+}
+
+impl DiffOutputOptions {
+    /// Returns the options of a request. Output that is not `json` is streamed.
+    pub(crate) fn to_request_options(&self, json: bool) -> DiffOptions {
+        DiffOptions {
+            paths: unescape_arguments(&self.paths),
+            name_only: self.name_only,
+            stat: self.stat,
+            stream: !json,
+        }
+    }
 }
 
 impl MessageOption {

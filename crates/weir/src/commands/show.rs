@@ -7,7 +7,7 @@ use weir_lib::operations::show::ShowRequest;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiResult, ManifestRecord};
 
-use super::options::{DiffOptions, unescape_arguments};
+use super::options::DiffOutputOptions;
 use crate::client::LeafClient;
 use crate::context::Context;
 
@@ -17,7 +17,7 @@ pub(crate) struct ShowArguments {
     #[arg(value_name = "REV")]
     revision: Option<String>,
     #[command(flatten)]
-    options: DiffOptions,
+    options: DiffOutputOptions,
 }
 
 /// Runs `show`.
@@ -28,18 +28,14 @@ pub(crate) fn run_show(
 ) -> ApiResult<()> {
     let mut request = ShowRequest {
         revision: arguments.revision,
-        paths: unescape_arguments(&arguments.options.paths),
-        name_only: arguments.options.name_only,
-        stat: arguments.options.stat,
-        stream: !context.json,
+        options: arguments.options.to_request_options(context.json),
     };
-    if request.stream && !request.name_only {
+    if request.options.stream && !request.options.name_only {
         // The header precedes the patch, and a result follows its stream.
-        let summary = client.run(&ShowRequest {
-            name_only: true,
-            stream: false,
-            ..request.clone()
-        })?;
+        let mut summary_request = request.clone();
+        summary_request.options.name_only = true;
+        summary_request.options.stream = false;
+        let summary = client.run(&summary_request)?;
         context.print_output(&summary.manifest, format_header)?;
         request.revision = Some(summary.manifest.id.to_string());
     }

@@ -91,6 +91,22 @@ impl DaemonClient {
         self.send_or_lock(&request, input_paths)
     }
 
+    /// Sends `operation`, and fails if there is no daemon.
+    pub(crate) fn run_in_daemon<R: Operation>(
+        &mut self,
+        operation: &R,
+        input_paths: &[LocalPath],
+    ) -> ApiResult<R::Output> {
+        match self.run_or_lock(operation, input_paths)? {
+            Dispatch::Finished(output) => Ok(output),
+            Dispatch::Locked(_) => Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "the daemon has stopped",
+            )
+            .with_hint("run the command again")),
+        }
+    }
+
     /// Runs `request` in the daemon, or takes the leaf's lock if there is no daemon.
     ///
     /// It polls instead of blocking on the lock, because the holder may be a daemon that is about

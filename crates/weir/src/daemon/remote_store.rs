@@ -11,13 +11,15 @@ use weir_format::{Artifact, Id, Record, Reference, encode_records};
 use weir_git::{Catalog, TimeQuery};
 use weir_history::{GraphNode, HistoryError, RecordGrouper, RecordSink, Repository};
 use weir_lib::location::Location;
+use weir_lib::operations::imported_tags::decode_tags;
 use weir_lib::operations::store::{StoreRequest, StoreResult};
 use weir_lib::progress::ProgressUpdate;
-use weir_lib::{ApiError, ApiResult, Caller, Context, ErrorCode};
-use weir_protocol::BranchRecord;
+use weir_lib::{ApiResult, Caller, Context, ErrorCode};
+use weir_protocol::{BranchRecord, Tag};
 use weir_store::Head;
+use weir_sync::HubAddress;
 
-use super::client::{DaemonClient, Dispatch};
+use super::client::DaemonClient;
 
 /// The limits of one request with records. Each request waits for an fsync.
 const MAX_GROUP_CONTENT_BYTES: usize = 64 << 20;
@@ -50,6 +52,11 @@ impl RemoteStore {
         }
     }
 
+    /// Returns the hubs that the daemon knows.
+    pub(crate) fn list_hubs(&self) -> ApiResult<Vec<HubAddress>> {
+        Ok(self.send_query(&StoreRequest::ListHubs)?.hubs)
+    }
+
     /// Returns the result and the output stream of `request`, whose input stream is `input`.
     fn exchange_streams(
         &self,
@@ -58,14 +65,10 @@ impl RemoteStore {
     ) -> Result<(StoreResult, Vec<u8>), HistoryError> {
         let mut daemon = self.daemon.lock();
         *self.streams.input.lock() = input;
-        let dispatch = daemon.run_or_lock(request, &["-".into()]);
+        let result = daemon.run_in_daemon(request, &["-".into()]);
         let output = std::mem::take(&mut *self.streams.output.lock());
-        let error = match dispatch {
-            Ok(Dispatch::Finished(result)) => return Ok((result, output)),
-            Ok(Dispatch::Locked(_)) => {
-                ApiError::new(ErrorCode::Unavailable, "the daemon has stopped")
-                    .with_hint("run the command again")
-            }
+        let error = match result {
+            Ok(result) => return Ok((result, output)),
             Err(error) => error,
         };
         Err(match (request, error.code) {
@@ -196,6 +199,15 @@ impl Catalog for RemoteStore {
         let result = self.send_query(&StoreRequest::ListBranchRecords)?;
         let decode = |bytes: Vec<u8>| Ok(BranchRecord::read_from(&mut Reader::new(&bytes))?);
         result.branch_records.into_iter().map(decode).collect()
+    }
+
+    fn list_tags(&self) -> weir_git::Result<Vec<Tag>> {
+        let (_, encoded_tags) = self.exchange_streams(&StoreRequest::ListTags, Bytes::new())?;
+        Ok(decode_tags(&encoded_tags)?)
+    }
+
+    fn get_tags_version(&self) -> weir_git::Result<Option<Id>> {
+        Ok(self.send_query(&StoreRequest::GetTagsVersion)?.ids.pop())
     }
 }
 

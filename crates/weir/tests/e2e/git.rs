@@ -80,13 +80,18 @@ fn an_agents_commit_on_imported_history_fast_forwards_the_git_repository() {
     let path = directory.to_str().unwrap();
     let outcome = agent.run(&["git", "import", path]);
     assert!(
-        outcome.expect_success().starts_with("imported 100 commits")
-            && outcome.stderr.contains("warning: tag v1")
+        outcome.expect_success().starts_with("imported 100 commits") && outcome.stderr.is_empty()
+    );
+    agent.run_json(&["push"]);
+    assert_eq!(
+        agent.run_json(&["show", "v1"])["id"],
+        agent.run_json(&["show", original_id.trim()])["id"]
     );
 
     agent.run_json(&["checkout", "main"]);
     agent.write_file("new", "from weir\n");
     agent.commit_and_push("Add a file");
+    agent.run_json(&["tag", "v2"]);
     assert_eq!(agent.run_json(&["git", "export", path])["commit_count"], 1);
     assert_eq!(
         run_git(&directory, &["rev-parse", "main^"], b""),
@@ -96,6 +101,7 @@ fn an_agents_commit_on_imported_history_fast_forwards_the_git_repository() {
         run_git(&directory, &["show", "main:new"], b""),
         "from weir\n"
     );
+    assert_eq!(run_git(&directory, &["show", "v2:new"], b""), "from weir\n");
     assert_eq!(
         agent.run_json(&["git", "import", path])["imported_count"],
         0
@@ -187,6 +193,11 @@ fn a_scoped_leaf_imports_a_new_commit_beside_a_tag_outside_its_scope() {
     assert_eq!(report["imported_count"], 1);
     assert_eq!(report["warnings"][0]["name"], "refs/tags/old");
     assert_eq!(agent.run_json(&["cat", "main", "file"])["content"], "301");
+    let old_git_id = run_git(&directory, &["rev-parse", "main~100"], b"");
+    assert_eq!(
+        agent.run_json(&["cat", old_git_id.trim(), "file"])["content"],
+        "201"
+    );
 }
 
 #[test]
@@ -269,4 +280,26 @@ fn files_that_span_several_batches_pass_through_the_daemon_unchanged() {
         create_repository(&root.join("copy"), &exported),
         create_repository(&root.join("original"), stream.as_bytes())
     );
+}
+
+#[test]
+fn annotated_tags_keep_their_ids_through_a_repository_and_a_stream() {
+    let stream = "commit refs/heads/main\nmark :1\ncommitter A <a> 1 +0000\ndata 0\n\
+        tag v1\nfrom :1\ntagger B <b> 2 +0100\ndata 8\nRelease\nreset refs/tags/plain\nfrom :1\n";
+    for source in ["-", "../original"] {
+        let cluster = Cluster::start(2);
+        let agent = cluster.clone_agent("agent", &[]);
+        let root = cluster.get_root();
+        create_repository(&root.join("original"), stream.as_bytes());
+        let mut command = agent.build_command(&["git", "import", source, "--push"]);
+        command.run_with_input(stream.as_bytes()).expect_success();
+        agent.run_json(&["git", "export", "../exported"]);
+        create_repository(
+            &root.join("streamed"),
+            &agent.run(&["git", "export"]).stdout,
+        );
+        let list_refs = |name: &str| run_git(&root.join(name), &["for-each-ref"], b"");
+        assert_eq!(list_refs("exported"), list_refs("original"));
+        assert_eq!(list_refs("streamed"), list_refs("original"));
+    }
 }

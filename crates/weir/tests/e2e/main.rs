@@ -12,6 +12,7 @@ mod deferral;
 mod disk_space;
 mod documentation;
 mod git;
+mod git_server;
 mod handoff;
 mod history_check;
 mod http;

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 
+use crate::http::Api;
 use crate::support::{Agent, Cluster, collect_field, get_string};
 
 /// Commits a file on the new branch `name`, from `main`.
@@ -133,4 +134,60 @@ fn a_fix_of_a_reverted_task_lands_only_with_the_task() {
         agent.run_json(&["cat", "main", "feature"])["content"],
         "1\n2\nfixed\n"
     );
+}
+
+#[test]
+fn a_scoped_leaf_and_the_http_api_answer_as_a_full_leaf_does() {
+    let cluster = Cluster::start(2);
+    let (alice, base_id) = start_repository(&cluster);
+    start_task(&alice, "open");
+    alice.run_json(&["checkout", "main"]);
+    let mut ids = vec![base_id.clone()];
+    for line in ["second\n", "third\n", "fourth\n"] {
+        alice.write_file("base", alice.read_file("base") + line);
+        ids.push(alice.commit_and_push(line));
+    }
+    let blame = alice.run_json(&["blame", "base"]);
+    assert_eq!(collect_field(&blame["lines"], "id"), ids);
+    assert_eq!(blame["lines"][1]["text"], "second");
+
+    let scoped = cluster.clone_agent("bob", &["--depth", "1", "--branch", "main"]);
+    let api = Api::connect(&cluster, "hub-1");
+    for (arguments, target) in [
+        (
+            &["blame", "base"][..],
+            format!("blame?revision={}&path=base", ids[3]),
+        ),
+        (
+            &["diff", "main~2", "main"],
+            format!("diff?from={}&to={}", ids[1], ids[3]),
+        ),
+        (
+            &["diff", &ids[2][..8], "open", "--", "base"],
+            format!("diff?from={:.8}&to=open&path=base", ids[2]),
+        ),
+        (
+            &["diff", "main...open", "--stat"],
+            "diff?from=main&to=open&merge_base=true&stat=true".to_owned(),
+        ),
+        (
+            &["merge-base", "main", "open"],
+            "merge-base?a=main&b=open".to_owned(),
+        ),
+    ] {
+        let expected = alice.run_json(arguments);
+        assert_eq!(scoped.run_json(arguments), expected);
+        assert_eq!(api.get(&format!("/v1/{target}")).expect_json(), expected);
+    }
+    api.get("/v1/diff?from=main&to=absent")
+        .expect_error(404, "not_found");
+    scoped
+        .try_json(&["blame", "absent"])
+        .expect_error(1, "not_found");
+    scoped.write_file("binary", "\0");
+    scoped.run_json(&["commit", "-m", "Add a binary file"]);
+    scoped.run_json(&["push"]);
+    scoped
+        .try_json(&["blame", "binary"])
+        .expect_error(1, "invalid_input");
 }

@@ -7,15 +7,16 @@ mod similarity;
 use std::collections::BTreeMap;
 
 use foldhash::HashSet;
+use weir_format::Id;
 use weir_format::path::iterate_ancestors;
 
 use self::directory::{StrandedFiles, infer_new_paths};
 pub(super) use self::directory::{list_our_stranded_files, list_their_stranded_files};
 pub(super) use self::pairing::find_renames;
 pub(super) use self::similarity::Signature;
-use super::content::ContentMerger;
+use super::content::{ContentAccess, ContentMerger, MergeCache};
 use super::tree::{Path, TreeDiff};
-use crate::Result;
+use crate::{History, Result};
 
 /// The renames of one side of a merge that affect the other side's changes.
 #[derive(Default)]
@@ -46,5 +47,19 @@ impl SideRenames {
             files,
             stranded_files,
         })
+    }
+}
+
+impl History {
+    /// Returns the file of the manifest `old` that the manifest `new` has renamed to `path`.
+    pub(crate) fn find_rename_source(&self, old: Id, new: Id, path: &[u8]) -> Result<Option<Path>> {
+        let changes = self.diff(Some(old), Some(new))?.into_iter();
+        let diff = changes
+            .map(|change| (change.path, [change.old.into(), change.new.into()]))
+            .collect();
+        let mut cache = MergeCache::default();
+        let mut contents = ContentMerger::new(self, &mut cache, ContentAccess::Serial);
+        let mut renames = find_renames(&diff, |_| true, &mut contents)?.into_iter();
+        Ok(renames.find_map(|(source, target)| (target == path).then_some(source)))
     }
 }

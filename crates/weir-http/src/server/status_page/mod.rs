@@ -1,13 +1,15 @@
 //! The read-only status page. It is rendered on the hub and has no script. maud escapes every value.
 
+pub(super) mod commit;
 mod graph;
 
 use axum::extract::State;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use weir_consensus::ConsensusStatus;
+use weir_format::Id;
 use weir_lib::{
-    ApiResult, DeferredQuery, DeferredRecord, HubStatus, LogQuery, ManifestRecord, PageRequest,
-    Queries,
+    ApiError, ApiResult, DeferredQuery, DeferredRecord, HubStatus, LocalQueries, LogQuery,
+    ManifestRecord, PageRequest, Queries,
 };
 use weir_node::RecentRequests;
 use weir_sync::NodeState;
@@ -16,6 +18,10 @@ use super::context::Context;
 use super::response::{HttpResult, create_response};
 
 const REFRESH_SECONDS: u32 = 10;
+const HTML_CONTENT_TYPE: &str = "text/html; charset=utf-8";
+const TIME_FORMAT: &str = "%Y-%m-%d %H:%M:%S";
+const TIP_ROW_COUNT: usize = 20;
+const LANDING_ROW_COUNT: usize = 10;
 const HISTORY_ROW_COUNT: usize = 40;
 const DEFERRED_ROW_COUNT: usize = 20;
 const MISSING_ROW_COUNT: usize = 4;
@@ -36,54 +42,112 @@ pub(super) async fn get_status_page(State(context): State<Context>) -> HttpResul
                 .list_deferred(&DeferredQuery::default(), &create_page(DEFERRED_ROW_COUNT))?
                 .deferred)
         });
+        let branches = readiness.clone().and_then(|()| render_branches(queries));
         let manifests = readiness.and_then(|()| {
             Ok(queries
                 .list_manifests(&LogQuery::default(), &create_page(HISTORY_ROW_COUNT))?
                 .manifests)
         });
-        Ok(render_page(&status, recent_pushes, &deferred, &manifests).into_string())
+        Ok(render_page(&status, recent_pushes, branches, &deferred, &manifests).into_string())
     });
-    Ok(create_response("text/html; charset=utf-8", page.await?))
+    Ok(create_response(HTML_CONTENT_TYPE, page.await?))
 }
 
 fn render_page(
     status: &HubStatus,
     recent_pushes: RecentRequests,
+    branches: ApiResult<Markup>,
     deferred: &ApiResult<Vec<DeferredRecord>>,
     manifests: &ApiResult<Vec<ManifestRecord>>,
 ) -> Markup {
     let node = &status.node;
+    let body = html! {
+        h1 { "weir " (node.name) }
+        p {
+            (render_state(node.state)) " for " (format_duration(node.state_age_seconds))
+            @if let Some(detail) = &node.detail { ": " (detail) }
+            span.muted { ". Visible digest " code { (format!("{:.12}", status.summary.visible_digest)) } }
+        }
+        @if node.digest_alarm {
+            p.bad { "A peer has the same version vector and different manifests. Reconciliation is running." }
+        }
+        (render_figures(status, recent_pushes))
+        h2 { "Landings" }
+        @if let Some(group) = &node.consensus { (render_group(group)) }
+        (branches.unwrap_or_else(|error| render_error(&error)))
+        h2 { "Peers" }
+        section { (render_peers(status)) }
+        h2 { "Deferred manifests" }
+        (render_list(deferred, |deferred| render_deferred(deferred, status.summary.deferred_count)))
+        h2 { "Recent history" }
+        (render_list(manifests, render_history))
+    };
+    render_document(&node.name, Some(REFRESH_SECONDS), body)
+}
+
+fn render_document(title: &str, refresh_seconds: Option<u32>, body: Markup) -> Markup {
     html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                meta http-equiv="refresh" content=(REFRESH_SECONDS);
-                title { (node.name) " - weir" }
+                @if let Some(seconds) = refresh_seconds { meta http-equiv="refresh" content=(seconds); }
+                title { (title) " - weir" }
                 style { (PreEscaped(include_str!("style.css"))) }
             }
-            body {
-                h1 { "weir " (node.name) }
-                p {
-                    (render_state(node.state)) " for " (format_duration(node.state_age_seconds))
-                    @if let Some(detail) = &node.detail { ": " (detail) }
-                    span.muted { ". Visible digest " code { (format!("{:.12}", status.summary.visible_digest)) } }
+            body { (body) }
+        }
+    }
+}
+
+/// Shows the tips that have moved last, and the latest landings on `main`.
+fn render_branches(queries: &LocalQueries) -> ApiResult<Markup> {
+    let mut records = weir_sync::list_branch_records(queries.store())?;
+    records.sort_by_key(|record| std::cmp::Reverse(record.position));
+    let tips = records
+        .iter()
+        .filter_map(|record| record.get_tip())
+        .take(TIP_ROW_COUNT);
+    let tips = tips.map(|id| queries.describe_manifest(id)).collect();
+    let mut landings = Vec::new();
+    let mut next_id = queries.find_tip("main")?;
+    while let Some(id) = next_id.filter(|_| landings.len() < LANDING_ROW_COUNT) {
+        landings.push(queries.describe_manifest(id)?);
+        let history = queries.history();
+        next_id = history.find_first_parent(history.read_manifest(id)?.header())?;
+    }
+    Ok(html! {
+        h3 { "Tips" }
+        (render_list(&tips, |tips| render_commits("tips", tips)))
+        h3 { "Latest on main" }
+        (render_list(&Ok(landings), |landings| render_commits("landings", landings)))
+    })
+}
+
+fn render_commits(table_id: &str, manifests: &[ManifestRecord]) -> Markup {
+    html! {
+        table id=(table_id) {
+            (render_table_head(&["Manifest", "Branch", "Message", "Author", "Time (UTC)", "Token"]))
+            tbody {
+                @for manifest in manifests {
+                    tr {
+                        (render_commit_cells(manifest))
+                        td { (render_text(manifest.pushed_by.as_deref().unwrap_or_default())) }
+                    }
                 }
-                @if node.digest_alarm {
-                    p.bad { "A peer has the same version vector and different manifests. Reconciliation is running." }
-                }
-                (render_figures(status, recent_pushes))
-                h2 { "Landings" }
-                @if let Some(group) = &node.consensus { (render_group(group)) }
-                h2 { "Peers" }
-                section { (render_peers(status)) }
-                h2 { "Deferred manifests" }
-                (render_list(deferred, |deferred| render_deferred(deferred, status.summary.deferred_count)))
-                h2 { "Recent history" }
-                (render_list(manifests, render_history))
             }
         }
+    }
+}
+
+fn render_commit_cells(manifest: &ManifestRecord) -> Markup {
+    html! {
+        td { (render_link(manifest.id)) }
+        td { (render_text(&manifest.branch)) }
+        td.wide { (render_text(&manifest.message)) }
+        td { (render_text(&manifest.author)) }
+        td.muted { (manifest.time.strftime(TIME_FORMAT)) }
     }
 }
 
@@ -203,11 +267,7 @@ fn render_history(manifests: &[ManifestRecord]) -> Markup {
                 @for (manifest, row) in manifests.iter().zip(graph::lay_out_rows(manifests)) {
                     tr {
                         td { (row.render_svg()) }
-                        td { (render_id(manifest.id)) }
-                        td { (render_text(&manifest.branch)) }
-                        td.wide { (render_text(&manifest.message)) }
-                        td { (render_text(&manifest.author)) }
-                        td.muted { (manifest.time.strftime("%Y-%m-%d %H:%M:%S")) }
+                        (render_commit_cells(manifest))
                     }
                 }
             }
@@ -218,11 +278,19 @@ fn render_history(manifests: &[ManifestRecord]) -> Markup {
 fn render_list<T>(records: &ApiResult<Vec<T>>, render_table: impl Fn(&[T]) -> Markup) -> Markup {
     html! {
         @match records {
-            Err(error) => p.bad { "Not available: " (error) "." },
+            Err(error) => (render_error(error)),
             Ok(records) if records.is_empty() => p.muted { "None." },
             Ok(records) => section { (render_table(records)) },
         }
     }
+}
+
+fn render_error(error: &ApiError) -> Markup {
+    html! { p.bad { "Not available: " (error) "." } }
+}
+
+fn render_link(id: Id) -> Markup {
+    html! { a href={ "/commits/" (id) } { (render_id(id)) } }
 }
 
 fn render_table_head(labels: &[&str]) -> Markup {
@@ -237,7 +305,7 @@ fn render_state(state: NodeState) -> Markup {
     html! { strong class=(if state == NodeState::Serving { "good" } else { "bad" }) { (name) } }
 }
 
-fn render_id(id: weir_format::Id) -> Markup {
+fn render_id(id: Id) -> Markup {
     html! { code title=(id) { (format!("{id:.12}")) } }
 }
 

@@ -7,7 +7,7 @@ use base64::engine::general_purpose::STANDARD;
 use serde_json::json;
 
 use super::{Api, build_manifest, hash_blob};
-use crate::support::{Cluster, CommandExt, get_string};
+use crate::support::{Cluster, CommandExt, get_string, wait_until};
 
 const MARKUP: &str = "<script>document.title='ran'</script><img/src=x>\"&amp;";
 const ESCAPED_MARKUP: &str = "&lt;script&gt;document.title='ran'&lt;/script&gt;&lt;img/src=x&gt;";
@@ -63,6 +63,40 @@ fn check_page(page: &str) {
     }
 }
 
+/// Lands a commit with [`MARKUP`] as its author, message, path and content. Returns the status page's link to the tip.
+fn push_markup_file(api: &Api) -> String {
+    let tip = get_string(&api.get("/v1/revision?name=main").expect_json(), "id");
+    let entries = json!([
+        {"path": MARKUP, "mode": "file", "text": format!("{MARKUP}\u{202e}\n")},
+        {"path": "large", "mode": "file", "text": format!("{:1000}\n", "line").repeat(1000)},
+    ]);
+    let mut manifest = build_manifest(&[&tip], &format!("Subject\n\n{MARKUP}"), entries);
+    manifest["author"] = json!(MARKUP);
+    let link = format!("/commits/{}", api.push_manifest(&manifest));
+    wait_until("the status page links to the tip and its landing", || {
+        let page = String::from_utf8(api.get("/").expect_bytes()).unwrap();
+        page.matches(&format!("href=\"{link}\"")).count() == 3
+    });
+    link
+}
+
+#[track_caller]
+fn check_commit_page(page: &str) {
+    assert!(!page.contains("<script") && !page.contains("<img") && !page.contains('\u{202e}'));
+    for expected in [
+        &format!("<bdi>{ESCAPED_MARKUP}"),
+        &format!("<div>{ESCAPED_MARKUP}"),
+        &format!("<div class=\"good\">+{ESCAPED_MARKUP}"),
+        " - weir</title>",
+        "The diff is cut off",
+    ] {
+        assert!(
+            page.contains(expected),
+            "expected {expected:?} in {page:.9000}"
+        );
+    }
+}
+
 #[test]
 fn the_page_takes_a_basic_password_and_escapes_text() {
     let cluster = Cluster::start(2);
@@ -78,6 +112,9 @@ fn the_page_takes_a_basic_password_and_escapes_text() {
         api.with_authorization(""),
         with_password("wrong".to_owned()),
     ] {
+        client
+            .get("/commits/main")
+            .expect_error(401, "unauthenticated");
         let reply = client.get("/");
         reply.expect_error(401, "unauthenticated");
         assert!(reply.get_header("www-authenticate").starts_with("Basic "));
@@ -91,21 +128,35 @@ fn the_page_takes_a_basic_password_and_escapes_text() {
             .starts_with("default-src 'none'")
     );
     check_page(&String::from_utf8(reply.expect_bytes()).unwrap());
+    let commit_page = browser.get(&push_markup_file(&api)).expect_bytes();
+    check_commit_page(&String::from_utf8(commit_page).unwrap());
     // A browser would attach these credentials to another site's form, so they open nothing else.
     browser
         .send("POST", "/v1/blobs", b"")
         .expect_error(401, "unauthenticated");
 }
 
-/// Set `WEIR_SCREENSHOT` to a PNG file's path to keep a screenshot.
+/// Set `WEIR_SCREENSHOT` or `WEIR_COMMIT_SCREENSHOT` to a PNG file's path to keep a screenshot.
 #[test]
 #[ignore = "needs chromium on PATH"]
 fn chromium_renders_the_page_with_text_as_text() {
     let cluster = Cluster::start(3);
     push_history(&Api::connect(&cluster, "hub-1"));
     cluster.kill_hub("hub-3");
+    let hub_url = cluster.get_hub("hub-1").api_url;
+    check_page(&render_in_chromium(&cluster, &hub_url, "WEIR_SCREENSHOT"));
+    let link = push_markup_file(&Api::connect(&cluster, "hub-1"));
+    check_commit_page(&render_in_chromium(
+        &cluster,
+        &(hub_url + &link),
+        "WEIR_COMMIT_SCREENSHOT",
+    ));
+}
+
+/// Returns the document at `url`, after any script has run.
+fn render_in_chromium(cluster: &Cluster, url: &str, screenshot_variable: &str) -> String {
     let credentials = format!("://user:{}@", cluster.read_client_setting("token"));
-    let screenshot = std::env::var("WEIR_SCREENSHOT").map(|path| format!("--screenshot={path}"));
+    let screenshot = std::env::var(screenshot_variable).map(|path| format!("--screenshot={path}"));
     let outcome = Command::new("chromium")
         .args([
             "--headless",
@@ -131,14 +182,9 @@ fn chromium_renders_the_page_with_text_as_text() {
             "--user-data-dir={}",
             cluster.get_root().join("chromium").display()
         ))
-        .arg(
-            cluster
-                .get_hub("hub-1")
-                .api_url
-                .replace("://", &credentials),
-        )
+        .arg(url.replace("://", &credentials))
         .run();
-    check_page(&outcome.expect_success());
+    outcome.expect_success()
 }
 
 #[test]

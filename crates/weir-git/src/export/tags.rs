@@ -1,0 +1,155 @@
+//! Exporting tags.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io::Write;
+
+use bstr::ByteSlice;
+use weir_format::Id;
+use weir_protocol::Tag;
+
+use super::{ExportedRef, check_ref_name};
+use crate::commit::{CommitText, parse_identity_time};
+use crate::process::{GitRepository, join_lines};
+use crate::tags::{TAG_PREFIX, encode_tag};
+use crate::{Bridge, Result, Warning, WarningKind, skip_ref_manifests};
+
+/// The tags of an export, each with its ref.
+#[derive(Default)]
+pub(crate) struct ExportedTags {
+    pub tags: Vec<(ExportedRef, Tag)>,
+    /// How many other tags name a commit that is not visible.
+    pub absent_count: usize,
+}
+
+impl ExportedTags {
+    /// Lists the tags whose commits are visible, and whose names git can hold together.
+    pub(crate) fn list(bridge: &Bridge<'_>, warnings: &mut Vec<Warning>) -> Result<Self> {
+        let mut tags = bridge.store.list_tags()?;
+        tags.sort_by_key(|tag| tag.time);
+        let (mut exported, mut used_names) = (Vec::new(), BTreeSet::new());
+        let mut absent_count = 0;
+        for tag in tags {
+            let ref_name = format!("{TAG_PREFIX}{}", tag.name);
+            if !bridge.is_visible(tag.target)? {
+                absent_count += 1;
+            } else if check_ref_name(&ref_name, &used_names).is_err() {
+                warnings.push(Warning::new(
+                    WarningKind::Tag,
+                    tag.name,
+                    "not exported: git cannot hold it beside an older tag",
+                ));
+            } else {
+                used_names.insert(ref_name.clone());
+                let id = skip_ref_manifests(bridge.history, tag.target)?;
+                exported.push((ExportedRef { ref_name, id }, tag));
+            }
+        }
+        if absent_count > 0 {
+            let message =
+                format!("{absent_count} not exported: their commits are outside this leaf's scope");
+            warnings.push(Warning::new(WarningKind::Tag, "*", message));
+        }
+        Ok(Self {
+            tags: exported,
+            absent_count,
+        })
+    }
+
+    pub(crate) fn list_refs(&self) -> Vec<ExportedRef> {
+        self.tags
+            .iter()
+            .map(|(exported, _)| exported.clone())
+            .collect()
+    }
+
+    /// Writes the object of each tag that can be added to `existing_names`, and returns the id for its ref.
+    /// `git_ids` has the commits.
+    pub(crate) fn write_new_objects(
+        &self,
+        repository: &GitRepository<'_>,
+        existing_names: &BTreeSet<String>,
+        git_ids: &HashMap<Id, String>,
+    ) -> Result<BTreeMap<String, String>> {
+        let mut new_tags = Vec::from_iter(&self.tags);
+        new_tags.retain(|(ExportedRef { ref_name, .. }, _)| {
+            !existing_names.contains(ref_name) && check_ref_name(ref_name, existing_names).is_ok()
+        });
+        let mut object_ids = BTreeMap::new();
+        if new_tags.is_empty() {
+            return Ok(object_ids);
+        }
+        repository.write_objects("tag", |write_object| {
+            for (ExportedRef { ref_name, id }, tag) in new_tags {
+                let object_id = match encode_tag(tag, &git_ids[id]) {
+                    Some(object) => write_object(&object)?,
+                    None => git_ids[id].clone(),
+                };
+                object_ids.insert(ref_name.clone(), object_id);
+            }
+            Ok(object_ids)
+        })
+    }
+
+    /// Creates the tags that `repository` lacks, and moves none. Returns the refs that then name their commits.
+    pub(super) fn create_refs(
+        &self,
+        repository: &GitRepository<'_>,
+        existing_names: &BTreeSet<String>,
+        git_ids: &HashMap<Id, String>,
+        warnings: &mut Vec<Warning>,
+    ) -> Result<Vec<ExportedRef>> {
+        let mut refs = Vec::new();
+        if self.tags.is_empty() {
+            return Ok(refs);
+        }
+        let object_ids = self.write_new_objects(repository, existing_names, git_ids)?;
+        let commands = object_ids
+            .iter()
+            .map(|(name, git_id)| format!("create {name} {git_id}"));
+        repository.run(&["update-ref", "--stdin"], &join_lines(commands))?;
+        let queries = self
+            .tags
+            .iter()
+            .map(|(exported, _)| format!("{}^{{commit}}", exported.ref_name));
+        let commit_ids = repository.run(
+            &["cat-file", "--batch-check=%(objectname)"],
+            &join_lines(queries),
+        )?;
+        for ((exported, tag), commit_id) in self.tags.iter().zip(commit_ids.lines()) {
+            if commit_id == git_ids[&exported.id].as_bytes() {
+                refs.push(exported.clone());
+            } else {
+                warnings.push(Warning::new(
+                    WarningKind::Tag,
+                    &tag.name,
+                    "not exported: git has another tag with this name",
+                ));
+            }
+        }
+        Ok(refs)
+    }
+}
+
+/// Writes the fast-import command that creates `tag` at the commit `commit_name`.
+pub(super) fn write_tag_command(
+    tag: &Tag,
+    commit_name: &str,
+    output: &mut dyn Write,
+) -> Result<()> {
+    if tag.annotation.is_empty() {
+        return Ok(writeln!(
+            output,
+            "reset {TAG_PREFIX}{}\nfrom {commit_name}\n",
+            tag.name
+        )?);
+    }
+    let text = CommitText::parse_object(&tag.annotation);
+    writeln!(output, "tag {}\nfrom {commit_name}", tag.name)?;
+    if let Some(tagger) = text.find_header("tagger")
+        && parse_identity_time(tagger).is_some()
+    {
+        output.write_all(&[b"tagger ", tagger, b"\n"].concat())?;
+    }
+    writeln!(output, "data {}", text.message.len())?;
+    Ok(output.write_all(&[&text.message, &b"\n"[..]].concat())?)
+}

@@ -1,0 +1,275 @@
+//! A bare git repository that follows a leaf, for `git serve`.
+//!
+//! Only exports write to it, so it is a function of the leaf, and any two mirrors give a commit the same id. A push is
+//! imported from a repository of its own. No object is ever pruned, so the id map alone says which commits it has.
+
+mod protocol;
+mod push;
+mod refs;
+mod selection;
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use bstr::ByteSlice;
+use parking_lot::Mutex;
+use weir_format::Id;
+use weir_os::files::allow_absence;
+
+pub use self::protocol::{FetchRequest, PushRequest, RefOutcome, RefUpdate, Service};
+pub use self::push::{ImportedPush, RefChange};
+use self::refs::MirrorRefs;
+use self::selection::{NamedRefs, Selection};
+use crate::export::{CommitExporter, ExportPlan, ExportedTags};
+use crate::id_map::IdMap;
+use crate::lfs::LfsStore;
+use crate::process::GitRepository;
+use crate::tags::TAG_PREFIX;
+use crate::{Bridge, GitError, Result, skip_ref_manifests};
+
+const GIT_DIRECTORY: &str = "mirror.git";
+/// Holds the body and the repository of each push in progress.
+const PUSH_DIRECTORY: &str = "pushes";
+const BRANCH_PREFIX: &str = "refs/heads/";
+/// With more packs than this, [`Mirror::repack`] merges the small ones.
+const MAX_PACK_COUNT: usize = 48;
+
+const SETTINGS: [[&str; 2]; 12] = [
+    // An object must be durable before the id map lists it.
+    ["core.fsync", "all"],
+    ["fastimport.unpackLimit", "0"],
+    // One commit with a path such as `git~1` must not stop the mirror.
+    ["core.protectNTFS", "false"],
+    ["core.hooksPath", "/dev/null"],
+    ["gc.auto", "0"],
+    // A ref may move or be dropped between a client's two requests.
+    ["uploadpack.allowAnySHA1InWant", "true"],
+    ["uploadpack.allowFilter", "true"],
+    ["uploadpack.hideRefs", refs::CHECKPOINT_NAMESPACE],
+    ["receive.hideRefs", selection::MANIFEST_NAMESPACE],
+    ["receive.advertiseAtomic", "false"],
+    ["receive.advertisePushOptions", "false"],
+    ["repack.updateServerInfo", "false"],
+];
+
+/// The repository that `git serve` serves. Its methods block, and may be called from many threads.
+pub struct Mirror {
+    git_directory: PathBuf,
+    push_directory: PathBuf,
+    id_map: IdMap,
+    lfs_store: LfsStore,
+    /// Held from an update until git has listed its result.
+    state: Mutex<MirrorState>,
+}
+
+struct MirrorState {
+    refs: MirrorRefs,
+    named_refs: NamedRefs,
+    /// The version of the leaf's tags that has been exported.
+    tags_version: Option<Id>,
+}
+
+impl Mirror {
+    /// Opens or creates the mirror in `directory`, which no other process may be using.
+    pub fn open(bridge: &Bridge<'_>, directory: &Path) -> Result<Self> {
+        let git_directory = directory.join(GIT_DIRECTORY);
+        let push_directory = directory.join(PUSH_DIRECTORY);
+        allow_absence(fs::remove_dir_all(&push_directory))?;
+        fs::create_dir_all(&push_directory)?;
+        let records = bridge.store.list_branch_records()?.into_iter();
+        let tips =
+            records.filter_map(|record| Some((record.branch.clone(), vec![record.get_tip()?])));
+        bridge.create_absent_repository(&git_directory, &tips.collect(), &SETTINGS)?;
+        let repository = GitRepository(&git_directory);
+        let refs = MirrorRefs::load(&repository)?;
+        let named_refs = NamedRefs::from_names(refs.iterate_names(BRANCH_PREFIX));
+        Ok(Self {
+            id_map: IdMap::open(&git_directory)?,
+            lfs_store: LfsStore::open(&repository)?,
+            state: Mutex::new(MirrorState {
+                refs,
+                named_refs,
+                tags_version: None,
+            }),
+            git_directory,
+            push_directory,
+        })
+    }
+
+    /// Exports the tips of the protected branches, and the tags.
+    pub fn update(&self, bridge: &Bridge<'_>) -> Result<()> {
+        self.update_refs(bridge, &mut self.state.lock(), &[])
+            .map(drop)
+    }
+
+    /// Returns the answer to `GET info/refs`. In version 2 of git's protocol, that has no refs.
+    pub fn advertise(&self, bridge: &Bridge<'_>, service: Service) -> Result<Vec<u8>> {
+        let mut state = (service != Service::UploadPackVersion2).then(|| self.state.lock());
+        let mut arguments = Vec::new();
+        if let Some(state) = &mut state {
+            self.update_refs(bridge, state, &[BRANCH_PREFIX.to_owned()])?;
+            if service == Service::ReceivePack {
+                for name in state.refs.iterate_hidden_from_pushes() {
+                    arguments.extend(["-c".to_owned(), format!("receive.hideRefs={name}")]);
+                }
+            }
+        }
+        let mut arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
+        arguments.extend([
+            service.get_name(),
+            "--stateless-rpc",
+            "--advertise-refs",
+            ".",
+        ]);
+        let output = read_command_output(
+            self.build_service_command(service, &arguments, b"")?,
+            service.get_name(),
+        )?;
+        Ok([service.encode_preamble(), output].concat())
+    }
+
+    /// Exports the refs that the `ls-refs` command in `body` asks for, and returns the answer.
+    pub fn list_refs(
+        &self,
+        bridge: &Bridge<'_>,
+        prefixes: &[String],
+        body: &[u8],
+    ) -> Result<Vec<u8>> {
+        let mut state = self.state.lock();
+        self.update_refs(bridge, &mut state, prefixes)?;
+        read_command_output(
+            self.build_upload_command(Service::UploadPackVersion2, body)?,
+            "upload-pack",
+        )
+    }
+
+    /// Returns the command that answers the `body` of any other request of a fetch.
+    pub fn build_upload_command(&self, service: Service, body: &[u8]) -> Result<Command> {
+        self.build_service_command(service, &["upload-pack", "--stateless-rpc", "."], body)
+    }
+
+    /// Returns a file without a name, for the body of a push.
+    pub fn create_spool_file(&self) -> Result<File> {
+        Ok(tempfile::tempfile_in(&self.push_directory)?)
+    }
+
+    /// Merges packs if there are many, so that their number stays logarithmic. It blocks no other method.
+    pub fn repack(&self) -> Result<()> {
+        let mut pack_count = 0;
+        for entry in fs::read_dir(self.git_directory.join("objects/pack"))? {
+            pack_count += usize::from(entry?.path().extension() == Some("pack".as_ref()));
+        }
+        if pack_count > MAX_PACK_COUNT {
+            self.get_repository()
+                .run(&["repack", "--quiet", "-d", "--geometric=2"], b"")?;
+        }
+        Ok(())
+    }
+
+    fn get_repository(&self) -> GitRepository<'_> {
+        GitRepository(&self.git_directory)
+    }
+
+    fn build_service_command(
+        &self,
+        service: Service,
+        arguments: &[&str],
+        input: &[u8],
+    ) -> Result<Command> {
+        let input_file = self.create_spool_file()?;
+        input_file.write_all_at(input, 0)?;
+        let mut command = self.get_repository().build_command(arguments)?;
+        let version = if service == Service::UploadPackVersion2 {
+            2
+        } else {
+            0
+        };
+        command
+            .env("GIT_PROTOCOL", format!("version={version}"))
+            .stdin(input_file);
+        Ok(command)
+    }
+
+    /// Makes the protected branches, the tags and the refs that start with one of `prefixes` current. Returns the
+    /// manifests of those branches.
+    fn update_refs(
+        &self,
+        bridge: &Bridge<'_>,
+        state: &mut MirrorState,
+        prefixes: &[String],
+    ) -> Result<BTreeMap<String, Id>> {
+        let selection = Selection::build(bridge, prefixes, &mut state.named_refs)?;
+        let mut ids = Vec::new();
+        for &head in selection.heads.values() {
+            let is_exported = self.id_map.find_commit(head)?.is_some();
+            ids.push(if is_exported {
+                head
+            } else {
+                skip_ref_manifests(bridge.history, head)?
+            });
+        }
+        let git_ids = self.export_commits(bridge, &ids)?;
+        let targets = selection
+            .heads
+            .keys()
+            .cloned()
+            .zip(ids.iter().map(|id| git_ids[id].clone()));
+        state.refs.update(
+            &self.get_repository(),
+            targets.collect(),
+            prefixes,
+            selection.protected_names,
+        )?;
+        self.update_tags(bridge, state)?;
+        Ok(selection.heads)
+    }
+
+    fn update_tags(&self, bridge: &Bridge<'_>, state: &mut MirrorState) -> Result<()> {
+        let version = bridge.store.get_tags_version()?;
+        if version == state.tags_version {
+            return Ok(());
+        }
+        let tags = ExportedTags::list(bridge, &mut Vec::new())?;
+        let ids = Vec::from_iter(tags.list_refs().iter().map(|exported| exported.id));
+        let git_ids = self.export_commits(bridge, &ids)?;
+        let repository = self.get_repository();
+        let existing_names = state.refs.iterate_names(TAG_PREFIX).cloned().collect();
+        let object_ids = tags.write_new_objects(&repository, &existing_names, &git_ids)?;
+        let changes = object_ids
+            .into_iter()
+            .map(|(name, git_id)| (name, Some(git_id)));
+        state.refs.write_refs(&repository, changes.collect())?;
+        // A tag may arrive before its commit.
+        if tags.absent_count == 0 {
+            state.tags_version = version;
+        }
+        Ok(())
+    }
+
+    /// Exports the history of the commits `ids`, and returns the git ids of at least those.
+    fn export_commits(&self, bridge: &Bridge<'_>, ids: &[Id]) -> Result<HashMap<Id, String>> {
+        let plan = ExportPlan::build(bridge.history, ids.iter().copied(), |id| {
+            self.id_map.find_commit(id)
+        })?;
+        let exporter = CommitExporter {
+            bridge,
+            repository: &self.get_repository(),
+            lfs_store: &self.lfs_store,
+            id_map: &self.id_map,
+        };
+        exporter.write_commits(&plan, &mut Vec::new())
+    }
+}
+
+/// Returns the output of `command`, which is `git SUBCOMMAND` and has its input.
+fn read_command_output(mut command: Command, subcommand: &str) -> Result<Vec<u8>> {
+    let output = command.output()?;
+    if !output.status.success() {
+        let reason = output.stderr.trim().to_str_lossy().into_owned();
+        return Err(GitError::from_process(&[subcommand], reason));
+    }
+    Ok(output.stdout)
+}

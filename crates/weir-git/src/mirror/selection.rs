@@ -1,0 +1,145 @@
+//! Which branches a client is shown.
+//!
+//! A fleet abandons millions of task branches, which no git client could list. So a task branch is exported only when
+//! a client asks for it, by its name or by a prefix that few branches have.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
+
+use lru::LruCache;
+use weir_format::{Id, validate_branch};
+
+use super::BRANCH_PREFIX;
+use crate::export::{check_ref_name, find_landed_source};
+use crate::{Bridge, Result};
+
+/// `refs/weir/ID` is the commit of the manifest ID.
+pub(super) const MANIFEST_NAMESPACE: &str = "refs/weir/";
+/// A prefix with more open heads than this lists only protected branches and [`NamedRefs`].
+const MAX_LISTED_HEAD_COUNT: usize = 1000;
+const MAX_NAMED_REF_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+
+/// The branches that clients have fetched by name or pushed most recently, as ref names.
+pub(super) struct NamedRefs(LruCache<String, ()>);
+
+impl NamedRefs {
+    pub(super) fn from_names<'a>(names: impl Iterator<Item = &'a String>) -> Self {
+        let mut named_refs = Self(LruCache::new(MAX_NAMED_REF_COUNT));
+        for name in names {
+            named_refs.insert(name);
+        }
+        named_refs
+    }
+
+    pub(super) fn insert(&mut self, name: &str) {
+        self.0.put(name.to_owned(), ());
+    }
+}
+
+/// The refs of one request.
+#[derive(Default)]
+pub(super) struct Selection {
+    /// The manifest of each ref.
+    pub heads: BTreeMap<String, Id>,
+    /// The ref of each protected branch, even if it has no tip yet.
+    pub protected_names: BTreeSet<String>,
+    used_names: BTreeSet<String>,
+}
+
+impl Selection {
+    /// Selects the protected branches, the refs that are one of `prefixes`, and then those that start with one.
+    pub(super) fn build(
+        bridge: &Bridge<'_>,
+        prefixes: &[String],
+        named_refs: &mut NamedRefs,
+    ) -> Result<Self> {
+        let mut selection = Self::default();
+        // `main` is protected before it has a record.
+        selection
+            .protected_names
+            .insert(format!("{BRANCH_PREFIX}main"));
+        for record in bridge.store.list_branch_records()? {
+            let name = format!("{BRANCH_PREFIX}{}", record.branch);
+            selection.add_ref(&name, record.get_tip());
+            if record.is_protected() {
+                selection.protected_names.insert(name);
+            } else {
+                selection.protected_names.remove(&name);
+            }
+        }
+        for name in prefixes {
+            if !selection.heads.contains_key(name)
+                && let Some(head) = find_named_head(bridge, name)?
+            {
+                selection.add_ref(name, Some(head));
+                if name.starts_with(BRANCH_PREFIX) {
+                    named_refs.insert(name);
+                }
+            }
+        }
+        for prefix in prefixes {
+            if BRANCH_PREFIX.starts_with(prefix.as_str()) {
+                selection.add_open_branches(bridge, "", named_refs)?;
+            } else if let Some(branch_prefix) = prefix.strip_prefix(BRANCH_PREFIX) {
+                selection.add_open_branches(bridge, branch_prefix, named_refs)?;
+            }
+        }
+        Ok(selection)
+    }
+
+    fn add_open_branches(
+        &mut self,
+        bridge: &Bridge<'_>,
+        prefix: &str,
+        named_refs: &NamedRefs,
+    ) -> Result<()> {
+        let mut heads = bridge
+            .store
+            .list_open_heads(prefix, MAX_LISTED_HEAD_COUNT + 1)?;
+        if heads.len() > MAX_LISTED_HEAD_COUNT {
+            heads.clear();
+            for (name, ()) in &named_refs.0 {
+                let branch = &name[BRANCH_PREFIX.len()..];
+                if branch.starts_with(prefix) && !self.heads.contains_key(name) {
+                    heads.extend(bridge.store.list_heads(Some(branch), true)?);
+                }
+            }
+        }
+        for head in heads {
+            self.add_ref(&format!("{BRANCH_PREFIX}{}", head.branch), Some(head.id));
+        }
+        Ok(())
+    }
+
+    /// Keeps the first head of a name, and leaves out a name that git cannot hold beside the earlier ones.
+    fn add_ref(&mut self, name: &str, head: Option<Id>) {
+        if let Some(head) = head
+            && check_ref_name(name, &self.used_names).is_ok()
+            && self.used_names.insert(name.to_owned())
+        {
+            self.heads.insert(name.to_owned(), head);
+        }
+    }
+}
+
+/// Returns what the ref `name` means, unless that is a tip. A landed branch means its last commit.
+fn find_named_head(bridge: &Bridge<'_>, name: &str) -> Result<Option<Id>> {
+    if let Some(id) = name
+        .strip_prefix(MANIFEST_NAMESPACE)
+        .and_then(|id| id.parse().ok())
+    {
+        return Ok(bridge.is_visible(id)?.then_some(id));
+    }
+    let Some(branch) = name
+        .strip_prefix(BRANCH_PREFIX)
+        .filter(|branch| validate_branch(branch).is_ok())
+    else {
+        return Ok(None);
+    };
+    let heads = bridge.store.list_heads(Some(branch), false)?;
+    match (heads.iter().find(|head| !head.closed), heads.first()) {
+        (Some(open_head), _) => Ok(Some(open_head.id)),
+        (None, Some(closed_head)) => find_landed_source(bridge, closed_head),
+        (None, None) => Ok(None),
+    }
+}

@@ -1,0 +1,111 @@
+//! The connections to hubs of one git client. They use that client's token, so the hubs apply its access and the
+//! branches' policies, and record it as the pusher.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+use weir_format::{Lane, Record};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
+use weir_node::{ClientConfig, NodeError, WireClient};
+use weir_protocol::{BranchRequest, BranchResponse};
+
+const CLIENT_NAME: &str = "git-serve";
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request fails once every hub has been tried, and this much time has passed.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(4);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Its methods block, so they must not run on the runtime's own threads.
+pub(super) struct HubSession<'a> {
+    config: ClientConfig,
+    runtime: Handle,
+    /// The hub that all sessions try first.
+    hub_index: &'a AtomicUsize,
+    clients_by_lane: Mutex<[Option<WireClient>; 2]>,
+}
+
+impl<'a> HubSession<'a> {
+    /// Succeeds once a hub has accepted the token of `config`.
+    pub(super) fn open(config: ClientConfig, hub_index: &'a AtomicUsize) -> ApiResult<Self> {
+        let session = Self {
+            config,
+            runtime: Handle::current(),
+            hub_index,
+            clients_by_lane: Mutex::default(),
+        };
+        session.send_request(Lane::Small, async |_| Ok(()))?;
+        Ok(session)
+    }
+
+    /// Fails if the token is read-only.
+    pub(super) fn check_write_access(&self) -> ApiResult<()> {
+        self.push_records(&[], Lane::Small)
+    }
+
+    /// Returns once two hubs hold `records` and show their manifests (P1).
+    pub(super) fn push_records(&self, records: &[Record], lane: Lane) -> ApiResult<()> {
+        self.send_request(lane, async |client| {
+            client.push(records, true).await.map(drop)
+        })
+    }
+
+    pub(super) fn ask_leader(&self, request: &BranchRequest) -> ApiResult<BranchResponse> {
+        self.send_request(Lane::Small, async |client| {
+            client.ask_leader(request.clone()).await
+        })
+    }
+
+    /// Repeats the idempotent `request` at one hub after another, until one gives a final answer.
+    fn send_request<T>(
+        &self,
+        lane: Lane,
+        request: impl AsyncFn(&mut WireClient) -> Result<T, NodeError>,
+    ) -> ApiResult<T> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        let connection = &mut self.clients_by_lane.lock()[lane as usize];
+        let mut attempt_count = 0;
+        let mut hub_index = self.hub_index.load(Ordering::Relaxed);
+        loop {
+            attempt_count += 1;
+            let hub = &self.config.hubs[hub_index % self.config.hubs.len()];
+            let result = self.runtime.block_on(async {
+                let mut client = match connection.take() {
+                    Some(client) => client,
+                    None => {
+                        let attempt = WireClient::connect(&self.config, hub, CLIENT_NAME, lane);
+                        run_attempt(CONNECT_TIMEOUT, attempt).await?.0
+                    }
+                };
+                let answer = run_attempt(REQUEST_TIMEOUT, request(&mut client)).await?;
+                *connection = Some(client);
+                ApiResult::Ok(answer)
+            });
+            let may_retry = attempt_count < self.config.hubs.len() || Instant::now() < deadline;
+            match result {
+                Err(error) if error.retryable && may_retry => {
+                    hub_index += 1;
+                    self.hub_index.store(hub_index, Ordering::Relaxed);
+                    std::thread::sleep(RETRY_DELAY);
+                }
+                result => return result,
+            }
+        }
+    }
+}
+
+/// Makes a timeout or a lost connection a retryable error.
+async fn run_attempt<T>(
+    duration: Duration,
+    attempt: impl Future<Output = Result<T, NodeError>>,
+) -> ApiResult<T> {
+    let message = match timeout(duration, attempt).await {
+        Ok(Err(error @ NodeError::Io { .. })) => error.to_string(),
+        Ok(result) => return Ok(result?),
+        Err(_) => format!("a hub did not answer within {duration:?}"),
+    };
+    Err(ApiError::new(ErrorCode::Unavailable, message))
+}

@@ -1,0 +1,115 @@
+//! The HTTPS server of `git serve`. docs/git-server.md describes it.
+
+mod hub_session;
+mod push;
+mod routes;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use weir_format::Id;
+use weir_git::{Bridge, Mirror};
+use weir_lib::ApiResult;
+use weir_node::ClientConfig;
+use weir_node::https::HttpsListener;
+
+use self::hub_session::HubSession;
+use crate::server::{convert_join_error, serve_connection};
+
+/// The pause between exports of the tips. A client's request does not wait for it, but exports what remains.
+const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+const REPACK_INTERVAL: Duration = Duration::from_secs(2);
+/// The further pause after a failed export or repack.
+const FAILURE_DELAY: Duration = Duration::from_secs(2);
+
+/// The leaf that a [`GitServer`] mirrors. Its methods block.
+pub trait ServedLeaf: Send + Sync {
+    /// Returns its repository.
+    fn get_bridge(&self) -> Bridge<'_>;
+    /// Returns its configuration, with the current hubs.
+    fn get_config(&self) -> ApiResult<ClientConfig>;
+    /// Waits briefly until it has all that its hub has, and the current tips.
+    fn pull(&self) -> ApiResult<()>;
+    /// Waits until it shows the manifests `ids`.
+    fn wait_until_visible(&self, ids: &[Id]) -> ApiResult<()>;
+}
+
+/// Serves a leaf to git clients.
+pub struct GitServer {
+    leaf: Box<dyn ServedLeaf>,
+    mirror: Mirror,
+    hub_index: AtomicUsize,
+}
+
+impl GitServer {
+    /// Opens or creates the mirror of `leaf` in `directory`, and makes it current.
+    pub fn open(leaf: Box<dyn ServedLeaf>, directory: &Path) -> ApiResult<Self> {
+        let mirror = Mirror::open(&leaf.get_bridge(), directory)?;
+        let hub_index = AtomicUsize::new(std::process::id() as usize);
+        let server = Self {
+            leaf,
+            mirror,
+            hub_index,
+        };
+        server.mirror.update(&server.pull_leaf())?;
+        Ok(server)
+    }
+
+    /// Answers the clients of `listener`, and keeps the mirror current, until the future is dropped.
+    pub async fn serve(self, listener: HttpsListener) {
+        let server = Arc::new(self);
+        let router = routes::create_router(server.clone());
+        tokio::join!(
+            listener.accept_connections(move |stream| serve_connection(router.clone(), stream)),
+            server.repeat_job(UPDATE_INTERVAL, |server| server
+                .mirror
+                .update(&server.leaf.get_bridge())),
+            server.repeat_job(REPACK_INTERVAL, |server| server.mirror.repack()),
+        );
+    }
+
+    async fn repeat_job(
+        self: &Arc<Self>,
+        interval: Duration,
+        job: fn(&Self) -> weir_git::Result<()>,
+    ) {
+        loop {
+            tokio::time::sleep(interval).await;
+            if let Err(error) = self.run_blocking(move |server| Ok(job(server)?)).await {
+                tracing::warn!(%error, "cannot update the git mirror");
+                tokio::time::sleep(FAILURE_DELAY).await;
+            }
+        }
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let server = self.clone();
+        tokio::task::spawn_blocking(move || work(&server))
+            .await
+            .map_err(convert_join_error)?
+    }
+
+    /// Fails unless a hub accepts `token`.
+    fn open_session(&self, token: String) -> ApiResult<HubSession<'_>> {
+        HubSession::open(
+            ClientConfig {
+                token,
+                ..self.leaf.get_config()?
+            },
+            &self.hub_index,
+        )
+    }
+
+    /// Returns the leaf's repository, with every landing that was acknowledged before the call if the hubs answer.
+    fn pull_leaf(&self) -> Bridge<'_> {
+        if let Err(error) = self.leaf.pull() {
+            tracing::warn!(%error, "the git mirror may be outdated");
+        }
+        self.leaf.get_bridge()
+    }
+}

@@ -1,0 +1,98 @@
+//! Merge bases and blame, which both a leaf and a hub's HTTP API answer.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use weir_format::limits::{MAX_JSON_CONTENT_BYTES, MAX_TEXT_MERGE_BYTES};
+use weir_format::{FormatError, Id, escape_path};
+
+use super::{LocalQueries, RECORD_BYTES};
+use crate::{ApiError, ApiResult, ErrorCode};
+
+/// The best common ancestors of two manifests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MergeBaseResult {
+    /// The newest of `bases`.
+    pub id: Id,
+    /// Each common ancestor that is not an ancestor of another, sorted.
+    pub bases: Vec<Id>,
+}
+
+/// The origin of each line of a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BlameResult {
+    /// In the file's order.
+    pub lines: Vec<LineRecord>,
+}
+
+/// A line, and the commit that last changed it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LineRecord {
+    /// The commit.
+    pub id: Id,
+    /// Its author.
+    pub author: String,
+    /// Its time.
+    pub time: Timestamp,
+    /// The line without its line feed. Bytes that are not UTF-8 are replaced.
+    pub text: String,
+}
+
+impl LocalQueries {
+    /// Describes `bases`, the merge bases of `heads`, and fails if there is none.
+    pub fn describe_merge_bases(
+        &self,
+        heads: [Id; 2],
+        bases: Vec<Id>,
+    ) -> ApiResult<MergeBaseResult> {
+        let mut newest = None;
+        for &id in &bases {
+            newest = newest.max(Some((
+                self.history.read_manifest(id)?.header().time_microseconds,
+                id,
+            )));
+        }
+        let Some((_, id)) = newest else {
+            let message = format!(
+                "{:.12} and {:.12} have no common ancestor",
+                heads[0], heads[1]
+            );
+            return Err(ApiError::new(ErrorCode::NotFound, message));
+        };
+        Ok(MergeBaseResult { id, bases })
+    }
+
+    /// Attributes each line of the file `path` in the manifest `id`.
+    pub fn blame_file(&self, id: Id, path: &[u8]) -> ApiResult<BlameResult> {
+        self.find_file(id, path)?;
+        let Some(blamed_lines) = self.history.blame_file(id, path)? else {
+            let message = format!(
+                "{} is binary, or larger than {MAX_TEXT_MERGE_BYTES} bytes",
+                escape_path(path)
+            );
+            return Err(ApiError::new(ErrorCode::InvalidInput, message)
+                .with_hint("`weir log -- PATH` lists the commits that changed it"));
+        };
+        let mut manifests = HashMap::new();
+        let mut lines = Vec::new();
+        let mut byte_count = 0;
+        for line in blamed_lines {
+            let manifest = match manifests.entry(line.id) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(self.describe_manifest(line.id)?),
+            };
+            byte_count += (RECORD_BYTES + manifest.author.len() + line.text.len()) as u64;
+            FormatError::check_limit("size of the blame", byte_count, MAX_JSON_CONTENT_BYTES)?;
+            let text = line.text.strip_suffix(b"\n").unwrap_or(&line.text);
+            lines.push(LineRecord {
+                id: line.id,
+                author: manifest.author.clone(),
+                time: manifest.time,
+                text: String::from_utf8_lossy(text).into_owned(),
+            });
+        }
+        Ok(BlameResult { lines })
+    }
+}

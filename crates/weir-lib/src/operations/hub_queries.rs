@@ -1,0 +1,43 @@
+//! Questions about the history that a scoped leaf lacks.
+
+use std::time::Duration;
+
+use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Session};
+
+const MAX_ASKED_HUB_COUNT: usize = 3;
+/// How long a hub may be silent about a question that needs little work.
+pub(super) const HUB_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Runs `query` on the leaf's own hub, and on others after a retryable error. Each may be silent for `default_timeout`.
+pub(super) fn ask_hubs<T>(
+    session: &Session,
+    context: &Context,
+    default_timeout: Duration,
+    query: impl Fn(&HubClient) -> ApiResult<T>,
+) -> ApiResult<T> {
+    let mut config = session.leaf.node.get_config();
+    if let Some(token) = &context.environment.token {
+        config.token.clone_from(token);
+    }
+    let own_hub = session
+        .leaf
+        .node
+        .get_status()?
+        .hub
+        .or(config.preferred_hub.clone());
+    config
+        .hubs
+        .sort_by_key(|hub| Some(&hub.name) != own_hub.as_ref());
+    let timeout = context.explicit_timeout.unwrap_or(default_timeout);
+    let mut result = Err(ApiError::new(
+        ErrorCode::Unavailable,
+        "this leaf knows no hub",
+    ));
+    for hub in config.hubs.iter().take(MAX_ASKED_HUB_COUNT) {
+        result = HubClient::connect(&config, &hub.name, timeout).and_then(|client| query(&client));
+        if !result.as_ref().is_err_and(|error| error.retryable) {
+            break;
+        }
+    }
+    result
+}
