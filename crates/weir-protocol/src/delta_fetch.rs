@@ -14,6 +14,8 @@ const MAX_KNOWN_COUNT: usize = 4;
 pub struct DeltaFetch {
     /// Manifests that are visible on the sender, so it has their baselines and all blobs of those.
     pub known: Vec<Id>,
+    /// The first four bytes of the ids of further such manifests. A false match costs the sender another fetch.
+    pub recent_prefixes: Vec<u32>,
     /// What to send.
     pub target: DeltaTarget,
 }
@@ -28,6 +30,19 @@ pub enum DeltaTarget {
 }
 
 impl DeltaFetch {
+    /// The most [`Self::recent_prefixes`]: four minutes of a branch with 500 landings a minute.
+    pub const MAX_RECENT_COUNT: usize = 2048;
+
+    /// Returns the entry of [`Self::recent_prefixes`] for the manifest `id`.
+    pub fn get_prefix(id: Id) -> u32 {
+        (id.get_prefix() >> 32) as u32
+    }
+
+    /// Whether the sender names the manifest `id`, or one with its prefix.
+    pub fn is_probably_known(&self, id: Id) -> bool {
+        self.known.contains(&id) || self.recent_prefixes.contains(&Self::get_prefix(id))
+    }
+
     /// Returns the references to which the searched count of the reply refers.
     pub fn list_references(&self) -> Vec<Reference> {
         match &self.target {
@@ -39,6 +54,9 @@ impl DeltaFetch {
     pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
         write_list(output, &self.known, |output, id| {
             output.extend_from_slice(&id.0)
+        });
+        write_list(output, &self.recent_prefixes, |output, prefix| {
+            output.extend_from_slice(&prefix.to_be_bytes())
         });
         match &self.target {
             DeltaTarget::Manifest(id) => {
@@ -59,6 +77,10 @@ impl DeltaFetch {
         let known = (0..reader.read_count("known manifest count", MAX_KNOWN_COUNT)?)
             .map(|_| reader.read_id("known manifest"))
             .collect::<Result<_, _>>()?;
+        let recent_prefixes = (0..reader
+            .read_count("recent manifest count", Self::MAX_RECENT_COUNT)?)
+            .map(|_| reader.read_array("id prefix").map(u32::from_be_bytes))
+            .collect::<Result<_, _>>()?;
         let target = if read_flag(reader)? {
             let mut files = Vec::new();
             for _ in 0..reader.read_count("fetch size", MAX_FETCH_REFERENCE_COUNT)? {
@@ -71,6 +93,10 @@ impl DeltaFetch {
         } else {
             DeltaTarget::Manifest(reader.read_id("manifest id")?)
         };
-        Ok(Self { known, target })
+        Ok(Self {
+            known,
+            recent_prefixes,
+            target,
+        })
     }
 }

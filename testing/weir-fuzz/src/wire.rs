@@ -104,6 +104,7 @@ pub(crate) fn create_message_seeds() -> Vec<Vec<u8>> {
         Message::FetchDeltas {
             request_id: 1,
             fetch: DeltaFetch {
+                recent_prefixes: vec![7],
                 known: vec![id],
                 target: DeltaTarget::Files(vec![(Reference::blob(id), b"a/b".to_vec())]),
             },

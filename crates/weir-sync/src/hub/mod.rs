@@ -85,6 +85,7 @@ pub(crate) enum HubOutput {
         request_id: u64,
         result: Result<Listing, StoreError>,
     },
+    DeltasEncoded(deltas::EncodedReply),
     LostBatchesRead(Result<LostBatchRecoveryStep, StoreError>),
     /// The tokens that are past their quota.
     QuotasCounted(BTreeSet<String>),
@@ -123,7 +124,7 @@ impl Hub {
             sources: sources::Sources::default(),
             pushes: pushes::Pushes::default(),
             listings: listings::Listings::default(),
-            deltas: deltas::DeltaServer::new(),
+            deltas: deltas::DeltaServer::default(),
             branches: branches::Branches::open(&mut replica, tip_log_disk)?,
             quotas: quotas::Quotas::default(),
             lag_monitor: lag::LagMonitor::default(),
@@ -218,8 +219,12 @@ impl Hub {
                 self.listings.handle_query(replica, id, request_id, query)
             }
             Message::FetchDeltas { request_id, fetch } => {
+                let requester = listings::Requester {
+                    connection: id,
+                    request_id,
+                };
                 self.deltas
-                    .handle_fetch(replica, &mut self.listings, id, request_id, fetch)
+                    .handle_fetch(replica, &mut self.listings, requester, fetch)
             }
             Message::FindAbsent {
                 request_id,
@@ -347,6 +352,9 @@ impl Hub {
             } => self
                 .listings
                 .finish_listing(replica, connection, request_id, result),
+            HubOutput::DeltasEncoded(reply) => {
+                self.deltas.finish_job(replica, &mut self.listings, reply)
+            }
             HubOutput::LostBatchesRead(result) => self.lost_batches.finish_job(replica, result),
             HubOutput::QuotasCounted(tokens) => self.quotas.finish_count(tokens),
         }

@@ -155,6 +155,7 @@ fn list_examples() -> Vec<Message> {
             request_id,
             fetch: weir_protocol::DeltaFetch {
                 known: vec![blob.id],
+                recent_prefixes: vec![7],
                 target: weir_protocol::DeltaTarget::Files(vec![(
                     blob.reference(),
                     b"path".to_vec(),

@@ -1,12 +1,41 @@
-//! A cache of bounded size that jobs share.
+//! The caches of bounded size that jobs share.
 
 use std::hash::Hash;
 
 use lru::LruCache;
 use parking_lot::Mutex;
+use weir_format::{Id, Record};
+use weir_protocol::ManifestPatch;
+
+use super::known::VisibleManifest;
+use super::{Reply, ReplyKey};
 
 /// The memory of an entry apart from its value's content.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
+
+/// What is read or encoded once for all leaves.
+pub(super) struct Caches {
+    pub manifests: SharedCache<Id, VisibleManifest>,
+    /// By blob and base.
+    pub deltas: SharedCache<(Id, Id), Record>,
+    /// The blobs that were sent without a base, each whole or as a delta on a whole one.
+    pub cloned_blobs: SharedCache<Id, Record>,
+    /// By manifest and bases.
+    pub patches: SharedCache<(Id, Vec<Id>), ManifestPatch>,
+    pub replies: SharedCache<ReplyKey, Reply>,
+}
+
+impl Default for Caches {
+    fn default() -> Self {
+        Self {
+            manifests: SharedCache::new(64 << 20),
+            deltas: SharedCache::new(32 << 20),
+            cloned_blobs: SharedCache::new(384 << 20),
+            patches: SharedCache::new(8 << 20),
+            replies: SharedCache::new(16 << 20),
+        }
+    }
+}
 
 pub(super) struct SharedCache<K, V> {
     capacity_bytes: usize,

@@ -1,8 +1,11 @@
 //! Answering [`Message::FetchDeltas`]. Nothing is compressed or encoded once for each leaf.
 
+mod blobs;
 mod cache;
 mod encoder;
+mod known;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,21 +13,26 @@ use weir_format::{Id, encode_records};
 use weir_protocol::{DeltaFetch, DeltaTarget, ManifestPatch};
 use weir_store::{Store, StoreError};
 
-use self::cache::SharedCache;
-use self::encoder::{Caches, ReplyEncoder};
-use super::listings::Listings;
-use crate::job::Output;
+use self::cache::Caches;
+use self::encoder::ReplyEncoder;
+use super::HubOutput;
+use super::listings::{Listings, Requester};
+use crate::Message;
 use crate::replica::Replica;
-use crate::{ConnectionId, Message};
 
-#[derive(Clone)]
+/// A manifest and the known manifests. The followers of a branch ask for the same few.
+type ReplyKey = (Id, Vec<Id>);
+
+#[derive(Default)]
 pub(super) struct DeltaServer {
     caches: Arc<Caches>,
-    /// By manifest and known manifests. The followers of a branch ask for the same few.
-    replies: Arc<SharedCache<(Id, Vec<Id>), Reply>>,
+    /// The repairs before `caches` was created.
+    repaired_count: u64,
+    /// For each reply that a job is encoding, the leaves that have asked for it since.
+    joined: BTreeMap<ReplyKey, Vec<Requester>>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 struct Reply {
     records: Bytes,
     patches: Vec<ManifestPatch>,
@@ -32,108 +40,130 @@ struct Reply {
     last_ordinal: u64,
 }
 
+/// The result of a job that encoded a reply.
+#[derive(Debug)]
+pub(crate) struct EncodedReply {
+    requester: Requester,
+    key: Option<ReplyKey>,
+    result: Result<Reply, StoreError>,
+}
+
 impl Reply {
-    fn to_message(&self, request_id: u64) -> Message {
-        if !self.patches.is_empty() {
-            return Message::PatchedArtifacts {
+    /// Sends the reply through `listings`, which holds it until its manifests are durable on two hubs.
+    fn send(&self, replica: &mut Replica, listings: &mut Listings, requester: Requester) {
+        let (request_id, records) = (requester.request_id, self.records.clone());
+        let message = if self.patches.is_empty() {
+            Message::Artifacts {
+                request_id,
+                searched_count: self.searched_count,
+                records,
+            }
+        } else {
+            Message::PatchedArtifacts {
                 request_id,
                 patches: self.patches.clone(),
-                records: self.records.clone(),
-            };
-        }
-        Message::Artifacts {
-            request_id,
-            searched_count: self.searched_count,
-            records: self.records.clone(),
-        }
+                records,
+            }
+        };
+        listings.finish_scoped_fetch(replica, requester.connection, message, self.last_ordinal);
     }
 }
 
 impl DeltaServer {
-    pub(super) fn new() -> Self {
-        Self {
-            caches: Arc::default(),
-            replies: Arc::new(SharedCache::new(32 << 20)),
-        }
-    }
-
-    /// The reply goes through `listings`, which holds it until its manifests are durable on two hubs.
     pub(super) fn handle_fetch(
-        &self,
+        &mut self,
         replica: &mut Replica,
         listings: &mut Listings,
-        connection: ConnectionId,
-        request_id: u64,
+        requester: Requester,
         fetch: DeltaFetch,
     ) {
-        if !replica.begin_reply(connection) {
+        if !replica.begin_reply(requester.connection) {
             return;
         }
-        if let DeltaTarget::Manifest(id) = fetch.target
-            && let Some(reply) = self.replies.get(&(id, fetch.known.clone()))
-        {
-            return listings.finish_scoped_fetch(
-                replica,
-                connection,
-                reply.to_message(request_id),
-                reply.last_ordinal,
-            );
+        // The caches hold unverified records, which may have the damage that was repaired.
+        if self.repaired_count != replica.counters.repaired_artifact_count {
+            self.repaired_count = replica.counters.repaired_artifact_count;
+            self.caches = Arc::default();
         }
-        let server = self.clone();
+        let key = match fetch.target {
+            DeltaTarget::Manifest(id) if fetch.recent_prefixes.is_empty() => {
+                Some((id, fetch.known.clone()))
+            }
+            _ => None,
+        };
+        if let Some(key) = &key {
+            if let Some(reply) = self.caches.replies.get(key) {
+                return reply.send(replica, listings, requester);
+            }
+            if let Some(joined) = self.joined.get_mut(key) {
+                return joined.push(requester);
+            }
+            self.joined.insert(key.clone(), Vec::new());
+        }
+        let caches = self.caches.clone();
         let budget_bytes = replica.tuning.bulk_threshold_bytes;
-        replica.spawn_job(
-            move |store| match server.encode_reply(store, fetch, budget_bytes) {
-                Ok(reply) => Output::ScopedReplyRead {
-                    connection,
-                    message: reply.to_message(request_id),
-                    last_ordinal: reply.last_ordinal,
-                },
-                Err(error) => Output::ReplyRead {
-                    connection,
-                    message: Message::Refused(error.into()),
-                },
-            },
-        );
+        replica.spawn_job(move |store| {
+            let result = encode_reply(store, &caches, &fetch, budget_bytes);
+            if let (Some(key), Ok(reply)) = (&key, &result)
+                && reply.last_ordinal > 0
+            {
+                let patch_bytes: usize = reply.patches.iter().map(|patch| patch.delta.len()).sum();
+                let size_bytes = reply.records.len() + patch_bytes;
+                caches
+                    .replies
+                    .insert(key.clone(), reply.clone(), size_bytes);
+            }
+            HubOutput::DeltasEncoded(EncodedReply {
+                requester,
+                key,
+                result,
+            })
+            .into()
+        });
     }
 
-    fn encode_reply(
-        &self,
-        store: &Store,
-        fetch: DeltaFetch,
-        budget_bytes: usize,
-    ) -> Result<Reply, StoreError> {
-        let mut encoder = ReplyEncoder::new(store, &self.caches, &fetch.known, budget_bytes)?;
-        let mut searched_count = 0;
-        match &fetch.target {
-            DeltaTarget::Manifest(id) => {
-                encoder.add_closure(*id)?;
-                searched_count = 1;
-            }
-            DeltaTarget::Files(files) => {
-                for (reference, path) in files {
-                    if !encoder.add_file(*reference, path)? {
-                        break;
-                    }
-                    searched_count += 1;
-                }
+    pub(super) fn finish_job(
+        &mut self,
+        replica: &mut Replica,
+        listings: &mut Listings,
+        encoded: EncodedReply,
+    ) {
+        let joined = encoded.key.and_then(|key| self.joined.remove(&key));
+        for requester in std::iter::once(encoded.requester).chain(joined.unwrap_or_default()) {
+            match &encoded.result {
+                Ok(reply) => reply.send(replica, listings, requester),
+                Err(error) => replica.refuse(requester.connection, error.clone().into()),
             }
         }
-        let reply = Reply {
-            records: encode_records(&encoder.records),
-            patches: encoder.patches,
-            searched_count,
-            last_ordinal: encoder.last_ordinal,
-        };
-        if let DeltaTarget::Manifest(id) = fetch.target
-            && reply.last_ordinal > 0
-        {
-            let patch_bytes: usize = reply.patches.iter().map(|patch| patch.delta.len()).sum();
-            self.replies.insert(
-                (id, fetch.known),
-                reply.clone(),
-                reply.records.len() + patch_bytes,
-            );
-        }
-        Ok(reply)
     }
+}
+
+fn encode_reply(
+    store: &Store,
+    caches: &Caches,
+    fetch: &DeltaFetch,
+    budget_bytes: usize,
+) -> Result<Reply, StoreError> {
+    let mut encoder = ReplyEncoder::new(store, caches, fetch, budget_bytes)?;
+    let mut searched_count = 0;
+    match &fetch.target {
+        DeltaTarget::Manifest(id) => {
+            encoder.add_closure(*id)?;
+            searched_count = 1;
+        }
+        DeltaTarget::Files(files) => {
+            for (reference, path) in files {
+                if !encoder.add_file(*reference, path)? {
+                    break;
+                }
+                searched_count += 1;
+            }
+        }
+    }
+    Ok(Reply {
+        records: encode_records(&encoder.records),
+        patches: encoder.patches,
+        searched_count,
+        last_ordinal: encoder.last_ordinal,
+    })
 }

@@ -23,6 +23,13 @@ pub(super) struct Listings {
     stable_ordinal: u64,
 }
 
+/// The recipient of a reply.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Requester {
+    pub connection: ConnectionId,
+    pub request_id: u64,
+}
+
 struct HeldReply {
     /// The entries of the durable vector that no other hub had, and the end of the timeline, when it was read.
     unstable: VersionVector,

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use weir_format::{Artifact, Id, Kind, Lane, Manifest, Reference};
+use weir_protocol::{DeltaFetch, DeltaTarget};
 use weir_store::{ScopeRecord, VerifiedRecords};
 
 use super::heads::is_local_head;
@@ -232,7 +233,7 @@ impl Closure {
         replica: &mut Replica,
         listing_connection: ConnectionId,
         connections: [Option<ConnectionId>; 2],
-        list_known: impl Fn(Reference) -> Vec<Id>,
+        build_fetch: impl Fn(DeltaTarget) -> DeltaFetch,
     ) {
         if replica.storage.get_fault().is_some() {
             return;
@@ -275,9 +276,11 @@ impl Closure {
             };
             replica.send(listing_connection, &Message::List { request_id, query });
         }
+        self.requests
+            .release_files(replica.store.get_visible_count() == 0);
         for (lane, id) in Lane::ALL.into_iter().zip(connections) {
             if let Some(id) = id {
-                self.requests.send(replica, lane, id, &list_known);
+                self.requests.send(replica, lane, id, &build_fetch);
             }
         }
     }

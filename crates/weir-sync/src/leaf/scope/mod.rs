@@ -6,6 +6,7 @@
 mod closure;
 mod heads;
 mod hedging;
+mod inventory;
 mod lookups;
 mod pace;
 mod requests;
@@ -14,12 +15,13 @@ mod rules;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use weir_format::Id;
-use weir_protocol::{BranchRecord, TipPosition, find_depth};
+use weir_protocol::{BranchRecord, DeltaTarget, TipPosition, find_depth};
 use weir_store::{Published, StoreError};
 
 use self::closure::{Closure, Target};
 use self::heads::HeadTracker;
 use self::hedging::{FetchProgress, Hedging};
+use self::inventory::Inventory;
 pub(super) use self::lookups::Lookup;
 use self::lookups::Lookups;
 use self::pace::Pace;
@@ -54,10 +56,7 @@ pub(super) struct ScopedSync {
     is_tip_awaited: bool,
     /// The position of the newest record of any followed branch.
     newest_tip_position: TipPosition,
-    /// The visible tip that the leaf got last, and the manifest that became visible last. Fetches name them,
-    /// so that a hub sends only what differs.
-    last_tip: Option<Id>,
-    last_visible: Option<Id>,
+    inventory: Inventory,
     /// Pulls and widenings.
     barriers: BTreeMap<u64, Barrier>,
 }
@@ -110,14 +109,6 @@ impl ScopedSync {
             return Ok(None);
         };
         replica.role = crate::replica::NodeRole::ScopedLeaf;
-        let store = &replica.store;
-        let newest_record = list_branch_records(store)?
-            .into_iter()
-            .max_by_key(|record| record.position);
-        let last_tip = newest_record.and_then(|record| record.get_tip());
-        let last_page =
-            store.list_timeline_after(store.get_visible_count().saturating_sub(1), 1)?;
-        let last_visible = last_page.first().map(|info| info.id);
         Ok(Some(Self {
             rules,
             closure: Closure::load(replica),
@@ -132,8 +123,7 @@ impl ScopedSync {
             requested_tips: BTreeSet::new(),
             is_tip_awaited: false,
             newest_tip_position: TipPosition::default(),
-            last_tip,
-            last_visible,
+            inventory: Inventory::load(&replica.store)?,
             barriers: BTreeMap::new(),
         }))
     }
@@ -309,9 +299,9 @@ impl ScopedSync {
     pub(super) fn handle_published(&mut self, replica: &mut Replica, published: &Published) {
         for &id in &published.visible {
             self.closure.handle_visible(id);
-            self.last_visible = Some(id);
+            self.inventory.add_visible(id);
             if self.requested_tips.remove(&id) {
-                self.last_tip = Some(id);
+                self.inventory.set_last_tip(id);
             }
             self.heads.handle_visible(replica, id);
         }
@@ -405,8 +395,10 @@ impl ScopedSync {
         }
         // A tip may have become visible for another reason, with less history than its rule needs.
         for record in newly_shown {
-            if self.is_followed(&record.branch) {
-                self.last_tip = record.get_tip().or(self.last_tip);
+            if self.is_followed(&record.branch)
+                && let Some(id) = record.get_tip()
+            {
+                self.inventory.set_last_tip(id);
                 self.add_tip_target(record);
             }
         }
@@ -467,7 +459,7 @@ impl ScopedSync {
                     || self.has_requests()
                     || replica.list_awaited_manifests().len() > 0,
                 is_in_flight: self.closure.has_fetch_in_flight(),
-                is_large: self.last_visible.is_none()
+                is_large: self.inventory.is_empty()
                     || self.closure.count_requested() > requests::FETCH_SIZE,
                 miss_count: self.closure.get_max_miss_count(),
             };
@@ -479,15 +471,9 @@ impl ScopedSync {
             }
             let sources = self.hedging.get_connections(connections);
             self.closure
-                .advance(replica, connection, sources, |reference| {
-                    let mut known = Vec::from_iter(self.last_tip);
-                    // Followers that name only their tip share one reply.
-                    let is_next_tip =
-                        self.last_tip.is_some() && self.requested_tips.contains(&reference.id);
-                    if !is_next_tip && self.last_visible != self.last_tip {
-                        known.splice(..0, self.last_visible);
-                    }
-                    known
+                .advance(replica, connection, sources, |target| {
+                    let is_tip = matches!(target, DeltaTarget::Manifest(id) if self.requested_tips.contains(&id));
+                    self.inventory.build_fetch(target, is_tip)
                 });
             if !self.closure.is_planning() && self.has_barrier(&Barrier::Listed) {
                 let required = self.closure.list_required().collect();

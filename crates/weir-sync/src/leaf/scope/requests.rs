@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
-use weir_format::{Id, Kind, Lane, PerLane, Reference};
+use weir_format::{Kind, Lane, PerLane, Reference};
 use weir_protocol::{DeltaFetch, DeltaTarget};
 
 use crate::replica::{FetchPurpose, Replica};
@@ -15,15 +15,19 @@ pub(super) const FETCH_SIZE: usize = 256;
 const MAX_FETCH_COUNT: usize = 12;
 /// Up to this many manifests are each fetched with their blobs. More would repeat the blobs that they share.
 const MAX_CLOSURE_FETCH_COUNT: usize = 3;
+/// The most files for which a clone postpones its requests while manifests are arriving.
+const MAX_HELD_FILE_COUNT: usize = 1 << 18;
 /// How long whole artifacts are fetched after deltas have failed.
 const WHOLE_FETCH_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Requests {
     unsent: PerLane<VecDeque<Reference>>,
+    /// The artifacts other than manifests that [`Self::release_files`] has not queued yet.
+    held_files: Vec<(Lane, Reference)>,
     /// The fetches in flight, by number.
     sent: BTreeMap<u64, (Lane, Vec<Reference>)>,
-    /// Everything in `unsent` and `sent`, each with a path that has it, or an empty one.
+    /// Everything in `unsent`, `held_files` and `sent`, each with a path that has it, or an empty one.
     paths: HashMap<Reference, Vec<u8>>,
     manifest_count: usize,
     /// When deltas may be requested again.
@@ -49,8 +53,28 @@ impl Requests {
 
     pub(super) fn add(&mut self, lane: Lane, reference: Reference, path: &[u8]) {
         if self.paths.insert(reference, path.to_vec()).is_none() {
-            self.manifest_count += usize::from(reference.kind == Kind::Manifest);
-            self.unsent[lane].push_back(reference);
+            if reference.kind == Kind::Manifest {
+                self.manifest_count += 1;
+                self.unsent[lane].push_back(reference);
+            } else {
+                self.held_files.push((lane, reference));
+            }
+        }
+    }
+
+    /// Queues the files that were added. A leaf that `is_cloning` first gets the whole chain of baselines, and then
+    /// requests in path order: the versions of a file share a stored root, which each reply sends once.
+    pub(super) fn release_files(&mut self, is_cloning: bool) {
+        if is_cloning {
+            if self.has_manifests() && self.held_files.len() < MAX_HELD_FILE_COUNT {
+                return;
+            }
+            let paths = &self.paths;
+            (self.held_files).sort_by_cached_key(|(_, reference)| &paths[reference]);
+        }
+        let is_bulk = is_cloning && self.held_files.len() > FETCH_SIZE;
+        for (lane, reference) in std::mem::take(&mut self.held_files) {
+            self.unsent[if is_bulk { Lane::Bulk } else { lane }].push_back(reference);
         }
     }
 
@@ -65,13 +89,13 @@ impl Requests {
         self.delta_resume_time = now + WHOLE_FETCH_DURATION;
     }
 
-    /// Sends the fetches of `lane`. `list_known` gives the visible manifests to name in a fetch of a reference.
+    /// Sends the fetches of `lane`. `build_fetch` adds what the leaf has to a target.
     pub(super) fn send(
         &mut self,
         replica: &mut Replica,
         lane: Lane,
         id: ConnectionId,
-        list_known: impl Fn(Reference) -> Vec<Id>,
+        build_fetch: impl Fn(DeltaTarget) -> DeltaFetch,
     ) {
         if replica.storage.get_staged_bytes() >= 2 * replica.tuning.window_bytes[Lane::Bulk] {
             return;
@@ -92,10 +116,8 @@ impl Requests {
             let is_sent = if replica.now < self.delta_resume_time {
                 replica.fetch(id, references.clone(), purpose)
             } else {
-                let known = list_known(first);
                 let target = if first.kind == Kind::Manifest
                     && self.manifest_count <= MAX_CLOSURE_FETCH_COUNT
-                    && !known.is_empty()
                 {
                     references.truncate(1);
                     DeltaTarget::Manifest(first.id)
@@ -107,7 +129,7 @@ impl Requests {
                             .collect(),
                     )
                 };
-                replica.fetch_deltas(id, DeltaFetch { known, target }, purpose)
+                replica.fetch_deltas(id, build_fetch(target), purpose)
             };
             if !is_sent {
                 return;
