@@ -16,6 +16,7 @@ mod peers;
 mod pushes;
 mod quotas;
 mod recovery;
+mod slots;
 mod sources;
 
 use std::collections::BTreeSet;
@@ -34,8 +35,9 @@ use crate::replica::{Event, Lag, Replica, Role};
 use crate::replication::Replication;
 use crate::replication::absence::answer_find_absent;
 use crate::{
-    Action, BatchHash, ConnectionId, ErrorCode, HubOptions, Input, Listing, Membership, Message,
-    NodeState, PeerState, Request, SharedState, StateMachine, Status, SyncError, Time,
+    Action, BatchHash, ConnectionId, ErrorCode, HubOptions, Input, Listing, ListingQuery,
+    Membership, Message, NodeState, PeerState, Request, SharedState, StateMachine, Status,
+    SyncError, Time,
 };
 
 /// How often token expiry and quotas are applied.
@@ -79,10 +81,9 @@ pub(crate) enum HubOutput {
         sequence: u64,
         result: Result<BatchHash, StoreError>,
     },
-    /// The answer to a scoped leaf.
+    /// The answer to a query of scoped leaves.
     Listed {
-        connection: ConnectionId,
-        request_id: u64,
+        requesters: Vec<listings::Requester>,
         result: Result<Listing, StoreError>,
     },
     DeltasEncoded(deltas::EncodedReply),
@@ -216,6 +217,16 @@ impl Hub {
                 replica.send(id, &Message::Position { request_id, vector });
             }
             Message::List { request_id, query } => {
+                // A pull waits for the tips that the hub has announced.
+                if matches!(
+                    query,
+                    ListingQuery::Timeline {
+                        should_wait: false,
+                        ..
+                    }
+                ) {
+                    self.branches.send_unsent_records(replica, id);
+                }
                 self.listings.handle_query(replica, id, request_id, query)
             }
             Message::FetchDeltas { request_id, fetch } => {
@@ -345,13 +356,9 @@ impl Hub {
                 .pushes
                 .confirmations
                 .finish_batch_hash(replica, origin, sequence, result),
-            HubOutput::Listed {
-                connection,
-                request_id,
-                result,
-            } => self
-                .listings
-                .finish_listing(replica, connection, request_id, result),
+            HubOutput::Listed { requesters, result } => {
+                self.listings.finish_listing(replica, &requesters, &result)
+            }
             HubOutput::DeltasEncoded(reply) => {
                 self.deltas.finish_job(replica, &mut self.listings, reply)
             }
@@ -399,7 +406,7 @@ impl Hub {
             .announce_durable_batches(replica, &published.batches);
         if !published.visible.is_empty() {
             self.branches.handle_visible(replica, &published.visible);
-            self.listings.wake_queries(replica);
+            self.listings.wake_queries();
         }
     }
 
@@ -523,7 +530,7 @@ impl StateMachine for Hub {
         replica.begin_output(true);
         self.pushes.confirmations.send_messages(replica, peers);
         peers.send_announcements(replica);
-        self.listings.send_stable_replies(replica);
+        self.listings.poll(replica);
         replica.take_actions(actions);
     }
 

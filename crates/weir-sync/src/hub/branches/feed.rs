@@ -4,15 +4,23 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_protocol::{BranchMessage, BranchRecord};
 
+use crate::hub::slots::{SLOT_COUNT, get_next_slot_time, get_slot_index};
 use crate::replica::Replica;
 use crate::tips::TipTable;
 use crate::{ConnectionId, Message, NodeState, Time};
 
 #[derive(Default)]
 pub(super) struct RecordFeed {
-    subscribers: BTreeSet<ConnectionId>,
+    /// The scoped leaves of each slot, and then all other clients.
+    groups: [Group; SLOT_COUNT + 1],
     /// The clients that connected during the recovery, which get no answer until it ends (I9).
     early_clients: Vec<ConnectionId>,
+}
+
+/// Clients that get the same messages.
+#[derive(Default)]
+struct Group {
+    subscribers: BTreeSet<ConnectionId>,
     /// The newest unsent record of each branch.
     changes: BTreeMap<String, BranchRecord>,
     next_send_time: Time,
@@ -34,15 +42,36 @@ impl RecordFeed {
             id,
             &Message::Branch(BranchMessage::Records(tips.list_durable())),
         );
-        self.subscribers.insert(id);
+        let index = if replica
+            .connections
+            .get(&id)
+            .is_some_and(|client| client.is_scoped)
+        {
+            get_slot_index(id)
+        } else {
+            SLOT_COUNT
+        };
+        self.groups[index].subscribers.insert(id);
     }
 
     pub(super) fn detach_connection(&mut self, id: ConnectionId) {
-        self.subscribers.remove(&id);
+        for group in &mut self.groups {
+            group.subscribers.remove(&id);
+        }
         self.early_clients.retain(|&other| other != id);
     }
 
-    /// Sends the changes, at most once in a heartbeat interval and encoded once for all subscribers.
+    pub(super) fn send_unsent_records(&self, replica: &mut Replica, id: ConnectionId) {
+        for group in &self.groups {
+            if !group.changes.is_empty() && group.subscribers.contains(&id) {
+                let records = group.changes.values().cloned().collect();
+                replica.send(id, &Message::Branch(BranchMessage::Records(records)));
+            }
+        }
+    }
+
+    /// Sends the changes: to a scoped leaf at most once for each of its slots, and to other clients at most once
+    /// in a heartbeat interval.
     pub(super) fn poll(
         &mut self,
         replica: &mut Replica,
@@ -54,20 +83,30 @@ impl RecordFeed {
                 self.attach_connection(replica, tips, id);
             }
         }
-        for record in shown_records {
-            self.changes.insert(record.branch.clone(), record);
-        }
-        if self.changes.is_empty() {
-            return;
-        }
-        if replica.now < self.next_send_time {
-            return replica.wake_at(self.next_send_time);
-        }
-        self.next_send_time = replica.now + replica.tuning.heartbeat_interval;
-        let records = std::mem::take(&mut self.changes).into_values().collect();
-        let frame = Message::Branch(BranchMessage::Records(records)).encode();
-        for &id in &self.subscribers {
-            replica.send_frames(id, frame.clone());
+        for (index, group) in self.groups.iter_mut().enumerate() {
+            for record in &shown_records {
+                group.changes.insert(record.branch.clone(), record.clone());
+            }
+            if group.subscribers.is_empty() {
+                group.changes.clear();
+            }
+            if group.changes.is_empty() {
+                continue;
+            }
+            if replica.now < group.next_send_time {
+                replica.wake_at(group.next_send_time);
+                continue;
+            }
+            group.next_send_time = if index < SLOT_COUNT {
+                get_next_slot_time(index, replica.now)
+            } else {
+                replica.now + replica.tuning.heartbeat_interval
+            };
+            let records = std::mem::take(&mut group.changes).into_values().collect();
+            let frame = Message::Branch(BranchMessage::Records(records)).encode();
+            for &id in &group.subscribers {
+                replica.send_frames(id, frame.clone());
+            }
         }
     }
 }

@@ -137,6 +137,11 @@ impl Branches {
         }
     }
 
+    /// Tells a client now of the records that it would get with its next update.
+    pub(super) fn send_unsent_records(&self, replica: &mut Replica, id: ConnectionId) {
+        self.feed.send_unsent_records(replica, id);
+    }
+
     pub(super) fn handle_closed(&mut self, replica: &Replica, id: ConnectionId) {
         self.feed.detach_connection(id);
         match self.mesh.detach_connection(id) {

@@ -1,22 +1,20 @@
 //! Telling scoped leaves which manifests are in their scope. They fetch the artifacts by id.
 
 mod queries;
-
-use std::collections::BTreeMap;
+mod waiting;
 
 use weir_format::VersionVector;
-use weir_protocol::find_depth;
-use weir_store::{Store, StoreError};
+use weir_store::StoreError;
 
 use self::queries::run_query;
+use self::waiting::{WaitingQueries, WaitingQuery};
 use super::HubOutput;
 use crate::replica::Replica;
-use crate::{BranchRule, ConnectionId, Listing, ListingQuery, Message};
+use crate::{ConnectionId, Listing, ListingQuery, Message};
 
 #[derive(Default)]
 pub(super) struct Listings {
-    /// For each client, the timeline query that waits for a matching manifest.
-    waiting: BTreeMap<ConnectionId, (u64, ListingQuery)>,
+    waiting: WaitingQueries,
     /// Replies that wait until the vector at which they were read is durable on two hubs, as the feed does.
     held: Vec<HeldReply>,
     /// The ordinal up to which the timeline is known to be durable on two hubs.
@@ -38,24 +36,11 @@ struct HeldReply {
     message: Message,
 }
 
-/// Returns the ordinal up to which the timeline after `cursor` has nothing that `rules` match, or `None`
-/// if the query must be answered now.
-fn skip_unmatched_timeline(
-    store: &Store,
-    rules: &[BranchRule],
-    cursor: u64,
-) -> Result<Option<u64>, StoreError> {
-    // This runs on the state machine's thread, so its pages are short.
-    const PAGE_SIZE: usize = 64;
-    let page = store.list_timeline_after(cursor, PAGE_SIZE)?;
-    if page.len() == PAGE_SIZE
-        || page
-            .iter()
-            .any(|info| find_depth(rules, &info.branch).is_some())
-    {
-        return Ok(None);
-    }
-    Ok(Some(page.last().map_or(cursor, |info| info.ordinal)))
+fn spawn_query(replica: &mut Replica, query: ListingQuery, requesters: Vec<Requester>) {
+    replica.spawn_job(move |store| {
+        let result = run_query(store, query);
+        HubOutput::Listed { requesters, result }.into()
+    });
 }
 
 impl Listings {
@@ -73,75 +58,73 @@ impl Listings {
         if !replica.begin_reply(id) {
             return;
         }
-        if matches!(query, ListingQuery::Timeline { .. }) && self.waiting.remove(&id).is_some() {
+        let has_replaced = match query {
+            ListingQuery::Timeline {
+                rules,
+                cursor,
+                should_wait: true,
+                unchecked_heads,
+            } if unchecked_heads.is_empty() => {
+                let query = WaitingQuery {
+                    request_id,
+                    rules,
+                    cursor,
+                };
+                self.waiting.insert(id, query)
+            }
+            query => {
+                let is_timeline = matches!(query, ListingQuery::Timeline { .. });
+                let requester = Requester {
+                    connection: id,
+                    request_id,
+                };
+                spawn_query(replica, query, vec![requester]);
+                is_timeline && self.waiting.remove(id)
+            }
+        };
+        if has_replaced {
             replica.cancel_reply(id);
         }
-        self.answer_query(replica, id, request_id, query);
     }
 
-    fn answer_query(
-        &mut self,
-        replica: &mut Replica,
-        id: ConnectionId,
-        request_id: u64,
-        mut query: ListingQuery,
-    ) {
-        if let ListingQuery::Timeline {
-            rules,
-            cursor,
-            should_wait: true,
-            ..
-        } = &mut query
-        {
-            match skip_unmatched_timeline(&replica.store, rules, *cursor) {
-                Ok(Some(next_cursor)) => {
-                    *cursor = next_cursor;
-                    self.waiting.insert(id, (request_id, query));
-                    return;
-                }
-                Ok(None) => {}
-                Err(error) => return replica.refuse(id, error.into()),
-            }
-        }
-        replica.spawn_job(move |store| {
-            HubOutput::Listed {
-                connection: id,
-                request_id,
-                result: run_query(store, query),
-            }
-            .into()
-        });
+    /// Makes the next poll answer the timeline queries that newly visible manifests match.
+    pub(super) fn wake_queries(&mut self) {
+        self.waiting.request_check();
     }
 
-    /// Answers the timeline queries that newly visible manifests match.
-    pub(super) fn wake_queries(&mut self, replica: &mut Replica) {
-        for (id, (request_id, query)) in std::mem::take(&mut self.waiting) {
-            self.answer_query(replica, id, request_id, query);
+    pub(super) fn poll(&mut self, replica: &mut Replica) {
+        for (query, requesters) in self.waiting.take_due(replica) {
+            spawn_query(replica, query, requesters);
         }
+        self.send_stable_replies(replica);
     }
 
     pub(super) fn remove_connection(&mut self, id: ConnectionId) {
-        self.waiting.remove(&id);
+        self.waiting.remove(id);
         self.held.retain(|reply| reply.connection != id);
     }
 
     pub(super) fn finish_listing(
         &mut self,
         replica: &mut Replica,
-        id: ConnectionId,
-        request_id: u64,
-        result: Result<Listing, StoreError>,
+        requesters: &[Requester],
+        result: &Result<Listing, StoreError>,
     ) {
-        match result {
-            Ok(listing) => self.hold_reply(
-                replica,
-                id,
-                Message::Listing {
-                    request_id,
-                    listing,
-                },
-            ),
-            Err(error) => replica.refuse(id, error.into()),
+        for &Requester {
+            connection,
+            request_id,
+        } in requesters
+        {
+            match result.clone() {
+                Ok(listing) => {
+                    let message = Message::Listing {
+                        request_id,
+                        listing,
+                    };
+                    self.hold_reply(replica, connection, message);
+                }
+                Err(error) => replica.refuse(connection, error.into()),
+            }
         }
     }
 
@@ -175,7 +158,7 @@ impl Listings {
         });
     }
 
-    pub(super) fn send_stable_replies(&mut self, replica: &mut Replica) {
+    fn send_stable_replies(&mut self, replica: &mut Replica) {
         let limit = replica.feed.limit();
         let stable: Vec<_> = self
             .held
@@ -210,7 +193,11 @@ mod tests {
         let origin = append_blob(&mut replica, b"content").origin;
         flush(&mut replica);
         assert!(replica.begin_reply(id));
-        listings.finish_listing(&mut replica, id, 1, Ok(Listing::default()));
+        let requester = Requester {
+            connection: id,
+            request_id: 1,
+        };
+        listings.finish_listing(&mut replica, &[requester], &Ok(Listing::default()));
         for (limit, expected_count) in [(0, 0), (1, 1)] {
             replica.feed.raise_limit(origin, limit);
             listings.send_stable_replies(&mut replica);

@@ -513,8 +513,9 @@ impl ScopedSync {
         if self.query.is_some_and(|query| !query.may_wait || may_wait) {
             return;
         }
-        if is_background && replica.now < self.pace.get_listing_time() {
-            return replica.wake_at(self.pace.get_listing_time());
+        let listing_time = self.pace.get_listing_time(replica.now, may_wait);
+        if is_background && replica.now < listing_time {
+            return replica.wake_at(listing_time);
         }
         let rules = self.rules.list_branch_rules();
         let query = match self.stage {

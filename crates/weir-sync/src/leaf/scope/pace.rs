@@ -6,14 +6,14 @@ use rand::Rng;
 
 use crate::Time;
 
-/// The mean interval between fetches of a leaf that is in use.
+/// The mean interval between the requests of a leaf in use, where no message of its hub sets their pace.
 const ACTIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after its last request a leaf is idle.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// The mean time that an idle leaf waits. With its jitter it stays well within P5's 60 s.
 const IDLE_INTERVAL: Duration = Duration::from_secs(20);
 
-/// Schedules background work. The jitter keeps the fsyncs of one machine's leaves apart.
+/// Schedules background work. A leaf that is in use follows its hub's updates, which come once a second.
 pub(super) struct Pace {
     last_request_time: Time,
     next_listing_time: Time,
@@ -57,6 +57,7 @@ impl Pace {
     }
 
     pub(super) fn record_new_tip(&mut self, now: Time, random: &mut impl Rng) {
+        self.next_tip_time = now;
         self.tips_stopped_time = now + add_jitter(IDLE_INTERVAL, random);
     }
 
@@ -64,8 +65,13 @@ impl Pace {
         self.next_tip_time = now + add_jitter(ACTIVE_INTERVAL, random);
     }
 
-    pub(super) fn get_listing_time(&self) -> Time {
-        self.next_listing_time
+    /// Returns when to send the next background query. The hub paces one that `may_wait`.
+    pub(super) fn get_listing_time(&self, now: Time, may_wait: bool) -> Time {
+        if may_wait && !self.is_idle(now) {
+            now
+        } else {
+            self.next_listing_time
+        }
     }
 
     /// Returns when to fetch the newest tips. An idle leaf fetches none while they keep moving.
