@@ -1,41 +1,24 @@
-//! The life of one connection: its send queue, and how it ends.
+//! The life of one connection: how it starts and ends.
 
-use std::io;
 use std::pin::pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{mpsc, oneshot};
-use weir_format::limits::MAX_SEND_QUEUE_BYTES;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::oneshot;
 use weir_sync::{ConnectionId, Input};
 
 use super::receive::receive_frames;
+use super::send_queue::SendQueue;
 use super::{DriverHandle, Event};
-use crate::frames::write_parts;
 use crate::metrics::Stage;
 
 /// How long a closed connection may take to deliver its last frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_PARTS_PER_WRITE: usize = 256;
 
 /// The driver's end of a connection. Dropping it closes the connection.
 pub(super) struct ConnectionHandle {
-    frames: mpsc::UnboundedSender<Bytes>,
-    queued_bytes: Arc<AtomicUsize>,
+    pub queue: SendQueue,
     _close_signal: oneshot::Sender<()>,
-}
-
-impl ConnectionHandle {
-    /// Queues `frames`, and returns whether the queue is within its limit.
-    pub(crate) fn enqueue_frames(&self, frames: Bytes) -> bool {
-        let queued_bytes = self.queued_bytes.fetch_add(frames.len(), Ordering::Relaxed);
-        // If the task has ended, its `Input::Disconnected` is already queued.
-        let _ = self.frames.send(frames);
-        queued_bytes <= MAX_SEND_QUEUE_BYTES
-    }
 }
 
 /// The task's end of a connection.
@@ -43,8 +26,7 @@ pub(super) struct Connection {
     pub driver: DriverHandle,
     pub id: ConnectionId,
     is_client: bool,
-    frames: mpsc::UnboundedReceiver<Bytes>,
-    queued_bytes: Arc<AtomicUsize>,
+    queue: SendQueue,
     close_signal: oneshot::Receiver<()>,
 }
 
@@ -55,12 +37,10 @@ impl Connection {
         id: ConnectionId,
         is_client: bool,
     ) -> (Self, ConnectionHandle) {
-        let (frame_sender, frames) = mpsc::unbounded_channel();
         let (close_sender, close_signal) = oneshot::channel();
-        let queued_bytes = Arc::<AtomicUsize>::default();
+        let queue = SendQueue::default();
         let handle = ConnectionHandle {
-            frames: frame_sender,
-            queued_bytes: queued_bytes.clone(),
+            queue: queue.clone(),
             _close_signal: close_sender,
         };
         (
@@ -68,8 +48,7 @@ impl Connection {
                 driver,
                 id,
                 is_client,
-                frames,
-                queued_bytes,
+                queue,
                 close_signal,
             },
             handle,
@@ -88,17 +67,18 @@ impl Connection {
     }
 
     /// Moves frames in both directions until either side closes the connection.
-    pub(crate) async fn run(self, stream: impl AsyncRead + AsyncWrite) {
+    pub(crate) async fn run(self, stream: impl AsyncRead + AsyncWrite + Send + 'static) {
         let Self {
             driver,
             id,
             is_client,
-            frames,
-            queued_bytes,
+            queue,
             close_signal,
         } = self;
         let (mut read_half, write_half) = tokio::io::split(stream);
-        let mut send = pin!(send_frames(&driver, write_half, frames, &queued_bytes));
+        let observer = driver.clone();
+        let observe_write = move |start_time| observer.metrics().observe(Stage::Send, start_time);
+        let mut send = pin!(queue.send_frames(write_half, observe_write));
         let (error, is_sent) = tokio::select! {
             biased;
             _ = close_signal => (None, false),
@@ -111,6 +91,7 @@ impl Connection {
                 reason: error.to_string(),
             });
         }
+        queue.close();
         // Closing a socket that has unread input sends a reset, which can destroy the last frame (usually
         // the reason for a refusal) before the other side has read it.
         let mut sink = tokio::io::sink();
@@ -125,7 +106,7 @@ impl DriverHandle {
     /// Hands an accepted `stream` to the state machine, and returns when the connection has ended.
     pub(crate) async fn serve_connection(
         &self,
-        stream: impl AsyncRead + AsyncWrite,
+        stream: impl AsyncRead + AsyncWrite + Send + 'static,
         certified_hub: Option<String>,
     ) {
         let id = self.allocate_inbound_id();
@@ -137,24 +118,4 @@ impl DriverHandle {
         });
         connection.run(stream).await;
     }
-}
-
-/// Writes all that is queued in one call, so the number of writes falls as the load rises.
-async fn send_frames(
-    driver: &DriverHandle,
-    mut stream: impl AsyncWrite + Unpin,
-    mut frames: mpsc::UnboundedReceiver<Bytes>,
-    queued_bytes: &AtomicUsize,
-) -> io::Result<()> {
-    let mut parts = Vec::new();
-    while frames.recv_many(&mut parts, MAX_PARTS_PER_WRITE).await > 0 {
-        let start_time = Instant::now();
-        write_parts(&mut stream, &parts).await?;
-        driver.metrics().observe(Stage::Send, start_time);
-        queued_bytes.fetch_sub(
-            parts.drain(..).map(|part| part.len()).sum(),
-            Ordering::Relaxed,
-        );
-    }
-    stream.shutdown().await
 }

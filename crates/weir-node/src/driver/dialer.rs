@@ -46,7 +46,7 @@ impl Dialer {
     }
 }
 
-async fn connect_and_run<S: AsyncRead + AsyncWrite>(
+async fn connect_and_run<S: AsyncRead + AsyncWrite + Send + 'static>(
     mut connection: Connection,
     connect: impl Future<Output = io::Result<S>>,
 ) {

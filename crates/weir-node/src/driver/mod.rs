@@ -11,6 +11,7 @@ pub mod frame_memory;
 mod handle;
 mod jobs;
 mod receive;
+mod send_queue;
 mod stall;
 mod thread;
 
@@ -105,6 +106,7 @@ pub(crate) fn start_driver(
         replies: HashMap::new(),
         status_replies: Vec::new(),
         permits: Vec::new(),
+        unwritten_queues: Vec::new(),
         stop_reason: None,
     };
     let stopped_handle = handle.clone();
@@ -142,6 +144,8 @@ struct Driver<M> {
     status_replies: Vec<Callback<Status>>,
     /// Held for the frames of this iteration until their actions have been performed.
     permits: Vec<ReceivePermit>,
+    /// The queues that were empty before this iteration, in the order of their first frames.
+    unwritten_queues: Vec<send_queue::SendQueue>,
     stop_reason: Option<StopReason>,
 }
 
@@ -152,10 +156,12 @@ impl<M: StateMachine> Driver<M> {
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.start_time.into()));
         loop {
             self.run_iteration(&mut received, &mut actions);
+            self.start_writes(&events);
             // A hub publishes a frame in the poll after the one that starts the next flush. Its acknowledgements
             // must not wait for the connections' tasks and new events (journal/small-push-throughput.md).
             if self.machine.get_next_timeout() <= self.start_time.elapsed() {
                 self.run_iteration(&mut received, &mut actions);
+                self.start_writes(&events);
             }
             if let Some(reason) = self.stop_reason.clone() {
                 self.connections.clear();
@@ -234,6 +240,18 @@ impl<M: StateMachine> Driver<M> {
             .observe(Stage::StateMachine, iteration_start);
     }
 
+    /// Writes the new frames on this thread for as long as it has no other work, and leaves the rest to the tasks.
+    fn start_writes(&mut self, events: &mpsc::UnboundedReceiver<Event>) {
+        let timeout = self.machine.get_next_timeout();
+        for queue in self.unwritten_queues.drain(..) {
+            if events.is_empty() && timeout > self.start_time.elapsed() {
+                queue.write_directly();
+            } else {
+                queue.wake_task();
+            }
+        }
+    }
+
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Input(input) => {
@@ -300,11 +318,13 @@ impl<M: StateMachine> Driver<M> {
                 self.connections.insert(connection, handle);
             }
             Action::Send { connection, frames } => {
-                if self
-                    .connections
-                    .get(&connection)
-                    .is_some_and(|handle| !handle.enqueue_frames(frames))
-                {
+                let Some(ConnectionHandle { queue, .. }) = self.connections.get(&connection) else {
+                    return;
+                };
+                let queued_bytes = queue.push_frames(frames);
+                if queued_bytes == 0 {
+                    self.unwritten_queues.push(queue.clone());
+                } else if queued_bytes > weir_format::limits::MAX_SEND_QUEUE_BYTES {
                     self.connections.remove(&connection);
                     let reason =
                         "the other side does not read, and the send queue is full".to_owned();
