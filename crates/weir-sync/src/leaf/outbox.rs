@@ -3,7 +3,7 @@
 //! The writes are the stream [`Origin::OUTBOX`] in the log, and a note holds the end of its acknowledged prefix. A
 //! write is sent while its local fsync runs. Its sequence number is the request id of its push.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +15,8 @@ use super::metadata::AcknowledgedWrites;
 use super::outbox_audit::{AuditPage, OutboxAudit};
 use super::outbox_coverage::OutboxCoverage;
 use super::outbox_damage::DamageQueries;
+use super::outbox_waiters::OutboxWaiters;
+use super::pushes_in_flight::PushesInFlight;
 use crate::inbound::check_push_size;
 use crate::job::Output;
 use crate::replica::{Replica, compute_backoff};
@@ -24,14 +26,8 @@ use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
 const RESEND_DELAYS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(5));
 /// The note that holds the last acknowledgement of the acknowledged prefix, as a frame.
 const METADATA_KEY: &str = "outbox";
-/// The most pushes in flight in one lane.
-const MAX_IN_FLIGHT_COUNT: usize = 1024;
 /// How many of the oldest unsent writes are read ahead, concurrently, so that the link does not wait for the disk.
 const READ_AHEAD_COUNT: usize = 8;
-/// How many acknowledged manifests are remembered for requests that come just after the acknowledgement.
-const RECENT_MANIFEST_COUNT: usize = 256;
-/// The lowest rate at which a hub is expected to take pushes. It extends the timeout of large ones.
-const MIN_BYTES_PER_SECOND: f64 = 4e6;
 /// How often a damaged write is read for a waiter before that fails. Meanwhile a hub may supply a good copy.
 const DAMAGED_READ_COUNT: u32 = 4;
 
@@ -47,21 +43,11 @@ pub(super) struct Outbox {
     audit: Option<OutboxAudit>,
     pub coverage: OutboxCoverage,
     damage_queries: DamageQueries,
-    waiters: Vec<Waiter>,
-    /// The latest acknowledged manifests, with their hubs.
-    recent_manifests: VecDeque<(Id, [String; 2])>,
+    waiters: OutboxWaiters,
     last_hubs: Vec<String>,
     /// The end of the acknowledged prefix in the note.
     recorded_sequence: u64,
     last_error: Option<SyncError>,
-}
-
-struct Waiter {
-    request_id: u64,
-    /// It is answered once this write and all earlier ones are acknowledged,
-    sequence: u64,
-    /// or as soon as this manifest is.
-    manifest_id: Option<Id>,
 }
 
 struct Write {
@@ -88,15 +74,18 @@ enum Damage {
 #[derive(Default)]
 struct LaneQueue {
     unsent: BTreeSet<u64>,
-    /// The size and the time of each push in flight.
-    sent: BTreeMap<u64, (usize, Time)>,
-    sent_bytes: usize,
+    in_flight: PushesInFlight,
     /// The bytes of the bodies that are kept in memory.
     retained_bytes: usize,
-    /// When the hub last answered, or was given work while it had none.
-    progress_time: Time,
     /// The writes whose bodies are being read from the log.
     reading: BTreeSet<u64>,
+}
+
+fn reply_acknowledged(replica: &mut Replica, request_ids: Vec<u64>, hubs: &[String]) {
+    for request_id in request_ids {
+        let hubs = hubs.to_vec();
+        replica.reply(request_id, Ok(Response::Acknowledged { hubs }));
+    }
 }
 
 impl Outbox {
@@ -210,8 +199,7 @@ impl Outbox {
     }
 
     pub(super) fn cancel_wait(&mut self, request_id: u64) {
-        self.waiters
-            .retain(|waiter| waiter.request_id != request_id);
+        self.waiters.cancel_request(request_id);
     }
 
     /// Makes every unacknowledged write due to be sent to the next hub, and the others due to be audited there.
@@ -220,18 +208,16 @@ impl Outbox {
         self.coverage.reset_hub();
         self.damage_queries = DamageQueries::default();
         for lane in &mut self.lanes {
-            lane.unsent
-                .extend(std::mem::take(&mut lane.sent).into_keys());
-            lane.sent_bytes = 0;
+            lane.unsent.extend(lane.in_flight.take_pushes());
         }
         self.requeue_retries(Time::MAX);
     }
 
     fn requeue_retries(&mut self, now: Time) {
         for (_, sequence) in self.retries.extract_if(..=(now, u64::MAX), |_| true) {
-            self.writes
-                .get(&sequence)
-                .map(|write| self.lanes[write.lane as usize].unsent.insert(sequence));
+            if let Some(write) = self.writes.get(&sequence) {
+                self.lanes[write.lane as usize].unsent.insert(sequence);
+            }
         }
     }
 
@@ -241,24 +227,14 @@ impl Outbox {
         if audit_time.is_some_and(|time| now >= time + timeout) {
             return true;
         }
-        self.lanes.iter().zip([1, 8]).any(|(lane, factor)| {
-            lane.sent
-                .first_key_value()
-                .is_some_and(|(_, &(byte_count, _))| {
-                    let transfer_time =
-                        Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
-                    now >= lane.progress_time + timeout * factor + transfer_time
-                })
-        })
+        let [small, bulk] = &self.lanes;
+        small.in_flight.is_overdue(now, timeout) || bulk.in_flight.is_overdue(now, timeout * 8)
     }
 
     /// Notes the answer to a push, and returns when it was sent.
     fn finish_push(&mut self, sequence: u64, now: Time) -> Option<Time> {
         let lane = &mut self.lanes[self.writes.get(&sequence)?.lane as usize];
-        let (byte_count, send_time) = lane.sent.remove(&sequence)?;
-        lane.sent_bytes -= byte_count;
-        lane.progress_time = now;
-        Some(send_time)
+        lane.in_flight.finish_push(now, sequence)
     }
 
     /// Appends `records`, and answers `request_id` once they are durable. Returns the ids of their manifests.
@@ -313,8 +289,9 @@ impl Outbox {
             .inspect_err(|_| self.bulk_writes.remove_write(sequence))?;
         self.insert(sequence, lane, manifest_ids.last().copied(), body);
         // A manifest is written again to learn whether the hubs hold it now.
-        self.recent_manifests
-            .retain(|(id, _)| Some(id) != manifest_ids.last());
+        if let Some(&id) = manifest_ids.last() {
+            self.waiters.forget_manifest(id);
+        }
         Ok(manifest_ids)
     }
 
@@ -325,24 +302,11 @@ impl Outbox {
         request_id: u64,
         manifest_id: Option<Id>,
     ) {
-        if let Some((_, hubs)) = self
-            .recent_manifests
-            .iter()
-            .find(|(id, _)| Some(*id) == manifest_id)
-        {
-            return replica.reply(
-                request_id,
-                Ok(Response::Acknowledged {
-                    hubs: hubs.to_vec(),
-                }),
-            );
+        if let Some(hubs) = manifest_id.and_then(|id| self.waiters.find_recent_hubs(id)) {
+            return reply_acknowledged(replica, vec![request_id], hubs);
         }
         let sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
-        self.waiters.push(Waiter {
-            request_id,
-            sequence,
-            manifest_id,
-        });
+        self.waiters.add_waiter(request_id, sequence, manifest_id);
         for (_, sequence) in &self.retries {
             if let Some(write) = self.writes.get_mut(sequence) {
                 write.rejection_count = 0;
@@ -356,18 +320,10 @@ impl Outbox {
         if self.audit.is_some() {
             return;
         }
-        let first_sequence = self.get_first_unacknowledged();
-        for Waiter { request_id, .. } in self
+        let request_ids = self
             .waiters
-            .extract_if(.., |waiter| waiter.sequence < first_sequence)
-        {
-            replica.reply(
-                request_id,
-                Ok(Response::Acknowledged {
-                    hubs: self.last_hubs.clone(),
-                }),
-            );
-        }
+            .take_requests(..self.get_first_unacknowledged());
+        reply_acknowledged(replica, request_ids, &self.last_hubs);
     }
 
     /// Fails the requests that wait for the write `first_sequence` or a later one.
@@ -377,10 +333,7 @@ impl Outbox {
         first_sequence: u64,
         error: &SyncError,
     ) {
-        for Waiter { request_id, .. } in self
-            .waiters
-            .extract_if(.., |waiter| waiter.sequence >= first_sequence)
-        {
+        for request_id in self.waiters.take_requests(first_sequence..) {
             replica.reply(request_id, Err(error.clone()));
         }
     }
@@ -418,8 +371,7 @@ impl Outbox {
     fn send_lane(&mut self, replica: &mut Replica, lane: Lane, id: ConnectionId) {
         let queue = &mut self.lanes[lane as usize];
         let window_bytes = replica.tuning.window_bytes[lane as usize];
-        while queue.sent_bytes < window_bytes
-            && queue.sent.len() < MAX_IN_FLIGHT_COUNT
+        while queue.in_flight.has_capacity(window_bytes)
             // An expedited write cannot overtake those that the bulk sender has queued.
             && replica.bulk_sender.count_queued_bytes(id) <= replica.tuning.bulk_threshold_bytes
             && let Some(sequence) = match lane {
@@ -434,15 +386,13 @@ impl Outbox {
             else {
                 return self.read_writes(replica, lane, Some(sequence));
             };
-            if queue.sent.is_empty() {
-                queue.progress_time = replica.now;
-            }
             if lane == Lane::Bulk {
                 self.bulk_writes.record_send();
             }
             queue.unsent.remove(&sequence);
-            queue.sent.insert(sequence, (records.len(), replica.now));
-            queue.sent_bytes += records.len();
+            queue
+                .in_flight
+                .begin_push(replica.now, sequence, records.len());
             queue.retained_bytes -= records.len();
             replica.send(
                 id,
@@ -534,19 +484,8 @@ impl Outbox {
             .remove_write(sequence)
             .and_then(|write| write.manifest_id)
         {
-            for waiter in self
-                .waiters
-                .extract_if(.., |waiter| waiter.manifest_id == Some(id))
-            {
-                replica.reply(
-                    waiter.request_id,
-                    Ok(Response::Acknowledged {
-                        hubs: hubs.to_vec(),
-                    }),
-                );
-            }
-            self.recent_manifests.truncate(RECENT_MANIFEST_COUNT - 1);
-            self.recent_manifests.push_front((id, hubs.clone()));
+            let request_ids = self.waiters.acknowledge_manifest(id, hubs.clone());
+            reply_acknowledged(replica, request_ids, &hubs);
         }
         self.last_hubs = hubs.to_vec();
         if self.retries.is_empty() {
@@ -667,19 +606,15 @@ impl Outbox {
                 "this leaf's disk has lost its write {damaged_sequence}, which no hub has acknowledged"
             ),
         };
-        let is_blocked = |waiter: &mut Waiter| {
-            (damaged_sequence..first_live_sequence).contains(&waiter.sequence)
-        };
-        let mut is_reported = false;
-        for waiter in self.waiters.extract_if(.., is_blocked) {
-            replica.reply(
-                waiter.request_id,
-                Err(SyncError::new(ErrorCode::DamagedWrite, &message)),
-            );
-            is_reported = true;
+        let request_ids = self
+            .waiters
+            .take_requests(damaged_sequence..first_live_sequence);
+        for &request_id in &request_ids {
+            let error = SyncError::new(ErrorCode::DamagedWrite, &message);
+            replica.reply(request_id, Err(error));
         }
         // Nothing can repair it, and the leaf shows nothing of it, so one report is all that is left to do.
-        if is_reported
+        if !request_ids.is_empty()
             && replica
                 .store
                 .get_batch_position(Origin::OUTBOX, damaged_sequence)
