@@ -675,15 +675,15 @@ paths:
             text/html: {}
         default: { $ref: "#/components/responses/Error" }
 
-  /commits/{revision}:
+  /commits/{id}:
     get:
       operationId: getCommitPage
-      summary: A revision's message, and the first 512 KiB of its diff from its first parent.
+      summary: A manifest's message, and the first 512 KiB of its diff from its first parent.
       security:
         - bearerToken: []
         - browserToken: []
       parameters:
-        - { name: revision, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/Id"
       responses:
         "200":
           description: A page without scripts.

@@ -1,6 +1,7 @@
 //! The connections to hubs of one git client. They use that client's token, so the hubs apply its access and the
 //! branches' policies, and record it as the pusher.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -67,10 +68,9 @@ impl<'a> HubSession<'a> {
     ) -> ApiResult<T> {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         let connection = &mut self.clients_by_lane.lock()[lane as usize];
-        let mut attempt_count = 0;
+        let mut reasons = BTreeMap::new();
         let mut hub_index = self.hub_index.load(Ordering::Relaxed);
         loop {
-            attempt_count += 1;
             let hub = &self.config.hubs[hub_index % self.config.hubs.len()];
             let result = self.runtime.block_on(async {
                 let mut client = match connection.take() {
@@ -84,15 +84,19 @@ impl<'a> HubSession<'a> {
                 *connection = Some(client);
                 ApiResult::Ok(answer)
             });
-            let may_retry = attempt_count < self.config.hubs.len() || Instant::now() < deadline;
             match result {
-                Err(error) if error.retryable && may_retry => {
-                    hub_index += 1;
-                    self.hub_index.store(hub_index, Ordering::Relaxed);
-                    std::thread::sleep(RETRY_DELAY);
+                Err(error) if error.retryable => {
+                    reasons.insert(&hub.name, format!("{}: {error}", hub.name))
                 }
                 result => return result,
+            };
+            if reasons.len() == self.config.hubs.len() && Instant::now() >= deadline {
+                let message = Vec::from_iter(reasons.into_values()).join("\n");
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
             }
+            hub_index += 1;
+            self.hub_index.store(hub_index, Ordering::Relaxed);
+            std::thread::sleep(RETRY_DELAY);
         }
     }
 }
@@ -105,7 +109,7 @@ async fn run_attempt<T>(
     let message = match timeout(duration, attempt).await {
         Ok(Err(error @ NodeError::Io { .. })) => error.to_string(),
         Ok(result) => return Ok(result?),
-        Err(_) => format!("a hub did not answer within {duration:?}"),
+        Err(_) => format!("no answer within {duration:?}"),
     };
     Err(ApiError::new(ErrorCode::Unavailable, message))
 }

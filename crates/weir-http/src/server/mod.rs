@@ -117,10 +117,7 @@ fn create_router(context: Context) -> Router {
             access::require_any_token,
         ));
     let browser_routes = Router::new()
-        .route(
-            "/commits/{revision}",
-            get(status_page::commit::get_commit_page),
-        )
+        .route("/commits/{id}", get(status_page::commit::get_commit_page))
         .route_layer(from_fn_with_state(
             context.clone(),
             access::require_caught_up,

@@ -4,30 +4,33 @@ use std::io::Cursor;
 
 use axum::extract::{Path, State};
 use maud::{Markup, html};
+use weir_format::Id;
 use weir_lib::text::escape_text;
-use weir_lib::{ApiResult, Diff, DiffFormat, LocalQueries, ManifestRecord, Queries};
+use weir_lib::{ApiResult, Diff, DiffFormat, LocalQueries, ManifestRecord};
 
 use super::{HTML_CONTENT_TYPE, TIME_FORMAT, render_document, render_link, render_text};
 use crate::server::context::Context;
+use crate::server::request::{NoParameters, Parameters};
 use crate::server::response::{HttpResult, create_response};
 
 const MAX_PATCH_BYTES: usize = 512 << 10;
 
-/// `GET /commits/{revision}`
+/// `GET /commits/{id}`
 pub(crate) async fn get_commit_page(
     State(context): State<Context>,
-    Path(revision): Path<String>,
+    Path(id): Path<String>,
+    _: Parameters<NoParameters>,
 ) -> HttpResult {
-    let page = context.run_long_query(move |queries| render_page(queries, &revision));
+    let id = id.parse()?;
+    let page = context.run_long_query(move |queries| render_page(queries, id));
     Ok(create_response(
         HTML_CONTENT_TYPE,
         page.await?.into_string(),
     ))
 }
 
-fn render_page(queries: &LocalQueries, revision: &str) -> ApiResult<Markup> {
+fn render_page(queries: &LocalQueries, id: Id) -> ApiResult<Markup> {
     let source = queries.history();
-    let id = queries.resolve_revision(revision)?.id;
     let manifest = queries.describe_manifest(id)?;
     let parent = source.find_first_parent(source.read_manifest(id)?.header())?;
     let diff = Diff {
