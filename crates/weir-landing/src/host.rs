@@ -55,5 +55,5 @@ pub enum Answer {
     /// The outcome of each requested tag.
     Tags(Vec<TagOutcome>),
     /// The latest result of each check on one manifest.
-    Checks(Vec<CheckResult>),
+    Checks(Id, Vec<CheckResult>),
 }

@@ -49,8 +49,13 @@ pub enum BranchResponse {
         /// A committed record of the ledger that has those tags, unless it is empty.
         record: Option<BranchRecord>,
     },
-    /// The latest result of each check on the manifest, sorted by name.
-    Checks(Vec<CheckResult>),
+    /// The check results on a manifest.
+    Checks {
+        /// The latest result of each check, sorted by name.
+        results: Vec<CheckResult>,
+        /// A committed record of the ledger that has those results, unless it is empty.
+        record: Option<BranchRecord>,
+    },
 }
 
 /// A message about protected branches between a client and its hub.
@@ -206,8 +211,8 @@ impl BranchResponse {
             Self::Landing(
                 LandingOutcome::Landed { record, .. } | LandingOutcome::Conflicted { record, .. },
             ) => std::slice::from_ref(record),
-            Self::Tags { record, .. } => record.as_slice(),
-            Self::Landing(LandingOutcome::Refused { .. }) | Self::Checks(_) => &[],
+            Self::Tags { record, .. } | Self::Checks { record, .. } => record.as_slice(),
+            Self::Landing(LandingOutcome::Refused { .. }) => &[],
         }
     }
 
@@ -227,9 +232,10 @@ impl BranchResponse {
                 write_list(output, outcomes, |output, outcome| outcome.write_to(output));
                 write_option(output, record.as_ref(), BranchRecord::write_to);
             }
-            Self::Checks(results) => {
+            Self::Checks { results, record } => {
                 output.push(3);
                 write_list(output, results, |output, result| result.write_to(output));
+                write_option(output, record.as_ref(), BranchRecord::write_to);
             }
         }
     }
@@ -243,7 +249,10 @@ impl BranchResponse {
                 outcomes: read_list(reader, TagOutcome::read_from)?,
                 record: read_option(reader, BranchRecord::read_from)?,
             }),
-            3 => Ok(Self::Checks(read_list(reader, CheckResult::read_from)?)),
+            3 => Ok(Self::Checks {
+                results: read_list(reader, CheckResult::read_from)?,
+                record: read_option(reader, BranchRecord::read_from)?,
+            }),
             tag => Err(make_tag_error("branch response", tag)),
         }
     }

@@ -88,7 +88,10 @@ pub(crate) fn create_ledger_messages() -> impl Iterator<Item = Message> {
                 policy,
             }),
         },
-        BranchResponse::Checks(vec![create_result()]),
+        BranchResponse::Checks {
+            results: vec![create_result()],
+            record: None,
+        },
     ];
     let page = create_tag_page();
     let transfers = [

@@ -24,6 +24,8 @@ pub enum Check {
     I10,
     /// A node never shows an older tip than before.
     I11,
+    /// A tag never moves, a check has its last acknowledged result, and no landing avoids a policy.
+    Ledger,
     /// A working majority elects a leader, and answers every request.
     Liveness,
     /// A pull brings all that the hub had in the leaf's scope.

@@ -50,6 +50,8 @@ pub enum ScenarioProfile {
     LeafDisks,
     /// Many tasks on up to seven hubs, and faults of which half hit the leader
     Landing,
+    /// Tags, check results and landings under a policy, among faults of the leader and of disks
+    Ledgers,
     /// Scripted: a paused leader resumes beside a voter that was rolled back into its term
     DeposedLeader,
     /// Scripted: of five voters, one is rolled back after it has acknowledged an entry that commits later
@@ -78,6 +80,8 @@ pub struct Scenario {
     pub(crate) query_count: usize,
     /// Tasks that land on a protected branch.
     pub(crate) task_count: usize,
+    /// Clients that create a tag, or that set checks on a commit and land it under a policy.
+    pub(crate) ledger_client_count: usize,
     /// Replaces the random load and faults.
     pub(crate) script: Option<Script>,
     /// The fraction of the faults that are aimed at the leader.
@@ -142,6 +146,7 @@ impl Scenario {
             commit_count,
             query_count: 2 * commit_count,
             task_count: random.random_range(0..12),
+            ledger_client_count: 0,
             script: None,
             leader_fault_fraction: 0.0,
             duration: Duration::from_millis(choose(random, &[300, 1500, 1500, 4000, 12_000])),
@@ -194,6 +199,20 @@ impl Scenario {
             }
             ScenarioProfile::Snapshot => return scenario.into_scripted(Script::Snapshot),
             ScenarioProfile::Upgrade => return scenario.into_scripted(Script::Upgrade),
+            ScenarioProfile::Ledgers => {
+                use ScenarioProfile::{DataLoss, Landing, LeafDisks, Rollback};
+                let base_profile =
+                    choose(random, &[Landing, Landing, DataLoss, LeafDisks, Rollback]);
+                // The base profile draws from the same generator, so it gets another seed.
+                let mut scenario = Self::from_profile_seed(random.random(), base_profile);
+                scenario.leaves.push(draw_scoped_leaf(random));
+                return Self {
+                    seed,
+                    task_count: 10,
+                    ledger_client_count: 24,
+                    ..scenario
+                };
+            }
             ScenarioProfile::Landing => {
                 use FaultKind::{Crash, Isolation, OldDisk, OldMachine, Partition, Pause};
                 scenario.hub_count = choose(random, &[3, 3, 3, 4, 5, 5, 7]);

@@ -129,6 +129,7 @@ impl Simulation {
             agents,
             clients,
             tasks,
+            ledgers,
         } = &self.workload;
         let cluster = &self.cluster;
         let list_statuses = || {
@@ -159,8 +160,10 @@ impl Simulation {
             );
             let task = tasks.find_unfinished();
             require!(task.is_none(), Liveness, "{task:?} does not finish");
+            ledgers.check_finished()?;
         }
         let visible = check_convergence(&self.cluster, &self.checkers, agents)?;
+        self.checkers.tags.check_convergence(&self.cluster)?;
         if !self.is_majority_lost {
             self.checkers
                 .branches

@@ -93,3 +93,23 @@ fn runs_give_every_checker_work() {
         );
     }
 }
+
+#[test]
+fn ledger_runs_give_their_checkers_work() {
+    let mut statistics = Statistics::default();
+    for seed in 0..12 {
+        let scenario = Scenario::from_profile_seed(seed, ScenarioProfile::Ledgers);
+        statistics.merge(&run_scenario(&scenario, false).statistics);
+    }
+    for name in [
+        "tags requested",
+        "check results compared",
+        "landings: allowed by a policy",
+        "landings: refused by a policy",
+    ] {
+        assert!(
+            statistics.0.get(name) >= Some(&10),
+            "{name}: {statistics:#?}"
+        );
+    }
+}

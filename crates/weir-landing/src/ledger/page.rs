@@ -157,7 +157,7 @@ impl PageBuilder {
             self.entries.push((id.0.to_vec(), value));
             history.push(result);
         }
-        Ok(Answer::Checks(select_latest_results(history)))
+        Ok(Answer::Checks(id, select_latest_results(history)))
     }
 
     fn encode_page(

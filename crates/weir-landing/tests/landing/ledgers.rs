@@ -17,7 +17,7 @@ pub fn make_check_task(id: Id, name: &str, state: CheckState, nonce: u64) -> Led
 
 fn list_states(fixture: &mut Fixture, id: Id) -> Vec<CheckState> {
     match fixture.run_ledger_task(LedgerTask::ListChecks(id)) {
-        Ok(Answer::Checks(results)) => results.iter().map(|result| result.state).collect(),
+        Ok(Answer::Checks(_, results)) => results.iter().map(|result| result.state).collect(),
         answer => panic!("unexpected answer {answer:?}"),
     }
 }

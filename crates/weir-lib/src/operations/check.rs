@@ -97,7 +97,7 @@ impl Operation for ListChecksRequest {
 impl CheckList {
     /// Interprets the `response` to a request about the checks on `id`.
     pub fn from_response(id: Id, response: BranchResponse) -> Self {
-        let BranchResponse::Checks(results) = response else {
+        let BranchResponse::Checks { results, .. } = response else {
             unreachable!("a request about checks was answered with {response:?}");
         };
         let to_record = |result: CheckResult| CheckRecord {

@@ -179,7 +179,7 @@ impl BranchClient {
             } => {
                 self.add_records(replica, connection, response.list_records());
                 let mut awaited = match &response {
-                    BranchResponse::Landing(_) => Vec::new(),
+                    BranchResponse::Landing(_) | BranchResponse::Checks { .. } => Vec::new(),
                     _ => response.list_records().to_vec(),
                 };
                 awaited.retain(|record| match record.get_ledger_head() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_format::Id;
+use weir_format::{Id, Kind, Reference, parse_records};
 use weir_store::{HeadQuery, Presence, Store, StoreError, verify_log};
 use weir_sync::{NodeState, Scope};
 
@@ -125,6 +125,7 @@ pub(crate) fn check_convergence(
                 .model
                 .list_artifacts()
                 .iter()
+                .chain(&list_ledger_pages(cluster, stores[0].1))
                 .map(|&part| store.read_artifact(part))
                 .collect();
             results
@@ -156,6 +157,25 @@ pub(crate) fn check_convergence(
         .tips
         .check_convergence(cluster, &known_tips, agents)?;
     Ok(visible)
+}
+
+/// Returns the pages in the streams of a hub's `store`. Leaders make them, so the model lacks them.
+fn list_ledger_pages(cluster: &Cluster, store: &Store) -> Vec<Reference> {
+    let mut references = Vec::new();
+    if cluster.scenario.ledger_client_count == 0 {
+        return references;
+    }
+    for (origin, last_sequence) in store.get_vector().iter() {
+        for sequence in 1..=last_sequence {
+            // The caller reports an unreadable batch.
+            if let Ok(Some(batch)) = store.read_batch(origin, sequence) {
+                let records = parse_records(batch.body).expect("a stored batch is valid");
+                references.extend(records.iter().map(|record| record.reference()));
+            }
+        }
+    }
+    references.retain(|reference| reference.kind == Kind::LedgerPage);
+    references
 }
 
 /// Checks that a scoped leaf has the tips and open heads of its branches, with their history to its depth.

@@ -8,9 +8,12 @@ mod merges;
 mod missing;
 mod monotonicity;
 mod pull;
+mod tags;
 mod tip_log;
 mod tips;
 
+use weir_format::Ledger;
+use weir_protocol::BranchRecord;
 use weir_store::StoreError;
 use weir_sync::Scope;
 
@@ -33,6 +36,7 @@ pub(crate) struct Checkers {
     pub visibility: VisibilityChecker,
     pub branches: BranchChecker,
     pub tips: TipChecker,
+    pub tags: tags::TagChecker,
     tip_logs: tip_log::TipLogChecker,
     /// How many of the manifests that leaders made have been compared with the model's merges.
     checked_leader_manifest_count: usize,
@@ -84,8 +88,13 @@ fn accept_read<T>(node: &Node, result: Result<T, StoreError>) -> CheckResult<Opt
     Ok(result.ok())
 }
 
-/// Whether `scope` follows `branch`. The workload's only glob is a trailing `*`.
+/// Whether `scope` follows `branch`, or the ledger of that name. The workload's only glob is a trailing `*`.
 pub(crate) fn is_branch_in_scope(scope: &Scope, branch: &str) -> bool {
+    for ledger in Ledger::ALL {
+        if branch == BranchRecord::get_ledger_name(ledger) {
+            return ledger == Ledger::Tags;
+        }
+    }
     let is_match = |glob: &String| match glob.strip_suffix('*') {
         Some(prefix) => branch.starts_with(prefix),
         None => branch == glob,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use weir_format::Id;
 use weir_protocol::{BranchRecord, TipPosition};
-use weir_sync::{Scope, list_branch_records, read_branch_record};
+use weir_sync::{Scope, list_shown_records, read_branch_record};
 
 use super::durability::RECOVERY_CHECK_FRACTION;
 use super::{BranchChecker, KnownTips, accept_read, is_branch_in_scope};
@@ -90,7 +90,7 @@ impl TipChecker {
         let Some(store) = node.get_answering_store() else {
             return Ok(());
         };
-        let Some(records) = accept_read(node, list_branch_records(&store))? else {
+        let Some(records) = accept_read(node, list_shown_records(&store))? else {
             return Ok(());
         };
         if self.shown_records.get(&node_index) == Some(&records) {

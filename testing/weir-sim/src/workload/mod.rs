@@ -5,6 +5,7 @@ mod clients;
 mod commit;
 #[cfg(test)]
 mod delivery_tests;
+mod ledgers;
 pub(crate) mod task_files;
 mod tasks;
 
@@ -42,6 +43,8 @@ pub(crate) enum WorkloadEvent {
     ClientPush(Push),
     StartTask,
     AdvanceTask(TaskIndex),
+    StartLedgerClient,
+    AdvanceLedgerClient(usize),
     ClientTimeout {
         node_index: NodeIndex,
         request_id: u64,
@@ -61,6 +64,7 @@ pub(crate) struct Workload {
     pub agents: Agents,
     pub clients: Clients,
     pub tasks: Tasks,
+    pub ledgers: ledgers::LedgerClients,
 }
 
 /// Checks that the reply to `request`, which is no success, is an error that invites a retry.
@@ -110,6 +114,11 @@ impl Workload {
                 burst_time = duration.mul_f64(cluster.scheduler.random.random());
             }
         }
+        for _ in 0..cluster.scenario.ledger_client_count {
+            cluster
+                .scheduler
+                .schedule_within(duration, Event::Workload(WorkloadEvent::StartLedgerClient));
+        }
         for _ in 0..cluster.scenario.storm_count {
             let fork_time = cluster.scheduler.draw_delay(duration * 3 / 4) + duration / 8;
             let spread = cluster.scheduler.draw_delay(duration / 2);
@@ -142,15 +151,20 @@ impl Workload {
             } => {
                 self.clients.handle_timeout(cluster, node_index, request_id);
                 self.tasks.handle_timeout(cluster, node_index, request_id);
+                self.ledgers.handle_timeout(cluster, node_index, request_id);
             }
             WorkloadEvent::AdvanceTask(task_index) => {
                 self.tasks.advance_task(cluster, checkers, task_index)
+            }
+            WorkloadEvent::AdvanceLedgerClient(index) => {
+                self.ledgers.send_request(cluster, checkers, index)
             }
             _ if cluster.are_faults_ended => {}
             WorkloadEvent::Commit { is_storm } => {
                 self.agents.run_commit(cluster, visibility, is_storm)
             }
             WorkloadEvent::StartTask => self.tasks.start_random_task(cluster, checkers),
+            WorkloadEvent::StartLedgerClient => self.ledgers.start_client(cluster, checkers),
             WorkloadEvent::Merge => self.agents.run_merge(cluster),
             WorkloadEvent::Query => self.agents.run_query(cluster, visibility),
             WorkloadEvent::ClientCommit => self.clients.run_commit(cluster),
@@ -176,6 +190,8 @@ impl Workload {
         }
         self.tasks
             .handle_observation(cluster, checkers, &self.agents, node_index, observation)?;
+        self.ledgers
+            .handle_observation(cluster, checkers, node_index, observation)?;
         self.agents
             .handle_observation(cluster, checkers, node_index, observation)
     }

@@ -247,6 +247,11 @@ impl Leading {
         read_id: u64,
         result: Result<(), NotLeader>,
     ) {
+        let get_record = |ledger| {
+            consensus
+                .get_record(BranchRecord::get_ledger_name(ledger))
+                .cloned()
+        };
         for PendingRead { origin, answer } in self.reads.remove(&read_id).unwrap_or_default() {
             if result.is_err() {
                 origin.redirect(replica, mesh);
@@ -256,11 +261,12 @@ impl Leading {
                 Some(Answer::Landing(outcome)) => BranchResponse::Landing(outcome),
                 Some(Answer::Tags(outcomes)) => BranchResponse::Tags {
                     outcomes,
-                    record: consensus
-                        .get_record(BranchRecord::get_ledger_name(Ledger::Tags))
-                        .cloned(),
+                    record: get_record(Ledger::Tags),
                 },
-                Some(Answer::Checks(results)) => BranchResponse::Checks(results),
+                Some(Answer::Checks(_, results)) => BranchResponse::Checks {
+                    results,
+                    record: get_record(Ledger::Checks),
+                },
                 Some(Answer::Protection(_)) | None => {
                     BranchResponse::ConfirmedTips(consensus.list_records())
                 }
@@ -374,6 +380,19 @@ impl Leading {
             } else if let Some(request) = landing.request {
                 let key = (request.source, request.branch, request.requested_by);
                 self.tickets.remove(&key);
+            }
+            // A landing that is requested after this answer must not share one that was decided before it.
+            match &result {
+                Ok(Answer::Protection(_)) => self.tickets.clear(),
+                Ok(Answer::Checks(id, _)) => {
+                    let first_key = (*id, String::new(), None);
+                    while let Some((key, _)) = self.tickets.range(&first_key..).next()
+                        && key.0 == *id
+                    {
+                        self.tickets.remove(&key.clone());
+                    }
+                }
+                _ => {}
             }
             for origin in origins {
                 match &mut result {
