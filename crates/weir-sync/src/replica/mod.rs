@@ -15,6 +15,7 @@ mod messaging;
 mod preload;
 mod publisher;
 mod storage;
+mod visibility_waiters;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -121,7 +122,7 @@ pub(crate) struct Replica {
     wake_time: Time,
     /// The last time at which bulk data arrived. What is missing then is probably in flight.
     last_bulk_time: Option<Time>,
-    visibility_waiters: BTreeMap<Id, Vec<u64>>,
+    pub visibility_waiters: visibility_waiters::VisibilityWaiters,
 }
 
 impl Replica {
@@ -161,7 +162,7 @@ impl Replica {
             next_tick_time: now,
             wake_time: now,
             last_bulk_time: None,
-            visibility_waiters: BTreeMap::new(),
+            visibility_waiters: visibility_waiters::VisibilityWaiters::default(),
         }
     }
 
@@ -336,10 +337,7 @@ impl Replica {
     pub(crate) fn wait_until_visible(&mut self, request_id: u64, id: Id) -> bool {
         match self.store.is_visible(id) {
             Ok(false) => {
-                self.visibility_waiters
-                    .entry(id)
-                    .or_default()
-                    .push(request_id);
+                self.visibility_waiters.add_request(id, request_id);
                 return true;
             }
             Ok(true) => self.reply(request_id, Ok(Response::Done)),
@@ -348,16 +346,9 @@ impl Replica {
         false
     }
 
-    pub(crate) fn cancel_visibility_wait(&mut self, request_id: u64) {
-        self.visibility_waiters.retain(|_, request_ids| {
-            request_ids.retain(|&waiting_id| waiting_id != request_id);
-            !request_ids.is_empty()
-        });
-    }
-
     /// Returns the manifests that requests are waiting for.
     pub(crate) fn list_awaited_manifests(&self) -> impl ExactSizeIterator<Item = Id> + '_ {
-        self.visibility_waiters.keys().copied()
+        self.visibility_waiters.list_manifests()
     }
 
     /// Answers every request that waits for the manifest `id`.
@@ -366,7 +357,7 @@ impl Replica {
         id: Id,
         result: &Result<Response, SyncError>,
     ) {
-        for request_id in self.visibility_waiters.remove(&id).unwrap_or_default() {
+        for request_id in self.visibility_waiters.take_requests(id) {
             self.reply(request_id, result.clone());
         }
     }
@@ -563,7 +554,7 @@ impl Replica {
         if self.storage.failure.is_some() {
             return;
         }
-        let is_urgent = is_urgent || !self.visibility_waiters.is_empty();
+        let is_urgent = is_urgent || self.list_awaited_manifests().len() > 0;
         let (flush, wake_time) = self.storage.begin_flush(self.now, is_urgent, &self.tuning);
         self.wake_at(wake_time);
         if let Some(flush) = flush {

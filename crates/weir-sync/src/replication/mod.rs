@@ -89,7 +89,7 @@ impl Replication {
                 .events
                 .push_back(Event::Request(request_id, request)),
             Input::CancelRequest { request_id } => {
-                replica.cancel_visibility_wait(request_id);
+                replica.visibility_waiters.cancel_request(request_id);
                 replica
                     .events
                     .push_back(Event::RequestCancelled(request_id));
