@@ -1,1 +1,83 @@
-//! The `.git` directory of a working tree.
+//! The `.git` directory of a working tree: a view of the weir repository for the tools that expect git.
+//! docs/git-directory.md describes what they see.
+//!
+//! Before a command uses the working tree, the caller follows [`GitDirectory::find_head_change`]. Before it changes the
+//! tree, it calls [`GitDirectory::invalidate`]. It calls [`GitDirectory::update`] once a reader waits, or at once if
+//! there are no leases.
+
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
+mod barrier;
+mod commits;
+mod directory;
+mod error;
+mod files;
+mod graph;
+mod index;
+mod objects;
+mod pack;
+mod plan;
+mod prune;
+mod record;
+mod refs;
+mod shared;
+mod tree;
+mod update;
+
+use std::path::Path;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+use weir_format::{FileState, Id};
+use weir_history::History;
+
+pub use self::directory::{GitDirectory, HeadChange};
+pub use self::error::{Error, Result};
+
+/// Most git libraries read no other kind.
+const HASH_KIND: gix_hash::Kind = gix_hash::Kind::Sha1;
+const MAIN_BRANCH: &str = "main";
+
+/// Where a working tree's next commit goes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// The checked-out manifest, if there is one, and then the other parents of a pending merge.
+    pub parents: Vec<Id>,
+    /// The branch of the next commit.
+    pub branch: String,
+}
+
+/// What decides the refs, apart from the position.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefVersion {
+    /// Changes when the repository's tags do.
+    pub tags: String,
+    /// The tip of `main`, if that is the working tree's branch.
+    pub main_tip: Option<Id>,
+}
+
+/// What an update makes a git directory show.
+pub struct Target<'a> {
+    /// Reads manifests and blobs.
+    pub history: &'a History,
+    /// Makes a manifest visible, and returns whether it could.
+    pub fetch_manifest: &'a (dyn Fn(Id) -> bool + Sync),
+    /// The directory through which the working trees of a leaf share packs. Its parent must exist.
+    pub shared_pack_directory: &'a Path,
+    /// The root of the working tree.
+    pub tree_root: &'a Path,
+    /// The working tree's position.
+    pub position: Position,
+    /// The paths at which the files differed from the checked-out manifest, in a scan that began after `scan_time`.
+    pub changed_paths: Vec<&'a [u8]>,
+    /// A time of the file system's clock.
+    pub scan_time: SystemTime,
+    /// What the pending merge left at the paths that it changed.
+    pub merged_files: Vec<(&'a [u8], Option<FileState>)>,
+    /// The paths at which the pending merge had conflicts.
+    pub conflicted_paths: Vec<&'a [u8]>,
+    /// The name and the manifest of each tag whose manifest is visible.
+    pub tags: Vec<(String, Id)>,
+    /// The version of `tags`, and the tip.
+    pub ref_version: RefVersion,
+}

@@ -1,0 +1,265 @@
+//! Writes the git commits of a working tree's position, and chooses the refs that name them.
+
+use std::collections::BTreeMap;
+
+use bstr::ByteSlice;
+use foldhash::HashMap;
+use gix_hash::ObjectId;
+use gix_object::Kind;
+use weir_format::{Id, Manifest};
+use weir_git::{encode_commit, list_git_parents, skip_ref_manifests};
+use weir_history::{History, HistoryError};
+
+use crate::objects::{ObjectCache, hash_object};
+use crate::plan::{Plan, allow_missing_history, is_fork_point, is_landed};
+use crate::record::{Ancestry, CommitRecord};
+use crate::refs::BRANCH_PREFIX;
+use crate::tree::TreeBuilder;
+use crate::{MAIN_BRANCH, Result, Target};
+
+/// The commit header that names the manifest of an abridged commit. `git commit --amend` keeps it.
+pub(crate) const MANIFEST_HEADER: &str = "weir-manifest";
+pub(crate) const REMOTE_PREFIX: &str = "refs/remotes/origin/";
+
+pub(crate) struct WrittenHistory {
+    /// The commits of the position's parents.
+    pub head_ids: Vec<ObjectId>,
+    /// The tags, and the branches of the fork points, by full name.
+    pub refs: BTreeMap<String, ObjectId>,
+    pub lacks_history: bool,
+}
+
+pub(crate) struct CommitWriter<'a, 'b> {
+    pub target: &'a Target<'a>,
+    pub objects: &'a mut ObjectCache<'b>,
+    pub trees: &'a mut TreeBuilder<'b>,
+    /// The commits that are present. New ones are appended.
+    pub records: &'a mut Vec<CommitRecord>,
+}
+
+impl CommitWriter<'_, '_> {
+    /// `private_bases` are the commits from which the user's own refs descend, with their manifests.
+    pub(crate) fn write_history(
+        &mut self,
+        private_bases: Vec<(Id, ObjectId)>,
+    ) -> Result<WrittenHistory> {
+        let (target, history) = (self.target, self.target.history);
+        let mut head_ids = Vec::new();
+        for &id in &target.position.parents {
+            head_ids.push(find_git_manifest(history, id)?);
+        }
+        let plan = Plan::build(target, &head_ids)?;
+        let mut tags = Vec::new();
+        for (name, id) in &target.tags {
+            tags.push((name, find_git_manifest(history, *id)?));
+        }
+
+        let mut git_ids = HashMap::default();
+        let mut earlier_commits = private_bases;
+        let mut refs = BTreeMap::new();
+        for (id, parents) in plan.commits {
+            let manifest = history.read_manifest(id)?;
+            let git_id = if let Some(parents) = parents {
+                let parents = parents.iter().map(|parent| git_ids[parent]).collect();
+                self.write_commit(&manifest, parents, Ancestry::Complete)?
+            } else {
+                // With these parents `git merge`, `git rebase` and `git describe` work across the missing history.
+                let mut parents = Vec::from_iter(find_nearest_ancestor(
+                    history,
+                    &manifest,
+                    earlier_commits.iter().copied(),
+                )?);
+                let tagged_ids = tags
+                    .iter()
+                    .map(|&(_, id)| (id, id))
+                    .filter(|&(tagged_id, _)| tagged_id != id);
+                let tagged_id = find_nearest_ancestor(history, &manifest, tagged_ids)?;
+                if let Some(tagged_id) = tagged_id {
+                    let git_id = match git_ids.get(&tagged_id) {
+                        Some(&git_id) => git_id,
+                        None => self.write_boundary(
+                            &history.read_manifest(tagged_id)?,
+                            Vec::new(),
+                            None,
+                        )?,
+                    };
+                    git_ids.insert(tagged_id, git_id);
+                    parents.push(git_id);
+                    parents.dedup();
+                }
+                self.write_boundary(&manifest, parents, tagged_id)?
+            };
+            git_ids.insert(id, git_id);
+            if is_fork_point(manifest.header()) {
+                earlier_commits.push((id, git_id));
+                for prefix in [BRANCH_PREFIX, REMOTE_PREFIX] {
+                    refs.insert(format!("{prefix}{}", manifest.header().branch), git_id);
+                }
+            }
+        }
+        // Later commits on `main` have not landed.
+        if let Some(&git_id) = target
+            .ref_version
+            .main_tip
+            .and_then(|tip| git_ids.get(&tip))
+        {
+            refs.insert(format!("{REMOTE_PREFIX}{MAIN_BRANCH}"), git_id);
+        }
+        for (name, id) in tags {
+            refs.extend(
+                git_ids
+                    .get(&id)
+                    .map(|&git_id| (format!("refs/tags/{name}"), git_id)),
+            );
+        }
+        Ok(WrittenHistory {
+            head_ids: head_ids.iter().map(|id| git_ids[id]).collect(),
+            refs,
+            lacks_history: plan.lacks_history,
+        })
+    }
+
+    /// Writes a commit whose real parents are left out. One that is present keeps its id, unless its nearest tag differs.
+    fn write_boundary(
+        &mut self,
+        manifest: &Manifest,
+        parents: Vec<ObjectId>,
+        tagged_id: Option<Id>,
+    ) -> Result<ObjectId> {
+        let ancestry = Ancestry::Abridged { tagged_id };
+        let is_reusable = |record: &&CommitRecord| {
+            record.manifest_id == manifest.id()
+                && (record.ancestry == ancestry
+                    || record.ancestry == Ancestry::Shallow && tagged_id.is_none())
+        };
+        if let Some(record) = self.records.iter().find(is_reusable) {
+            return Ok(record.git_id);
+        }
+        if parents.is_empty()
+            && let Some(object) = self.encode_original_commit(manifest)?
+        {
+            return self.store_commit(&object, manifest, parents, Ancestry::Shallow);
+        }
+        self.write_commit(manifest, parents, ancestry)
+    }
+
+    /// Returns the commit that `manifest` was imported from, if the leaf can reproduce it.
+    fn encode_original_commit(&mut self, manifest: &Manifest) -> Result<Option<Vec<u8>>> {
+        let (history, header) = (self.target.history, manifest.header());
+        let Some(original_id) = header.get_git_id() else {
+            return Ok(None);
+        };
+        let mut parent_ids = Vec::new();
+        for parent in allow_missing_history(list_git_parents(history, header))?.unwrap_or_default()
+        {
+            parent_ids.extend(
+                history
+                    .read_manifest(parent)?
+                    .header()
+                    .get_git_id()
+                    .map(str::to_owned),
+            );
+        }
+        let object = self.encode_commit(manifest, &parent_ids)?;
+        let git_id = hash_object(Kind::Commit, &object)?.to_string();
+        Ok((git_id == original_id).then_some(object))
+    }
+
+    fn write_commit(
+        &mut self,
+        manifest: &Manifest,
+        parents: Vec<ObjectId>,
+        ancestry: Ancestry,
+    ) -> Result<ObjectId> {
+        let is_same = |record: &&CommitRecord| {
+            (record.manifest_id, record.ancestry, &record.parents)
+                == (manifest.id(), ancestry, &parents)
+        };
+        if let Some(record) = self.records.iter().find(is_same) {
+            return Ok(record.git_id);
+        }
+        let mut object = self.encode_commit(
+            manifest,
+            &Vec::from_iter(parents.iter().map(ToString::to_string)),
+        )?;
+        if ancestry != Ancestry::Complete {
+            let end_index = object.find(b"\n\n").unwrap_or(object.len());
+            object.splice(
+                end_index..end_index,
+                format!("\n{MANIFEST_HEADER} {}", manifest.id()).into_bytes(),
+            );
+        }
+        self.store_commit(&object, manifest, parents, ancestry)
+    }
+
+    fn encode_commit(&mut self, manifest: &Manifest, parent_ids: &[String]) -> Result<Vec<u8>> {
+        let tree_id = self
+            .trees
+            .write_manifest_tree(manifest.id(), self.objects)?;
+        Ok(encode_commit(
+            manifest.header(),
+            &tree_id.to_string(),
+            parent_ids,
+        ))
+    }
+
+    fn store_commit(
+        &mut self,
+        object: &[u8],
+        manifest: &Manifest,
+        parents: Vec<ObjectId>,
+        ancestry: Ancestry,
+    ) -> Result<ObjectId> {
+        let git_id = self.objects.write_object(Kind::Commit, object)?;
+        self.records.push(CommitRecord {
+            git_id,
+            manifest_id: manifest.id(),
+            parents,
+            ancestry,
+        });
+        Ok(git_id)
+    }
+}
+
+/// Returns the manifest that is `id` in git. An import adds manifests that only give a branch a head.
+fn find_git_manifest(history: &History, id: Id) -> Result<Id> {
+    Ok(allow_missing_history(skip_ref_manifests(history, id))?.unwrap_or(id))
+}
+
+/// Returns the value of the newest of `candidates` that is `manifest` or an ancestor on its branch.
+fn find_nearest_ancestor<T>(
+    history: &History,
+    manifest: &Manifest,
+    candidates: impl Iterator<Item = (Id, T)>,
+) -> Result<Option<T>> {
+    let mut earlier_candidates = Vec::new();
+    for (id, value) in candidates {
+        if let Some(node) = history.repository().get_graph_node(id)?
+            && node.time_microseconds <= manifest.header().time_microseconds
+        {
+            earlier_candidates.push(((node.time_microseconds, node.generation), id, value));
+        }
+    }
+    earlier_candidates.sort_by_key(|&(order, ..)| order);
+    for ((time, _), id, value) in earlier_candidates.into_iter().rev() {
+        let candidate = history.read_manifest(id)?;
+        if candidate.header().branch != manifest.header().branch {
+            continue;
+        }
+        // The landings of a branch form one chain, which may be too long to walk, or absent from a scoped leaf.
+        let is_earlier_in_chain =
+            is_landed(candidate.header()) && time < manifest.header().time_microseconds;
+        if is_earlier_in_chain && manifest.header().get_landing_term().is_some() {
+            return Ok(Some(value));
+        }
+        match history.find_independent_heads(&[id, manifest.id()]) {
+            Ok(heads) if heads == [manifest.id()] => return Ok(Some(value)),
+            Err(HistoryError::HistoryMissing { .. }) if is_fork_point(candidate.header()) => {
+                return Ok(Some(value));
+            }
+            Ok(_) | Err(HistoryError::HistoryMissing { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,38 @@
+//! The error of reading or updating a git directory.
+
+use std::io;
+
+use gix_hash::ObjectId;
+use weir_git::GitError;
+use weir_history::HistoryError;
+
+/// The result of an operation in this crate.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a git directory could not be read or updated.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// No manifest is known to be the base of the files, so committing them could revert any work.
+    #[error("git has checked out {0}, which descends from no commit that weir wrote")]
+    UnrelatedHead(ObjectId),
+    /// A file of the git directory could not be read, parsed or written.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The weir repository could not be read.
+    #[error(transparent)]
+    History(#[from] HistoryError),
+}
+
+impl From<GitError> for Error {
+    fn from(error: GitError) -> Self {
+        match error {
+            GitError::History(error) => Self::History(error),
+            error => Self::Io(io::Error::other(error)),
+        }
+    }
+}
+
+/// Converts an error of gitoxide, with its causes.
+pub(crate) fn convert_error(error: impl std::fmt::Display) -> io::Error {
+    io::Error::other(format!("{error:#}"))
+}

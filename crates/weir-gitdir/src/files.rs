@@ -1,0 +1,92 @@
+//! File operations in a git directory.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use weir_os::files::allow_absence;
+
+/// The subdirectory with weir's own files, which git ignores.
+pub(crate) const PRIVATE_DIRECTORY: &str = "weir";
+
+/// A git directory. New files get its permissions, so they follow the umask of its creator and not a daemon's.
+#[derive(Clone)]
+pub(crate) struct Files {
+    pub path: PathBuf,
+    mode: u32,
+}
+
+impl Files {
+    pub(crate) fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self {
+            path: path.to_owned(),
+            mode: fs::metadata(path)?.mode(),
+        })
+    }
+
+    pub(crate) fn join(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.path.join(name)
+    }
+
+    pub(crate) fn read_file(&self, name: impl AsRef<Path>) -> io::Result<Option<Vec<u8>>> {
+        allow_absence(fs::read(self.join(name)))
+    }
+
+    /// Creates the directory `name` unless it exists. Its parent must exist.
+    pub(crate) fn create_directory(&self, name: &str) -> io::Result<()> {
+        match fs::create_dir(self.join(name)) {
+            Ok(()) => fs::set_permissions(self.join(name), Permissions::from_mode(self.mode)),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Creates a file with a new inode. Each `label` has one path, so a crash leaks nothing.
+    pub(crate) fn create_temporary_file(&self, label: &str) -> io::Result<(File, PathBuf)> {
+        let path = self.join(format!("{PRIVATE_DIRECTORY}/new-{label}"));
+        delete_file(&path)?;
+        let file = File::create_new(&path)?;
+        file.set_permissions(Permissions::from_mode(self.mode & 0o666))?;
+        Ok((file, path))
+    }
+
+    /// Replaces the file `name` atomically, after an fsync of `content`.
+    pub(crate) fn replace_file(&self, name: impl AsRef<Path>, content: &[u8]) -> io::Result<()> {
+        let (mut file, temporary_path) = self.create_temporary_file("file")?;
+        file.write_all(content)?;
+        file.sync_data()?;
+        fs::rename(temporary_path, self.join(name))
+    }
+
+    /// Makes the file `name` hold `content`, or deletes it if that is empty.
+    pub(crate) fn update_optional_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        if content.is_empty() {
+            delete_file(&self.join(name))
+        } else if self.read_file(name)?.as_deref() == Some(content) {
+            Ok(())
+        } else {
+            self.replace_file(name, content)
+        }
+    }
+}
+
+/// Deletes the file at `path`, if there is one.
+pub(crate) fn delete_file(path: &Path) -> io::Result<()> {
+    match allow_absence(fs::remove_file(path)) {
+        Err(error) if error.kind() != ErrorKind::IsADirectory => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Makes `destination` a hard link to `source`, or a durable copy with its mtime where no link is possible.
+pub(crate) fn link_or_copy_file(source: &Path, destination: &Path) -> io::Result<()> {
+    delete_file(destination)?;
+    if fs::hard_link(source, destination).is_ok() {
+        return Ok(());
+    }
+    fs::copy(source, destination)?;
+    let copy = File::open(destination)?;
+    copy.set_modified(source.metadata()?.modified()?)?;
+    copy.sync_data()
+}

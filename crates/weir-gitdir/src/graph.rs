@@ -1,0 +1,126 @@
+//! Walks git's commits, the user's own included.
+
+use std::io;
+
+use foldhash::{HashMap, HashSet};
+use gix_hash::ObjectId;
+use gix_object::{CommitRef, Find, Kind};
+
+use crate::HASH_KIND;
+use crate::commits::MANIFEST_HEADER;
+use crate::error::convert_error;
+use crate::files::Files;
+use crate::record::{CommitRecord, Record};
+
+pub(crate) struct CommitGraph<'a> {
+    database: gix_odb::Handle,
+    records: HashMap<ObjectId, &'a CommitRecord>,
+}
+
+impl<'a> CommitGraph<'a> {
+    pub(crate) fn open(files: &Files, record: &'a Record) -> io::Result<Self> {
+        Ok(Self {
+            database: gix_odb::at(files.join("objects"), HASH_KIND)?,
+            records: record.index_commits(),
+        })
+    }
+
+    /// Returns the nearest commits that weir wrote on each path from `start_ids`, in the order of first parents.
+    pub(crate) fn find_bases(&self, start_ids: &[ObjectId]) -> io::Result<Vec<&'a CommitRecord>> {
+        let mut stack = Vec::from_iter(start_ids.iter().rev().copied());
+        let (mut bases, mut seen_ids, mut buffer) = (Vec::new(), HashSet::default(), Vec::new());
+        while let Some(id) = stack.pop() {
+            if !seen_ids.insert(id) {
+                continue;
+            }
+            if let Some(&record) = self.records.get(&id) {
+                bases.push(record);
+            } else if let Some(object) = self
+                .database
+                .try_find(&id, &mut buffer)
+                .map_err(convert_error)?
+                && object.kind == Kind::Commit
+            {
+                let commit =
+                    CommitRef::from_bytes(object.data, HASH_KIND).map_err(convert_error)?;
+                stack.extend(Vec::from_iter(commit.parents()).into_iter().rev());
+                // An amended fork point has that one's files, and not only those of its parents.
+                if let Some(manifest_id) = commit.extra_headers().find(MANIFEST_HEADER) {
+                    let originals = self
+                        .records
+                        .values()
+                        .filter(|record| record.manifest_id.to_string() == *manifest_id);
+                    stack.extend(originals.map(|record| record.git_id));
+                }
+            }
+        }
+        Ok(bases)
+    }
+
+    /// Removes each of `bases` that is an ancestor of another, or has the manifest of an earlier one.
+    pub(crate) fn remove_ancestors(&self, bases: &mut Vec<&CommitRecord>) {
+        let mut stack: Vec<_> = bases.iter().flat_map(|base| &base.parents).collect();
+        let mut ancestor_ids = HashSet::default();
+        while let Some(id) = stack.pop() {
+            if ancestor_ids.insert(id) {
+                stack.extend(
+                    self.records
+                        .get(id)
+                        .iter()
+                        .flat_map(|record| &record.parents),
+                );
+            }
+        }
+        let mut manifest_ids = HashSet::default();
+        bases.retain(|base| {
+            !ancestor_ids.contains(&base.git_id) && manifest_ids.insert(base.manifest_id)
+        });
+    }
+
+    /// Returns `root_ids` and the objects that they reach. An absent object reaches nothing.
+    pub(crate) fn find_reachable_ids(
+        &self,
+        root_ids: Vec<ObjectId>,
+    ) -> io::Result<HashSet<ObjectId>> {
+        let (mut stack, mut reachable_ids, mut buffer) = (root_ids, HashSet::default(), Vec::new());
+        while let Some(id) = stack.pop() {
+            if !reachable_ids.insert(id) {
+                continue;
+            }
+            let Some(object) = self
+                .database
+                .try_find(&id, &mut buffer)
+                .map_err(convert_error)?
+            else {
+                continue;
+            };
+            match object.kind {
+                Kind::Blob => {}
+                Kind::Tree => {
+                    for entry in gix_object::TreeRefIter::from_bytes(object.data, HASH_KIND) {
+                        let entry = entry.map_err(convert_error)?;
+                        if entry.mode.is_tree() {
+                            stack.push(entry.oid.to_owned());
+                        } else {
+                            reachable_ids.insert(entry.oid.to_owned());
+                        }
+                    }
+                }
+                // The iterators stop before the identities, which an imported commit may have malformed.
+                Kind::Commit => {
+                    let mut tokens = gix_object::CommitRefIter::from_bytes(object.data, HASH_KIND);
+                    stack.push(tokens.tree_id().map_err(convert_error)?);
+                    match self.records.get(&id) {
+                        Some(record) => stack.extend(&record.parents),
+                        None => stack.extend(tokens.parent_ids()),
+                    }
+                }
+                Kind::Tag => {
+                    let tokens = gix_object::TagRefIter::from_bytes(object.data, HASH_KIND);
+                    stack.push(tokens.target_id().map_err(convert_error)?);
+                }
+            }
+        }
+        Ok(reachable_ids)
+    }
+}

@@ -1,0 +1,138 @@
+//! Builds git's index, in version 2, which every library reads.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
+use gix_index::entry::{Flags, Mode, Stage, Stat};
+use gix_index::write::{Extensions, Options};
+use weir_os::threads::map_parallel;
+
+use crate::error::convert_error;
+use crate::objects::{ObjectCache, choose_thread_count};
+use crate::pack::append_checksum;
+use crate::tree::{GitFile, TreeBuilder};
+use crate::{Error, HASH_KIND, Result, Target};
+
+/// Returns the index of the checked-out manifest, and its encoding.
+///
+/// A pending merge's result is staged, as in git. Otherwise `git clean` and `git restore` would drop the other side's
+/// changes, and the merge commit would revert them.
+pub(crate) fn build_index(
+    target: &Target<'_>,
+    mut trees: TreeBuilder<'_>,
+    objects: &mut ObjectCache<'_>,
+) -> Result<(gix_index::State, Vec<u8>)> {
+    if let Some(&id) = target.position.parents.first() {
+        trees.write_manifest_tree(id, objects)?;
+    }
+    let conflicted_paths = BTreeSet::from_iter(target.conflicted_paths.iter().copied());
+    let mut staged_files = target.merged_files.clone();
+    staged_files.retain(|(path, _)| !conflicted_paths.contains(path));
+    staged_files.extend(conflicted_paths.iter().map(|&path| (path, None)));
+    trees.set_files(&staged_files, objects)?;
+
+    let mut unverified_paths = foldhash::HashSet::from_iter(target.changed_paths.iter().copied());
+    unverified_paths.extend(staged_files.iter().map(|&(path, _)| path));
+    let files = trees.list_files();
+    let stats = map_parallel(
+        &files,
+        choose_thread_count(),
+        || (),
+        |(), (path, _)| {
+            let is_verified = !unverified_paths.contains(&path[..]);
+            Ok::<_, Error>(
+                is_verified
+                    .then(|| read_unchanged_stat(target, path))
+                    .flatten(),
+            )
+        },
+    )?;
+    let mut state = gix_index::State::new(HASH_KIND);
+    for ((path, file), stat) in files.iter().zip(stats) {
+        // A checkout has no directory for a submodule, which git would report as a deletion.
+        let flags = if file.mode == Mode::COMMIT {
+            Flags::ASSUME_VALID
+        } else {
+            Flags::empty()
+        };
+        // git compares the content of a file whose stat data is zero.
+        state.dangerously_push_entry(
+            stat.unwrap_or_default(),
+            file.id,
+            flags,
+            file.mode,
+            path[..].into(),
+        );
+    }
+    if !conflicted_paths.is_empty() {
+        add_conflicts(&mut state, &conflicted_paths, target, objects)?;
+    }
+    let content = encode_index(&state, trees.build_index_extension())?;
+    Ok((state, content))
+}
+
+/// gitoxide cannot attach `tree_ids` to a state. Without them `git status` reads every tree.
+fn encode_index(
+    state: &gix_index::State,
+    tree_ids: Option<gix_index::extension::Tree>,
+) -> Result<Vec<u8>> {
+    let mut content = Vec::new();
+    let options = Options {
+        extensions: Extensions::None,
+        skip_hash: true,
+    };
+    state
+        .write_to(&mut content, options)
+        .map_err(convert_error)?;
+    if let Some(tree_ids) = tree_ids {
+        tree_ids.write_to(&mut content)?;
+    }
+    append_checksum(&mut content)?;
+    Ok(content)
+}
+
+/// Returns the stat data of `path`, unless the file may have changed since the scan.
+fn read_unchanged_stat(target: &Target<'_>, path: &[u8]) -> Option<Stat> {
+    let path = target.tree_root.join(OsStr::from_bytes(path));
+    let stat = Stat::from_fs(&gix_index::fs::Metadata::from_path_no_follow(&path).ok()?).ok()?;
+    (std::time::SystemTime::from(stat.ctime) < target.scan_time).then_some(stat)
+}
+
+/// Adds the versions that the merge base and the first two parents have at `paths`.
+fn add_conflicts(
+    state: &mut gix_index::State,
+    paths: &BTreeSet<&[u8]>,
+    target: &Target<'_>,
+    objects: &mut ObjectCache<'_>,
+) -> Result<()> {
+    let parents = &target.position.parents;
+    let mut sides: Vec<_> = [Stage::Ours, Stage::Theirs]
+        .into_iter()
+        .zip(parents.iter().copied())
+        .collect();
+    // A scoped leaf may lack the history that leads to the base.
+    if let [ours, theirs] = parents[..]
+        && let Ok([base, ..]) = target.history.find_merge_bases(ours, theirs).as_deref()
+    {
+        sides.push((Stage::Base, *base));
+    }
+    for (stage, id) in sides {
+        let tree = target.history.load_tree(id)?;
+        for &path in paths {
+            if let Some(file) = tree.find_file(path) {
+                objects.write_blobs(target.history, [file.content].into_iter())?;
+                let file = GitFile::from_state(file, objects);
+                state.dangerously_push_entry(
+                    Stat::default(),
+                    file.id,
+                    Flags::from_stage(stage),
+                    file.mode,
+                    path.into(),
+                );
+            }
+        }
+    }
+    state.sort_entries();
+    Ok(())
+}

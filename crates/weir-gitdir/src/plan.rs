@@ -1,0 +1,107 @@
+//! Chooses the manifests that become git commits: a task's, back to its fork points.
+
+use std::collections::VecDeque;
+
+use foldhash::{HashMap, HashSet};
+use weir_format::{GIT_HEADERS_EXTENSION, Id, ManifestHeader};
+use weir_git::{GitError, list_git_parents};
+use weir_history::HistoryError;
+
+use crate::{MAIN_BRANCH, Result, Target};
+
+/// Beyond this many commits, no further parents are added.
+const MAX_COMMIT_COUNT: usize = 1000;
+/// The same limit for the parents of a commit that was made directly on `main`, which may or may not have landed.
+const MAX_MAIN_COMMIT_COUNT: usize = 100;
+
+pub(crate) struct Plan {
+    /// Each manifest after its parents. `None` in place of those marks a boundary, where the history is cut.
+    pub commits: Vec<(Id, Option<Vec<Id>>)>,
+    /// Whether an ancestor could not be fetched.
+    pub lacks_history: bool,
+}
+
+/// Whether `header` is certain to be in the history of a protected branch.
+pub(crate) fn is_landed(header: &ManifestHeader) -> bool {
+    header.get_landing_term().is_some()
+        || header.branch == MAIN_BRANCH && header.extensions.contains_key(GIT_HEADERS_EXTENSION)
+}
+
+/// Whether a task can have forked from `header`.
+pub(crate) fn is_fork_point(header: &ManifestHeader) -> bool {
+    header.branch == MAIN_BRANCH || is_landed(header)
+}
+
+impl Plan {
+    /// Walks breadth first from `head_ids`, so that a limit keeps the nearest commits.
+    pub(crate) fn build(target: &Target<'_>, head_ids: &[Id]) -> Result<Self> {
+        let mut parents_by_id = HashMap::default();
+        let mut queue = VecDeque::from_iter(head_ids.iter().copied());
+        let mut lacks_history = false;
+        while let Some(id) = queue.pop_front() {
+            if parents_by_id.contains_key(&id) {
+                continue;
+            }
+            let manifest = target.history.read_manifest(id)?;
+            let header = manifest.header();
+            let max_count = if is_fork_point(header) {
+                MAX_MAIN_COMMIT_COUNT
+            } else {
+                MAX_COMMIT_COUNT
+            };
+            let mut parents = None;
+            if header.parents.is_empty() || !is_landed(header) && parents_by_id.len() < max_count {
+                if !is_fork_point(header) && !lacks_history {
+                    lacks_history = !header
+                        .parents
+                        .iter()
+                        .all(|&parent| (target.fetch_manifest)(parent));
+                }
+                parents = allow_missing_history(list_git_parents(target.history, header))?;
+            }
+            queue.extend(parents.iter().flatten());
+            parents_by_id.insert(id, parents);
+        }
+        Ok(Self {
+            commits: sort_commits(target, &parents_by_id)?,
+            lacks_history,
+        })
+    }
+}
+
+pub(crate) fn allow_missing_history<T>(result: Result<T, GitError>) -> Result<Option<T>> {
+    match result {
+        Err(GitError::History(HistoryError::HistoryMissing { .. })) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+/// Sorts parents before children, and otherwise by time, so that a fork point follows the earlier ones.
+fn sort_commits(
+    target: &Target<'_>,
+    parents_by_id: &HashMap<Id, Option<Vec<Id>>>,
+) -> Result<Vec<(Id, Option<Vec<Id>>)>> {
+    let mut timed_ids = Vec::new();
+    for &id in parents_by_id.keys() {
+        timed_ids.push((
+            target.history.read_manifest(id)?.header().time_microseconds,
+            id,
+        ));
+    }
+    timed_ids.sort();
+    let mut stack: Vec<Id> = timed_ids.into_iter().rev().map(|(_, id)| id).collect();
+    let (mut commits, mut sorted_ids) = (Vec::new(), HashSet::default());
+    while let Some(id) = stack.pop() {
+        let parents = &parents_by_id[&id];
+        if let Some(&parent) = parents
+            .iter()
+            .flatten()
+            .find(|&parent| !sorted_ids.contains(parent))
+        {
+            stack.extend([id, parent]);
+        } else if sorted_ids.insert(id) {
+            commits.push((id, parents.clone()));
+        }
+    }
+    Ok(commits)
+}

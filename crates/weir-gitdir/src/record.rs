@@ -1,0 +1,72 @@
+//! What weir remembers about a git directory. The file's presence shows that weir made the directory.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use gix_hash::ObjectId;
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+
+use crate::files::Files;
+use crate::refs::GitHead;
+use crate::{Position, RefVersion};
+
+pub(crate) const RECORD_FILE: &str = "weir/record.json";
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Record {
+    /// The working tree's position when git had `head`.
+    pub position: Option<Position>,
+    pub head: GitHead,
+    pub ref_version: RefVersion,
+    /// Whether the last update could not fetch an ancestor.
+    pub lacks_history: bool,
+    /// The refs that the last update wrote, by full name.
+    pub refs: BTreeMap<String, ObjectId>,
+    /// Parents precede children. Every object that one of them reaches is in `pack_names`.
+    pub commits: Vec<CommitRecord>,
+    pub pack_names: Vec<String>,
+}
+
+/// A git commit that stands for a manifest. A manifest has several if its history was cut in different ways.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CommitRecord {
+    pub git_id: ObjectId,
+    pub manifest_id: Id,
+    /// The parents that git sees.
+    pub parents: Vec<ObjectId>,
+    pub ancestry: Ancestry,
+}
+
+/// How a commit's parents relate to its manifest's.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Ancestry {
+    /// They are the same.
+    Complete,
+    /// The commit is the imported original, and `shallow` hides its parents.
+    Shallow,
+    /// They are more distant ancestors, or none. One is the nearest tagged manifest, if there is one.
+    Abridged { tagged_id: Option<Id> },
+}
+
+impl Record {
+    /// An empty file is the record of a new directory.
+    pub(crate) fn load(files: &Files) -> io::Result<Self> {
+        match files.read_file(RECORD_FILE)? {
+            Some(content) if !content.is_empty() => Ok(serde_json::from_slice(&content)?),
+            _ => Ok(Self::default()),
+        }
+    }
+
+    pub(crate) fn save(&self, files: &Files) -> io::Result<()> {
+        files.replace_file(RECORD_FILE, &serde_json::to_vec(self)?)
+    }
+
+    pub(crate) fn index_commits(&self) -> foldhash::HashMap<ObjectId, &CommitRecord> {
+        self.commits
+            .iter()
+            .map(|commit| (commit.git_id, commit))
+            .collect()
+    }
+}

@@ -1,0 +1,147 @@
+//! Reads `HEAD` and the refs, and replaces those that weir owns. They are all in `packed-refs`, so one lease covers them.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fs, io};
+
+use bstr::{BString, ByteSlice};
+use gix_hash::ObjectId;
+use gix_ref::{file, packed};
+use serde::{Deserialize, Serialize};
+use weir_os::files::allow_absence;
+
+use crate::HASH_KIND;
+use crate::error::convert_error;
+use crate::files::{Files, delete_file};
+
+pub(crate) const BRANCH_PREFIX: &str = "refs/heads/";
+pub(crate) const MERGE_HEAD_FILE: &str = "MERGE_HEAD";
+
+/// What git has checked out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GitHead {
+    /// `None` if `HEAD` is detached.
+    pub branch: Option<String>,
+    /// `None` if the branch has no commit.
+    pub commit: Option<ObjectId>,
+    /// The other parents of a merge in progress.
+    pub merge_commits: Vec<ObjectId>,
+}
+
+impl GitHead {
+    pub(crate) fn get_ref_name(&self) -> Option<String> {
+        self.branch
+            .as_ref()
+            .map(|branch| format!("{BRANCH_PREFIX}{branch}"))
+    }
+
+    /// Returns the content of the file `HEAD`.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        match (self.get_ref_name(), self.commit) {
+            (Some(name), _) => format!("ref: {name}\n").into(),
+            (None, commit) => encode_id_lines(commit),
+        }
+    }
+}
+
+pub(crate) fn encode_id_lines(ids: impl IntoIterator<Item = ObjectId>) -> Vec<u8> {
+    ids.into_iter()
+        .flat_map(|id| format!("{id}\n").into_bytes())
+        .collect()
+}
+
+pub(crate) fn is_valid_ref_name(name: &str) -> bool {
+    gix_validate::reference::name(name.into()).is_ok()
+}
+
+/// The loose refs, over one version of `packed-refs`.
+pub(crate) struct Refs<'a> {
+    files: &'a Files,
+    loose: file::Store,
+    packed: packed::Buffer,
+}
+
+impl<'a> Refs<'a> {
+    pub(crate) fn open(files: &'a Files, packed_refs_path: &Path) -> io::Result<Self> {
+        let content = allow_absence(fs::read(packed_refs_path))?.unwrap_or_default();
+        Ok(Self {
+            files,
+            loose: file::Store::at(files.path.clone(), HASH_KIND),
+            packed: packed::Buffer::from_bytes(&content, HASH_KIND).map_err(convert_error)?,
+        })
+    }
+
+    pub(crate) fn read_head(&self, head_path: &Path) -> io::Result<GitHead> {
+        let mut head = GitHead::default();
+        let Some(content) = allow_absence(fs::read(head_path))? else {
+            return Ok(head);
+        };
+        let parse_id = |line: &[u8]| ObjectId::from_hex(line.trim_ascii()).map_err(convert_error);
+        if let Some(name) = content.strip_prefix(b"ref:") {
+            let name = name.trim_ascii().as_bstr();
+            let reference = self
+                .loose
+                .try_find_packed(name, Some(&self.packed))
+                .map_err(convert_error)?;
+            head.commit =
+                reference.and_then(|reference| reference.target.try_id().map(ToOwned::to_owned));
+            head.branch = name
+                .strip_prefix(BRANCH_PREFIX.as_bytes())
+                .map(|branch| branch.to_str_lossy().into());
+        } else {
+            head.commit = Some(parse_id(&content)?);
+        }
+        for line in self
+            .files
+            .read_file(MERGE_HEAD_FILE)?
+            .unwrap_or_default()
+            .lines()
+        {
+            head.merge_commits.push(parse_id(line)?);
+        }
+        Ok(head)
+    }
+
+    /// Returns the target of each ref that is not symbolic. Like git, it skips a broken ref.
+    pub(crate) fn list_targets(&self) -> io::Result<BTreeMap<String, ObjectId>> {
+        let mut targets = BTreeMap::new();
+        for reference in self.loose.iter_packed(Some(&self.packed))?.flatten() {
+            if let Some(id) = reference.target.try_id() {
+                targets.insert(reference.name.as_bstr().to_string(), id.to_owned());
+            }
+        }
+        Ok(targets)
+    }
+
+    /// Returns `packed-refs` with `changes` applied, and deletes the loose refs that would hide them. `None` deletes a ref.
+    pub(crate) fn apply_changes(
+        &self,
+        changes: &BTreeMap<String, Option<ObjectId>>,
+    ) -> io::Result<Vec<u8>> {
+        let mut entries = BTreeMap::new();
+        for reference in self.packed.iter().map_err(convert_error)? {
+            let reference = reference.map_err(convert_error)?;
+            entries.insert(
+                reference.name.as_bstr().to_owned(),
+                (reference.target(), reference.object()),
+            );
+        }
+        for (name, target) in changes.iter().filter(|(name, _)| is_valid_ref_name(name)) {
+            delete_file(&self.files.join(name))?;
+            if let Some(id) = *target {
+                entries.insert(BString::from(name.as_str()), (id, id));
+            } else {
+                entries.remove(name.as_bytes().as_bstr());
+                delete_file(&self.files.join("logs").join(name))?;
+            }
+        }
+        let mut content = b"# pack-refs with: peeled fully-peeled sorted \n".to_vec();
+        for (name, (id, peeled_id)) in entries {
+            content.extend([format!("{id} ").as_bytes(), &name, b"\n"].concat());
+            if peeled_id != id {
+                content.extend(format!("^{peeled_id}\n").as_bytes());
+            }
+        }
+        Ok(content)
+    }
+}

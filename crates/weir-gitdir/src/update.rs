@@ -1,0 +1,182 @@
+//! One update of a git directory, behind its barrier.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use gix_hash::ObjectId;
+use weir_os::files::allow_absence;
+
+use crate::barrier::{Barrier, GuardedContent, GuardedFile};
+use crate::commits::{CommitWriter, REMOTE_PREFIX};
+use crate::files::{Files, delete_file};
+use crate::graph::CommitGraph;
+use crate::index::build_index;
+use crate::objects::ObjectCache;
+use crate::pack::Pack;
+use crate::prune::{MAX_PACK_COUNT, find_live_ids, prune_packs};
+use crate::record::{Ancestry, Record};
+use crate::refs::{
+    BRANCH_PREFIX, GitHead, MERGE_HEAD_FILE, Refs, encode_id_lines, is_valid_ref_name,
+};
+use crate::tree::TreeBuilder;
+use crate::{MAIN_BRANCH, Result, Target};
+
+/// Where a ref with private commits is kept when weir needs its name.
+const REPLACED_PREFIX: &str = "refs/weir/replaced/";
+/// The state of a git command that stopped at a conflict. It is void once weir has replaced the index.
+const CONFLICT_STATE_FILES: [&str; 5] = [
+    "MERGE_MSG",
+    "MERGE_MODE",
+    "AUTO_MERGE",
+    "CHERRY_PICK_HEAD",
+    "REVERT_HEAD",
+];
+
+/// Writes everything but the guarded files, whose content it returns, and makes `record` describe the result.
+///
+/// Unless `has_moved`, git keeps its index and the private commits of its `HEAD`.
+pub(crate) fn prepare_update(
+    files: &Files,
+    barrier: &Barrier,
+    record: &mut Record,
+    target: &Target<'_>,
+    has_moved: bool,
+) -> Result<GuardedContent> {
+    let refs = Refs::open(files, &barrier.locate_previous(GuardedFile::PackedRefs)?)?;
+    let old_head = refs.read_head(&barrier.locate_previous(GuardedFile::Head)?)?;
+    let old_index_path = barrier.locate_previous(GuardedFile::Index)?;
+    let old_index_metadata = allow_absence(old_index_path.metadata())?;
+    let has_moved = has_moved || old_index_metadata.is_none();
+    let mut private_refs = refs.list_targets()?;
+    private_refs.retain(|name, id| record.refs.get(name) != Some(id));
+    let private_bases = CommitGraph::open(files, record)?
+        .find_bases(&Vec::from_iter(private_refs.values().copied()))?;
+    let private_bases = private_bases
+        .iter()
+        .map(|base| (base.manifest_id, base.git_id))
+        .collect();
+
+    let mut objects = ObjectCache::open(files, target.shared_pack_directory)?;
+    let mut trees = TreeBuilder::new(target.history);
+    let mut writer = CommitWriter {
+        target,
+        objects: &mut objects,
+        trees: &mut trees,
+        records: &mut record.commits,
+    };
+    let mut written = writer.write_history(private_bases)?;
+
+    let commits = record.index_commits();
+    let is_private = |id: &ObjectId| !commits.contains_key(id);
+    let mut head = build_head(&target.position.branch, &written.head_ids);
+    if !has_moved && old_head != GitHead::default() {
+        head.branch.clone_from(&old_head.branch);
+        if old_head.commit.is_none_or(|id| is_private(&id)) || !old_head.merge_commits.is_empty() {
+            head = old_head.clone();
+        }
+    }
+    if let Some(name) = head.get_ref_name() {
+        match head.commit.filter(|id| !is_private(id)) {
+            Some(id) => written.refs.insert(name, id),
+            None => written.refs.remove(&name),
+        };
+    }
+    let mut changes = BTreeMap::new();
+    // While the tree has not moved, git may return to the branch that it has left.
+    if has_moved {
+        let unchanged_names = record
+            .refs
+            .keys()
+            .filter(|name| !private_refs.contains_key(*name));
+        changes.extend(unchanged_names.map(|name| (name.clone(), None)));
+    }
+    for (name, &id) in &written.refs {
+        changes.insert(name.clone(), Some(id));
+        // The private commits of the branch that was checked out are in the files, and in the reflog.
+        if let Some(&old_id) = private_refs.get(name).filter(|id| is_private(id))
+            && old_head.get_ref_name().as_ref() != Some(name)
+        {
+            changes.insert(format!("{REPLACED_PREFIX}{old_id}"), Some(old_id));
+        }
+    }
+    let mut content = GuardedContent {
+        packed_refs: Vec::new(),
+        head: head.encode(),
+        index: Vec::new(),
+        index_time: target.scan_time,
+    };
+    let mut new_index = None;
+    match old_index_metadata {
+        Some(metadata) if !has_moved => {
+            (content.index, content.index_time) = (fs::read(old_index_path)?, metadata.modified()?);
+        }
+        _ => {
+            // If the process dies after it has saved `record`, the next update must not keep the old index.
+            delete_file(&old_index_path)?;
+            let (index, encoding) = build_index(target, trees, &mut objects)?;
+            (new_index, content.index) = (Some(index), encoding);
+        }
+    }
+    let mut packs = objects.finish()?;
+
+    content.packed_refs = refs.apply_changes(&changes)?;
+    files.update_optional_file(
+        MERGE_HEAD_FILE,
+        &encode_id_lines(head.merge_commits.iter().copied()),
+    )?;
+    if has_moved {
+        record.refs.clear();
+        for name in CONFLICT_STATE_FILES {
+            delete_file(&files.join(name))?;
+        }
+    }
+    if let Some(index) = new_index.filter(|_| packs.len() > MAX_PACK_COUNT) {
+        let live_ids = find_live_ids(files, record, [&content.head, &content.packed_refs], &index)?;
+        packs = prune_packs(files, target.shared_pack_directory, packs, &live_ids)?;
+        record
+            .commits
+            .retain(|commit| live_ids.contains(&commit.git_id));
+    }
+    record.position = Some(target.position.clone());
+    record.head = head;
+    record.ref_version = target.ref_version.clone();
+    record.lacks_history = written.lacks_history;
+    record.refs.extend(written.refs);
+    record.pack_names = packs.iter().map(Pack::get_name).collect();
+    write_derived_files(files, record)?;
+    Ok(content)
+}
+
+/// A branch whose name git does not allow gets a detached `HEAD`.
+fn build_head(branch: &str, parent_ids: &[ObjectId]) -> GitHead {
+    let branch = if is_valid_ref_name(&format!("{BRANCH_PREFIX}{branch}")) {
+        Some(branch)
+    } else {
+        parent_ids.is_empty().then_some(MAIN_BRANCH)
+    };
+    GitHead {
+        branch: branch.map(str::to_owned),
+        commit: parent_ids.first().copied(),
+        merge_commits: parent_ids.iter().skip(1).copied().collect(),
+    }
+}
+
+/// Writes `shallow`, and `origin/HEAD`, from which tools learn the default branch.
+fn write_derived_files(files: &Files, record: &Record) -> Result<()> {
+    let shallow_commits = record
+        .commits
+        .iter()
+        .filter(|commit| commit.ancestry == Ancestry::Shallow);
+    files.update_optional_file(
+        "shallow",
+        &encode_id_lines(shallow_commits.map(|commit| commit.git_id)),
+    )?;
+    let main_ref = format!("{REMOTE_PREFIX}{MAIN_BRANCH}");
+    let mut remote_head = String::new();
+    if record.refs.contains_key(&main_ref) {
+        files.create_directory("refs/remotes")?;
+        files.create_directory(REMOTE_PREFIX)?;
+        remote_head = format!("ref: {main_ref}\n");
+    }
+    Ok(files.update_optional_file(&format!("{REMOTE_PREFIX}HEAD"), remote_head.as_bytes())?)
+}
