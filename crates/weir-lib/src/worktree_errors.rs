@@ -100,6 +100,15 @@ impl From<Error> for ApiError {
             Error::UpdateIncomplete(cause) => inherit_cause((*cause).into()).with_hint(
                 "fix the cause, then run `weir status`, which finishes or undoes the update",
             ),
+            Error::MountNotPermitted(..) => create_error(
+                ErrorCode::Forbidden,
+                "a mounted tree needs /dev/fuse and CAP_SYS_ADMIN; a tree made without `--mount` needs neither",
+            ),
+            Error::MountDisconnected(_) => create_error(ErrorCode::Unavailable, "run the command again"),
+            Error::MountPointNotEmpty(_) => create_error(
+                ErrorCode::InvalidState,
+                "move them out of the directory, and run the command again",
+            ),
             Error::Interrupted => ApiError::new(ErrorCode::Internal, message),
             Error::Io { source, .. } => inherit_cause(source.into()),
             Error::Format(cause) => cause.into(),

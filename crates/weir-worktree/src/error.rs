@@ -89,6 +89,15 @@ pub enum Error {
     /// The update failed and could not be undone. Each later command tries again before it does anything else.
     #[error("the working tree is partly updated: {0}")]
     UpdateIncomplete(Box<Error>),
+    /// This process may not do what a mounted tree needs, which is given as a verb phrase.
+    #[error("mounting is not permitted here: cannot {0}: {1}")]
+    MountNotPermitted(&'static str, io::Error),
+    /// The server of a mounted tree is not running. An update or a commit may have been applied.
+    #[error("the server of the mounted tree does not answer: {0}")]
+    MountDisconnected(io::Error),
+    /// These entries were created in the root of a mounted tree while it was not mounted.
+    #[error("mounting the tree would hide files that were created while it was not mounted: {}", list_paths(.0))]
+    MountPointNotEmpty(Vec<Vec<u8>>),
     /// A background scan gave way to a command. No public method returns this.
     #[error("the scan was interrupted")]
     Interrupted,

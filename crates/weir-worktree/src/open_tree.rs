@@ -6,11 +6,12 @@ use std::sync::Arc;
 use weir_format::{Id, validate_branch};
 use weir_history::{Change, History};
 
-use crate::disk::{Disk, Fingerprint};
+use crate::disk::{Disk, FileSystem, Fingerprint};
 use crate::flush::UnsyncedFiles;
 use crate::git::{protect_metadata_directory, read_global_excludes};
 use crate::index::StatCache;
 use crate::journal::{Journal, Readiness, TreeState};
+use crate::mount::{MountedFiles, is_mounted_tree};
 use crate::scan::{ChangeDetector, IgnoreExceptions, Scanner, create_change_detector};
 use crate::state_directory::StateDirectory;
 use crate::system::System;
@@ -48,7 +49,22 @@ impl OpenTree {
     ) -> Result<Self> {
         let state_directory = StateDirectory::open(root_path, system)?;
         let journal = Journal::open(&state_directory.path, system)?;
+        let is_mounted = is_mounted_tree(root_path)?;
+        let (kind, detector): (Arc<dyn TreeKind>, _) = if is_mounted {
+            let files = MountedFiles::connect(root_path)?;
+            let detector = files.create_detector();
+            (Arc::new(files), detector)
+        } else {
+            (
+                Arc::new(PlainFiles),
+                create_change_detector(options.background, system),
+            )
+        };
+        // A server that answers has mounted the root.
         let mut disk = Disk::open(root_path, system)?;
+        if is_mounted {
+            disk.file_system = FileSystem::MountedTree;
+        }
         disk.examine_upper_layer(journal.as_fd());
         remove_abandoned_staging_directory(root_path);
         if let Err(error) = protect_metadata_directory(root_path) {
@@ -56,11 +72,11 @@ impl OpenTree {
         }
         Ok(Self {
             options,
-            kind: Arc::new(PlainFiles),
+            kind,
             disk: Arc::new(disk),
             journal,
             cache: StatCache::load(&state_directory.path),
-            detector: create_change_detector(options.background, system),
+            detector,
             exceptions: IgnoreExceptions::load(&state_directory.path)?,
             global_excludes: String::new(),
             has_recovered_abort: false,
@@ -72,7 +88,10 @@ impl OpenTree {
     /// Makes the tree ready for a command: reads the state again if it is stale or its directory was replaced, and
     /// finishes whatever a failure interrupted.
     pub(crate) fn prepare(&mut self, context: Context<'_>) -> Result<()> {
-        if self.journal.readiness() == Readiness::Stale || self.state_directory.is_replaced()? {
+        if self.journal.readiness() == Readiness::Stale
+            || self.kind.is_disconnected()
+            || self.state_directory.is_replaced()?
+        {
             *self = Self::open(&self.disk.root_path, self.options, self.disk.system)?;
         }
         if self.journal.readiness() != Readiness::Ready {
@@ -83,6 +102,20 @@ impl OpenTree {
 
     pub(crate) fn state(&self) -> &TreeState {
         self.journal.state()
+    }
+
+    /// Returns whether the repository has the checked-out manifest, if there is one.
+    pub(crate) fn is_manifest_stored(&self, context: Context<'_>) -> Result<bool> {
+        let Some(id) = self.state().id else {
+            return Ok(true);
+        };
+        let repository = context.history.repository();
+        if repository.get_graph_node(id)?.is_some() {
+            return Ok(true);
+        }
+        // The manifest may still be on its way to the disk, if the command that wrote it timed out.
+        context.sink.flush()?;
+        Ok(repository.get_graph_node(id)?.is_some())
     }
 
     /// Makes scans apply the global excludes of the caller of `context`.

@@ -1,6 +1,6 @@
 //! What differs between the kinds of working tree. The commands, the plan of an update and the journal are shared.
 
-use weir_format::Manifest;
+use weir_format::{Manifest, Reference};
 use weir_history::Change;
 
 use crate::disk::{Fingerprint, Timestamp};
@@ -20,8 +20,22 @@ pub(crate) struct PreparedCommit<'a> {
     pub read_time: Timestamp,
 }
 
+impl PreparedCommit<'_> {
+    pub(crate) fn changes_path(&self, path: &[u8]) -> bool {
+        self.changes
+            .binary_search_by(|change| (*change.path).cmp(path))
+            .is_ok()
+    }
+}
+
 /// How a working tree holds its files.
 pub(crate) trait TreeKind: Send + Sync {
+    /// Whether the files are out of reach until the tree is opened again.
+    fn is_disconnected(&self) -> bool;
+
+    /// Returns the stored content that the files depend on, beyond that of the checked-out manifest.
+    fn list_referenced_contents(&self, tree: &OpenTree) -> Result<Vec<Reference>>;
+
     /// Returns the paths outside which the files are known to equal the index.
     fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope>;
 
@@ -49,6 +63,14 @@ pub(crate) trait TreeKind: Send + Sync {
 pub(crate) struct PlainFiles;
 
 impl TreeKind for PlainFiles {
+    fn is_disconnected(&self) -> bool {
+        false
+    }
+
+    fn list_referenced_contents(&self, _tree: &OpenTree) -> Result<Vec<Reference>> {
+        Ok(Vec::new())
+    }
+
     fn list_dirty_paths(&self, _tree: &OpenTree) -> Result<Scope> {
         Ok(Scope::all())
     }

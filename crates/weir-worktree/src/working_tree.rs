@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
-use weir_format::{Id, validate_path};
+use weir_format::{Id, Reference, validate_path};
 use weir_history::{Change, Conflict, PickDirection};
 use weir_os::files::allow_absence;
 
@@ -248,6 +248,20 @@ impl WorkingTree {
         self.run_command(context, |tree| {
             commands::restore(tree, context, paths, source)
         })
+    }
+
+    /// Returns the stored content that the files depend on, beyond that of the checked-out manifest.
+    /// A mounted tree has no copy of a file that was only moved or restored.
+    pub fn list_referenced_contents(&self, context: Context<'_>) -> Result<Vec<Reference>> {
+        self.run_command(context, |tree| tree.kind.list_referenced_contents(tree))
+    }
+
+    /// Whether this is a mounted tree whose server has ended. While a command runs, it is not known to be.
+    pub fn is_disconnected(&self) -> bool {
+        self.shared
+            .tree
+            .try_lock()
+            .is_some_and(|tree| tree.kind.is_disconnected())
     }
 
     /// Stops syncing files, now and when the handle is dropped, for a tree that is deleted or moved. The journal

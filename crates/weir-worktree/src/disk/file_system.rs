@@ -27,6 +27,8 @@ pub(crate) enum FileSystem {
     Overlay,
     /// An overlay whose upper layer is not known to write pages back, so it may be in memory.
     OverlayOnMemory,
+    /// The mount of a mounted tree, whose pages are written back before each scan.
+    MountedTree,
     /// NFS, FUSE, 9p, virtiofs and others, which may be changed from elsewhere.
     Other,
 }

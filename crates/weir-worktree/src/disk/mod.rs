@@ -32,7 +32,7 @@ pub(crate) struct Disk {
     pub(crate) root_path: PathBuf,
     root: File,
     pub(crate) system: &'static dyn System,
-    device: u64,
+    pub(crate) device: u64,
     /// That of the root. Another may be mounted below it.
     pub file_system: FileSystem,
 }

@@ -57,6 +57,7 @@ impl OpenFile {
         Ok(match file_system {
             FileSystem::Local | FileSystem::Overlay => write_back_pages(file.as_fd()).is_ok(),
             FileSystem::Memory | FileSystem::OverlayOnMemory => false,
+            FileSystem::MountedTree => true,
             FileSystem::Other => file.sync_data().is_ok(),
         })
     }

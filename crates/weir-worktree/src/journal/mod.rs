@@ -87,6 +87,13 @@ impl Journal {
         &self.record.transitions
     }
 
+    pub(crate) fn last_transition(&self) -> &Transition {
+        self.record
+            .transitions
+            .last()
+            .expect("the journal has a transition")
+    }
+
     pub(crate) fn phase(&self) -> &Phase {
         &self.record.phase
     }

@@ -119,6 +119,31 @@ impl Rules {
     }
 }
 
+/// Whether the ignore files above the directory `path` match it or an ancestor. `read_file` returns one by its path.
+pub(crate) fn is_directory_ignored(
+    path: &[u8],
+    read_file: impl Fn(&[u8]) -> Option<bytes::Bytes>,
+) -> bool {
+    let mut parent = None;
+    for directory in iterate_ancestors(path).chain([path]) {
+        let prefix = split_path(directory).0;
+        let texts = IGNORE_FILE_NAMES
+            .iter()
+            .filter_map(|name| read_file(&[prefix, name].concat()));
+        let rules = Rules {
+            parent,
+            prefix_length: prefix.len(),
+            patterns: texts.flat_map(|text| parse_patterns(&text)).collect(),
+            is_excluded: false,
+        };
+        if rules.is_ignored(directory, true) {
+            return true;
+        }
+        parent = Some(Rc::new(rules));
+    }
+    false
+}
+
 /// One thread's cache of rules, for one scan.
 pub(crate) struct IgnoreMatcher<'a> {
     cursor: DirectoryCursor<'a>,

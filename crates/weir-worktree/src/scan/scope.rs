@@ -60,6 +60,15 @@ impl Scope {
         }
     }
 
+    /// Returns what is in both scopes.
+    pub(crate) fn intersect(&self, other: &Self) -> Self {
+        let paths = self.iterate_paths().chain(other.iterate_paths());
+        paths
+            .filter(|path| self.contains(path) && other.contains(path))
+            .map(<[u8]>::to_vec)
+            .collect()
+    }
+
     /// Iterates in order over the paths that are not below another.
     pub(crate) fn iterate_roots(&self) -> impl Iterator<Item = &[u8]> {
         self.iterate_paths()

@@ -18,7 +18,7 @@ fn schedule_fault(index: usize, fault: Fault) {
 }
 
 #[test]
-fn a_missing_blob_is_named_and_changes_nothing() {
+pub(super) fn a_missing_blob_is_named_and_changes_nothing() {
     let mut fixture = Fixture::with_files(false, &[("a", "old"), ("deleted", "old")]);
     let before = (fixture.get_state(), fixture.read_disk());
     let files = make_files(&[("a", "new"), ("z/missing", "lost")]);
@@ -39,7 +39,7 @@ fn a_missing_blob_is_named_and_changes_nothing() {
 }
 
 #[test]
-fn a_symlink_is_replaced_and_never_followed() {
+pub(super) fn a_symlink_is_replaced_and_never_followed() {
     for path in ["link", "link/file", "link/deep/file"] {
         let mut fixture = Fixture::new(false);
         let sibling = fixture.directory.path().join("sibling");
@@ -70,7 +70,7 @@ fn a_symlink_is_replaced_and_never_followed() {
 }
 
 #[test]
-fn unsafe_path_arguments_are_refused_by_name() {
+pub(super) fn unsafe_path_arguments_are_refused_by_name() {
     let mut fixture = Fixture::with_files(false, &[("a", "")]);
     for path in ["../a", "/a", ".weir/worktree/index", "a/../a"] {
         let paths = vec![path.into()];
@@ -147,7 +147,7 @@ fn any_name_mode_and_size_survives_a_handoff_between_background_trees() {
 }
 
 #[test]
-fn a_path_longer_than_path_max_allows_is_checked_out() {
+pub(super) fn a_path_longer_than_path_max_allows_is_checked_out() {
     let path = format!("{}/", "d".repeat(255)).repeat(15) + &"f".repeat(255);
     let mut fixture = Fixture::with_files(true, &[(&path, "content")]);
     assert_eq!(fixture.get_status_lines(), [""; 0]);
@@ -187,7 +187,7 @@ fn other_links_and_running_scripts_keep_their_content() {
 }
 
 #[test]
-fn force_never_deletes_a_nested_repository() {
+pub(super) fn force_never_deletes_a_nested_repository() {
     let mut fixture = Fixture::new(false);
     fixture.write("a/.git/HEAD", "work");
     let id = fixture.store_files(None, &make_files(&[("a", "file")]));
@@ -237,7 +237,7 @@ fn an_edit_after_a_killed_checkout_is_kept_and_undoes_it() {
 }
 
 #[test]
-fn a_restart_without_a_power_loss_keeps_deletions_and_truncations() {
+pub(super) fn a_restart_without_a_power_loss_keeps_deletions_and_truncations() {
     let mut fixture = Fixture::with_files(false, &[("a", "text"), ("b", "text")]);
     fixture.remove(b"a");
     fixture.write("b", "");
@@ -271,7 +271,7 @@ fn a_power_loss_keeps_edits_and_repairs_damage() {
 }
 
 #[test]
-fn leftover_markers_are_refused_unless_a_parent_documents_them() {
+pub(super) fn leftover_markers_are_refused_unless_a_parent_documents_them() {
     let example = "<<<<<<< ours\n=======\n>>>>>>> theirs\n\n";
     let mut fixture = Fixture::with_files(false, &[("a", &format!("{example}base\n"))]);
     let base = fixture.get_state().id;

@@ -66,7 +66,7 @@ fn restore_path(fixture: &mut Fixture, path: &str, source: Option<Id>) {
 }
 
 #[test]
-fn each_conflict_needs_an_edit_a_chosen_version_or_a_resolve() {
+pub(super) fn each_conflict_needs_an_edit_a_chosen_version_or_a_resolve() {
     let (mut fixture, _) = create_conflicted_tree();
     assert_eq!(
         list_refused_paths(&mut fixture),
@@ -95,7 +95,7 @@ fn each_conflict_needs_an_edit_a_chosen_version_or_a_resolve() {
 }
 
 #[test]
-fn a_restore_returns_to_the_result_of_the_merge() {
+pub(super) fn a_restore_returns_to_the_result_of_the_merge() {
     let (mut fixture, _) = create_conflicted_tree();
     let merged_files = fixture.read_disk();
     fixture.flush();
@@ -109,7 +109,7 @@ fn a_restore_returns_to_the_result_of_the_merge() {
 }
 
 #[test]
-fn markers_that_each_side_documents_need_no_resolve() {
+pub(super) fn markers_that_each_side_documents_need_no_resolve() {
     let format_example = |label: &str| format!("<<<<<<< {label}\n=======\n>>>>>>> {label}\n");
     let mut fixture = Fixture::with_files(false, &[("a", "base\n")]);
     let other = fixture.store_files(
@@ -130,7 +130,7 @@ fn markers_that_each_side_documents_need_no_resolve() {
 }
 
 #[test]
-fn the_landing_branch_lasts_until_the_tree_leaves_the_merge_commit() {
+pub(super) fn the_landing_branch_lasts_until_the_tree_leaves_the_merge_commit() {
     let commands: [fn(&mut Fixture, Id); 3] = [
         |fixture, other| assert!(fixture.checkout(other).is_ok()),
         |fixture, _| fixture.set_branch("next").unwrap(),

@@ -126,7 +126,7 @@ pub(super) fn a_tracked_file_in_an_ignored_directory_is_watched() {
 }
 
 #[test]
-fn ignore_rules_follow_git_and_weirignore_takes_precedence() {
+pub(super) fn ignore_rules_follow_git_and_weirignore_takes_precedence() {
     let rules = "*.log\n!keep.log\n/top\ncache/\n{a,b}\ndocs/**/*.tmp\n";
     let tracked = [
         (".gitignore", rules),
@@ -162,7 +162,7 @@ fn ignore_rules_follow_git_and_weirignore_takes_precedence() {
 }
 
 #[test]
-fn a_special_file_is_never_opened_or_committed() {
+pub(super) fn a_special_file_is_never_opened_or_committed() {
     let mut fixture = Fixture::with_files(false, &[("a", "old")]);
     fixture.remove(b"a");
     for path in ["a", "b", ".gitignore"] {
@@ -172,7 +172,7 @@ fn a_special_file_is_never_opened_or_committed() {
 }
 
 #[test]
-fn a_damaged_index_changes_no_answer() {
+pub(super) fn a_damaged_index_changes_no_answer() {
     let mut fixture = Fixture::with_files(false, &[("a", "old"), ("directory/b", "old")]);
     fixture.flush();
     fixture.write("a", "committed");

@@ -16,6 +16,7 @@ use weir_format::{Entry, FileState, Id, Mode};
 use weir_history::{History, MemoryRepository, RecordSink};
 
 use super::faults::{FAULTS, Faults, SimulatedSystem};
+use super::mounted::TestMount;
 use crate::disk::{FileStat, Timestamp};
 use crate::flush::{FlushJob, FlushPriority};
 use crate::open_tree::OpenTree;
@@ -50,6 +51,7 @@ pub(crate) fn remove_overlapping(files: &mut Files, path: &[u8]) {
 
 /// It drives an [`OpenTree`] directly: no background thread runs, and dropping one is the same as a kill.
 pub(crate) struct Fixture {
+    pub mount: Option<TestMount>,
     pub directory: TempDir,
     pub root: PathBuf,
     pub repository: Arc<MemoryRepository>,
@@ -74,8 +76,10 @@ impl Fixture {
         let options = Options {
             background: should_watch,
         };
+        let mount = TestMount::start(&root, &history);
         let tree = OpenTree::open(&root, options, &SimulatedSystem).unwrap();
         Self {
+            mount,
             directory,
             root,
             repository,
@@ -98,7 +102,11 @@ impl Fixture {
         fixture
     }
 
+    /// Also mounts the tree again, if [`Self::mount`] has been dropped.
     pub(crate) fn reopen(&mut self) {
+        if self.mount.is_none() {
+            self.mount = TestMount::start(&self.root, &self.history);
+        }
         self.tree = OpenTree::open(&self.root, self.options, &SimulatedSystem).unwrap();
     }
 

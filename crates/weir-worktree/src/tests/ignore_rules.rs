@@ -9,7 +9,7 @@ use crate::{CheckoutRequest, Context, Error, WarningKind, commands};
 const NO_CHANGES: [&str; 0] = [];
 
 #[test]
-fn the_excludes_of_git_apply_with_the_lowest_precedence_and_their_changes_are_seen() {
+pub(super) fn the_excludes_of_git_apply_with_the_lowest_precedence_and_their_changes_are_seen() {
     let mut fixture = Fixture::with_files(true, &[(".gitignore", "!kept.env\n")]);
     for path in ["global.env", "kept.env", "local", "nested/own", "own"] {
         fixture.write(path, "");
@@ -28,7 +28,7 @@ fn the_excludes_of_git_apply_with_the_lowest_precedence_and_their_changes_are_se
 }
 
 #[test]
-fn files_stay_untracked_when_a_checkout_removes_their_rule() {
+pub(super) fn files_stay_untracked_when_a_checkout_removes_their_rule() {
     for should_watch in [false, true] {
         let mut fixture = Fixture::with_files(
             should_watch,
@@ -74,7 +74,7 @@ fn create_tree_with_tracked_logs() -> Fixture {
 }
 
 #[test]
-fn tracked_files_that_a_rule_matches_follow_their_directory() {
+pub(super) fn tracked_files_that_a_rule_matches_follow_their_directory() {
     let mut fixture = create_tree_with_tracked_logs();
     fs::rename(fixture.get_path("samples"), fixture.get_path("moved")).unwrap();
     let files = fixture.read_disk();
@@ -85,7 +85,7 @@ fn tracked_files_that_a_rule_matches_follow_their_directory() {
 }
 
 #[test]
-fn a_file_that_was_moved_to_an_ignored_path_and_edited_needs_confirmation() {
+pub(super) fn a_file_that_was_moved_to_an_ignored_path_and_edited_needs_confirmation() {
     let mut fixture = create_tree_with_tracked_logs();
     fs::rename(fixture.get_path("samples"), fixture.get_path("moved")).unwrap();
     fixture.write("moved/reference.log", "edited");
@@ -97,7 +97,7 @@ fn a_file_that_was_moved_to_an_ignored_path_and_edited_needs_confirmation() {
 }
 
 #[test]
-fn restored_files_are_committed_even_if_a_rule_matches_them() {
+pub(super) fn restored_files_are_committed_even_if_a_rule_matches_them() {
     let mut fixture = create_tree_with_tracked_logs();
     let source = fixture.get_state().id;
     fixture.remove(b"samples");
@@ -116,7 +116,7 @@ fn restored_files_are_committed_even_if_a_rule_matches_them() {
 }
 
 #[test]
-fn an_ignored_file_is_allowed_by_its_path_or_its_ignored_directory() {
+pub(super) fn an_ignored_file_is_allowed_by_its_path_or_its_ignored_directory() {
     let mut fixture = Fixture::with_files(false, &[(".gitignore", "*.log\nbuild/\n")]);
     for path in [
         "a.log",
@@ -155,7 +155,7 @@ fn an_ignored_file_is_allowed_by_its_path_or_its_ignored_directory() {
 }
 
 #[test]
-fn a_path_that_differs_for_the_caller_is_neither_read_nor_written() {
+pub(super) fn a_path_that_differs_for_the_caller_is_neither_read_nor_written() {
     let mut fixture = Fixture::with_files(false, &[(".gitignore", "build/\n"), ("src/code", "")]);
     fixture.write("build/output", "");
     let id = fixture.store_files(None, &make_files(&[("build/tracked", "")]));
@@ -188,7 +188,7 @@ fn a_path_that_differs_for_the_caller_is_neither_read_nor_written() {
 }
 
 #[test]
-fn a_new_credential_is_refused_before_any_blob_is_stored() {
+pub(super) fn a_new_credential_is_refused_before_any_blob_is_stored() {
     let format_token = |digits: &str| format!("token = \"weir_{}\"\n", digits.repeat(16));
     let mut fixture = Fixture::with_files(false, &[("code", "old")]);
     fixture.write("code", "new");

@@ -11,6 +11,7 @@ mod fixture;
 mod ignore_rules;
 mod lost_writes;
 mod model;
+mod mounted;
 mod operation;
 mod other_processes;
 mod silent_writes;

@@ -52,7 +52,7 @@ fn every_file_is_replaced_where_mappings_are_invisible() {
 }
 
 #[test]
-fn the_current_directory_of_the_caller_stays_when_it_becomes_empty() {
+pub(super) fn the_current_directory_of_the_caller_stays_when_it_becomes_empty() {
     let mut fixture = Fixture::with_files(false, &[("a/current/file", ""), ("a/other/file", "")]);
     let metadata = fixture.get_path("a/current").metadata().unwrap();
     fixture.caller.current_directory = Some((metadata.dev(), metadata.ino()));
@@ -65,7 +65,7 @@ fn the_current_directory_of_the_caller_stays_when_it_becomes_empty() {
 }
 
 #[test]
-fn new_files_follow_the_umask_of_the_caller() {
+pub(super) fn new_files_follow_the_umask_of_the_caller() {
     for umask in [0o077, 0o002, 0] {
         let mut fixture = Fixture::new(false);
         fixture.caller.umask = Some(umask);

@@ -20,22 +20,11 @@ pub(crate) fn apply_commit(
     let PreparedCommit {
         manifest,
         changes,
-        fingerprints,
         read_time,
+        ..
     } = commit;
     let id = Some(manifest.id());
-    let mut state = TreeState::new(id, manifest.header().branch.clone());
-    // A commit on another branch sets the work aside, instead of finishing a `land`.
-    if tree.state().merge.is_some() && state.branch == tree.state().branch {
-        state
-            .landing_branch
-            .clone_from(&tree.state().landing_branch);
-    }
-    let is_changed = |path: &[u8]| {
-        changes
-            .binary_search_by(|change| (*change.path).cmp(path))
-            .is_ok()
-    };
+    let is_changed = |path: &[u8]| commit.changes_path(path);
     // A merged file that the agent reset is in no diff, and a recovery must not bring the merge's version back.
     let merged_paths = tree.state().merge.iter().flat_map(|merge| &merge.paths);
     let overrides: Vec<Change> = merged_paths
@@ -64,6 +53,35 @@ pub(crate) fn apply_commit(
         conflict_records: tree.journal.conflict_records().to_vec(),
         ..Transition::default()
     };
+    store_commit(tree, context, &commit, transition)?;
+    // The commit exists and is being pushed, so the command must not fail. A recovery finishes the transition.
+    if let Err(error) = tree.journal.finish_transition(read_time, is_changed) {
+        tracing::warn!(%error, "cannot record the end of a commit");
+    }
+    Ok(())
+}
+
+/// Durably begins `transition` and stores the manifest of `commit`. The caller must finish the transition.
+pub(crate) fn store_commit(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    commit: &PreparedCommit<'_>,
+    transition: Transition,
+) -> Result<()> {
+    let PreparedCommit {
+        manifest,
+        changes,
+        fingerprints,
+        ..
+    } = commit;
+    let id = Some(manifest.id());
+    let mut state = TreeState::new(id, manifest.header().branch.clone());
+    // A commit on another branch sets the work aside, instead of finishing a `land`.
+    if tree.state().merge.is_some() && state.branch == tree.state().branch {
+        state
+            .landing_branch
+            .clone_from(&tree.state().landing_branch);
+    }
     context.measure("sync", || {
         tree.journal
             .write_transition(state, transition, |previous| Phase::Committing { previous })?;
@@ -76,10 +94,6 @@ pub(crate) fn apply_commit(
         synced.and(stored)
     })?;
     tree.move_index(id, changes.iter().zip(fingerprints.iter().copied()));
-    // The commit exists and is being pushed, so the command must not fail. A recovery finishes the transition.
-    if let Err(error) = tree.journal.finish_transition(read_time, is_changed) {
-        tracing::warn!(%error, "cannot record the end of a commit");
-    }
     Ok(())
 }
 

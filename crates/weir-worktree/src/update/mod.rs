@@ -27,8 +27,8 @@ use parking_lot::Mutex;
 use weir_format::{FileState, Id, Manifest, Record};
 use weir_history::{Change, History};
 
-pub(crate) use self::commit::apply_commit;
-pub(crate) use self::plan::Overwrite;
+pub(crate) use self::commit::{apply_commit, store_commit};
+pub(crate) use self::plan::{Overwrite, PathState};
 use self::plan::{Plan, Planner, Step};
 pub(crate) use self::recovery::recover;
 use self::recovery::undo_failed_update;
@@ -325,7 +325,7 @@ fn describe_transition(
 }
 
 /// Lists what recovery cannot derive from the diff `changes`.
-fn list_overrides(changes: &[Change], plan: &Plan<'_>) -> Vec<Change> {
+pub(crate) fn list_overrides(changes: &[Change], plan: &Plan<'_>) -> Vec<Change> {
     let mut overrides = Vec::new();
     let mut changes = changes.iter().peekable();
     for action in &plan.actions {
@@ -375,7 +375,7 @@ fn create_planner<'a>(tree: &'a OpenTree, history: &'a History) -> Result<Planne
     })
 }
 
-fn store_manifest(context: Context<'_>, manifest: &Manifest) -> Result<()> {
+pub(crate) fn store_manifest(context: Context<'_>, manifest: &Manifest) -> Result<()> {
     context.sink.write_manifest(manifest)?;
     Ok(context.sink.flush()?)
 }

@@ -253,6 +253,7 @@ impl Planner<'_> {
             _ => inspect_path(cursor, step.path, self.read_time, identify)?,
         };
         let (old, is_clean) = match found {
+            PathState::Unmodified(file) => (Some(file), true),
             PathState::File { file: None, .. } => (tracked, false),
             PathState::File {
                 file: Some(file), ..

@@ -114,20 +114,13 @@ impl<'a> Recovery<'a> {
 
     /// Notes the end of an update that only the journal missed, and cancels a transition whose manifest is not stored.
     fn cancel_unstored_transition(&mut self) -> Result<()> {
-        let journal = &mut self.tree.journal;
-        if matches!(journal.phase(), Phase::Finished | Phase::Undoing) {
+        if matches!(self.tree.journal.phase(), Phase::Finished | Phase::Undoing) {
             return Ok(());
         }
-        if let Some(id) = journal.state().id {
-            let repository = self.context.history.repository();
-            if repository.get_graph_node(id)?.is_none() {
-                // The manifest may still be on its way to the disk, if the command that wrote it timed out.
-                self.context.sink.flush()?;
-                if repository.get_graph_node(id)?.is_none() {
-                    return journal.cancel_transition();
-                }
-            }
+        if !self.tree.is_manifest_stored(self.context)? {
+            return self.tree.journal.cancel_transition();
         }
+        let journal = &mut self.tree.journal;
         if let Some(tag) = journal.get_unfinished_update_tag()
             && let Some(end_time) = self.tree.state_directory.read_update_end(tag)?
         {

@@ -1,0 +1,117 @@
+//! A working tree's connection to the server of its mount, and what it knows of the edits there.
+
+use std::collections::HashSet;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use weir_format::FileState;
+use weir_format::path::to_prefix;
+use weir_os::unix_socket::connect_unix_socket;
+
+use super::protocol::{Channel, ControlReply, ControlRequest, Listing};
+use super::{CONTROL_SOCKET, MOUNT_DIRECTORY};
+use crate::Result;
+use crate::error::IoContext;
+use crate::index::Index;
+use crate::scan::{Backlog, ChangeDetector, ScanResult, Scanner, Scope};
+
+pub(super) struct ServerConnection {
+    channel: Mutex<Channel>,
+    /// Outside this scope the mount equals the index, apart from changes that the server has yet to report.
+    dirty_paths: Mutex<Scope>,
+}
+
+impl ServerConnection {
+    pub(super) fn open(root: &Path) -> io::Result<Self> {
+        let stream = connect_unix_socket(&root.join(MOUNT_DIRECTORY).join(CONTROL_SOCKET))?;
+        Ok(Self {
+            channel: Mutex::new(Channel::new(stream)),
+            dirty_paths: Mutex::new(Scope::all()),
+        })
+    }
+
+    /// Whether the server has ended, or a request has lost its answer.
+    pub(super) fn is_closed(&self) -> bool {
+        self.channel.lock().is_closed()
+    }
+
+    pub(super) fn send_request<T: DeserializeOwned>(&self, request: &ControlRequest) -> Result<T> {
+        let mut channel = self.channel.lock();
+        let reply: ControlReply<T> = channel
+            .send_message(request)
+            .and_then(|()| channel.receive_message())
+            .inspect_err(|_| drop(channel.stream().shutdown(std::net::Shutdown::Both)))
+            .map_err(crate::Error::MountDisconnected)?;
+        reply
+            .map_err(io::Error::from_raw_os_error)
+            .in_operation("update", MOUNT_DIRECTORY.as_bytes())
+    }
+
+    /// Returns the paths at which the mount has anything but the stored file that `index` lists.
+    pub(super) fn list_dirty_paths(&self, index: &Index) -> Result<Scope> {
+        self.refresh_dirty_paths(index)?;
+        Ok(self.dirty_paths.lock().clone())
+    }
+
+    /// Compares the mount with `index` wherever they may differ, and returns the stored files that do.
+    pub(super) fn refresh_dirty_paths(&self, index: &Index) -> Result<Vec<FileState>> {
+        let mut dirty_paths = self.dirty_paths.lock();
+        let paths = dirty_paths.iterate_roots().map(Bytes::copy_from_slice);
+        let listing: Listing = self.send_request(&ControlRequest::ListFiles(paths.collect()))?;
+
+        *dirty_paths = Scope::default();
+        let mut stored_files = Vec::new();
+        for (path, file) in &listing.files {
+            if file.is_none() || *file != index.get_file(path) {
+                dirty_paths.insert(path);
+                stored_files.extend(file);
+            }
+        }
+        let listed_paths: HashSet<&[u8]> = listing.files.iter().map(|(path, _)| &**path).collect();
+        for root in &listing.roots {
+            if index.get(root).is_some() && !listed_paths.contains(&**root) {
+                dirty_paths.insert(root);
+            }
+            for prefix in index.iterate_directories(&to_prefix(root)) {
+                for (name, _) in index.get_directory(prefix).into_iter().flatten() {
+                    let path = [prefix, name].concat();
+                    if !listed_paths.contains(&*path) {
+                        dirty_paths.insert(&path);
+                    }
+                }
+            }
+        }
+        Ok(stored_files)
+    }
+}
+
+/// The server knows every edit, so only those are examined.
+impl ChangeDetector for Arc<ServerConnection> {
+    fn scan(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
+        scanner.scan(&self.list_dirty_paths(scanner.index)?)
+    }
+
+    fn scan_scope(&mut self, scanner: Scanner<'_>, scope: &Scope) -> Result<ScanResult> {
+        let dirty_paths = self.list_dirty_paths(scanner.index)?;
+        scanner.scan(&dirty_paths.intersect(scope))
+    }
+
+    fn mark_dirty(&mut self, path: &[u8]) {
+        self.dirty_paths.lock().insert(path);
+    }
+
+    fn drain_events(&mut self) {}
+
+    fn get_backlog(&self) -> Backlog {
+        Backlog::Unsupported
+    }
+
+    fn refresh(&mut self, _scanner: Scanner<'_>, _min_age: Duration) -> Result<ScanResult> {
+        Ok(ScanResult::default())
+    }
+}

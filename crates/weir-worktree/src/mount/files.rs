@@ -1,0 +1,305 @@
+//! Updates, commits and recoveries of a mounted tree.
+//!
+//! The server applies an update as one durable record with a marker. So a recovery needs to examine no file: the marker
+//! tells whether the journal's unfinished transition has happened.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_format::{FileState, Id, Reference};
+use weir_history::Change;
+use weir_os::process::get_umask;
+use weir_os::threads::run_concurrently;
+
+use super::connection::ServerConnection;
+use super::protocol::{ControlRequest, ExpectedFile, FileChange, Marker, NewFile, UpdateRequest};
+use crate::disk::{CacheIdentity, CacheState, Disk, Timestamp, hash_path};
+use crate::flush::{FlushPriority, SyncOutcome, UnsyncedFile, sync_files};
+use crate::journal::{Findings, Phase, Transition, WriteProgress};
+use crate::open_tree::OpenTree;
+use crate::scan::{ChangeDetector, Scope};
+use crate::tree_kind::{PreparedCommit, TreeKind};
+use crate::update::{PathState, PlannedUpdate, list_overrides, store_commit, store_manifest};
+use crate::{Context, Error, Result};
+
+pub(crate) struct MountedFiles {
+    connection: Arc<ServerConnection>,
+}
+
+impl TreeKind for MountedFiles {
+    fn is_disconnected(&self) -> bool {
+        self.connection.is_closed()
+    }
+
+    fn list_referenced_contents(&self, tree: &OpenTree) -> Result<Vec<Reference>> {
+        let files = self.connection.refresh_dirty_paths(tree.cache.index())?;
+        Ok(files.into_iter().map(|file| file.content).collect())
+    }
+
+    fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope> {
+        self.connection.list_dirty_paths(tree.cache.index())
+    }
+
+    fn execute_update(
+        &self,
+        tree: &mut OpenTree,
+        context: Context<'_>,
+        planned: PlannedUpdate<'_>,
+    ) -> Result<()> {
+        let Err(error) = self.switch_files(tree, context, &planned) else {
+            return Ok(());
+        };
+        match self.recover(tree, context) {
+            Ok(()) if self.sync_marker()? == Marker::Update(planned.tag.0) => Ok(()),
+            Ok(()) => Err(error),
+            Err(_) => Err(Error::UpdateIncomplete(Box::new(error))),
+        }
+    }
+
+    fn apply_commit(
+        &self,
+        tree: &mut OpenTree,
+        context: Context<'_>,
+        commit: PreparedCommit<'_>,
+    ) -> Result<()> {
+        let transition = Transition {
+            from: tree.state().id,
+            to: Some(commit.manifest.id()),
+            progress: WriteProgress::Finished {
+                end_time: commit.read_time,
+            },
+            conflict_records: tree.journal.conflict_records().to_vec(),
+            ..Transition::default()
+        };
+        store_commit(tree, context, &commit, transition)?;
+        let result = context
+            .measure("files", || {
+                self.release_edits(tree, commit.manifest.id(), commit.changes)
+            })
+            .and_then(|()| {
+                tree.journal
+                    .finish_transition(commit.read_time, |path| commit.changes_path(path))
+            });
+        // The commit exists and is being pushed, so the command must not fail. A recovery finishes the transition.
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot record the end of a commit");
+        }
+        Ok(())
+    }
+
+    fn recover(&self, tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
+        let identity =
+            CacheIdentity::read(&Disk::open(&tree.state_directory.path, tree.disk.system)?);
+        let mut findings = Findings::default();
+        match tree.journal.phase() {
+            Phase::Finished => {
+                tree.catch_up_index(context.history)?;
+                tree.journal.skip_recovery(identity);
+                return Ok(());
+            }
+            Phase::Updating { .. } => {
+                tree.journal.begin_recovery()?;
+                self.recover_update(tree, context)?;
+            }
+            Phase::Committing { .. } => {
+                tree.journal.begin_recovery()?;
+                let cache_state = identity.compare_with(tree.journal.cache_identity());
+                findings.ambiguous_files = self.recover_commit(tree, context, cache_state)?;
+            }
+            Phase::Undoing => {}
+        }
+        tree.detector.mark_dirty(b"");
+        tree.catch_up_index(context.history)?;
+        tree.journal.add_findings(findings);
+        let end_time = tree.state_directory.read_clock()?;
+        tree.journal.finish_recovery(identity, end_time)
+    }
+}
+
+impl MountedFiles {
+    pub(crate) fn connect(root: &Path) -> Result<Self> {
+        let connection = ServerConnection::open(root).map_err(Error::MountDisconnected)?;
+        Ok(Self {
+            connection: Arc::new(connection),
+        })
+    }
+
+    pub(crate) fn create_detector(&self) -> Box<dyn ChangeDetector> {
+        Box::new(Arc::clone(&self.connection))
+    }
+
+    fn sync_marker(&self) -> Result<Marker> {
+        self.connection.send_request(&ControlRequest::SyncMarker)
+    }
+
+    fn switch_files(
+        &self,
+        tree: &mut OpenTree,
+        context: Context<'_>,
+        planned: &PlannedUpdate<'_>,
+    ) -> Result<()> {
+        let PlannedUpdate { update, plan, .. } = planned;
+        let request = UpdateRequest {
+            marker: Marker::Update(planned.tag.0),
+            changes: list_file_changes(tree, planned)?,
+            ..create_update_request(tree, context)
+        };
+        let request = ControlRequest::Update(request);
+        // No path of `changes` becomes dirty. If the server fails, the recovery moves the index back.
+        let changes = update.changes.iter().map(|change| (change, None));
+        let move_index = || tree.cache.apply_changes(update.state.id, changes, |_| {});
+        let ((), result) = run_concurrently(
+            || context.measure("index", move_index),
+            || context.measure("files", || self.send_update(&request)),
+        );
+        result?;
+        for path in update.overrides.keys() {
+            tree.detector.mark_dirty(path);
+        }
+        if let Some(manifest) = update.new_manifest {
+            context.measure("sync", || store_manifest(context, manifest))?;
+            tree.journal
+                .compact_transition(list_overrides(&update.changes, plan));
+        }
+        let end_time = tree.state_directory.read_clock()?;
+        tree.journal
+            .finish_transition(end_time, |path| plan.find_action(path).is_some())
+    }
+
+    fn send_update(&self, request: &ControlRequest) -> Result<()> {
+        match self.connection.send_request::<Option<Bytes>>(request)? {
+            Some(path) => Err(Error::ConcurrentModification(path.into())),
+            None => Ok(()),
+        }
+    }
+
+    /// Makes the committed `changes` durable in the mount, and frees their copies on disk.
+    fn release_edits(&self, tree: &OpenTree, id: Id, changes: &[Change]) -> Result<()> {
+        let files = changes
+            .iter()
+            .filter_map(|change| Some((change.path.clone().into(), change.new?)));
+        let request = ControlRequest::ReleaseEdits(Marker::Commit(id), files.collect());
+        let mut kept_files = Vec::new();
+        for path in self.connection.send_request::<Vec<Bytes>>(&request)? {
+            kept_files.push(UnsyncedFile {
+                path: (*path).into(),
+                is_entry_changed: true,
+                expected: None,
+            });
+        }
+        match sync_files(&tree.disk, kept_files.iter(), || FlushPriority::Background)? {
+            SyncOutcome::Failed(error) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Undoes the unfinished update, unless the mount has applied it and its manifest is stored.
+    fn recover_update(&self, tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
+        let tag = tree.journal.get_unfinished_update_tag();
+        if Some(self.sync_marker()?) == tag.map(|tag| Marker::Update(tag.0)) {
+            if tree.is_manifest_stored(context)? {
+                return Ok(());
+            }
+            // The transition to a manifest that is not stored lists every path.
+            let mut changes = Vec::new();
+            for change in &tree.journal.last_transition().overrides {
+                changes.push(FileChange {
+                    path: change.path.clone().into(),
+                    expected: change.new.map_or(ExpectedFile::Absent, ExpectedFile::File),
+                    new: change.old.map(NewFile::Stored),
+                });
+            }
+            self.send_update(&ControlRequest::Update(UpdateRequest {
+                skips_conflicts: true,
+                changes,
+                ..create_update_request(tree, context)
+            }))?;
+        }
+        tree.journal.begin_undo()
+    }
+
+    /// Finishes or cancels the unfinished commit, and returns its files that a power loss may have damaged.
+    fn recover_commit(
+        &self,
+        tree: &mut OpenTree,
+        context: Context<'_>,
+        cache_state: CacheState,
+    ) -> Result<Vec<(Vec<u8>, Option<FileState>)>> {
+        let &Transition { from, to, .. } = tree.journal.last_transition();
+        let id = to.expect("a commit has a manifest");
+        let mut ambiguous_files = Vec::new();
+        if !tree.is_manifest_stored(context)? {
+            tree.journal.cancel_transition()?;
+            return Ok(ambiguous_files);
+        }
+        if self.sync_marker()? == Marker::Commit(id) {
+            return Ok(ambiguous_files);
+        }
+        let changes = context.history.diff(from, to)?;
+        if cache_state == CacheState::Lost {
+            let mut cursor = tree.disk.create_cursor();
+            for change in &changes {
+                let file = hash_path(&mut cursor, &change.path, Timestamp::MIN)?;
+                let file = file.map(|(file, _)| file);
+                if file != change.new {
+                    ambiguous_files.push((change.path.clone(), file));
+                }
+            }
+        }
+        // The marker would end a repeated recovery before it has found the same files.
+        if ambiguous_files.is_empty() {
+            self.release_edits(tree, id, &changes)?;
+        }
+        Ok(ambiguous_files)
+    }
+}
+
+/// Returns a request without changes, for the caller of `context`.
+fn create_update_request(tree: &OpenTree, context: Context<'_>) -> UpdateRequest {
+    let current_directory = context.caller.and_then(|caller| caller.current_directory);
+    let umask = context.caller.and_then(|caller| caller.umask);
+    UpdateRequest {
+        marker: Marker::None,
+        umask: umask.unwrap_or_else(get_umask),
+        kept_directory: current_directory
+            .and_then(|(device, inode)| (device == tree.disk.device).then_some(inode)),
+        skips_conflicts: false,
+        changes: Vec::new(),
+    }
+}
+
+fn list_file_changes(tree: &OpenTree, planned: &PlannedUpdate<'_>) -> Result<Vec<FileChange>> {
+    let conflict_records = tree.journal.conflict_records();
+    let mut changes = Vec::with_capacity(planned.plan.actions.len());
+    for action in planned
+        .plan
+        .actions
+        .iter()
+        .filter(|action| action.is_needed())
+    {
+        let new = match action.new {
+            Some(file)
+                if conflict_records
+                    .iter()
+                    .any(|record| record.id == file.content.id) =>
+            {
+                let content = planned.history.read_blob(file.content.id)?;
+                Some(NewFile::Inline(file.mode, content))
+            }
+            file => file.map(NewFile::Stored),
+        };
+        let expected = match action.found {
+            PathState::File { file: None, .. } => ExpectedFile::Special,
+            found => found
+                .get_file()
+                .map_or(ExpectedFile::Absent, ExpectedFile::File),
+        };
+        changes.push(FileChange {
+            path: Bytes::copy_from_slice(&action.path),
+            expected,
+            new,
+        });
+    }
+    Ok(changes)
+}

@@ -1,0 +1,85 @@
+//! A Unix socket with a thread for each connection.
+
+use std::io;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use rustix::net::{Shutdown, shutdown};
+use weir_os::unix_socket::bind_unix_socket;
+
+use super::protocol::Channel;
+
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// Dropping it lets each connection finish its request, and waits for the threads.
+pub(super) struct Listener {
+    socket: Arc<UnixListener>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Listener {
+    /// Calls `answer_request` on each connection to `path` until it fails.
+    pub(super) fn start(
+        path: &Path,
+        answer_request: impl Fn(&mut Channel) -> io::Result<()> + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let socket = Arc::new(bind_unix_socket(path)?);
+        let thread = thread::Builder::new()
+            .name("mount-socket".to_owned())
+            .spawn({
+                let socket = Arc::clone(&socket);
+                move || accept_connections(&socket, &answer_request)
+            })?;
+        Ok(Self {
+            socket,
+            thread: Some(thread),
+        })
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        if shutdown(&*self.socket, Shutdown::Read).is_ok()
+            && let Some(thread) = self.thread.take()
+        {
+            // The panic hook has already reported a panic of the thread.
+            let _ = thread.join();
+        }
+    }
+}
+
+fn accept_connections(
+    socket: &UnixListener,
+    answer_request: &(impl Fn(&mut Channel) -> io::Result<()> + Sync),
+) {
+    thread::scope(|scope| {
+        let mut streams: Vec<Weak<UnixStream>> = Vec::new();
+        loop {
+            let result = socket.accept().and_then(|(stream, _)| {
+                let duplicate = Arc::new(stream.try_clone()?);
+                streams.retain(|stream| stream.strong_count() > 0);
+                streams.push(Arc::downgrade(&duplicate));
+                thread::Builder::new().spawn_scoped(scope, move || {
+                    let mut channel = Channel::new(stream);
+                    while answer_request(&mut channel).is_ok() {}
+                    drop(duplicate);
+                })
+            });
+            match result {
+                Ok(_) => {}
+                // The socket has been shut down.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => break,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection for a mounted tree");
+                    thread::sleep(ACCEPT_RETRY_DELAY);
+                }
+            }
+        }
+        for stream in streams.iter().filter_map(Weak::upgrade) {
+            let _ = shutdown(&*stream, Shutdown::Read);
+        }
+    });
+}

@@ -1,0 +1,67 @@
+//! Mounted working trees. docs/mounted-trees.md states their behavior, and journal/mounted-trees.md the reasons.
+//!
+//! A [`MountServer`] serves one tree through FUSE, in a process of its own, so that the mount outlives the daemon. It
+//! knows nothing of manifests: each of its files is either stored, which is a reference to content, or an edit on
+//! disk. It reads stored content from the [`ContentService`] of whichever process owns the leaf. That process
+//! sends it updates, asks it for the edited paths, and reads those through the mount as any program does.
+
+mod connection;
+mod content;
+mod files;
+mod listener;
+mod protocol;
+mod server;
+
+use std::fs::File;
+use std::path::Path;
+
+use self::connection::ServerConnection;
+pub use self::content::ContentService;
+pub(crate) use self::files::MountedFiles;
+use self::protocol::ControlRequest;
+pub use self::server::{MountServer, check_mounting_is_permitted, find_dead_mount};
+use crate::Result;
+use crate::error::IoContext;
+
+/// Holds the server's state, relative to the root. Only a mounted tree has it.
+const MOUNT_DIRECTORY: &str = ".weir/mount";
+/// The server's socket, in [`MOUNT_DIRECTORY`].
+const CONTROL_SOCKET: &str = "control.sock";
+/// The socket of the [`ContentService`], in the leaf's directory.
+const CONTENT_SOCKET: &str = "content.sock";
+
+/// Durably makes `root`, which has no files, a tree that a [`MountServer`] serves.
+pub fn create_mounted_tree(root: &Path) -> Result<()> {
+    let path = root.join(MOUNT_DIRECTORY);
+    if !is_mounted_tree(root)? {
+        server::create_state(&path).at_path("create", &path)?;
+    }
+    Ok(())
+}
+
+/// Returns whether the tree at `root` is of the mounted kind, whether or not it is mounted now.
+pub fn is_mounted_tree(root: &Path) -> Result<bool> {
+    let path = root.join(MOUNT_DIRECTORY);
+    path.try_exists().at_path("stat", &path)
+}
+
+/// Returns whether a server has mounted the tree at `root`.
+pub fn is_served(root: &Path) -> bool {
+    ServerConnection::open(root).is_ok()
+}
+
+/// Unmounts the tree at `root` if it is mounted, and returns when its server has stopped. Its edits stay.
+pub fn unmount_tree(root: &Path) -> Result<()> {
+    if let Ok(connection) = ServerConnection::open(root) {
+        let directory = File::open(root.join(MOUNT_DIRECTORY)).at_path("unmount", root)?;
+        connection.send_request::<()>(&ControlRequest::Unmount)?;
+        // The server holds this lock.
+        directory.lock().at_path("unmount", root)?;
+    }
+    detach_dead_mount(root)
+}
+
+/// Detaches the mount at `root`, if its server has ended without doing so.
+pub fn detach_dead_mount(root: &Path) -> Result<()> {
+    server::detach_dead_mount(root).at_path("unmount", root)
+}

@@ -1,0 +1,132 @@
+//! The messages between the server of a mount and the process that owns the leaf.
+//!
+//! A server outlives upgrades of the daemon, so a later release may add variants at the end of these enums, and must
+//! change nothing else.
+
+use std::io::{self, BufReader, Read, Write};
+use std::os::unix::net::UnixStream;
+
+use bytes::Bytes;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use weir_format::{FileState, Id, Mode, Reference};
+
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// Identifies the last update or commit that a mount has applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Marker {
+    #[default]
+    None,
+    Update(u32),
+    Commit(Id),
+}
+
+/// A request to the server. One that changes files is durable when it is answered.
+#[derive(Serialize, Deserialize)]
+pub(super) enum ControlRequest {
+    /// Makes everything so far durable, and is answered with the [`Marker`].
+    SyncMarker,
+    /// Is answered with the [`Listing`] of these paths and of those that have changed since the last such request.
+    ListFiles(Vec<Bytes>),
+    /// Is answered with the first path that is not as expected, if there is one. Nothing has changed then.
+    Update(UpdateRequest),
+    /// Serves each of these edited files from the store, if it has that content. Is answered with the other paths.
+    ReleaseEdits(Marker, Vec<(Bytes, FileState)>),
+    Unmount,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Listing {
+    /// None is below another.
+    pub roots: Vec<Bytes>,
+    /// Every file and every empty, native, `.git` or `.weir` directory at and below `roots`. Only a stored file has a state.
+    pub files: Vec<(Bytes, Option<FileState>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct UpdateRequest {
+    pub marker: Marker,
+    pub umask: u32,
+    /// The inode number of a directory that stays when it becomes empty.
+    pub kept_directory: Option<u64>,
+    /// Whether a path that is not as expected is left alone, instead of failing the update.
+    pub skips_conflicts: bool,
+    pub changes: Vec<FileChange>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct FileChange {
+    pub path: Bytes,
+    pub expected: ExpectedFile,
+    pub new: Option<NewFile>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum ExpectedFile {
+    Absent,
+    File(FileState),
+    /// A FIFO or a socket.
+    Special,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum NewFile {
+    Stored(FileState),
+    /// Content that the store lacks.
+    Inline(Mode, Bytes),
+}
+
+/// The answer to a [`ControlRequest`], or the `errno` of its failure.
+pub(super) type ControlReply<T> = Result<T, i32>;
+
+/// A request to the process that owns the leaf.
+#[derive(Serialize, Deserialize)]
+pub(super) enum ContentRequest {
+    /// Is answered with the length of each of these blobs.
+    ReadLengths(Vec<Id>),
+    /// Is answered with the hash-checked bytes of a blob or a chunk list.
+    ReadArtifact(Reference),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ContentError {
+    pub message: String,
+    /// Whether the leaf fetches the content again.
+    pub is_being_repaired: bool,
+}
+
+/// Carries messages, each after its length.
+pub(super) struct Channel(BufReader<UnixStream>);
+
+impl Channel {
+    pub(super) fn new(stream: UnixStream) -> Self {
+        Self(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
+    }
+
+    pub(super) fn stream(&self) -> &UnixStream {
+        self.0.get_ref()
+    }
+
+    /// Whether the peer has closed the connection. No message may be expected.
+    pub(super) fn is_closed(&self) -> bool {
+        let mut descriptors = [PollFd::new(self.stream(), PollFlags::IN)];
+        poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
+    }
+
+    pub(super) fn send_message(&self, message: &impl Serialize) -> io::Result<()> {
+        let body = postcard::to_vec(message).map_err(io::Error::other)?;
+        let length = (body.len() as u64).to_le_bytes();
+        self.stream().write_all(&[&length, &*body].concat())
+    }
+
+    pub(super) fn receive_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut length = [0; 8];
+        self.0.read_exact(&mut length)?;
+        let length = u64::from_le_bytes(length);
+        let mut body = Vec::with_capacity(length.min(READ_BUFFER_BYTES as u64) as usize);
+        (&mut self.0).take(length).read_to_end(&mut body)?;
+        postcard::from_bytes(&body).map_err(io::Error::other)
+    }
+}

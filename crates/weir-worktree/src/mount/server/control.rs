@@ -1,0 +1,198 @@
+//! Answers the requests of the process that owns the leaf: listings, updates and commits.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use bytes::Bytes;
+use serde::Serialize;
+use weir_format::path::{is_reserved, iterate_ancestors, split_path, to_path, to_prefix};
+use weir_format::{FileState, Mode};
+use weir_os::files::allow_absence;
+use weir_os::threads::run_concurrently;
+
+use super::Shared;
+use super::invalidation::StaleCaches;
+use super::nodes::{Content, Operation};
+use super::update::{UpdateError, apply_changes, write_inline_files};
+use super::volume::{Volume, to_file_mode};
+use crate::mount::protocol::{
+    Channel, ControlReply, ControlRequest, Listing, Marker, UpdateRequest,
+};
+use crate::scan::Scope;
+
+pub(super) fn answer_request(shared: &Shared, channel: &mut Channel) -> io::Result<()> {
+    let volume = &shared.volume;
+    match channel.receive_message()? {
+        ControlRequest::SyncMarker => {
+            // An update of a killed daemon may still be running.
+            let _guard = shared.update_lock.lock();
+            send_result(
+                channel,
+                volume.sync_log().map(|()| volume.state.lock().table.marker),
+            )
+        }
+        ControlRequest::ListFiles(paths) => send_result(channel, list_files(shared, &paths)),
+        ControlRequest::Update(request) => {
+            let _guard = shared.update_lock.lock();
+            // The recovery that follows a killed daemon may have found this update missing already.
+            if channel.is_closed() {
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
+            send_result(channel, run_update(shared, &request))
+        }
+        ControlRequest::ReleaseEdits(marker, files) => {
+            let _guard = shared.update_lock.lock();
+            if channel.is_closed() {
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
+            send_result(channel, release_edits(volume, marker, files))
+        }
+        ControlRequest::Unmount => {
+            send_result(channel, Ok(()))?;
+            shared.request_stop();
+            Ok(())
+        }
+    }
+}
+
+fn send_result(channel: &Channel, result: io::Result<impl Serialize>) -> io::Result<()> {
+    let reply: ControlReply<_> = result.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO));
+    channel.send_message(&reply)
+}
+
+fn list_files(shared: &Shared, paths: &[Bytes]) -> io::Result<Listing> {
+    shared
+        .writebacks
+        .collect_dirty_pages(&shared.find_root()?)?;
+    let mut state = shared.volume.state.lock();
+    let changed_paths = state.take_changed_paths();
+    let mut scope = Scope::default();
+    let is_metadata = |path: &[u8]| is_reserved(split_path(path).1);
+    for path in changed_paths
+        .iterate_paths()
+        .chain(paths.iter().map(|path| &**path))
+    {
+        scope.insert(
+            iterate_ancestors(path)
+                .find(|path| is_metadata(path))
+                .unwrap_or(path),
+        );
+    }
+    let mut listing = Listing {
+        roots: scope.iterate_roots().map(Bytes::copy_from_slice).collect(),
+        files: Vec::new(),
+    };
+    let mut pending_nodes = Vec::new();
+    for path in &listing.roots {
+        match state.table.resolve_path(path) {
+            (id, true) => pending_nodes.push((path.clone(), id)),
+            (id, false) => {
+                if let Content::Native(_) = state.table.get(id)?.content {
+                    listing.files.push((path.clone(), None));
+                }
+            }
+        }
+    }
+    while let Some((path, id)) = pending_nodes.pop() {
+        let node = state.table.get(id)?;
+        if let Content::Stored(file, _) = node.content {
+            listing.files.push((path, Some(file)));
+        } else if node.count_entries() == 0 || is_metadata(&path) {
+            listing.files.push((path, None));
+        } else {
+            let prefix = to_prefix(&path);
+            for entry in node.iterate_entries() {
+                pending_nodes.push(([&prefix, entry.name].concat().into(), entry.node));
+            }
+        }
+    }
+    Ok(listing)
+}
+
+/// Returns the path that was not as expected, if there is one.
+fn run_update(shared: &Shared, request: &UpdateRequest) -> io::Result<Option<Bytes>> {
+    let volume = &shared.volume;
+    let (stale_caches, unsettled_paths) = loop {
+        let inline_ids = write_inline_files(volume, request)?;
+        let mut state = volume.state.lock();
+        let result = state.run_transaction(|transaction| {
+            apply_changes(volume, transaction, request, &inline_ids)?;
+            Ok(StaleCaches::list(transaction))
+        });
+        match result {
+            Ok(stale_caches) => {
+                let unsettled_paths = stale_caches.take_unsettled_directories(&mut state);
+                break (stale_caches, unsettled_paths);
+            }
+            Err(error) => {
+                state.unused_backing_ids.extend(inline_ids.into_values());
+                drop(state);
+                match error {
+                    UpdateError::Conflict(path) => return Ok(Some(path)),
+                    UpdateError::NativeDirectory(id) => {
+                        shared.native_directories.demote_directory(shared, id)?
+                    }
+                    UpdateError::Io(error) => return Err(error),
+                }
+            }
+        }
+    };
+    let (invalidated, synced) = run_concurrently(
+        || stale_caches.invalidate(shared, unsettled_paths),
+        || volume.sync_log(),
+    );
+    if let Err(error) = &invalidated {
+        // Only a new mount is certain to show nothing stale.
+        tracing::error!(%error, "cannot invalidate the kernel's caches");
+        shared.request_stop();
+    }
+    invalidated.and(synced).map(|()| None)
+}
+
+fn release_edits(
+    volume: &Volume,
+    marker: Marker,
+    files: Vec<(Bytes, FileState)>,
+) -> io::Result<Vec<Bytes>> {
+    let mut kept_paths = BTreeSet::new();
+    let mut hashed_files = Vec::new();
+    for (path, file) in files {
+        let state = volume.state.lock();
+        let (id, is_found) = state.table.resolve_path(&path);
+        let node = state.table.get(id)?;
+        let (content, version) = (node.content, node.version);
+        drop(state);
+        if is_found && matches!(content, Content::Stored(..)) {
+            continue;
+        }
+        kept_paths.insert(path.clone());
+        if let (true, Content::Edited(backing_id)) = (is_found, content)
+            && allow_absence(volume.files.hash_file(backing_id))? == Some(Some(file))
+        {
+            hashed_files.push((path, id, version, file));
+        }
+    }
+    volume.state.lock().run_transaction(|transaction| {
+        for (path, id, version, file) in hashed_files {
+            let (prefix, name) = split_path(&path);
+            let (parent, is_found) = transaction.table.resolve_path(to_path(prefix));
+            if !is_found || transaction.table.find_child(parent, name) != Some(id) {
+                continue;
+            }
+            let stat = volume.stat_node(transaction.table, id)?;
+            let node = transaction.table.get_mut(id)?;
+            let has_mode = file.mode == Mode::Symlink
+                || file.mode == to_file_mode(stat.attributes.permissions);
+            if node.version == version && node.link_count == 1 && has_mode {
+                // The node may have had a later name in another directory.
+                node.parent = parent;
+                transaction.set_content(id, Content::Stored(file, stat.attributes))?;
+                transaction.table.get_mut(id)?.size = Some(stat.size);
+                kept_paths.remove(&path);
+            }
+        }
+        transaction.apply_operation(Operation::SetMarker(marker))
+    })?;
+    volume.sync_log()?;
+    Ok(kept_paths.into_iter().collect())
+}

@@ -1,0 +1,662 @@
+//! Translates the kernel's requests.
+//!
+//! Files and directories are opened without a request, and every answer is cached until an update invalidates it.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use fuser::{
+    Errno, FallocateFlags, FileAttr, FileHandle, Filesystem, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
+    SecurityContext, SetAttr, TimeOrNow, WriteFlags,
+};
+use rustix::fs::FileType;
+
+use super::Shared;
+use super::entries::{self, NewNode, NewNodeKind, check_name_length};
+use super::mounting::is_isolated_thread;
+use super::native::{is_entry_cacheable, promote_directory};
+use super::nodes::{Attributes, Content, NodeId, NodeTable};
+use super::requester::Requester;
+use super::volume::{AttributeChange, NodeStat};
+
+pub(super) const THREAD_COUNT: usize = 4;
+const TIME_TO_LIVE: Duration = Duration::from_secs(365 * 86_400);
+const BLOCK_BYTES: u32 = 4096;
+/// The size of `struct fuse_direntplus` with a short name.
+const MIN_LISTED_ENTRY_BYTES: usize = 160;
+/// The answer to a lookup that lets the kernel cache the name's absence.
+const ABSENT_NODE: NodeStat = NodeStat {
+    id: 0,
+    file_type: FileType::RegularFile,
+    size: 0,
+    link_count: 0,
+    attributes: Attributes {
+        permissions: 0,
+        user_id: 0,
+        group_id: 0,
+        modified: 0,
+        changed: 0,
+    },
+};
+
+pub(super) struct RequestHandler {
+    shared: Arc<Shared>,
+    /// How many of the threads that read requests are in [`Self::run_job`].
+    busy_thread_count: AtomicUsize,
+}
+
+impl RequestHandler {
+    pub(super) fn new(shared: Arc<Shared>) -> Self {
+        Self {
+            shared,
+            busy_thread_count: AtomicUsize::new(0),
+        }
+    }
+
+    /// Runs `job`, which may wait for other requests, such as those of a starting daemon. So one thread stays free.
+    fn run_job(&self, request: &Request, job: impl FnOnce(&Shared, Requester) + Send + 'static) {
+        let requester = Requester(request.pid());
+        if self.busy_thread_count.fetch_add(1, Ordering::Relaxed) < THREAD_COUNT - 1 {
+            job(&self.shared, requester);
+        } else {
+            let shared = Arc::clone(&self.shared);
+            // Without a thread the reply is dropped, which answers with `EIO`.
+            let _ = std::thread::Builder::new().spawn(move || job(&shared, requester));
+        }
+        self.busy_thread_count.fetch_sub(1, Ordering::Relaxed);
+    }
+
+    fn create_node(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mut new: NewNode,
+        reply: ReplyEntry,
+    ) {
+        let name = name.as_bytes().to_vec();
+        self.run_job(request, move |shared, requester| {
+            let Shared {
+                volume,
+                native_directories,
+                ..
+            } = shared;
+            if matches!(new.kind, NewNodeKind::Directory)
+                && native_directories.is_eligible(volume, requester, parent.0, &name)
+            {
+                new.kind = NewNodeKind::NativeDirectory;
+            }
+            let result = native_directories
+                .demote_directory(shared, parent.0)
+                .and_then(|()| entries::create_node(volume, parent.0, &name, new))
+                .map(|stat| {
+                    (
+                        stat,
+                        select_time_to_live(&volume.state.lock().table, &name, stat.id),
+                    )
+                });
+            reply_with_entry(reply, result);
+        });
+    }
+}
+
+impl Filesystem for RequestHandler {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let required = InitFlags::FUSE_DO_READDIRPLUS
+            | InitFlags::FUSE_PARALLEL_DIROPS
+            | InitFlags::FUSE_CACHE_SYMLINKS
+            | InitFlags::FUSE_HAS_EXPIRE_ONLY;
+        config.add_capabilities(required).map_err(|missing| {
+            io::Error::other(format!(
+                "the kernel lacks {missing:?}; Linux has it since 6.5"
+            ))
+        })
+    }
+
+    fn destroy(&self) {
+        self.shared.request_stop();
+    }
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = name.as_bytes().to_vec();
+        self.run_job(request, move |shared, requester| {
+            reply_with_entry(reply, look_up_entry(shared, requester, parent.0, &name))
+        });
+    }
+
+    fn forget(&self, _: &Request, INodeNo(id): INodeNo, count: u64) {
+        let mut state = self.shared.volume.state.lock();
+        if let Ok(node) = state.table.get_mut(id) {
+            node.lookup_count = node.lookup_count.saturating_sub(count);
+            if node.lookup_count == 0 {
+                state.unsettled_directories.remove_directory(id);
+                state.release_node(id);
+            }
+        }
+    }
+
+    fn getattr(&self, request: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.run_job(request, move |shared, requester| {
+            reply_with_attributes(reply, shared.volume.read_attributes(requester, id.0))
+        });
+    }
+
+    fn setattr(
+        &self,
+        request: &Request,
+        id: INodeNo,
+        changes: SetAttr,
+        _: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        let change = AttributeChange {
+            permissions: changes.mode.map(|mode| mode.bits()),
+            user_id: changes.uid,
+            group_id: changes.gid,
+            size: changes.size,
+            modified: changes.mtime.map(to_nanoseconds),
+        };
+        self.run_job(request, move |Shared { volume, .. }, requester| {
+            let result = volume.change_attributes(requester, id.0, change);
+            reply_with_attributes(
+                reply,
+                result.and_then(|()| volume.read_attributes(requester, id.0)),
+            );
+        });
+    }
+
+    fn readlink(&self, request: &Request, id: INodeNo, reply: ReplyData) {
+        self.run_job(request, move |shared, requester| {
+            reply_with_data(
+                reply,
+                shared.volume.read_bytes(requester, id.0, 0, usize::MAX),
+            )
+        });
+    }
+
+    fn mknod(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        kind: fuser::FileType,
+        mode: Mode,
+        _: Mode,
+        _: u32,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let file_type = match kind {
+            fuser::FileType::RegularFile => FileType::RegularFile,
+            fuser::FileType::NamedPipe => FileType::Fifo,
+            fuser::FileType::Socket => FileType::Socket,
+            _ => return reply.error(Errno::EPERM),
+        };
+        self.create_node(
+            request,
+            parent,
+            name,
+            describe_node(NewNodeKind::File(file_type), mode, owner),
+            reply,
+        );
+    }
+
+    fn mkdir(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        self.create_node(
+            request,
+            parent,
+            name,
+            describe_node(NewNodeKind::Directory, mode, owner),
+            reply,
+        );
+    }
+
+    fn symlink(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let new = describe_node(
+            NewNodeKind::Symlink(target.to_owned()),
+            Mode::empty(),
+            owner,
+        );
+        self.create_node(request, parent, name, new, reply);
+    }
+
+    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        reply_with_status(
+            reply,
+            entries::remove_entry(&self.shared.volume, parent.0, name.as_bytes(), false),
+        );
+    }
+
+    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        reply_with_status(
+            reply,
+            entries::remove_entry(&self.shared.volume, parent.0, name.as_bytes(), true),
+        );
+    }
+
+    fn rename(
+        &self,
+        request: &Request,
+        old_parent: INodeNo,
+        old_name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let [old_name, new_name] = [old_name, new_name].map(|name| name.as_bytes().to_vec());
+        let flags = rustix::fs::RenameFlags::from_bits_retain(flags.bits());
+        self.run_job(request, move |shared, requester| {
+            let Shared {
+                volume,
+                native_directories,
+                ..
+            } = shared;
+            let result = native_directories
+                .demote_directory(shared, new_parent.0)
+                .and_then(|()| {
+                    entries::rename_entry(
+                        volume,
+                        (old_parent.0, &old_name),
+                        (new_parent.0, &new_name),
+                        flags,
+                    )
+                });
+            if let Ok(id) = result {
+                let is_cached = is_entry_cacheable(&volume.state.lock().table, &old_name, id);
+                if !is_cached
+                    && native_directories.is_eligible(volume, requester, new_parent.0, &new_name)
+                    && let Err(error) = promote_directory(volume, id)
+                {
+                    tracing::warn!(%error, "cannot make a build directory native");
+                }
+            }
+            reply_with_status(reply, result.map(drop));
+        });
+    }
+
+    fn link(
+        &self,
+        request: &Request,
+        id: INodeNo,
+        parent: INodeNo,
+        name: &OsStr,
+        reply: ReplyEntry,
+    ) {
+        let name = name.as_bytes().to_vec();
+        self.run_job(request, move |shared, requester| {
+            let result = shared
+                .native_directories
+                .demote_directory(shared, parent.0)
+                .and_then(|()| {
+                    entries::link_node(&shared.volume, requester, id.0, parent.0, &name)
+                });
+            reply_with_entry(reply, result.map(|stat| (stat, TIME_TO_LIVE)));
+        });
+    }
+
+    /// After this error, the kernel opens files without asking.
+    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    fn read(
+        &self,
+        request: &Request,
+        id: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        length: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        self.run_job(request, move |shared, requester| {
+            reply_with_data(
+                reply,
+                shared
+                    .volume
+                    .read_bytes(requester, id.0, offset, length as usize),
+            )
+        });
+    }
+
+    fn write(
+        &self,
+        request: &Request,
+        id: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        bytes: &[u8],
+        flags: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let writeback_count = flags.contains(WriteFlags::FUSE_WRITE_CACHE).into();
+        self.shared
+            .writebacks
+            .started_count
+            .fetch_add(writeback_count, Ordering::SeqCst);
+        let bytes = bytes.to_vec();
+        self.run_job(request, move |shared, requester| {
+            match shared
+                .volume
+                .edit_file(requester, id.0, |file| file.write_at(&bytes, offset))
+            {
+                Ok(length) => reply.written(length as u32),
+                Err(error) => reply.error(to_errno(error)),
+            }
+            shared
+                .writebacks
+                .finished_count
+                .fetch_add(writeback_count, Ordering::SeqCst);
+        });
+    }
+
+    fn fallocate(
+        &self,
+        request: &Request,
+        id: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        length: u64,
+        flags: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        let flags = rustix::fs::FallocateFlags::from_bits_retain(flags.bits() as _);
+        self.run_job(request, move |shared, requester| {
+            let result = shared.volume.edit_file(requester, id.0, |file| {
+                Ok(rustix::fs::fallocate(file, flags, offset, length)?)
+            });
+            reply_with_status(reply, result);
+        });
+    }
+
+    fn fsync(&self, request: &Request, id: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.run_job(request, move |shared, _| {
+            reply_with_status(reply, shared.volume.sync_node(id.0))
+        });
+    }
+
+    fn fsyncdir(
+        &self,
+        request: &Request,
+        id: INodeNo,
+        handle: FileHandle,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.fsync(request, id, handle, false, reply);
+    }
+
+    fn readdirplus(
+        &self,
+        request: &Request,
+        id: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        mut reply: ReplyDirectoryPlus,
+    ) {
+        self.run_job(request, move |shared, requester| {
+            match list_directory(shared, requester, id.0, offset, &mut reply) {
+                Ok(()) => reply.ok(),
+                Err(error) => reply.error(to_errno(error)),
+            }
+        });
+    }
+
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        match rustix::fs::fstatvfs(self.shared.volume.files.directory()) {
+            Ok(stat) => reply.statfs(
+                stat.f_blocks,
+                stat.f_bfree,
+                stat.f_bavail,
+                stat.f_files,
+                stat.f_ffree,
+                stat.f_bsize as u32,
+                libc::NAME_MAX as u32,
+                stat.f_frsize as u32,
+            ),
+            Err(error) => reply.error(to_errno(error.into())),
+        }
+    }
+}
+
+fn look_up_entry(
+    shared: &Shared,
+    requester: Requester,
+    parent: NodeId,
+    name: &[u8],
+) -> io::Result<(NodeStat, Duration)> {
+    let Shared {
+        volume,
+        native_directories,
+        ..
+    } = shared;
+    check_name_length(name)?;
+    native_directories.demote_directory(shared, parent)?;
+    let mut state = volume.lock_with_sizes(requester, |table| table.find_child(parent, name))?;
+    // The server's own threads have finished with each answer before an update goes on.
+    let is_own_request = is_isolated_thread(requester);
+    if !is_own_request {
+        state.unsettled_directories.record_answer(requester, parent);
+    }
+    let Some(id) = state.table.find_child(parent, name) else {
+        state.table.get_mut(parent)?.has_cached_absence = true;
+        return Ok((ABSENT_NODE, TIME_TO_LIVE));
+    };
+    let stat = volume.reference_node(&mut state.table, id)?;
+    if matches!(state.table.get(id)?.content, Content::Native(_)) && !is_own_request {
+        drop(state);
+        return Ok((
+            stat,
+            native_directories.handle_lookup(shared, requester, id, name),
+        ));
+    }
+    Ok((stat, select_time_to_live(&state.table, name, id)))
+}
+
+fn list_directory(
+    shared: &Shared,
+    requester: Requester,
+    id: NodeId,
+    offset: u64,
+    reply: &mut ReplyDirectoryPlus,
+) -> io::Result<()> {
+    let volume = &shared.volume;
+    shared.native_directories.demote_directory(shared, id)?;
+    let max_count = reply.remaining_capacity() / MIN_LISTED_ENTRY_BYTES;
+    let list_entries = |table: &NodeTable| {
+        let entries = table
+            .get(id)
+            .into_iter()
+            .flat_map(|node| node.iterate_entries_after(offset));
+        Vec::from_iter(
+            entries
+                .take(max_count)
+                .map(|entry| (entry.offset, entry.name.to_vec(), entry.node)),
+        )
+    };
+    // One damaged file must not hide the others, so an entry may lack its attributes.
+    let mut state = volume
+        .lock_with_sizes(requester, |table| {
+            list_entries(table).into_iter().map(|(_, _, id)| id)
+        })
+        .unwrap_or_else(|_| volume.state.lock());
+    state.unsettled_directories.record_answer(requester, id);
+    for (entry_offset, name, id) in [(1, ".", id), (2, "..", state.table.get(id)?.parent)] {
+        if entry_offset > offset
+            && reply.add_without_attr(INodeNo(id), entry_offset, fuser::FileType::Directory, name)
+        {
+            return Ok(());
+        }
+    }
+    for (offset, name, id) in list_entries(&state.table) {
+        let time_to_live = select_time_to_live(&state.table, &name, id);
+        let name = OsStr::from_bytes(&name);
+        let Ok(stat) = volume.stat_node(&state.table, id) else {
+            let is_symlink = matches!(state.table.get(id)?.content, Content::Stored(file, _) if file.mode == weir_format::Mode::Symlink);
+            let kind = if is_symlink {
+                fuser::FileType::Symlink
+            } else {
+                fuser::FileType::RegularFile
+            };
+            if reply.add_without_attr(INodeNo(id), offset, kind, name) {
+                break;
+            }
+            continue;
+        };
+        if reply.add(
+            offset,
+            name,
+            &time_to_live,
+            &to_file_attributes(stat),
+            Generation(0),
+        ) {
+            break;
+        }
+        state.table.get_mut(id)?.lookup_count += 1;
+    }
+    Ok(())
+}
+
+fn select_time_to_live(table: &NodeTable, name: &[u8], id: NodeId) -> Duration {
+    if is_entry_cacheable(table, name, id) {
+        TIME_TO_LIVE
+    } else {
+        Duration::ZERO
+    }
+}
+
+fn describe_node(kind: NewNodeKind, mode: Mode, owner: Owner) -> NewNode {
+    NewNode {
+        kind,
+        permissions: mode.bits(),
+        user_id: owner.uid,
+        group_id: owner.gid,
+    }
+}
+
+fn to_errno(error: io::Error) -> Errno {
+    if error.raw_os_error().is_none() {
+        tracing::warn!(%error, "a request of the mount failed");
+    }
+    Errno::from_i32(error.raw_os_error().unwrap_or(libc::EIO))
+}
+
+fn reply_with_status(reply: ReplyEmpty, result: io::Result<()>) {
+    match result {
+        Ok(()) => reply.ok(),
+        Err(error) => reply.error(to_errno(error)),
+    }
+}
+
+fn reply_with_entry(reply: ReplyEntry, result: io::Result<(NodeStat, Duration)>) {
+    match result {
+        Ok((stat, time_to_live)) => {
+            reply.entry(&time_to_live, &to_file_attributes(stat), Generation(0))
+        }
+        Err(error) => reply.error(to_errno(error)),
+    }
+}
+
+fn reply_with_attributes(reply: ReplyAttr, result: io::Result<NodeStat>) {
+    match result {
+        Ok(stat) => reply.attr(&TIME_TO_LIVE, &to_file_attributes(stat)),
+        Err(error) => reply.error(to_errno(error)),
+    }
+}
+
+fn reply_with_data(reply: ReplyData, result: io::Result<bytes::Bytes>) {
+    match result {
+        Ok(bytes) => reply.data(&bytes),
+        Err(error) => reply.error(to_errno(error)),
+    }
+}
+
+fn to_file_attributes(stat: NodeStat) -> FileAttr {
+    let Attributes {
+        permissions,
+        user_id,
+        group_id,
+        modified,
+        changed,
+    } = stat.attributes;
+    FileAttr {
+        ino: INodeNo(stat.id),
+        size: stat.size,
+        blocks: stat.size.div_ceil(512),
+        atime: to_system_time(modified),
+        mtime: to_system_time(modified),
+        ctime: to_system_time(changed),
+        crtime: UNIX_EPOCH,
+        kind: match stat.file_type {
+            FileType::Directory => fuser::FileType::Directory,
+            FileType::Symlink => fuser::FileType::Symlink,
+            FileType::Fifo => fuser::FileType::NamedPipe,
+            FileType::Socket => fuser::FileType::Socket,
+            _ => fuser::FileType::RegularFile,
+        },
+        perm: permissions,
+        nlink: stat.link_count,
+        uid: user_id,
+        gid: group_id,
+        rdev: 0,
+        blksize: BLOCK_BYTES,
+        flags: 0,
+    }
+}
+
+fn to_system_time(nanoseconds: i64) -> SystemTime {
+    let distance = Duration::from_nanos(nanoseconds.unsigned_abs());
+    if nanoseconds < 0 {
+        UNIX_EPOCH - distance
+    } else {
+        UNIX_EPOCH + distance
+    }
+}
+
+fn to_nanoseconds(time: TimeOrNow) -> i64 {
+    let time = match time {
+        TimeOrNow::SpecificTime(time) => time,
+        TimeOrNow::Now => SystemTime::now(),
+    };
+    let saturate = |distance: Duration| i64::try_from(distance.as_nanos()).unwrap_or(i64::MAX);
+    time.duration_since(UNIX_EPOCH)
+        .map_or_else(|error| -saturate(error.duration()), saturate)
+}

@@ -1,0 +1,128 @@
+//! Removes from the kernel's caches what an update has changed.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+
+use fuser::INodeNo;
+
+use super::Shared;
+use super::mounting::run_isolated;
+use super::nodes::{NodeId, Operation};
+use super::requester::Requester;
+use super::state::{State, Transaction};
+
+/// Beyond this many, the records of threads are merged into one for each directory.
+const MAX_RECORDED_THREAD_COUNT: usize = 1024;
+
+/// The directories whose answers the kernel may not have cached yet. A notification would miss those.
+///
+/// A thread caches one answer before it asks again, so only each thread's last directory counts.
+#[derive(Default)]
+pub(super) struct UnsettledDirectories {
+    by_thread: foldhash::HashMap<u32, NodeId>,
+    of_unknown_threads: BTreeSet<NodeId>,
+}
+
+impl UnsettledDirectories {
+    pub(super) fn record_answer(&mut self, requester: Requester, directory: NodeId) {
+        if self.by_thread.len() >= MAX_RECORDED_THREAD_COUNT {
+            self.of_unknown_threads
+                .extend(self.by_thread.drain().map(|(_, id)| id));
+        }
+        if requester.0 == 0 {
+            self.of_unknown_threads.insert(directory);
+        } else {
+            self.by_thread.insert(requester.0, directory);
+        }
+    }
+
+    /// Notes that the kernel has evicted `directory`.
+    pub(super) fn remove_directory(&mut self, directory: NodeId) {
+        self.of_unknown_threads.remove(&directory);
+    }
+}
+
+/// What the kernel may have cached from before a transaction.
+pub(super) struct StaleCaches {
+    entries: Vec<(NodeId, Box<[u8]>)>,
+    directories: BTreeSet<NodeId>,
+}
+
+impl StaleCaches {
+    pub(super) fn list(transaction: &Transaction<'_>) -> Self {
+        let find_cached_node = |id| {
+            transaction
+                .table
+                .get(id)
+                .ok()
+                .filter(|node| node.lookup_count > 0)
+        };
+        let mut caches = Self {
+            entries: Vec::new(),
+            directories: BTreeSet::new(),
+        };
+        for inverse in transaction.inverses() {
+            if let Operation::SetEntry { parent, name, node } = inverse
+                && let Some(directory) = find_cached_node(*parent)
+            {
+                caches.directories.insert(*parent);
+                if node.map_or(directory.has_cached_absence, |id| {
+                    find_cached_node(id).is_some()
+                }) {
+                    caches.entries.push((*parent, name.clone()));
+                }
+            }
+        }
+        caches
+    }
+
+    /// Returns the paths of the stale directories that are unsettled. [`Self::invalidate`] settles them.
+    pub(super) fn take_unsettled_directories(&self, state: &mut State) -> Vec<Vec<u8>> {
+        let UnsettledDirectories {
+            by_thread,
+            of_unknown_threads,
+        } = &mut state.unsettled_directories;
+        let mut ids: BTreeSet<NodeId> = of_unknown_threads
+            .extract_if(.., |id| self.directories.contains(id))
+            .collect();
+        ids.extend(
+            by_thread
+                .extract_if(|_, id| self.directories.contains(id))
+                .map(|(_, id)| id),
+        );
+        ids.into_iter()
+            .filter_map(|id| state.table.find_path(id))
+            .collect()
+    }
+
+    /// Returns once no path leads to anything stale. The state must not be locked, since this waits for requests.
+    pub(super) fn invalidate(
+        &self,
+        shared: &Shared,
+        unsettled_paths: Vec<Vec<u8>>,
+    ) -> io::Result<()> {
+        if !unsettled_paths.is_empty() {
+            let root = shared.find_root()?;
+            run_isolated(move || {
+                // A lookup or a listing shares the directory's lock until it has cached its answer, and `unlink` takes
+                // that lock exclusively. No file can have a name this long.
+                let name = "-".repeat(libc::NAME_MAX as usize + 1);
+                for path in unsettled_paths {
+                    let _ = std::fs::remove_file(root.join(OsStr::from_bytes(&path)).join(&name));
+                }
+                Ok(())
+            })?;
+        }
+        let notifier = shared.notifier.wait();
+        for (parent, name) in &self.entries {
+            // Unlike an invalidation, this leaves it to the next lookup to free the old file's pages.
+            notifier.expire_entry(INodeNo(*parent), OsStr::from_bytes(name))?;
+        }
+        for &id in &self.directories {
+            notifier.inval_inode(INodeNo(id), 0, 0)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,285 @@
+//! The FUSE server of one mounted tree.
+//!
+//! | In `.weir/mount/` | Holds |
+//! |---|---|
+//! | `nodes` | The [`log`] of every inode and directory entry |
+//! | `files/NUMBER` | The [`backing`] file of an edit, or a [`native`] directory |
+//! | `control.sock` | The socket of [`control`] |
+//! | `staging` | The mount while it is being assembled |
+
+mod backing;
+mod control;
+mod entries;
+mod fuse;
+mod invalidation;
+mod log;
+mod mounting;
+mod native;
+mod nodes;
+mod requester;
+mod state;
+mod store_client;
+mod update;
+mod volume;
+mod writeback;
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use fuser::{BackgroundSession, Notifier, Session, SessionACL};
+use rustix::mount::{UnmountFlags, mount_bind, unmount};
+use weir_os::files::sync_directory;
+
+use self::backing::{BACKING_DIRECTORY, get_descriptor_path, to_attributes};
+use self::fuse::{RequestHandler, THREAD_COUNT};
+use self::log::NodeLog;
+pub(super) use self::mounting::detach_dead_mount;
+use self::mounting::{StagedMount, open_path, read_mount_id, run_isolated};
+pub use self::mounting::{check_mounting_is_permitted, find_dead_mount};
+use self::native::NativeDirectories;
+use self::nodes::{Content, METADATA_NODE, Operation, ROOT};
+use self::state::State;
+use self::store_client::StoreClient;
+use self::volume::Volume;
+use self::writeback::Writebacks;
+use super::listener::Listener;
+use super::{CONTROL_SOCKET, MOUNT_DIRECTORY, is_served};
+use crate::error::IoContext;
+use crate::{Error, Result, find_linked_leaf};
+
+const METADATA_DIRECTORY: &str = ".weir";
+const STAGING_DIRECTORY: &str = "staging";
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// How often, and how many times, a new server checks for another that is starting or stopping.
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_LOCK_ATTEMPT_COUNT: usize = 6000;
+
+struct Shared {
+    volume: Volume,
+    native_directories: NativeDirectories,
+    writebacks: Writebacks,
+    notifier: OnceLock<Notifier>,
+    /// Is held while a request reads or changes the marker.
+    update_lock: parking_lot::Mutex<()>,
+    stop_sender: Sender<()>,
+    /// The locked `.weir/mount`, opened beneath the mount.
+    directory: File,
+}
+
+impl Shared {
+    /// Returns the tree's path, which changes when a directory above it is moved.
+    fn find_root(&self) -> io::Result<PathBuf> {
+        let mut path = fs::read_link(get_descriptor_path(&self.directory))?;
+        path.pop();
+        path.pop();
+        Ok(path)
+    }
+
+    fn request_stop(&self) {
+        // The server may have stopped already.
+        let _ = self.stop_sender.send(());
+    }
+}
+
+/// Serves a mounted tree, on threads of its own.
+pub struct MountServer {
+    shared: Arc<Shared>,
+    session: BackgroundSession,
+    listener: Listener,
+    mount_id: u64,
+    stop_receiver: Receiver<()>,
+}
+
+impl MountServer {
+    /// Mounts the tree at the canonical path `root`. Returns `None` if another server has.
+    ///
+    /// `start_daemon` is called with the root when no process supplies stored content. It must not block.
+    pub fn mount(root: &Path, start_daemon: fn(&Path)) -> Result<Option<Self>> {
+        let Some(directory) = lock_directory(root).at_path("lock the mount of", root)? else {
+            return Ok(None);
+        };
+        check_has_no_files(root)?;
+        let (state, files) = State::load(&get_descriptor_path(&directory))
+            .at_path("load", &root.join(MOUNT_DIRECTORY))?;
+        let leaf_path = find_linked_leaf(root)?.unwrap_or_else(|| root.join(METADATA_DIRECTORY));
+        let leaf_directory = File::open(&leaf_path).at_path("open", &leaf_path)?;
+        let (stop_sender, stop_receiver) = mpsc::channel();
+        let shared = Arc::new(Shared {
+            volume: Volume::new(state, files, StoreClient::new(leaf_directory, start_daemon)),
+            native_directories: NativeDirectories::default(),
+            writebacks: Writebacks::default(),
+            notifier: OnceLock::new(),
+            update_lock: Default::default(),
+            stop_sender,
+            directory,
+        });
+
+        let staging_path = root.join(MOUNT_DIRECTORY).join(STAGING_DIRECTORY);
+        let (staged, device) = StagedMount::create(&staging_path)?;
+        let attach = || -> io::Result<Self> {
+            let mut config = fuser::Config::default();
+            config.n_threads = Some(THREAD_COUNT);
+            let handler = RequestHandler::new(Arc::clone(&shared));
+            let session = Session::from_fd(handler, device, SessionACL::All, config)?.spawn()?;
+            shared.notifier.get_or_init(|| session.notifier());
+            let (source, target) = (
+                root.join(METADATA_DIRECTORY),
+                staging_path.join(METADATA_DIRECTORY),
+            );
+            run_isolated(move || Ok(mount_bind(source, target)?))?;
+            shared
+                .native_directories
+                .mount_all(&shared.volume, &staging_path);
+            let mount_id = read_mount_id(&open_path(&staging_path)?)?;
+            staged.move_to(root)?;
+            let listener = Listener::start(
+                &get_descriptor_path(&shared.directory).join(CONTROL_SOCKET),
+                {
+                    let shared = Arc::clone(&shared);
+                    move |channel| control::answer_request(&shared, channel)
+                },
+            )?;
+            Ok(Self {
+                shared,
+                session,
+                listener,
+                mount_id,
+                stop_receiver,
+            })
+        };
+        attach().map(Some).at_path("mount", root)
+    }
+
+    /// Returns a function that makes [`Self::run`] return.
+    pub fn create_stopper(&self) -> impl Fn() + Send + use<> {
+        let sender = self.shared.stop_sender.clone();
+        move || _ = sender.send(())
+    }
+
+    /// Serves until it is stopped, or the tree is unmounted or deleted, and then unmounts.
+    pub fn run(self) -> Result<()> {
+        let Self {
+            shared,
+            session,
+            listener,
+            mount_id,
+            stop_receiver,
+        } = self;
+        let volume = &shared.volume;
+        while stop_receiver.recv_timeout(MAINTENANCE_INTERVAL).is_err()
+            && !volume.state.lock().log.is_deleted()
+        {
+            if let Err(error) = volume.free_disk_space() {
+                tracing::warn!(%error, "cannot free the disk space of deleted edits");
+            }
+        }
+        drop(listener);
+        let detach = || -> io::Result<()> {
+            let root = shared.find_root()?;
+            // The mount may be gone already.
+            let _ = shared.writebacks.collect_dirty_pages(&root);
+            run_isolated(move || {
+                let directory = open_path(&root)?;
+                if read_mount_id(&directory)? == mount_id {
+                    // Whoever still uses the mount gets errors, instead of writing where no path leads.
+                    unmount(
+                        get_descriptor_path(&directory),
+                        UnmountFlags::DETACH | UnmountFlags::FORCE,
+                    )?;
+                }
+                Ok(())
+            })?;
+            drop(session);
+            volume.sync_log()
+        };
+        let result = detach().in_operation("unmount", b"");
+        // The last threads may take a moment to end.
+        shared
+            .directory
+            .unlock()
+            .in_operation("unlock", MOUNT_DIRECTORY.as_bytes())?;
+        result
+    }
+}
+
+/// Returns the locked mount directory, or `None` once another server answers.
+fn lock_directory(root: &Path) -> io::Result<Option<File>> {
+    let mut last_error = io::ErrorKind::TimedOut.into();
+    for _ in 0..MAX_LOCK_ATTEMPT_COUNT {
+        if is_served(root) {
+            return Ok(None);
+        }
+        detach_dead_mount(root)?;
+        match File::open(root.join(MOUNT_DIRECTORY)) {
+            Ok(directory) => match directory.try_lock() {
+                // A descriptor that was opened through the last server's mount has no path now.
+                Ok(()) if read_mount_id(&directory)? == read_mount_id(&open_path(root)?)? => {
+                    return Ok(Some(directory));
+                }
+                Ok(()) | Err(TryLockError::WouldBlock) => {}
+                Err(TryLockError::Error(error)) => return Err(error),
+            },
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::NotConnected | io::ErrorKind::ConnectionAborted
+                ) =>
+            {
+                last_error = error
+            }
+            Err(error) => return Err(error),
+        }
+        std::thread::sleep(LOCK_POLL_INTERVAL);
+    }
+    Err(last_error)
+}
+
+/// Fails if the mount would hide files, which a process has created while the tree was not mounted.
+fn check_has_no_files(root: &Path) -> Result<()> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(root).at_path("list directory", root)? {
+        names.push(
+            entry
+                .at_path("list directory", root)?
+                .file_name()
+                .into_encoded_bytes(),
+        );
+    }
+    names.retain(|name| name != METADATA_DIRECTORY.as_bytes());
+    names.sort();
+    if names.is_empty() {
+        Ok(())
+    } else {
+        Err(Error::MountPointNotEmpty(names))
+    }
+}
+
+/// Durably and atomically creates the state of an empty tree at `path`, which is in its metadata directory.
+pub(super) fn create_state(path: &Path) -> io::Result<()> {
+    let metadata_directory = path
+        .parent()
+        .expect("the path is in the metadata directory");
+    let content = Content::Directory(to_attributes(&rustix::fs::stat(
+        metadata_directory.join(".."),
+    )?));
+    let operations = [
+        Operation::Define(ROOT, content),
+        Operation::Define(METADATA_NODE, content),
+        Operation::SetEntry {
+            parent: ROOT,
+            name: METADATA_DIRECTORY.as_bytes().into(),
+            node: Some(METADATA_NODE),
+        },
+    ];
+    let temporary_path = path.with_extension("new");
+    fs::create_dir_all(temporary_path.join(BACKING_DIRECTORY))?;
+    if NodeLog::create(&temporary_path, &operations)?.needs_rewrite() {
+        return Err(rustix::io::Errno::IO.into());
+    }
+    fs::rename(temporary_path, path)?;
+    sync_directory(metadata_directory)
+}

@@ -1,0 +1,207 @@
+//! The system calls that attach and detach a tree's mounts.
+
+use std::collections::BTreeSet;
+use std::ffi::CString;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver};
+
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
+use rustix::io::Errno;
+use rustix::mount::{
+    MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_bind, mount_change, mount_move,
+    unmount,
+};
+use rustix::process::{getegid, geteuid};
+
+use super::backing::get_descriptor_path;
+use super::requester::Requester;
+use crate::{Error, Result};
+
+const DEVICE_PATH: &str = "/dev/fuse";
+const FILE_SYSTEM_TYPE: &str = "fuse.weir";
+
+/// The ids of the threads of [`start_isolated`].
+static ISOLATED_THREAD_IDS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
+
+/// Fails with [`Error::MountNotPermitted`] unless this process may use FUSE and bind mounts. It mounts nothing.
+pub fn check_mounting_is_permitted() -> Result<()> {
+    open_device()?;
+    // The kernel checks the caller's right to mount before it looks for the file system type.
+    match mount(
+        "none",
+        "/",
+        "weir-permission-check",
+        MountFlags::empty(),
+        None,
+    ) {
+        Ok(()) | Err(Errno::NODEV) => Ok(()),
+        Err(error) => Err(Error::MountNotPermitted("call mount(2)", error.into())),
+    }
+}
+
+fn open_device() -> Result<File> {
+    let device = File::options().read(true).write(true).open(DEVICE_PATH);
+    device.map_err(|error| Error::MountNotPermitted("open /dev/fuse", error))
+}
+
+/// A FUSE mount that is not at its root yet. Its bind mounts are made here, so that all appear there at once.
+pub(super) struct StagedMount<'a> {
+    path: &'a Path,
+}
+
+impl<'a> StagedMount<'a> {
+    /// Mounts at `path`, and returns the connection.
+    pub(super) fn create(path: &'a Path) -> Result<(Self, OwnedFd)> {
+        let device = open_device()?;
+        let staged = Self { path };
+        // An earlier server may have been killed here.
+        staged.detach_all();
+        let options = format!(
+            "fd={},rootmode=40000,user_id={},group_id={},default_permissions,allow_other",
+            device.as_raw_fd(),
+            geteuid().as_raw(),
+            getegid().as_raw()
+        );
+        let attach = || -> io::Result<()> {
+            fs::create_dir_all(path)?;
+            // A mount can be moved only from a private one.
+            mount_bind(path, path)?;
+            mount_change(path, MountPropagationFlags::PRIVATE)?;
+            let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
+            Ok(mount(
+                "weir",
+                path,
+                FILE_SYSTEM_TYPE,
+                flags,
+                &*CString::new(options)?,
+            )?)
+        };
+        match attach() {
+            Ok(()) => Ok((staged, device.into())),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                Err(Error::MountNotPermitted("call mount(2)", error))
+            }
+            Err(error) => Err(Error::from_io(
+                "mount",
+                path.as_os_str().as_encoded_bytes(),
+                error,
+            )),
+        }
+    }
+
+    pub(super) fn move_to(self, root: &Path) -> io::Result<()> {
+        mount_move(self.path, root)?;
+        // A sandbox whose mounts are slaves of these then sees the native directories that are made later.
+        Ok(mount_change(root, MountPropagationFlags::SHARED)?)
+    }
+
+    fn detach_all(&self) {
+        while unmount(self.path, UnmountFlags::DETACH).is_ok() {}
+    }
+}
+
+impl Drop for StagedMount<'_> {
+    fn drop(&mut self) {
+        self.detach_all();
+    }
+}
+
+/// Opens the directory at the canonical `path` without reading it.
+pub(super) fn open_path(path: &Path) -> io::Result<OwnedFd> {
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    Ok(rustix::fs::openat2(
+        CWD,
+        path,
+        flags,
+        Mode::empty(),
+        ResolveFlags::NO_SYMLINKS,
+    )?)
+}
+
+/// Returns the id of the mount of `directory`, without a request to its server.
+pub(super) fn read_mount_id(directory: &impl AsFd) -> io::Result<u64> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    Ok(rustix::fs::statx(directory, "", flags, StatxFlags::MNT_ID)?.stx_mnt_id)
+}
+
+/// Returns the root of the tree at or above the absolute path `directory` whose server has ended without unmounting.
+pub fn find_dead_mount(directory: &Path) -> Option<&Path> {
+    let ancestors = directory.ancestors();
+    let root = ancestors
+        .take_while(|path| is_disconnected(rustix::fs::statfs(*path)))
+        .last()?;
+    open_dead_mount(root).ok()?.map(|_| root)
+}
+
+pub(in crate::mount) fn detach_dead_mount(root: &Path) -> io::Result<()> {
+    if let Some(directory) = open_dead_mount(root)? {
+        // The descriptor names this mount, also if another process has replaced it meanwhile.
+        match unmount(get_descriptor_path(&directory), UnmountFlags::DETACH) {
+            Ok(()) | Err(Errno::INVAL) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+fn open_dead_mount(root: &Path) -> io::Result<Option<OwnedFd>> {
+    if !is_disconnected(rustix::fs::statfs(root)) {
+        return Ok(None);
+    }
+    let directory = rustix::fs::open(root, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let id_field = format!("{} ", read_mount_id(&directory)?);
+    let type_field = format!(" - {FILE_SYSTEM_TYPE} ");
+    let is_tree = String::from_utf8_lossy(&fs::read("/proc/thread-self/mountinfo")?)
+        .lines()
+        .any(|line| line.starts_with(&id_field) && line.contains(&type_field));
+    Ok((is_tree && is_disconnected(rustix::fs::fstatfs(&directory))).then_some(directory))
+}
+
+fn is_disconnected<T>(result: rustix::io::Result<T>) -> bool {
+    matches!(result, Err(Errno::NOTCONN | Errno::CONNABORTED))
+}
+
+/// Runs `work`, which uses the server's own mount, on a thread that shares no file descriptor with the others.
+/// `work` must own none.
+///
+/// A thread that waits for a request cannot be killed. If it held the connection, a killed server would never end.
+pub(super) fn start_isolated(
+    work: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<Receiver<io::Result<()>>> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::Builder::new().spawn(move || {
+        // SAFETY: the call gives this thread an empty descriptor table. The thread uses only descriptors that it opens.
+        let status = unsafe {
+            libc::syscall(
+                libc::SYS_close_range,
+                3,
+                libc::c_uint::MAX,
+                libc::CLOSE_RANGE_UNSHARE,
+            )
+        };
+        if status != 0 {
+            return drop(sender.send(Err(io::Error::last_os_error())));
+        }
+        let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+        ISOLATED_THREAD_IDS.lock().insert(thread_id);
+        let result = work();
+        ISOLATED_THREAD_IDS.lock().remove(&thread_id);
+        drop(sender.send(result));
+    })?;
+    Ok(receiver)
+}
+
+/// As [`start_isolated`], and waits for the result.
+pub(super) fn run_isolated(
+    work: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    start_isolated(work)?.recv().map_err(io::Error::other)?
+}
+
+pub(super) fn is_isolated_thread(requester: Requester) -> bool {
+    ISOLATED_THREAD_IDS.lock().contains(&requester.0)
+}

@@ -1,0 +1,225 @@
+//! Applies the changes of a checkout, a merge or a restore to the node table.
+
+use std::collections::HashMap;
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+use rustix::process::{getegid, geteuid};
+use weir_format::Mode;
+use weir_format::path::{iterate_ancestors, split_path, to_path};
+
+use super::nodes::{Attributes, BackingId, Content, NodeId, Operation, ROOT};
+use super::state::Transaction;
+use super::volume::Volume;
+use crate::mount::protocol::{ExpectedFile, FileChange, NewFile, UpdateRequest};
+
+/// The backing file of each [`NewFile::Inline`], by path.
+pub(super) type InlineIds = HashMap<Bytes, BackingId>;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum UpdateError {
+    #[error("a path is not as expected")]
+    Conflict(Bytes),
+    #[error("a path is at or below a native directory")]
+    NativeDirectory(NodeId),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl From<Errno> for UpdateError {
+    fn from(error: Errno) -> Self {
+        Self::Io(error.into())
+    }
+}
+
+/// Durably writes the content of `request` that the store lacks.
+pub(super) fn write_inline_files(
+    volume: &Volume,
+    request: &UpdateRequest,
+) -> io::Result<InlineIds> {
+    let mut ids = InlineIds::new();
+    for change in &request.changes {
+        if let Some(NewFile::Inline(mode, content)) = &change.new {
+            volume.files.create_file(|id| {
+                let mut file = volume
+                    .files
+                    .open_file(id, OFlags::WRONLY | OFlags::CREATE)?;
+                file.write_all(content)?;
+                volume
+                    .files
+                    .set_permissions(id, get_permissions(*mode, request.umask))?;
+                ids.insert(change.path.clone(), id);
+                file.sync_all()
+            })?;
+        }
+    }
+    if !ids.is_empty() {
+        volume.files.sync_names()?;
+    }
+    Ok(ids)
+}
+
+fn get_permissions(mode: Mode, umask: u32) -> u16 {
+    match mode {
+        Mode::File => 0o666 & !umask as u16,
+        Mode::Executable => 0o777 & !umask as u16,
+        Mode::Symlink => 0o777,
+    }
+}
+
+pub(super) fn apply_changes(
+    volume: &Volume,
+    transaction: &mut Transaction<'_>,
+    request: &UpdateRequest,
+    inline_ids: &InlineIds,
+) -> Result<(), UpdateError> {
+    let mut updater = Updater {
+        volume,
+        request,
+        directory_attributes: Attributes {
+            permissions: get_permissions(Mode::Executable, request.umask),
+            user_id: geteuid().as_raw(),
+            group_id: getegid().as_raw(),
+            modified: transaction.time,
+            changed: transaction.time,
+        },
+        transaction,
+        last_directory: (b"", ROOT),
+    };
+    // A deletion may make room for a directory, or for a file in place of its own.
+    let deletions = request.changes.iter().filter(|change| change.new.is_none());
+    let writes = request.changes.iter().filter(|change| change.new.is_some());
+    for change in deletions.clone().chain(writes) {
+        match updater.apply_change(change, inline_ids) {
+            Err(UpdateError::Conflict(_)) if request.skips_conflicts => {}
+            result => result?,
+        }
+    }
+    for change in deletions {
+        updater.remove_empty_ancestors(&change.path)?;
+    }
+    Ok(transaction.apply_operation(Operation::SetMarker(request.marker))?)
+}
+
+struct Updater<'a, 'table> {
+    volume: &'a Volume,
+    request: &'a UpdateRequest,
+    transaction: &'a mut Transaction<'table>,
+    directory_attributes: Attributes,
+    /// The prefix and the directory of the last change.
+    last_directory: (&'a [u8], NodeId),
+}
+
+impl<'a> Updater<'a, '_> {
+    fn apply_change(
+        &mut self,
+        change: &'a FileChange,
+        inline_ids: &InlineIds,
+    ) -> Result<(), UpdateError> {
+        let create_conflict = || UpdateError::Conflict(change.path.clone());
+        let (prefix, name) = split_path(&change.path);
+        if self.last_directory.0 != prefix {
+            self.last_directory = (
+                prefix,
+                self.create_directories(prefix)?
+                    .ok_or_else(create_conflict)?,
+            );
+        }
+        let parent = self.last_directory.1;
+        let is_expected = match (
+            self.transaction.table.find_child(parent, name),
+            change.expected,
+        ) {
+            (None, expected) => matches!(expected, ExpectedFile::Absent),
+            (Some(id), ExpectedFile::Absent) => self.remove_subdirectories(id)?,
+            (Some(id), expected) => self.is_expected_file(id, expected)?,
+        };
+        if !is_expected {
+            return Err(create_conflict());
+        }
+        let content = match change.new {
+            None => return Ok(self.transaction.set_entry(parent, name, None)?),
+            Some(NewFile::Inline(..)) => Content::Edited(inline_ids[&change.path]),
+            Some(NewFile::Stored(file)) => {
+                let attributes = Attributes {
+                    permissions: get_permissions(file.mode, self.request.umask),
+                    ..self.directory_attributes
+                };
+                Content::Stored(file, attributes)
+            }
+        };
+        self.transaction.create_node(parent, name, content)?;
+        Ok(())
+    }
+
+    fn is_expected_file(&self, id: NodeId, expected: ExpectedFile) -> io::Result<bool> {
+        let file = match self.transaction.table.get(id)?.content {
+            Content::Stored(file, _) => Some(file),
+            Content::Edited(backing_id) => self.volume.files.hash_file(backing_id)?,
+            Content::Directory(_) | Content::Native(_) => return Ok(false),
+        };
+        Ok(expected == file.map_or(ExpectedFile::Special, ExpectedFile::File))
+    }
+
+    fn is_directory(&self, id: NodeId) -> Result<bool, UpdateError> {
+        match self.transaction.table.get(id)?.content {
+            Content::Native(_) => Err(UpdateError::NativeDirectory(id)),
+            content => Ok(content.is_directory()),
+        }
+    }
+
+    /// Returns the directory with `prefix`, or `None` if a file is in its way.
+    fn create_directories(&mut self, prefix: &[u8]) -> Result<Option<NodeId>, UpdateError> {
+        let mut id = ROOT;
+        for name in prefix.split_inclusive(|&byte| byte == b'/').map(to_path) {
+            id = match self.transaction.table.find_child(id, name) {
+                Some(child) if self.is_directory(child)? => child,
+                Some(_) => return Ok(None),
+                None => self.transaction.create_node(
+                    id,
+                    name,
+                    Content::Directory(self.directory_attributes),
+                )?,
+            };
+        }
+        Ok(Some(id))
+    }
+
+    /// Empties the directory `id`. Returns false, and changes nothing, if it is a file or has one below it.
+    fn remove_subdirectories(&mut self, id: NodeId) -> Result<bool, UpdateError> {
+        let mut entries = Vec::new();
+        let mut pending_ids = vec![id];
+        while let Some(id) = pending_ids.pop() {
+            if !self.is_directory(id)? {
+                return Ok(false);
+            }
+            for entry in self.transaction.table.get(id)?.iterate_entries() {
+                entries.push((id, entry.name.to_vec()));
+                pending_ids.push(entry.node);
+            }
+        }
+        for (parent, name) in entries.into_iter().rev() {
+            self.transaction.set_entry(parent, &name, None)?;
+        }
+        Ok(true)
+    }
+
+    fn remove_empty_ancestors(&mut self, path: &[u8]) -> Result<(), UpdateError> {
+        for ancestor in iterate_ancestors(path).rev() {
+            let (id, true) = self.transaction.table.resolve_path(ancestor) else {
+                break;
+            };
+            let node = self.transaction.table.get(id)?;
+            let is_empty =
+                matches!(node.content, Content::Directory(_)) && node.count_entries() == 0;
+            if !is_empty || self.request.kept_directory == Some(id) {
+                break;
+            }
+            self.transaction
+                .set_entry(node.parent, split_path(ancestor).1, None)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,407 @@
+//! What the threads of a server share, and the operations on the content and attributes of its nodes.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, symlink};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use rustix::fs::{FileType, OFlags, Timespec, Timestamps, UTIME_OMIT};
+use rustix::io::Errno;
+use weir_format::{FileState, Mode};
+
+use super::backing::{BackingFiles, to_attributes, to_timespec};
+use super::nodes::{Attributes, BackingId, Content, NodeId, NodeTable};
+use super::requester::Requester;
+use super::state::State;
+use super::store_client::StoreClient;
+
+/// The log is rewritten when it exceeds this, plus [`MAX_LOG_BYTES_PER_NODE`] for each node.
+const MIN_REWRITTEN_LOG_BYTES: u64 = 4 << 20;
+/// About four times what a node takes in a new log.
+const MAX_LOG_BYTES_PER_NODE: u64 = 384;
+
+pub(super) struct Volume {
+    /// It is never held during a read of the store, which may wait for a daemon that needs the mount to start.
+    pub state: Mutex<State>,
+    pub files: BackingFiles,
+    store: StoreClient,
+    /// Is held during each sync of the log.
+    sync_lock: Mutex<()>,
+}
+
+/// The result of a `stat`.
+#[derive(Clone, Copy)]
+pub(super) struct NodeStat {
+    pub id: NodeId,
+    pub file_type: FileType,
+    pub size: u64,
+    pub link_count: u32,
+    pub attributes: Attributes,
+}
+
+/// What a `setattr` changes.
+#[derive(Clone, Copy)]
+pub(super) struct AttributeChange {
+    pub permissions: Option<u16>,
+    pub user_id: Option<u32>,
+    pub group_id: Option<u32>,
+    pub size: Option<u64>,
+    pub modified: Option<i64>,
+}
+
+impl Volume {
+    pub(super) fn new(state: State, files: BackingFiles, store: StoreClient) -> Self {
+        Self {
+            state: Mutex::new(state),
+            files,
+            store,
+            sync_lock: Mutex::new(()),
+        }
+    }
+
+    /// Locks the state once the size of every node that `list_nodes` returns is known.
+    pub(super) fn lock_with_sizes<Nodes: IntoIterator<Item = NodeId>>(
+        &self,
+        requester: Requester,
+        list_nodes: impl Fn(&NodeTable) -> Nodes,
+    ) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.state.lock();
+        loop {
+            let (mut ids, mut contents) = (Vec::new(), Vec::new());
+            for id in list_nodes(&state.table) {
+                let node = state.table.get(id)?;
+                if let (Content::Stored(file, _), None) = (node.content, node.size) {
+                    ids.push(id);
+                    contents.push(file.content);
+                }
+            }
+            if ids.is_empty() {
+                return Ok(state);
+            }
+            let sizes =
+                MutexGuard::unlocked(&mut state, || self.store.read_sizes(requester, &contents))?;
+            for ((id, content), size) in ids.into_iter().zip(contents).zip(sizes) {
+                if let Ok(node) = state.table.get_mut(id)
+                    && matches!(node.content, Content::Stored(file, _) if file.content == content)
+                {
+                    node.size = Some(size);
+                }
+            }
+        }
+    }
+
+    /// The size of a stored file must be known.
+    pub(super) fn stat_node(&self, table: &NodeTable, id: NodeId) -> io::Result<NodeStat> {
+        let node = table.get(id)?;
+        let (file_type, size, attributes) = match node.content {
+            Content::Directory(attributes) => (FileType::Directory, 0, attributes),
+            Content::Stored(file, attributes) => {
+                let file_type = match file.mode {
+                    Mode::Symlink => FileType::Symlink,
+                    Mode::File | Mode::Executable => FileType::RegularFile,
+                };
+                (file_type, node.size.ok_or(Errno::IO)?, attributes)
+            }
+            Content::Edited(backing_id) | Content::Native(backing_id) => {
+                let stat = self.files.stat_file(backing_id)?;
+                (
+                    FileType::from_raw_mode(stat.st_mode),
+                    stat.st_size as u64,
+                    to_attributes(&stat),
+                )
+            }
+        };
+        Ok(NodeStat {
+            id,
+            file_type,
+            size,
+            link_count: node.link_count,
+            attributes,
+        })
+    }
+
+    /// As [`Self::stat_node`], for an answer that gives the kernel a reference.
+    pub(super) fn reference_node(&self, table: &mut NodeTable, id: NodeId) -> io::Result<NodeStat> {
+        let stat = self.stat_node(table, id)?;
+        table.get_mut(id)?.lookup_count += 1;
+        Ok(stat)
+    }
+
+    pub(super) fn read_attributes(&self, requester: Requester, id: NodeId) -> io::Result<NodeStat> {
+        self.stat_node(&self.lock_with_sizes(requester, |_| [id])?.table, id)
+    }
+
+    /// Returns `length` bytes of a file or of a symlink's target, or as many as follow `offset`.
+    pub(super) fn read_bytes(
+        &self,
+        requester: Requester,
+        id: NodeId,
+        offset: u64,
+        length: usize,
+    ) -> io::Result<Bytes> {
+        let state = self.lock_with_sizes(requester, |_| [id])?;
+        let stat = self.stat_node(&state.table, id)?;
+        let length = stat.size.saturating_sub(offset).min(length as u64) as usize;
+        match state.table.get(id)?.content {
+            Content::Stored(file, _) => {
+                drop(state);
+                let mut bytes = Vec::new();
+                while bytes.len() < length {
+                    let position = offset + bytes.len() as u64;
+                    let mut part = self.read_stored_part(requester, &stat, file, position)?;
+                    part.truncate(length - bytes.len());
+                    if part.len() == length {
+                        return Ok(part);
+                    }
+                    bytes.extend_from_slice(&part);
+                }
+                Ok(bytes.into())
+            }
+            Content::Edited(backing_id) if stat.file_type == FileType::Symlink => {
+                let target = std::fs::read_link(self.files.get_path(backing_id))?;
+                Ok(target.into_os_string().into_encoded_bytes().into())
+            }
+            Content::Edited(backing_id) => {
+                let mut bytes = vec![0; length];
+                self.files
+                    .open_file(backing_id, OFlags::RDONLY)?
+                    .read_exact_at(&mut bytes, offset)?;
+                Ok(bytes.into())
+            }
+            Content::Directory(_) | Content::Native(_) => Err(Errno::ISDIR.into()),
+        }
+    }
+
+    fn read_stored_part(
+        &self,
+        requester: Requester,
+        stat: &NodeStat,
+        file: FileState,
+        offset: u64,
+    ) -> io::Result<Bytes> {
+        let result = self
+            .store
+            .read_from(requester, file.content, stat.size, offset);
+        // The size may have come from a damaged record.
+        if result.is_err()
+            && let Ok(node) = self.state.lock().table.get_mut(stat.id)
+        {
+            node.size = None;
+        }
+        result
+    }
+
+    /// Calls `edit` with the file `id` open for writing.
+    pub(super) fn edit_file<T>(
+        &self,
+        requester: Requester,
+        id: NodeId,
+        edit: impl FnOnce(&File) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (_state, backing_id) = self.lock_edited(requester, id, u64::MAX)?;
+        edit(&self.files.open_file(backing_id, OFlags::WRONLY)?)
+    }
+
+    /// Locks the state for a change of the backing file of `id`. A stored file gets one, with its first `kept_length` bytes.
+    pub(super) fn lock_edited(
+        &self,
+        requester: Requester,
+        id: NodeId,
+        kept_length: u64,
+    ) -> io::Result<(MutexGuard<'_, State>, BackingId)> {
+        loop {
+            let mut state = self.lock_with_sizes(requester, |_| [id])?;
+            let node = state.table.get_mut(id)?;
+            match node.content {
+                Content::Edited(backing_id) => {
+                    node.version = node.version.wrapping_add(1);
+                    return Ok((state, backing_id));
+                }
+                Content::Stored(file, _) => {
+                    let stat = self.stat_node(&state.table, id)?;
+                    drop(state);
+                    self.files.create_file(|backing_id| {
+                        self.copy_stored_file(requester, &stat, file, kept_length, backing_id)?;
+                        self.attach_copy(id, file, backing_id)
+                    })?;
+                }
+                Content::Directory(_) | Content::Native(_) => return Err(Errno::ISDIR.into()),
+            }
+        }
+    }
+
+    fn copy_stored_file(
+        &self,
+        requester: Requester,
+        stat: &NodeStat,
+        file: FileState,
+        kept_length: u64,
+        backing_id: BackingId,
+    ) -> io::Result<()> {
+        if file.mode == Mode::Symlink {
+            let target = self.read_stored_part(requester, stat, file, 0)?;
+            symlink(
+                std::ffi::OsStr::from_bytes(&target),
+                self.files.get_path(backing_id),
+            )?;
+            return self.files.sync_names();
+        }
+        let copy = self
+            .files
+            .open_file(backing_id, OFlags::WRONLY | OFlags::CREATE)?;
+        let mut length = 0;
+        while length < stat.size.min(kept_length) {
+            let part = self.read_stored_part(requester, stat, file, length)?;
+            copy.write_all_at(&part, length)?;
+            length += part.len() as u64;
+        }
+        // These bytes were durable in the store, and a plain file would keep them through a power loss.
+        if length > 0 {
+            copy.sync_data()?;
+            self.files.sync_names()?;
+        }
+        Ok(())
+    }
+
+    fn attach_copy(&self, id: NodeId, copied: FileState, backing_id: BackingId) -> io::Result<()> {
+        let mut state = self.state.lock();
+        match state.table.get(id)?.content {
+            Content::Stored(file, attributes) if file.content == copied.content => {
+                self.files.set_attributes(backing_id, attributes)?;
+                state.record_change(id, None);
+                state.run_transaction(|transaction| {
+                    transaction.set_content(id, Content::Edited(backing_id))
+                })
+            }
+            // Another request has been quicker.
+            _ => {
+                self.files.delete_file(backing_id);
+                Ok(())
+            }
+        }
+    }
+
+    pub(super) fn change_attributes(
+        &self,
+        requester: Requester,
+        id: NodeId,
+        change: AttributeChange,
+    ) -> io::Result<()> {
+        let mut state = if let Some(size) = change.size {
+            let (state, backing_id) = self.lock_edited(requester, id, size)?;
+            self.files
+                .open_file(backing_id, OFlags::WRONLY)?
+                .set_len(size)?;
+            state
+        } else {
+            self.state.lock()
+        };
+        let apply_change = |old: Attributes, time| Attributes {
+            permissions: change.permissions.unwrap_or(old.permissions),
+            user_id: change.user_id.unwrap_or(old.user_id),
+            group_id: change.group_id.unwrap_or(old.group_id),
+            modified: change.modified.unwrap_or(old.modified),
+            changed: time,
+        };
+        match state.table.get(id)?.content {
+            Content::Directory(old) => state.run_transaction(|transaction| {
+                transaction.set_content(id, Content::Directory(apply_change(old, transaction.time)))
+            }),
+            Content::Stored(mut file, old) => {
+                state.record_change(id, None);
+                state.run_transaction(|transaction| {
+                    let attributes = apply_change(old, transaction.time);
+                    if file.mode != Mode::Symlink {
+                        file.mode = to_file_mode(attributes.permissions);
+                    }
+                    transaction.set_content(id, Content::Stored(file, attributes))
+                })
+            }
+            Content::Edited(backing_id) | Content::Native(backing_id) => {
+                if change.user_id.or(change.group_id).is_some() {
+                    self.files
+                        .set_owner(backing_id, change.user_id, change.group_id)?;
+                }
+                if let Some(permissions) = change.permissions {
+                    self.files.set_permissions(backing_id, permissions)?;
+                }
+                if let Some(modified) = change.modified {
+                    let times = Timestamps {
+                        last_access: Timespec {
+                            tv_sec: 0,
+                            tv_nsec: UTIME_OMIT,
+                        },
+                        last_modification: to_timespec(modified),
+                    };
+                    self.files.set_times(backing_id, &times)?;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Makes the content of `id` durable, and every directory entry of the mount.
+    pub(super) fn sync_node(&self, id: NodeId) -> io::Result<()> {
+        let state = self.state.lock();
+        let mut file = None;
+        if let Content::Edited(backing_id) = state.table.get(id)?.content {
+            file = Some(self.files.open_file(backing_id, OFlags::RDONLY)?);
+        }
+        drop(state);
+        if let Some(file) = file {
+            file.sync_all()?;
+        }
+        self.files.sync_names()?;
+        self.sync_log()
+    }
+
+    pub(super) fn sync_log(&self) -> io::Result<()> {
+        let _guard = self.sync_lock.lock();
+        let mut state = self.state.lock();
+        if state.log.needs_rewrite() {
+            let operations = state.table.list_operations();
+            return state.log.rewrite(&operations);
+        }
+        let Some(sync) = state.log.begin_sync() else {
+            return Ok(());
+        };
+        let result = MutexGuard::unlocked(&mut state, || sync.run());
+        state.log.finish_sync(sync, result.is_ok());
+        result
+    }
+
+    /// Deletes the unused backing files, and rewrites the log if it has grown too long.
+    pub(super) fn free_disk_space(&self) -> io::Result<()> {
+        let unused_ids = self.state.lock().unused_backing_ids.clone();
+        if !unused_ids.is_empty() {
+            self.files.sync_names()?;
+            self.sync_log()?;
+            self.state
+                .lock()
+                .unused_backing_ids
+                .drain(..unused_ids.len());
+            for id in unused_ids {
+                self.files.delete_file(id);
+            }
+        }
+        let _guard = self.sync_lock.lock();
+        let mut state = self.state.lock();
+        let node_count = state.table.count_nodes() as u64;
+        if state.log.length() > MIN_REWRITTEN_LOG_BYTES + node_count * MAX_LOG_BYTES_PER_NODE {
+            let operations = state.table.list_operations();
+            state.log.rewrite(&operations)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the manifest mode of a regular file.
+pub(super) fn to_file_mode(permissions: u16) -> Mode {
+    if permissions & 0o100 == 0 {
+        Mode::File
+    } else {
+        Mode::Executable
+    }
+}

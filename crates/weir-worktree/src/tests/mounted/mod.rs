@@ -1,0 +1,101 @@
+//! Runs the tests that hold for both kinds of tree on mounted ones, and has those that only a mount needs.
+
+mod differential;
+mod native_directories;
+mod recovery;
+mod updates;
+
+use std::cell::Cell;
+use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
+
+use weir_history::History;
+
+use crate::Result;
+use crate::mount::{
+    ContentService, MountServer, check_mounting_is_permitted, create_mounted_tree, unmount_tree,
+};
+
+thread_local! {
+    static MOUNTS_TREES: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `test` with fixtures whose trees are mounted.
+fn run_mounted(test: impl FnOnce()) {
+    if let Err(error) = check_mounting_is_permitted() {
+        return eprintln!("skipped: {error}");
+    }
+    MOUNTS_TREES.set(true);
+    test();
+    MOUNTS_TREES.set(false);
+}
+
+/// The server of a fixture's tree, on threads of this process.
+pub(crate) struct TestMount {
+    root: PathBuf,
+    server_thread: Option<JoinHandle<Result<()>>>,
+    _content_service: ContentService,
+}
+
+impl TestMount {
+    /// Returns `None` outside [`run_mounted`].
+    pub(crate) fn start(root: &Path, history: &History) -> Option<Self> {
+        if !MOUNTS_TREES.get() {
+            return None;
+        }
+        create_mounted_tree(root).unwrap();
+        let content_service = ContentService::start(&root.join(".weir"), history.clone()).unwrap();
+        let server = MountServer::mount(root, |_| {}).unwrap().unwrap();
+        Some(Self {
+            root: root.to_owned(),
+            server_thread: Some(std::thread::spawn(|| server.run())),
+            _content_service: content_service,
+        })
+    }
+}
+
+impl Drop for TestMount {
+    fn drop(&mut self) {
+        unmount_tree(&self.root).unwrap();
+        self.server_thread.take().unwrap().join().unwrap().unwrap();
+    }
+}
+
+macro_rules! repeat_on_mounts {
+    ($($module:ident::$test:ident,)*) => {$(
+        #[test]
+        fn $test() {
+            run_mounted(super::$module::$test);
+        }
+    )*};
+}
+
+repeat_on_mounts! {
+    behavior::a_missing_blob_is_named_and_changes_nothing,
+    behavior::a_symlink_is_replaced_and_never_followed,
+    behavior::unsafe_path_arguments_are_refused_by_name,
+    behavior::a_path_longer_than_path_max_allows_is_checked_out,
+    behavior::force_never_deletes_a_nested_repository,
+    behavior::a_restart_without_a_power_loss_keeps_deletions_and_truncations,
+    behavior::leftover_markers_are_refused_unless_a_parent_documents_them,
+    conflicts::each_conflict_needs_an_edit_a_chosen_version_or_a_resolve,
+    conflicts::a_restore_returns_to_the_result_of_the_merge,
+    conflicts::markers_that_each_side_documents_need_no_resolve,
+    conflicts::the_landing_branch_lasts_until_the_tree_leaves_the_merge_commit,
+    detection::an_edit_that_keeps_size_and_mtime_is_found,
+    detection::a_tracked_file_in_an_ignored_directory_is_watched,
+    detection::ignore_rules_follow_git_and_weirignore_takes_precedence,
+    detection::a_special_file_is_never_opened_or_committed,
+    detection::a_damaged_index_changes_no_answer,
+    ignore_rules::the_excludes_of_git_apply_with_the_lowest_precedence_and_their_changes_are_seen,
+    ignore_rules::files_stay_untracked_when_a_checkout_removes_their_rule,
+    ignore_rules::tracked_files_that_a_rule_matches_follow_their_directory,
+    ignore_rules::a_file_that_was_moved_to_an_ignored_path_and_edited_needs_confirmation,
+    ignore_rules::restored_files_are_committed_even_if_a_rule_matches_them,
+    ignore_rules::an_ignored_file_is_allowed_by_its_path_or_its_ignored_directory,
+    ignore_rules::a_path_that_differs_for_the_caller_is_neither_read_nor_written,
+    ignore_rules::a_new_credential_is_refused_before_any_blob_is_stored,
+    model::random_commands_match_the_model,
+    other_processes::the_current_directory_of_the_caller_stays_when_it_becomes_empty,
+    other_processes::new_files_follow_the_umask_of_the_caller,
+}

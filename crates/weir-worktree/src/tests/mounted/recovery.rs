@@ -1,0 +1,170 @@
+//! Kills, failed writes and power losses in a mounted tree.
+
+use std::fs::{self, File};
+use std::io::Write;
+
+use weir_format::Record;
+use weir_history::{HistoryError, PickDirection, RecordSink};
+
+use super::run_mounted;
+use crate::commands::{commit, pick_changes};
+use crate::tests::faults::Fault;
+use crate::tests::fixture::{DESCRIPTION, Fixture, make_files};
+use crate::tests::operation::get_seed_count;
+use crate::tests::simulation::Simulation;
+use crate::{CommitRequest, Context, Error, WarningKind};
+
+const LOG_PATH: &str = ".weir/mount/nodes";
+
+/// Starts a new boot, with only that part of the mount's log which has been fsynced.
+fn cut_power(fixture: &mut Fixture) {
+    let mut log = fs::read(fixture.get_path(LOG_PATH)).unwrap();
+    log.truncate(u64::from_le_bytes(log[16..24].try_into().unwrap()) as usize);
+    fixture.mount = None;
+    fs::write(fixture.get_path(LOG_PATH), log).unwrap();
+    fixture.reboot();
+}
+
+#[test]
+fn a_command_that_is_killed_or_fails_at_any_step_is_finished_or_has_no_effect() {
+    run_mounted(|| {
+        let mut outcome_counts = [0; 2];
+        for seed in 0..get_seed_count(40) {
+            let (mut reference, command) = Simulation::prepare(seed);
+            let before = reference.observe();
+            if command.run(&mut reference.fixture).is_err() {
+                continue;
+            }
+            let after = reference.observe();
+            for step in 0.. {
+                let (mut simulation, _) = Simulation::prepare(seed);
+                let fault = if seed % 2 == 0 {
+                    Fault::Kill
+                } else {
+                    Fault::DiskFull
+                };
+                let was_reached =
+                    simulation.inject(step, fault, |fixture| drop(command.run(fixture)));
+                simulation.inject(seed as usize % 3, Fault::Kill, |fixture| {
+                    drop(fixture.get_state())
+                });
+                let actual = simulation.observe();
+                assert!(
+                    actual == after || was_reached && actual == before,
+                    "seed {seed}, step {step} of {command:?}"
+                );
+                outcome_counts[usize::from(actual == after)] += 1;
+                if !was_reached {
+                    break;
+                }
+            }
+        }
+        assert!(
+            outcome_counts.iter().all(|&count| count >= 20),
+            "{outcome_counts:?}"
+        );
+    });
+}
+
+#[test]
+fn a_power_loss_keeps_updates_commits_and_fsynced_edits() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(
+            false,
+            &[("appended", "old"), ("committed", "old"), ("moved", "old")],
+        );
+        cut_power(&mut fixture);
+        fixture.write("committed", "new");
+        fixture.commit(&[]).unwrap();
+        cut_power(&mut fixture);
+        let mut file = File::options()
+            .append(true)
+            .open(fixture.get_path("appended"))
+            .unwrap();
+        file.write_all(b" new").unwrap();
+        file.sync_data().unwrap();
+        cut_power(&mut fixture);
+        fs::rename(fixture.get_path("moved"), fixture.get_path("target")).unwrap();
+        File::open(&fixture.root).unwrap().sync_all().unwrap();
+        cut_power(&mut fixture);
+        assert_eq!(
+            fixture.read_disk(),
+            make_files(&[
+                ("appended", "old new"),
+                ("committed", "new"),
+                ("target", "old")
+            ])
+        );
+        assert_eq!(
+            fixture.get_status_lines(),
+            ["modified appended", "deleted moved", "added target"]
+        );
+    });
+}
+
+#[test]
+fn a_commit_whose_edits_a_power_loss_dropped_is_not_reverted_by_the_next() {
+    /// Stores each record, and then fails.
+    struct UnconfirmedSink<'a>(&'a dyn RecordSink);
+    impl RecordSink for UnconfirmedSink<'_> {
+        fn write_record(&self, record: Record) -> Result<(), HistoryError> {
+            self.0.write_record(record)
+        }
+        fn flush(&self) -> Result<(), HistoryError> {
+            Err(HistoryError::Io(std::io::ErrorKind::TimedOut.into()))
+        }
+    }
+    run_mounted(|| {
+        let fixture = &mut Fixture::new(false);
+        fixture.write("a", "new");
+        let result = fixture.run(|tree, context| {
+            let sink = &UnconfirmedSink(context.sink);
+            commit(
+                tree,
+                Context { sink, ..context },
+                CommitRequest::new(DESCRIPTION),
+            )
+        });
+        assert!(matches!(result, Err(Error::History(_))));
+        cut_power(fixture);
+        assert_eq!(fixture.get_status_lines(), ["deleted a"]);
+        assert_eq!(fixture.list_warnings(WarningKind::PossiblyDamaged), ["a"]);
+        assert!(matches!(
+            fixture.commit(&[]),
+            Err(Error::PossiblyDamaged(_))
+        ));
+    });
+}
+
+#[test]
+fn a_revert_whose_manifest_cannot_be_stored_is_undone() {
+    struct FullSink;
+    impl RecordSink for FullSink {
+        fn write_record(&self, _: Record) -> Result<(), HistoryError> {
+            Err(HistoryError::Io(std::io::ErrorKind::StorageFull.into()))
+        }
+        fn flush(&self) -> Result<(), HistoryError> {
+            Ok(())
+        }
+    }
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("a/b", "old"), ("c", "old")]);
+        let files = make_files(&[("a", "new"), ("c", "new")]);
+        let parent = fixture.get_state().id;
+        let id = fixture.store_files(parent, &files);
+        fixture.checkout(id).unwrap();
+        let result = fixture.run(|tree, context| {
+            let context = Context {
+                sink: &FullSink,
+                ..context
+            };
+            pick_changes(tree, context, id, PickDirection::Reverse, Some(DESCRIPTION))
+        });
+        assert!(matches!(result, Err(Error::History(_))), "{result:?}");
+        assert_eq!(
+            (fixture.read_disk(), fixture.get_state().id),
+            (files, Some(id))
+        );
+        assert_eq!(fixture.get_status_lines(), [""; 0]);
+    });
+}

@@ -1,0 +1,230 @@
+//! What other processes see of a mount's updates and commits.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use memmap2::Mmap;
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustix::fs::OFlags;
+use weir_format::{Id, Kind, Mode, Reference};
+
+use super::run_mounted;
+use crate::Error;
+use crate::tests::faults::{FAULTS, Fault};
+use crate::tests::fixture::{Files, Fixture, assert_same_files, make_files};
+use crate::tests::operation::get_seed_count;
+use crate::tests::silent_writes::map_file;
+
+#[test]
+fn no_reader_sees_an_old_file_or_listing_after_a_checkout_has_returned() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("d/version", "0"), ("d/0", "")]);
+        // It stands for the current directory of a shell.
+        let directory = File::open(fixture.get_path("d")).unwrap();
+        let path = fixture.get_path("d");
+        let read_versions = || {
+            let file = File::from(
+                rustix::fs::openat(&directory, "version", OFlags::RDONLY, 0.into()).unwrap(),
+            );
+            let read: usize = std::io::read_to_string(file).unwrap().parse().unwrap();
+            // This caches the absence of the next file.
+            let _ = path.join((read + 1).to_string()).exists();
+            let names = fs::read_dir(&path)
+                .unwrap()
+                .map(|entry| entry.unwrap().file_name());
+            let listed = names.filter_map(|name| name.to_str()?.parse().ok());
+            Vec::from_iter([read].into_iter().chain(listed))
+        };
+        let (finished_version, is_finished) = (AtomicUsize::new(0), AtomicBool::new(false));
+        let mut stale_versions = Vec::new();
+        std::thread::scope(|scope| {
+            for _ in 0..3 {
+                scope.spawn(|| {
+                    while !is_finished.load(Ordering::SeqCst) {
+                        let min_version = finished_version.load(Ordering::SeqCst);
+                        assert!(
+                            read_versions()
+                                .iter()
+                                .all(|&version| version >= min_version)
+                        );
+                    }
+                });
+            }
+            for version in 1..get_seed_count(1000) as usize {
+                let text = version.to_string();
+                let id = fixture.store_files(
+                    None,
+                    &make_files(&[("d/version", &text), (&format!("d/{text}"), "")]),
+                );
+                let result = fixture.checkout(id);
+                finished_version.store(version, Ordering::SeqCst);
+                if result.is_err()
+                    || version % 3 == 0
+                        && !(path.join(text).exists() && read_versions() == [version; 2])
+                {
+                    stale_versions.push(version);
+                }
+            }
+            is_finished.store(true, Ordering::SeqCst);
+        });
+        assert_eq!(stale_versions, [0; 0]);
+    });
+}
+
+#[test]
+fn a_file_that_is_open_or_mapped_keeps_its_content() {
+    run_mounted(|| {
+        let paths = ["mapped", "open"];
+        let mut fixture = Fixture::with_files(false, &paths.map(|path| (path, "old")));
+        let open_file = File::open(fixture.get_path("open")).unwrap();
+        // SAFETY: nothing truncates the file.
+        let mapping =
+            unsafe { Mmap::map(&File::open(fixture.get_path("mapped")).unwrap()) }.unwrap();
+        let files = make_files(&paths.map(|path| (path, "newer")));
+        let id = fixture.store_files(None, &files);
+        fixture.checkout(id).unwrap();
+        assert_eq!(fixture.read_disk(), files);
+        assert_eq!(std::io::read_to_string(open_file).unwrap(), "old");
+        assert_eq!(&*mapping, b"old");
+    });
+}
+
+#[test]
+fn only_a_changed_file_gets_a_new_inode_and_mtime() {
+    run_mounted(|| {
+        let paths = ["changed", "committed", "unchanged"];
+        let mut fixture = Fixture::with_files(false, &paths.map(|path| (path, "old")));
+        let identify_files = |fixture: &Fixture| {
+            paths.map(|path| {
+                fixture
+                    .read_stat(path.as_bytes())
+                    .map(|stat| (stat.modified, stat.inode))
+            })
+        };
+        fixture.write("committed", "new");
+        let before = identify_files(&fixture);
+        fixture.commit(&[]).unwrap();
+        let id = fixture.store_files(
+            None,
+            &make_files(&[
+                ("changed", "new"),
+                ("committed", "new"),
+                ("unchanged", "old"),
+            ]),
+        );
+        fixture.checkout(id).unwrap();
+        fixture.mount = None;
+        fixture.reopen();
+        let after = identify_files(&fixture);
+        assert!(after[0].unwrap().0 > before[1].unwrap().0);
+        assert_eq!(after[1..], before[1..]);
+    });
+}
+
+#[test]
+fn each_store_through_a_mapping_is_found_by_the_next_command() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("a", "old")]);
+        let mut mapping = map_file(&fixture, "a");
+        for number in 100..400 {
+            assert_eq!(fixture.get_status_lines(), [""; 0]);
+            mapping.copy_from_slice(number.to_string().as_bytes());
+            let id = fixture
+                .commit(&[])
+                .unwrap_or_else(|error| panic!("store {number}: {error}"));
+            assert_eq!(
+                fixture.read_manifest_files(Some(id)),
+                make_files(&[("a", &number.to_string())])
+            );
+        }
+    });
+}
+
+#[test]
+fn an_edit_after_the_plan_is_kept_and_cancels_the_checkout() {
+    run_mounted(|| {
+        for path in ["modified", "deleted", "added", "directory"] {
+            let mut fixture =
+                Fixture::with_files(false, &[("deleted", "old"), ("modified", "old")]);
+            let (state, mut files) = (fixture.get_state(), fixture.read_disk());
+            let id = fixture.store_files(
+                None,
+                &make_files(&[("added", ""), ("directory/file", ""), ("modified", "new")]),
+            );
+            let edited_path = fixture.get_path(path);
+            let edit = Fault::Run(Box::new(|| fs::write(edited_path, "edit").unwrap()));
+            FAULTS.with_borrow_mut(|faults| faults.scheduled = Some((0, edit)));
+            assert!(matches!(
+                fixture.checkout(id),
+                Err(Error::ConcurrentModification(_))
+            ));
+            files.extend(make_files(&[(path, "edit")]));
+            assert_eq!((fixture.get_state(), fixture.read_disk()), (state, files));
+            assert_eq!(fixture.get_status_lines().len(), 1);
+        }
+    });
+}
+
+#[test]
+fn a_file_of_several_chunks_is_read_at_any_offset_and_edited() {
+    run_mounted(|| {
+        let mut fixture = Fixture::new(false);
+        let mut content = vec![0; 9 << 20];
+        ChaCha8Rng::seed_from_u64(0).fill_bytes(&mut content);
+        let create_files =
+            |content: &[u8]| Files::from([(b"\xff\n".to_vec(), (Mode::File, content.to_vec()))]);
+        let id = fixture.store_files(None, &create_files(&content));
+        fixture.checkout(id).unwrap();
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .open(fixture.get_path(b"\xff\n"))
+            .unwrap();
+        assert_eq!(file.metadata().unwrap().size(), content.len() as u64);
+        for (index, expected) in content.chunks(300_001).enumerate().rev() {
+            let mut actual = vec![0; expected.len()];
+            file.read_exact_at(&mut actual, index as u64 * 300_001)
+                .unwrap();
+            assert!(actual == expected, "part {index}");
+        }
+        content[5 << 20] ^= 1;
+        file.write_all_at(&content[5 << 20..][..1], 5 << 20)
+            .unwrap();
+        fixture.commit(&[]).unwrap();
+        fixture.mount = None;
+        fixture.reopen();
+        assert_same_files(&fixture.read_disk(), &create_files(&content), "the commit");
+        assert_eq!(
+            fs::read_dir(fixture.get_path(".weir/mount/files"))
+                .unwrap()
+                .count(),
+            0
+        );
+    });
+}
+
+#[test]
+fn a_missing_blob_fails_only_the_reads_of_its_file() {
+    run_mounted(|| {
+        let fixture = Fixture::with_files(false, &[("d/intact", "intact"), ("d/missing", "lost")]);
+        fixture
+            .repository
+            .remove_artifact(Reference::blob(Id::compute(Kind::Blob, b"lost")));
+        assert_eq!(
+            fs::read_dir(fixture.get_path("d"))
+                .unwrap()
+                .map(Result::unwrap)
+                .count(),
+            2
+        );
+        assert_eq!(fs::read(fixture.get_path("d/intact")).unwrap(), b"intact");
+        assert_eq!(
+            fs::read(fixture.get_path("d/missing"))
+                .unwrap_err()
+                .raw_os_error(),
+            Some(libc::EIO)
+        );
+    });
+}
