@@ -15,6 +15,7 @@ use crate::{ConnectionId, Message};
 /// Work that blocks on the disk.
 pub struct Job {
     kind: JobKind,
+    pub(crate) requester: Option<ConnectionId>,
     work: Box<dyn FnOnce() -> Output + Send>,
 }
 
@@ -92,6 +93,7 @@ impl Job {
     pub(crate) fn new(kind: JobKind, work: impl FnOnce() -> Output + Send + 'static) -> Self {
         Self {
             kind,
+            requester: None,
             work: Box::new(work),
         }
     }
@@ -99,6 +101,11 @@ impl Job {
     /// The kind of the job.
     pub fn kind(&self) -> JobKind {
         self.kind
+    }
+
+    /// The connection that alone waits for the job, and whose share of the hub it counts towards.
+    pub fn requester(&self) -> Option<ConnectionId> {
+        self.requester
     }
 
     /// Whether this is a flush, whose latency matters most.

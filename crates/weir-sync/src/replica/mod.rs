@@ -321,11 +321,21 @@ impl Replica {
 
     /// Runs `work` on the store, off this thread.
     pub(crate) fn spawn_job(&mut self, work: impl FnOnce(&Store) -> Output + Send + 'static) {
+        self.spawn_requested_job(None, work);
+    }
+
+    /// As [`Self::spawn_job`]. The driver may delay the job while `requester` is over its share of the hub.
+    pub(crate) fn spawn_requested_job(
+        &mut self,
+        requester: Option<ConnectionId>,
+        work: impl FnOnce(&Store) -> Output + Send + 'static,
+    ) {
         let store = self.store.clone();
-        self.actions
-            .push(Action::RunJob(Job::new(JobKind::Background, move || {
-                store.with_priority(weir_store::Priority::Interactive, || work(&store))
-            })));
+        let mut job = Job::new(JobKind::Background, move || {
+            store.with_priority(weir_store::Priority::Interactive, || work(&store))
+        });
+        job.requester = requester;
+        self.actions.push(Action::RunJob(job));
     }
 
     pub(crate) fn allocate_number(&mut self) -> u64 {

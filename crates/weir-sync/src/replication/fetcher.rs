@@ -142,7 +142,7 @@ pub(super) fn serve_fetch(
             last_ordinal: find_last_ordinal(store, &references)?,
         })
     };
-    replica.spawn_job(move |store| {
+    replica.spawn_requested_job(Some(id), move |store| {
         read(store).unwrap_or_else(|error| Output::ReplyRead {
             connection: id,
             message: Message::Refused(error.into()),

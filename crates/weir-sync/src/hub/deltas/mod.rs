@@ -102,7 +102,9 @@ impl DeltaServer {
         }
         let caches = self.caches.clone();
         let budget_bytes = replica.tuning.bulk_threshold_bytes;
-        replica.spawn_job(move |store| {
+        // Other followers join this job, and must not wait because its first requester is over its share.
+        let is_shared = key.is_some() && !fetch.known.is_empty();
+        replica.spawn_requested_job((!is_shared).then_some(requester.connection), move |store| {
             let result = encode_reply(store, &caches, &fetch, budget_bytes);
             if let (Some(key), Ok(reply)) = (&key, &result)
                 && reply.last_ordinal > 0

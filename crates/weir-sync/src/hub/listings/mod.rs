@@ -37,7 +37,8 @@ struct HeldReply {
 }
 
 fn spawn_query(replica: &mut Replica, query: ListingQuery, requesters: Vec<Requester>) {
-    replica.spawn_job(move |store| {
+    let only_requester = (requesters.len() == 1).then(|| requesters[0].connection);
+    replica.spawn_requested_job(only_requester, move |store| {
         let result = run_query(store, query);
         HubOutput::Listed { requesters, result }.into()
     });
