@@ -320,7 +320,7 @@ impl HubLinks {
             self.timeout_backoff_exponent,
             Duration::MAX,
         );
-        replica.get_age(connection.last_receive_time) >= timeout
+        connection.get_silence(replica.now) >= timeout
             && (usage.outbox.is_overdue(replica.now, timeout)
                 || (usage.feed_connection == id && usage.is_feed_awaited))
     }

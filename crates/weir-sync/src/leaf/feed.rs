@@ -54,8 +54,17 @@ impl FeedSubscription {
         }
     }
 
-    pub(super) fn record_activity(&mut self, now: Time) {
-        self.last_active_time = Some(now);
+    /// Records whether a push is in flight, or something waits for the feed.
+    pub(super) fn set_active(&mut self, replica: &mut Replica, is_active: bool) {
+        if is_active {
+            self.last_active_time = Some(replica.now);
+        }
+        if replica.is_scoped()
+            && let Some(id) = self.get_small_connection()
+            && let Some(connection) = replica.connections.get_mut(&id)
+        {
+            connection.set_awaited(replica.now, is_active);
+        }
     }
 
     /// Lets the feed hold batches while nothing waits for them. Most leaves are idle most of the time, and their

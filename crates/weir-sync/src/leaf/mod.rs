@@ -411,9 +411,8 @@ impl Leaf {
             .unwrap_or_else(|| self.hubs.get_connections());
         self.feed.set_connections(&mut self.replica, connections);
         let is_feed_awaited = self.is_feed_awaited();
-        if is_feed_awaited || self.outbox.count_unacknowledged() > 0 {
-            self.feed.record_activity(self.replica.now);
-        }
+        let is_active = is_feed_awaited || self.outbox.count_unacknowledged() > 0;
+        self.feed.set_active(&mut self.replica, is_active);
         self.feed.update_pace(&mut self.replica, is_feed_awaited);
     }
 

@@ -9,7 +9,7 @@ use weir_format::{Id, Lane, VersionVector};
 use super::{FetchRequest, TICK_INTERVAL};
 use crate::{Access, Capabilities, Time, Tuning};
 
-/// The heartbeat interval of a hub or relay on a connection whose silence causes no failover.
+/// The heartbeat interval of a hub or relay on a connection that carries no feed.
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The heartbeat interval of a leaf.
 const LEAF_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
@@ -45,18 +45,30 @@ impl Role {
     }
 }
 
+/// What the silence of the other side means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Liveness {
+    /// All of it counts.
+    Heartbeats,
+    /// This is a scoped leaf that waits for nothing. Its hub sends a heartbeat only every [`IDLE_HEARTBEAT_INTERVAL`].
+    IdleHeartbeats,
+    /// This is a scoped leaf that has been waiting for its hub since `start_time`, and pings it meanwhile.
+    Pings { start_time: Time },
+}
+
 #[derive(Debug)]
 pub(crate) struct Connection {
     pub role: Role,
     /// The other side's name. A client's is `TOKEN/LABEL`.
     pub name: Arc<str>,
     pub lane: Lane,
-    /// Whether the client follows the feed or the timeline, and so needs frequent heartbeats.
+    /// Whether the client follows the feed or the timeline.
     pub is_following: bool,
     /// Whether the other side is a scoped leaf.
     pub is_scoped: bool,
     pub capabilities: Capabilities,
     pub last_receive_time: Time,
+    liveness: Liveness,
     /// When records last arrived, or received batches were last consumed.
     pub last_data_time: Time,
     /// The durable vector that the peer has been told.
@@ -85,6 +97,7 @@ impl Connection {
             is_scoped: false,
             capabilities: Capabilities::NONE,
             last_receive_time: now,
+            liveness: Liveness::Heartbeats,
             last_data_time: now,
             announced: VersionVector::default(),
             last_send_time: now,
@@ -131,6 +144,32 @@ impl Connection {
         }
     }
 
+    /// Records whether a scoped leaf is waiting for the hub on this connection.
+    pub(crate) fn set_awaited(&mut self, now: Time, is_awaited: bool) {
+        self.liveness = match self.liveness {
+            _ if !is_awaited => Liveness::IdleHeartbeats,
+            pings @ Liveness::Pings { .. } => pings,
+            _ => Liveness::Pings { start_time: now },
+        };
+    }
+
+    /// Returns how long the other side has been silent while a message was expected.
+    pub(crate) fn get_silence(&self, now: Time) -> Duration {
+        let heartbeat_time = self.last_receive_time + IDLE_HEARTBEAT_INTERVAL;
+        now.saturating_sub(match self.liveness {
+            Liveness::Heartbeats => self.last_receive_time,
+            Liveness::IdleHeartbeats => heartbeat_time,
+            Liveness::Pings { start_time } => {
+                start_time.clamp(self.last_receive_time, heartbeat_time)
+            }
+        })
+    }
+
+    pub(super) fn is_ping_due(&self, now: Time, tuning: &Tuning) -> bool {
+        matches!(self.liveness, Liveness::Pings { .. })
+            && self.get_silence(now) >= tuning.heartbeat_interval / 2
+    }
+
     pub(super) fn is_heartbeat_due(&self, now: Time, tuning: &Tuning) -> bool {
         // This selects the tick that is nearest to the interval.
         let short_interval = tuning.heartbeat_interval.saturating_sub(TICK_INTERVAL / 2);
@@ -138,7 +177,7 @@ impl Connection {
         let due_time = match self.role {
             Role::Accepted { .. } | Role::Dialing | Role::UnknownHub => return false,
             Role::Peer if is_small => self.last_progress_time + short_interval,
-            Role::Client { .. } if is_small && self.is_following => {
+            Role::Client { .. } if is_small && self.is_following && !self.is_scoped => {
                 self.last_send_time + short_interval
             }
             Role::Peer => self.last_progress_time + IDLE_HEARTBEAT_INTERVAL,

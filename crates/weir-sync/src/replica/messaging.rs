@@ -247,7 +247,7 @@ impl Replica {
     pub(crate) fn is_responsive(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(|connection| {
             connection.role.is_established()
-                && self.get_age(connection.last_receive_time) < self.tuning.failover_timeout
+                && connection.get_silence(self.now) < self.tuning.failover_timeout
         })
     }
 
@@ -512,7 +512,7 @@ impl Replica {
 
     /// Sends the heartbeats that are due, closes the connections that timed out, and chooses the peers to probe.
     pub(super) fn tick_connections(&mut self) {
-        let (mut idle_ids, mut expired) = (Vec::new(), Vec::new());
+        let (mut idle_ids, mut silent_ids, mut expired) = (Vec::new(), Vec::new(), Vec::new());
         for (&id, connection) in &self.connections {
             let timeout = connection.get_timeout(&self.tuning);
             if self.get_age(connection.last_receive_time) >= timeout {
@@ -520,6 +520,13 @@ impl Replica {
             } else if connection.is_heartbeat_due(self.now, &self.tuning) {
                 idle_ids.push(id);
             }
+            if connection.is_ping_due(self.now, &self.tuning) {
+                silent_ids.push(id);
+            }
+        }
+        for id in silent_ids {
+            let payload = self.now.as_micros() as u64;
+            self.send(id, &Message::Ping { payload });
         }
         for id in idle_ids {
             // Batches that are being held for a subscriber serve as its heartbeat.
