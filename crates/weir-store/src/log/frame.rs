@@ -100,6 +100,10 @@ impl FrameHeader {
         }
     }
 
+    pub(super) fn get_checksum(&self, part: Part) -> u32 {
+        self.checksums[part as usize]
+    }
+
     /// Whether `bytes` are this frame's header and payload in `part`.
     pub(crate) fn matches(&self, part: Part, bytes: &[u8]) -> bool {
         bytes

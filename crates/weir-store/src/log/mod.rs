@@ -6,6 +6,7 @@
 
 mod entry;
 mod frame;
+mod integrity;
 mod reservation;
 mod scanner;
 mod segments;
@@ -13,6 +14,7 @@ mod tail;
 
 pub(crate) use self::entry::{BatchSummary, Entry, RecordSummary};
 pub(crate) use self::frame::{Frame, LogCursor, Part};
+pub use self::integrity::IntactFrames;
 pub(crate) use self::scanner::{LogScanner, TailCondition};
 pub(crate) use self::segments::{Segments, is_media_error, sync_summary_file};
 pub use self::tail::{FlushJob, FlushResult};

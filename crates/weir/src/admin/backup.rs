@@ -6,7 +6,7 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Subcommand;
 use serde_json::json;
@@ -19,19 +19,30 @@ use weir_node::{
     NodeError, ScopeConfig, lock_directory, write_private_file,
 };
 use weir_store::disk::FileDisk;
-use weir_store::{VerifyReport, verify_log};
-use weir_sync::{HubAddress, NodeState, Request};
+use weir_store::{IntactFrames, VerifyReport, verify_log};
+use weir_sync::{HubAddress, NodeState, Request, TransferMeter};
 
 use super::directory::is_present;
 use super::hub::HubArguments;
 use super::status::{PROBE_TIMEOUT, map_hubs};
-use super::store_copy::{StoreCopy, create_not_empty_error, list_files};
+use super::store_copy::{StoreCopy, check_log_files, create_not_empty_error, list_files};
 use crate::context::Context;
 use crate::output::{escape_local_path, format_count};
 
 /// Exists once a backup has finished. It holds the result of the latest `backup create`.
 const SUMMARY_FILE: &str = "backup.json";
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How often a restore prints its rate.
+const NOTICE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// What a restore needs of [`SUMMARY_FILE`].
+#[derive(serde::Deserialize)]
+struct BackupSummary {
+    visible_count: u64,
+    deferred_count: u64,
+    log_bytes: u64,
+}
 
 // The subcommands of `backup`.
 #[derive(Debug, Subcommand)]
@@ -118,12 +129,17 @@ fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) 
         asked_hubs.retain(|asked| new_hubs.iter().all(|hub| hub.address != asked.address));
         asked_hubs.extend(new_hubs);
     }
-    verify_and_repair(
-        directory,
-        &config.token,
-        store_status.visible_count,
-        context,
-    )?;
+    let log_files = check_log_files(&directory.join(LEAF_STORE_DIRECTORY))?;
+    if store_status.damaged_count > 0
+        || !IntactFrames::is_whole_log(log_files, store_status.log_bytes)
+    {
+        verify_and_repair(
+            directory,
+            &config.token,
+            store_status.visible_count,
+            context,
+        )?;
+    }
     let mut document = json!(VisibleSummary::from(&store_status));
     document["log_bytes"] = json!(store_status.log_bytes);
     document["hubs"] = json!(hub_names);
@@ -197,7 +213,7 @@ fn pull_while_progressing(leaf: &LeafHandle, context: &Context) -> ApiResult<()>
     }
 }
 
-/// Checks the backup as a restore does, and fetches again whatever is damaged.
+/// Rehashes the backup, and fetches again whatever is damaged.
 fn verify_and_repair(
     directory: &Path,
     token: &str,
@@ -261,14 +277,13 @@ fn check_report(report: &VerifyReport, expected_count: u64) -> ApiResult<()> {
     ))
 }
 
-fn read_expected_count(directory: &Path) -> ApiResult<u64> {
+fn read_summary(directory: &Path) -> ApiResult<BackupSummary> {
     let path = directory.join(SUMMARY_FILE);
     let content = fs::read(&path).with_operation(|| format!("read {}", path.display()))?;
-    let summary: serde_json::Value = serde_json::from_slice(&content).unwrap_or_default();
-    summary["visible_count"].as_u64().ok_or_else(|| {
+    serde_json::from_slice(&content).map_err(|error| {
         ApiError::new(
             ErrorCode::VerificationFailed,
-            format!("the backup is damaged: {SUMMARY_FILE} has no visible_count"),
+            format!("the backup is damaged: {SUMMARY_FILE}: {error}"),
         )
     })
 }
@@ -287,30 +302,53 @@ fn restore_backup(directory: &Path, hub: &HubArguments, context: &Context) -> Ap
     let _backup_lock = lock_directory(directory, context.get_timeout())?;
     let _destination_lock = lock_directory(destination, Duration::ZERO)
         .map_err(|error| ApiError::from(error).with_hint("stop the hub first"))?;
-    let expected_count = read_expected_count(directory)?;
+    let mut summary = read_summary(directory)?;
     give_to_hub_user(destination, &hub.get_config_path(context))
         .with_operation(|| format!("change the owner of {}", destination.display()))?;
     let copy = StoreCopy::begin(&directory.join(LEAF_STORE_DIRECTORY), destination)?;
-    copy.copy_files(&Progress::start(context, "Copying files"))?;
-    let report = verify_log(copy.get_disk())?;
-    if let Err(error) = check_report(&report, expected_count) {
-        copy.discard()?;
-        return Err(error);
+    let log_files = copy.copy_files(create_restore_reporter(context))?;
+    if !IntactFrames::is_whole_log(log_files, summary.log_bytes) {
+        let report = verify_log(copy.get_disk())?;
+        if let Err(error) = check_report(&report, summary.visible_count) {
+            copy.discard()?;
+            return Err(error);
+        }
+        (summary.visible_count, summary.deferred_count) =
+            (report.visible_count, report.deferred_count);
     }
     StoreCopy::mark_restored(destination)?;
     copy.finish()?;
     let document = json!({
         "data_directory": escape_local_path(destination),
-        "visible_count": report.visible_count,
-        "deferred_count": report.deferred_count,
+        "visible_count": summary.visible_count,
+        "deferred_count": summary.deferred_count,
     });
     context.print_result(&document, || {
-        let manifests = format_count(report.visible_count, "manifest");
+        let manifests = format_count(summary.visible_count, "manifest");
         format!(
             "Restored {manifests} to {}. Start the hub; it gets the rest from its peers.",
             destination.display()
         )
     })
+}
+
+/// Returns a callback for the copied and the remaining bytes, which prints the progress at intervals.
+fn create_restore_reporter(context: &Context) -> impl FnMut(u64, u64) + Send {
+    let progress = Progress::start(context, "Copying megabytes");
+    let (start_time, mut next_notice_time) = (Instant::now(), NOTICE_INTERVAL);
+    let mut meter = TransferMeter::default();
+    move |done_bytes, remaining_bytes| {
+        let now = start_time.elapsed();
+        let transfer = meter.record_progress(now, done_bytes, remaining_bytes);
+        if now >= next_notice_time {
+            next_notice_time = now + NOTICE_INTERVAL;
+            context.print_notice(&format!("Restored {transfer}"));
+        }
+        progress.update(
+            done_bytes / 1_000_000,
+            (done_bytes + remaining_bytes) / 1_000_000,
+        );
+    }
 }
 
 /// If root owns `directory`, gives it to the owner of the hub's configuration, which only the hub's user can read.
