@@ -3,6 +3,7 @@
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
 mod catch_up;
+mod cold_disks;
 mod command_line;
 mod connection;
 mod deferred_designs;
@@ -88,6 +89,9 @@ enum Benchmark {
     },
     /// Time the catch-up of a hub with an empty disk
     CatchUp(catch_up::Arguments),
+    /// Time pushes to hubs whose data is far larger than their memory
+    #[command(subcommand)]
+    ColdDisks(cold_disks::Command),
     /// Time whole weir processes, and measure an idle leaf
     CommandLine(command_line::Arguments),
     /// Compare designs for the deferred set, in memory
@@ -206,6 +210,7 @@ fn main() -> Result<()> {
         Benchmark::LandingLoop(arguments) => landing_loop::run(arguments),
         Benchmark::LandingThroughput(arguments) => landing_throughput::run(arguments),
         Benchmark::CatchUp(arguments) => catch_up::run(arguments),
+        Benchmark::ColdDisks(command) => cold_disks::run(command),
         Benchmark::CommandLine(arguments) => command_line::run(arguments),
         Benchmark::DeferredDesigns(arguments) => deferred_designs::run(arguments),
         Benchmark::DeferredHub(arguments) => deferred_hub::run(arguments),
