@@ -208,11 +208,13 @@ impl WirePush {
         store: &Store,
         records: UnverifiedRecords,
     ) -> Result<PreparedPush, StoreError> {
-        PreparedPush::new(
+        let mut prepared = PreparedPush::new(
             store,
             store.verify_parsed_body(records)?,
             self.require_visible,
-        )
+        )?;
+        prepared.is_complete = prepared.is_complete || is_complete(store, &prepared.new_records);
+        Ok(prepared)
     }
 }
 
@@ -241,7 +243,7 @@ impl PreparedPush {
             let mut is_new = is_new.into_iter();
             records.retain(|_| is_new.next().unwrap_or(true));
         }
-        let is_complete = records.artifacts().is_empty() || is_complete(store, &records);
+        let is_complete = records.artifacts().is_empty();
         Ok(Self {
             new_records: records,
             condition,

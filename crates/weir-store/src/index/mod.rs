@@ -132,6 +132,25 @@ impl Layers {
             .transpose()
     }
 
+    /// Returns these layers without the runs before the first that has `anchor_key` in `anchor_table`. The anchor's
+    /// Bloom filters thus serve a table that has none, for keys that are written no earlier than it.
+    pub(crate) fn select_since(
+        &self,
+        anchor_table: Table,
+        anchor_key: &[u8],
+    ) -> Result<Self, IndexDamage> {
+        let mut runs = &self.runs[..];
+        while let [oldest, newer @ ..] = runs
+            && oldest.get(anchor_table, anchor_key)?.is_none()
+        {
+            runs = newer;
+        }
+        Ok(Self {
+            runs: runs.to_vec(),
+            frozen: self.frozen.clone(),
+        })
+    }
+
     /// Returns whether each of `keys` has a value. It is faster than a [`Layers::get`] of each, if most have none.
     pub(crate) fn contains_keys(
         &self,

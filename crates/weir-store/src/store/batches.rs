@@ -81,7 +81,7 @@ impl Store {
     /// Returns the name of the token that first pushed the manifest `id`, if this store has its batch.
     pub fn find_pusher(&self, id: weir_format::Id) -> Result<Option<String>, StoreError> {
         let decode = |value: &[u8]| String::from_utf8_lossy(value).into_owned();
-        self.get_value(Table::Scope, &ScopeKey::Pusher(id).encode(), decode)
+        self.get_manifest_value(id, Table::Scope, &ScopeKey::Pusher(id).encode(), decode)
     }
 
     /// Returns where a durable or staged batch is in the log.
@@ -104,7 +104,7 @@ impl Store {
             .map(|location| location.position))
     }
 
-    fn find_batch(
+    pub(super) fn find_batch(
         &self,
         origin: Origin,
         sequence: u64,

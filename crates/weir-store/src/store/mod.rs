@@ -7,6 +7,7 @@ mod ledgers;
 mod loss;
 mod missing_data;
 mod preload;
+mod slices;
 mod visible;
 
 use std::collections::BTreeSet;
@@ -188,6 +189,30 @@ impl Store {
             .get(table, key)
             .map_err(|damage| self.discard_index(damage))?
             .map(decode))
+    }
+
+    /// Like [`Store::get_value`], for a key that is written no earlier than the manifest `id` is stored.
+    pub(crate) fn get_manifest_value<T>(
+        &self,
+        id: weir_format::Id,
+        table: Table,
+        key: &[u8],
+        decode: impl FnOnce(&[u8]) -> T,
+    ) -> Result<Option<T>, StoreError> {
+        let layers = {
+            let state = self.shared.state.read();
+            if let Some(value) = state.memtable.get(table, key) {
+                return Ok(Some(decode(value)));
+            }
+            state.layers.clone()
+        };
+        layers
+            .select_since(
+                Table::Artifacts,
+                &crate::schema::make_reference_key(Reference::manifest(id)),
+            )
+            .and_then(|layers| Ok(layers.get(table, key)?.map(decode)))
+            .map_err(|damage| self.discard_index(damage))
     }
 
     pub(crate) fn contains_key(&self, table: Table, key: &[u8]) -> Result<bool, StoreError> {

@@ -104,9 +104,10 @@ impl Store {
         let Some((info, _)) = self.find_timeline_entry(id)? else {
             return Ok(false);
         };
-        let is_live = self.get_value(Table::Heads, &make_head_key(&info), |value| {
-            !value.is_empty()
-        })?;
+        let is_live =
+            self.get_manifest_value(id, Table::Heads, &make_head_key(&info), |value| {
+                !value.is_empty()
+            })?;
         Ok(is_live == Some(true))
     }
 

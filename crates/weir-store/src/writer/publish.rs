@@ -184,7 +184,7 @@ impl Publisher<'_> {
         {
             // A manifest may have been fetched by its id, or written here, before its batch came.
             let key = ScopeKey::Pusher(record.reference.id).encode();
-            if is_new || !self.store.contains_key(Table::Scope, &key)? {
+            if is_new || self.store.find_pusher(record.reference.id)?.is_none() {
                 shared
                     .state
                     .write()

@@ -14,7 +14,7 @@ use crate::{Store, StoreError, try_without_waiting};
 /// Only the writer takes the write lock. So while it holds this guard no reader waits, not even for a page fault,
 /// and a recursive read lock cannot deadlock.
 pub(super) struct IndexView<'a> {
-    store: &'a Store,
+    pub store: &'a Store,
     pub state: RwLockReadGuard<'a, State>,
 }
 

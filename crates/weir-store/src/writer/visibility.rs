@@ -317,12 +317,15 @@ fn find_info(view: &IndexView<'_>, id: Id) -> Result<Option<ManifestInfo>, Store
 
 fn is_head(view: &IndexView<'_>, info: &ManifestInfo) -> Result<bool, StoreError> {
     let (memtable, key) = (&view.state.memtable, make_head_key(info));
-    // Heads have no Bloom filter, so runs that are older than the manifest are not read.
+    let is_live = |value: &[u8]| !value.is_empty();
+    // No run knows the head of a manifest that became visible since the last checkpoint.
     let value = match memtable.get(Table::Timeline, &make_timeline_key(info.ordinal)) {
-        Some(_) => memtable.get(Table::Heads, &key).map(|value| &value[..]),
-        None => view.get(Table::Heads, &key)?,
+        Some(_) => memtable.get(Table::Heads, &key).map(|value| is_live(value)),
+        None => view
+            .store
+            .get_manifest_value(info.id, Table::Heads, &key, is_live)?,
     };
-    Ok(value.is_some_and(|value| !value.is_empty()))
+    Ok(value == Some(true))
 }
 
 fn is_head_suppressed(view: &IndexView<'_>, id: Id) -> Result<bool, StoreError> {

@@ -19,8 +19,11 @@ pub(crate) fn preload_message(store: &Store, message: &Message) {
             let conditions = || conditions.iter().map(|(_, condition)| condition);
             let references = conditions().flat_map(|condition| &condition.durable);
             store.preload(references, |&&reference| store.get_presence(reference));
-            // The manifests of any other condition are in its batch.
-            let repeated = conditions().filter(|condition| !condition.durable.is_empty());
+            // The verification of a batch that has just arrived has cached its manifests' entries.
+            let is_old = conditions()
+                .find_map(|condition| condition.batch)
+                .is_some_and(|batch| batch.sequence <= store.get_durable_sequence(batch.origin));
+            let repeated = conditions().filter(|condition| is_old || !condition.durable.is_empty());
             preload_visibility(
                 store,
                 repeated.flat_map(|condition| condition.visible.iter().copied()),
