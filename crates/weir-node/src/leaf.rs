@@ -82,6 +82,7 @@ impl LeafHandle {
             &directory.join(LEAF_STORE_DIRECTORY),
             &config.repository,
             StoreOptions::for_leaf(),
+            |_, _| {},
         )?;
         let options = build_options(directory, &config, connectivity);
         config.hubs = load_membership(writer.store(), &config.hubs).list_hubs();

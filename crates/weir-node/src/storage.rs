@@ -53,11 +53,16 @@ pub(crate) fn open_store(
     directory: &Path,
     repository: &str,
     options: StoreOptions,
+    mut report_progress: impl FnMut(u64, u64),
 ) -> Result<(StoreWriter, RecoveryReport), NodeError> {
     let start_time = Instant::now();
     let disk =
         FileDisk::open(directory).with_operation(|| format!("open {}", directory.display()))?;
-    let (mut writer, report) = StoreWriter::open(Arc::new(disk), randomize_thresholds(options))?;
+    let (mut writer, report) = StoreWriter::open_with_progress(
+        Arc::new(disk),
+        randomize_thresholds(options),
+        &mut report_progress,
+    )?;
     match writer.store().get_metadata(REPOSITORY_NOTE) {
         Some(actual) if actual != repository.as_bytes() => {
             let (directory, actual) = (directory.display(), String::from_utf8_lossy(&actual));

@@ -92,9 +92,21 @@ pub enum Message {
     /// After a [`Message::Subscribe`]: lets the feed hold new batches for up to this long, to send many in one write.
     /// 0, which is the default, also releases those that it holds.
     Pace { interval_milliseconds: u8 },
-    /// Asks for copies of batches that the sender has lost, as origins with a first and a last sequence number. Those
+    /// Asks for lost batches or a slice of a catch-up, as origins with a first and a last sequence number. Those
     /// that the receiver can read and that fit one reply come as [`Message::Batch`].
     FetchBatches(Vec<(Origin, u64, u64)>),
+    /// From a recovering hub: asks how the batches after `vector` are ordered in the receiver's log.
+    PlanCatchUp {
+        request_id: u64,
+        vector: VersionVector,
+    },
+    /// Answers a [`Message::PlanCatchUp`] with consecutive slices of the log, each as the last batch of each of its
+    /// origins, and with the size of the log after them.
+    CatchUpPlan {
+        request_id: u64,
+        slices: Vec<VersionVector>,
+        remaining_bytes: u64,
+    },
     /// Between a client and its hub: tips, landings and their outcomes.
     Branch(BranchMessage),
     /// Between hubs: a message about the order of landings, which has an encoding of its own.

@@ -16,6 +16,7 @@ mod replication;
 mod scope_metadata;
 mod status;
 mod tips;
+mod transfer;
 
 pub use driver::{
     Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, StopCause,
@@ -32,6 +33,7 @@ pub use tips::{
     find_tag, is_landing_head, list_branch_records, list_shown_records, list_tags,
     read_branch_record, read_ledger_head,
 };
+pub use transfer::{TransferMeter, TransferProgress};
 pub use weir_protocol::{
     Access, AdminChange, AdminKey, BatchHash, BatchIdentity, BranchRule, Capabilities, Condition,
     Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, Listing, ListingQuery, Membership,

@@ -40,6 +40,8 @@ pub struct Status {
     pub unacknowledged_count: u64,
     /// Batches that another node is known to have and this one lacks. A scoped leaf counts artifacts.
     pub backlog_batch_count: u64,
+    /// The progress of a recovering hub that is far behind.
+    pub catch_up: Option<crate::TransferProgress>,
     /// Whether another node has the same vector and a different visible set. A reconciliation is then running.
     pub digest_alarm: bool,
     /// A hub's part in the group that orders landings.

@@ -150,7 +150,9 @@ impl Admission {
                 Ok(permit) => Some(permit),
                 Err(_) => {
                     metrics.connections_over_limit.inc();
-                    let _ = tokio::time::timeout(REFUSAL_TIMEOUT, refuse_connection(stream)).await;
+                    let error = SyncError::new(ErrorCode::Overloaded, OVERLOADED_MESSAGE);
+                    let refusal = refuse_connection(stream, error, "unavailable");
+                    let _ = tokio::time::timeout(REFUSAL_TIMEOUT, refusal).await;
                     return None;
                 }
             },
@@ -187,12 +189,19 @@ async fn serve_connection(hub: HubHandle, admitted: AdmittedConnection, http_han
     }
 }
 
-async fn refuse_connection(mut stream: ServerStream) -> io::Result<u64> {
+/// Tells the other side `error`, which has `http_code` in the HTTP API.
+pub(super) async fn refuse_connection(
+    mut stream: ServerStream,
+    error: SyncError,
+    http_code: &str,
+) -> io::Result<u64> {
     let refusal = if is_wire_protocol(&stream) {
-        Message::Refused(SyncError::new(ErrorCode::Overloaded, OVERLOADED_MESSAGE)).encode()
+        Message::Refused(error).encode()
     } else {
+        // The message is ASCII, which Rust and JSON quote alike.
         let error = format!(
-            r#"{{"code":"unavailable","message":"{OVERLOADED_MESSAGE}","hint":null,"retryable":true}}"#
+            r#"{{"code":"{http_code}","message":{:?},"hint":null,"retryable":true}}"#,
+            error.message
         );
         let head = "HTTP/1.1 503 Service Unavailable\r\ncontent-type: application/json\r\nconnection: close";
         format!("{head}\r\n\r\n{{\"error\":{error}}}").into()

@@ -4,6 +4,7 @@ mod deferred_landings;
 mod listener;
 mod position;
 mod recent;
+mod startup;
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -100,10 +101,21 @@ impl RunningHub {
         let server_config = build_server_config(&config.ca_certificate, &key)?;
         let tls_config = build_client_config(&config.ca_certificate, WIRE_PROTOCOL, Some(&key))?;
         let owned_config = config.clone();
-        let (lock, machine) =
-            tokio::task::spawn_blocking(move || recover_state_machine(owned_config))
-                .await
-                .map_err(|_| NodeError::Stopped)??;
+        let (progress_sender, progress) = watch::channel(Default::default());
+        let report_progress = startup::create_reporter(progress_sender);
+        let recovery = tokio::task::spawn_blocking(move || {
+            recover_state_machine(owned_config, report_progress)
+        });
+        let report = startup::report_index_rebuild(
+            &config.name,
+            config.listen,
+            server_config.clone(),
+            progress,
+        );
+        let (lock, machine) = tokio::select! {
+            result = recovery => result.map_err(|_| NodeError::Stopped)??,
+            Err(error) = report => return Err(error),
+        };
         let start_time = Instant::now();
         let deferred_landings = Arc::new(DeferredLandings::open(&config.data_directory)?);
         // The port opens only after recovery, so that clients fail over at once instead of timing out.
@@ -148,13 +160,17 @@ impl RunningHub {
     }
 }
 
-fn recover_state_machine(config: HubConfig) -> Result<(std::fs::File, Hub), NodeError> {
+fn recover_state_machine(
+    config: HubConfig,
+    report_progress: impl FnMut(u64, u64),
+) -> Result<(std::fs::File, Hub), NodeError> {
     let lock = lock_directory(&config.data_directory, RELEASE_TIMEOUT)?;
     let recorded_position = position::read_position(&config.position_file)?;
     let (writer, recovery) = open_store(
         &config.data_directory,
         &config.repository,
         StoreOptions::for_hub(),
+        report_progress,
     )?;
     let options = HubOptions {
         repository: config.repository,

@@ -170,6 +170,15 @@ pub(super) fn decode_message(body: &Bytes) -> Result<Message, SyncError> {
             patches: read_list(reader, ManifestPatch::read_from)?,
             records: read_rest(reader),
         },
+        60 => Message::PlanCatchUp {
+            request_id: read_request_id(reader)?,
+            vector: read_vector(reader)?,
+        },
+        61 => Message::CatchUpPlan {
+            request_id: read_request_id(reader)?,
+            slices: read_list(reader, read_vector)?,
+            remaining_bytes: reader.read_varint("remaining bytes")?,
+        },
         tag => {
             return Err(FormatError::malformed("message tag", format!("unknown tag {tag}")).into());
         }

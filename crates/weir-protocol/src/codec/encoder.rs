@@ -154,6 +154,21 @@ pub(super) fn write_fields(message: &Message, output: &mut Vec<u8>) {
         Message::Pace {
             interval_milliseconds,
         } => output.extend_from_slice(&[25, *interval_milliseconds]),
+        Message::PlanCatchUp { request_id, vector } => {
+            output.push(60);
+            write_varint(output, *request_id);
+            vector.write_to(output);
+        }
+        Message::CatchUpPlan {
+            request_id,
+            slices,
+            remaining_bytes,
+        } => {
+            output.push(61);
+            write_varint(output, *request_id);
+            write_list(output, slices, |output, slice| slice.write_to(output));
+            write_varint(output, *remaining_bytes);
+        }
         Message::FetchBatches(ranges) => {
             output.push(26);
             write_list(output, ranges, |output, &(origin, first, last)| {

@@ -30,6 +30,16 @@ impl StoreWriter {
         disk: Arc<dyn Disk>,
         options: StoreOptions,
     ) -> Result<(Self, RecoveryReport), StoreError> {
+        Self::open_with_progress(disk, options, &mut |_, _| {})
+    }
+
+    /// Like [`StoreWriter::open`]. While it rebuilds the index, it calls `report_progress` with the bytes of summaries
+    /// that it has read and has yet to read.
+    pub fn open_with_progress(
+        disk: Arc<dyn Disk>,
+        options: StoreOptions,
+        report_progress: &mut dyn FnMut(u64, u64),
+    ) -> Result<(Self, RecoveryReport), StoreError> {
         check_restore_finished(&*disk)?;
         let is_new = !check_format(&*disk)?;
         if is_new {
@@ -50,7 +60,7 @@ impl StoreWriter {
             checkpoint.and_then(|checkpoint| load_checkpoint(&segments, checkpoint, &options))
         {
             remove_unused_files(&store, true).map_err(make_recovery_error)?;
-            match Self::replay_log(store, needs_upgrade) {
+            match Self::replay_log(store, needs_upgrade, |_| {}) {
                 // The index is damaged.
                 Err(StoreError::Failed { .. }) => {}
                 result => return result,
@@ -58,7 +68,11 @@ impl StoreWriter {
         }
         let store = Store::new(segments, options, State::default(), Gate::new());
         let had_index = remove_unused_files(&store, false).map_err(make_recovery_error)?;
-        let (mut writer, report) = Self::replay_log(store, false)?;
+        let total_bytes =
+            count_summary_bytes(&store.shared.segments).map_err(make_recovery_error)?;
+        let (mut writer, report) = Self::replay_log(store, false, |done_bytes| {
+            report_progress(done_bytes, total_bytes.saturating_sub(done_bytes))
+        })?;
         let lost_entry_count =
             report.lost_entry_count + checkpoint_position.saturating_sub(writer.last_position);
         writer.has_lost_entries = lost_entry_count > 0;
@@ -73,7 +87,11 @@ impl StoreWriter {
         ))
     }
 
-    fn replay_log(store: Store, needs_upgrade: bool) -> Result<(Self, RecoveryReport), StoreError> {
+    fn replay_log(
+        store: Store,
+        needs_upgrade: bool,
+        mut report_progress: impl FnMut(u64),
+    ) -> Result<(Self, RecoveryReport), StoreError> {
         let segments = &store.shared.segments;
         let start = store.shared.state.read().checkpoint_state.cursor;
         let mut maintenance = Maintenance::new(&store);
@@ -105,6 +123,8 @@ impl StoreWriter {
             )?;
             promote_all(&store)?;
             maintenance.count_flush();
+            let summary_bytes = store.shared.state.read().checkpoint_state.summary_bytes;
+            report_progress(summary_bytes);
             if maintenance.count_due_checkpoints(&store) >= MAX_REPLAYED_CHECKPOINT_COUNT {
                 // On a full disk the index stays in memory, and the store still serves reads.
                 maintenance
@@ -188,6 +208,14 @@ fn preload_replay(store: &Store, start: LogCursor) {
         }
         preload();
     }
+}
+
+fn count_summary_bytes(segments: &Segments) -> io::Result<u64> {
+    segments
+        .list()?
+        .into_iter()
+        .map(|segment| segments.get_size(segment, Part::Summary))
+        .sum()
 }
 
 /// Returns `None` if a run is missing or damaged, or if the log ends before the checkpoint.

@@ -311,7 +311,7 @@ pub(super) fn wait_until_serving(
 ) -> ApiResult<()> {
     let progress = Progress::start(context, "Catching up");
     let mut deadline = Instant::now() + context.get_timeout();
-    let (mut last_backlog, mut largest_backlog) = (0, 0);
+    let (mut last_backlog, mut largest_backlog, mut last_copied_bytes) = (0, 0, 0);
     let mut remaining_hubs = hubs.to_vec();
     loop {
         let mut reports = map_hubs(&remaining_hubs, |hub| report_hub(cluster, hub))
@@ -334,7 +334,13 @@ pub(super) fn wait_until_serving(
             .iter()
             .filter_map(|report| report.backlog_batch_count)
             .sum();
-        if backlog < std::mem::replace(&mut last_backlog, backlog) {
+        // New pushes can add batches faster than large ones are copied.
+        let copied_bytes: u64 = reports
+            .iter()
+            .filter_map(|report| Some(report.catch_up?.done_bytes))
+            .sum();
+        let has_copied = copied_bytes > std::mem::replace(&mut last_copied_bytes, copied_bytes);
+        if backlog < std::mem::replace(&mut last_backlog, backlog) || has_copied {
             deadline = Instant::now() + context.get_timeout();
         }
         largest_backlog = largest_backlog.max(backlog);

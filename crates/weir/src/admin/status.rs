@@ -38,6 +38,8 @@ pub(crate) struct HubReport {
     pub detail: Option<String>,
     /// The batches that a peer has and this hub lacks: the progress of a catch-up.
     pub backlog_batch_count: Option<u64>,
+    /// The bytes, rate and remaining time of a long catch-up.
+    pub catch_up: Option<weir_sync::TransferProgress>,
     /// The hub's process, if it runs on this machine.
     pub pid: Option<i32>,
     pub api_url: String,
@@ -200,6 +202,7 @@ pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiRes
         state: HubState::Stopped,
         detail: None,
         backlog_batch_count: None,
+        catch_up: None,
         pid: process
             .and_then(HubProcess::get_pid)
             .map(|pid| pid.as_raw_pid()),
@@ -218,12 +221,17 @@ pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiRes
             report.state = HubState::Reported(status.node.state);
             report.detail = status.node.detail;
             report.backlog_batch_count = Some(status.node.backlog_batch_count);
+            report.catch_up = status.node.catch_up;
             report.consensus = status.node.consensus;
             report.awaited_peers = status.node.waiting_for;
             report.recent_landings = status.recent_landings;
         }
         Err(error) => {
-            report.state = HubState::Unreachable;
+            report.state = match error.code {
+                // It is rebuilding its index.
+                ErrorCode::Recovering => HubState::Reported(NodeState::Recovering),
+                _ => HubState::Unreachable,
+            };
             report.detail = Some(error.message);
         }
     }
