@@ -134,10 +134,11 @@ class Client:
         }
         return self.request_json("POST", "/v1/manifests", json.dumps(manifest).encode())
 
-    def follow_events(self, cursor: str | None = None) -> Iterator[JsonObject]:
-        """Yields each manifest that becomes visible after `cursor`, at least once."""
+    def follow_events(self, cursor: str | None = None, **filters: str) -> Iterator[JsonObject]:
+        """Yields each new manifest, or each new tip of `branch`, after `cursor`, at least once."""
         while True:
-            target = "/v1/events" if cursor is None else f"/v1/events?cursor={quote(cursor)}"
+            parameters = filters if cursor is None else filters | {"cursor": cursor}
+            target = f"/v1/events?{urlencode(parameters)}"
             try:
                 response = self.run_with_retries(partial(self.send_once, "GET", target, None))
             except WeirError as error:
