@@ -132,6 +132,12 @@ impl BranchRecord {
         }
     }
 
+    /// Whether each open head other than the tip is a fork. Before its first tip, the name of a branch without a policy
+    /// means its newest head, and that of a branch with one means nothing, since no head has passed the policy.
+    pub fn are_heads_forks(&self) -> bool {
+        self.get_tip().is_some() || !self.policy.is_empty()
+    }
+
     /// Returns the name of the record of `ledger`. It has a space, so no branch can have it.
     pub fn get_ledger_name(ledger: Ledger) -> &'static str {
         match ledger {

@@ -44,6 +44,7 @@ pub(crate) fn list_branch_heads(bridge: &Bridge<'_>, branches: &[String]) -> Res
     for head in heads {
         if let Some(record) = records.get(head.branch.as_str())
             && (record.get_tip() == Some(head.id)
+                || (record.get_tip().is_none() && record.are_heads_forks())
                 || bridge
                     .history
                     .read_manifest(head.id)?

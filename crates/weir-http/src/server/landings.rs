@@ -15,7 +15,7 @@ use weir_lib::operations::push::LandingRecord;
 use weir_lib::text::format_count;
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
 use weir_node::{NodeError, select_landing_sources};
-use weir_protocol::{LandingOutcome, LandingRequest};
+use weir_protocol::{LandingOutcome, LandingRequest, hash_token};
 use weir_store::ManifestInfo;
 
 use super::access::Caller;
@@ -148,9 +148,10 @@ pub(super) fn describe_leader_error(error: NodeError) -> ApiError {
 pub(super) async fn land_written_manifests(
     context: &Context,
     manifests: Vec<WrittenManifest>,
-    token_name: &str,
+    caller: &Caller,
 ) -> ApiResult<Vec<LandingRecord>> {
     let hub = context.hub().clone();
+    let token_hash = hash_token(&caller.secret);
     let sort_manifests = move |queries: &LocalQueries| {
         let mut visible = Vec::new();
         let mut deferred = Vec::new();
@@ -165,7 +166,7 @@ pub(super) async fn land_written_manifests(
         if !deferred.is_empty() {
             let ids: Vec<Id> = deferred.iter().map(|manifest| manifest.id).collect();
             hub.deferred_landings()
-                .add_manifests(&ids)
+                .add_manifests(&ids, token_hash)
                 .map_err(|error| {
                     ApiError::new(ErrorCode::Unavailable, error.to_string())
                         .with_hint("retry at another hub")
@@ -186,7 +187,7 @@ pub(super) async fn land_written_manifests(
 
     let deadline = Instant::now() + LANDING_TIMEOUT;
     let land = |mut request: LandingRequest| async move {
-        request.requested_by = Some(token_name.to_owned());
+        request.requested_by = Some(caller.name.clone());
         let timeout = deadline.saturating_duration_since(Instant::now());
         let result = request_landing(context, request.clone(), timeout).await;
         (

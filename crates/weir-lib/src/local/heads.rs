@@ -86,11 +86,12 @@ pub(super) fn read_heads_page(
                 cursor.last_head = Some(head.id);
                 continue;
             }
+            let record = read_branch_record(store, &head.branch)?;
             HeadRecord {
                 id: head.id,
                 branch: head.branch,
                 closed: head.closed,
-                fork: tip.is_some() && !head.closed,
+                fork: record.is_some_and(|record| record.are_heads_forks()) && !head.closed,
             }
         } else {
             return Ok(HeadsPage {
@@ -128,7 +129,7 @@ pub(super) fn describe_branches(
     for record in records.into_iter().filter(BranchRecord::is_protected) {
         let tip = record.get_tip();
         let mut fork_count = 0;
-        if tip.is_some() {
+        if record.are_heads_forks() {
             let query = HeadQuery {
                 branch: Some(&record.branch),
                 open_only: true,

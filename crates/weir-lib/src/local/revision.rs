@@ -61,8 +61,10 @@ impl LocalQueries {
     /// Returns what the name `branch` means: its tip, or else its newest open head by time and id, or else
     /// its newest closed head. A head that was closed by its landing stands for the commit that landed.
     pub fn find_branch_head(&self, branch: &str) -> ApiResult<Option<Revision>> {
-        if let Some(id) = self.find_tip(branch)? {
-            return Ok(Some(Revision {
+        if let Some(record) = weir_sync::read_branch_record(&self.store, branch)?
+            && record.are_heads_forks()
+        {
+            return Ok(record.get_tip().map(|id| Revision {
                 id,
                 head_count: None,
             }));

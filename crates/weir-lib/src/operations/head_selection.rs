@@ -27,8 +27,10 @@ pub(crate) fn select_heads(
             error.with_context(format!("cannot ask a hub for the heads of {branch:?}"))
         })?;
     }
-    if let Some(tip) = leaf.queries.find_tip(branch)? {
-        return Ok(vec![tip]);
+    if let Some(record) = weir_sync::read_branch_record(leaf.queries.store(), branch)?
+        && record.are_heads_forks()
+    {
+        return Ok(Vec::from_iter(record.get_tip()));
     }
     let mut heads = wait_for_stable_heads(branch, session, context)?;
     // The last commit of a landed branch still counts as its head.

@@ -1,8 +1,9 @@
 //! Lands the manifests that HTTP writes left deferred on protected branches, once they are visible.
 //!
-//! Their ids are in a file, so a restart forgets none. Landing is idempotent, so the file may keep ids that are done.
+//! Each id is in a file with the hash of the token that wrote it, so a restart forgets none.
+//! Landing is idempotent, so the file may keep ids that are done.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,16 +12,18 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use weir_format::Id;
-use weir_protocol::{LandingOutcome, LandingRequest};
+use weir_protocol::{ErrorCode, LandingOutcome, LandingRequest, NodeState, SyncError};
 use weir_store::disk::{Disk, FileDisk};
 use weir_store::{ManifestInfo, Store};
 
 use super::HubHandle;
 use crate::error::{IoContext, NodeError};
+use crate::get_unix_time;
 
 const FILE_NAME: &str = "deferred-landings";
 const TEMPORARY_FILE_NAME: &str = "deferred-landings.new";
 const ID_BYTES: usize = size_of::<Id>();
+const ENTRY_BYTES: usize = 2 * ID_BYTES;
 const LANDING_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const TIMELINE_PAGE_SIZE: usize = 4096;
@@ -39,7 +42,17 @@ struct State {
     checked_count: u64,
     /// Those that are visible, or have not been looked up.
     candidates: BTreeSet<Id>,
+    /// The hashes of the tokens that wrote each of both sets.
+    token_hashes: BTreeMap<Id, BTreeSet<Id>>,
     stored_count: usize,
+}
+
+impl State {
+    fn add_entry(&mut self, id: Id, token_hash: Id) {
+        self.stored_count += 1;
+        self.candidates.insert(id);
+        self.token_hashes.entry(id).or_default().insert(token_hash);
+    }
 }
 
 impl DeferredLandings {
@@ -49,12 +62,11 @@ impl DeferredLandings {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
                 result => result?,
             };
+            let mut state = State::default();
             let (ids, _torn_id) = content.as_chunks::<ID_BYTES>();
-            let state = State {
-                candidates: ids.iter().copied().map(Id).collect(),
-                stored_count: ids.len(),
-                ..State::default()
-            };
+            for &[id, token_hash] in ids.as_chunks().0 {
+                state.add_entry(Id(id), Id(token_hash));
+            }
             io::Result::Ok(Self {
                 disk: FileDisk::open(directory)?,
                 state: Mutex::new(state),
@@ -64,8 +76,8 @@ impl DeferredLandings {
         open().with_operation(|| format!("read {FILE_NAME}"))
     }
 
-    /// Returns once `ids` are recorded durably.
-    pub fn add_manifests(&self, ids: &[Id]) -> Result<(), NodeError> {
+    /// Returns once `ids`, which the token with `token_hash` wrote, are recorded durably.
+    pub fn add_manifests(&self, ids: &[Id], token_hash: Id) -> Result<(), NodeError> {
         let mut state = self.state.lock();
         let append = || {
             let file = if state.stored_count == 0 {
@@ -73,13 +85,15 @@ impl DeferredLandings {
             } else {
                 self.disk.open(FILE_NAME)?
             };
-            file.write_all_at(&encode_ids(ids), (state.stored_count * ID_BYTES) as u64)?;
+            let entries = encode_entries(ids.iter().map(|&id| [id, token_hash]));
+            file.write_all_at(&entries, (state.stored_count * ENTRY_BYTES) as u64)?;
             file.sync_data()?;
             self.disk.sync_directory()
         };
         append().with_operation(|| format!("write {FILE_NAME}"))?;
-        state.stored_count += ids.len();
-        state.candidates.extend(ids);
+        for &id in ids {
+            state.add_entry(id, token_hash);
+        }
         self.addition.notify_one();
         Ok(())
     }
@@ -111,24 +125,28 @@ impl DeferredLandings {
         let mut state = self.state.lock();
         for info in manifests {
             state.candidates.remove(&info.id);
+            state.token_hashes.remove(&info.id);
         }
-        if 2 * (state.deferred.len() + state.candidates.len()) < state.stored_count {
-            let ids: Vec<Id> = state.deferred.union(&state.candidates).copied().collect();
+        if 2 * state.token_hashes.len() < state.stored_count {
+            let mut entries = Vec::new();
+            for (&id, token_hashes) in &state.token_hashes {
+                entries.extend(token_hashes.iter().map(|&hash| [id, hash]));
+            }
             let replace = || {
                 let file = self.disk.create(TEMPORARY_FILE_NAME)?;
-                file.write_all_at(&encode_ids(&ids), 0)?;
+                file.write_all_at(&encode_entries(entries.iter().copied()), 0)?;
                 file.sync_data()?;
                 self.disk.rename(TEMPORARY_FILE_NAME, FILE_NAME)
             };
             replace().with_operation(|| format!("write {FILE_NAME}"))?;
-            state.stored_count = ids.len();
+            state.stored_count = entries.len();
         }
         Ok(())
     }
 }
 
-fn encode_ids(ids: &[Id]) -> Vec<u8> {
-    ids.iter().flat_map(|id| id.0).collect()
+fn encode_entries(entries: impl Iterator<Item = [Id; 2]>) -> Vec<u8> {
+    entries.flatten().flat_map(|id| id.0).collect()
 }
 
 /// Returns those of `manifests` that are open and have no child on their branch among the others. Landing these lands
@@ -180,15 +198,38 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
             continue;
         }
         let source = request.source;
-        if !matches!(
-            hub.land(request, LANDING_TIMEOUT).await?,
-            LandingOutcome::Landed { .. }
-        ) {
+        if !land_as_writers(hub, request).await? {
             tracing::info!("manifest {source} is visible now, and stays a fork: it cannot land");
         }
     }
     run_blocking(hub, move |landings| landings.remove_manifests(&visible)).await?;
     Ok(has_deferred)
+}
+
+/// Requests a landing for each token that wrote its source and is still valid. Returns whether one succeeded.
+async fn land_as_writers(hub: &HubHandle, mut request: LandingRequest) -> Result<bool, NodeError> {
+    let source = request.source;
+    let token_hashes = run_blocking(hub, move |landings| {
+        Ok(landings.state.lock().token_hashes.get(&source).cloned())
+    })
+    .await?;
+    let shared = hub.shared();
+    // A hub that is catching up may lack a token, or its revocation.
+    if shared.get_state() == NodeState::Recovering {
+        return Err(SyncError::new(ErrorCode::Unavailable, "the hub is recovering").into());
+    }
+    let membership = shared.get_membership();
+    for token_hash in token_hashes.unwrap_or_default() {
+        if let Ok(token) = membership.check_token(token_hash, get_unix_time()) {
+            request.requested_by = Some(token.name.clone());
+            if let LandingOutcome::Landed { .. } =
+                hub.land(request.clone(), LANDING_TIMEOUT).await?
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 async fn run_blocking<T: Send + 'static>(

@@ -2,8 +2,8 @@
 
 use serde_json::json;
 
-use crate::http::{Api, build_manifest};
-use crate::support::{Agent, Cluster, get_string, run_git};
+use crate::http::{Api, build_manifest, hash_blob};
+use crate::support::{Agent, Cluster, get_string, run_git, wait_until};
 
 /// Returns a cluster whose `main` has one commit and the policy `options`, with an agent of the token `default`.
 fn start_with_policy(options: &[&str]) -> (Cluster, Agent, String) {
@@ -145,4 +145,50 @@ fn an_import_lands_only_once_its_check_has_passed() {
     let source = get_string(&push["landings"][0], "source");
     runner.run_json(&["check", "set", &source, "unit", "passed"]);
     assert_eq!(agent.run_json(&["push"])["landed"], true);
+}
+
+#[test]
+fn a_deferred_write_lands_under_the_token_that_wrote_it_after_a_restart() {
+    let (cluster, agent, root) = start_with_policy(&["--allow-token", "release-*"]);
+    let apis = ["other", "release-revoked", "release-1"].map(|name| {
+        let api = connect_with_token(&cluster, &[name]);
+        let entries = json!([{"path": name, "mode": "file", "id": hash_blob(name)}]);
+        let written = api.post_json("/v1/manifests", &build_manifest(&[&root], name, entries));
+        assert_eq!(written.expect_json()["state"], "deferred");
+        (name, api)
+    });
+    cluster
+        .run_admin_command(&["token", "revoke", "release-revoked"])
+        .expect_json();
+    cluster.stop();
+    cluster.restart();
+    // The hub requests the landings in the order in which the manifests become visible.
+    for (name, _) in &apis {
+        apis[0]
+            .1
+            .send("POST", "/v1/blobs", name.as_bytes())
+            .expect_json();
+    }
+    wait_until("the allowed write has landed", || pull_tip(&agent) != root);
+    let tip = agent.run_json(&["show", "main", "--name-only"]);
+    assert_eq!(
+        (&tip["message"], &tip["parents"]),
+        (&json!("release-1"), &json!([root]))
+    );
+}
+
+#[test]
+fn a_refused_first_commit_is_not_what_the_branch_means() {
+    let cluster = Cluster::start(2);
+    cluster
+        .run_admin_command(&["branch", "protect", "main", "--allow-token", "release"])
+        .expect_json();
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("refused", "text");
+    agent.commit_and_push("Refused");
+    let releaser = cluster.clone_with_token("release", &[]);
+    assert!(!releaser.directory.join("refused").exists());
+    assert_eq!(releaser.run_json(&["heads"])["leaves"][0]["fork"], true);
+    releaser.write_file("allowed", "text");
+    assert_eq!(releaser.commit_and_push("Allowed"), pull_tip(&agent));
 }

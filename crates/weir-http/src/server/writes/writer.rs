@@ -67,7 +67,7 @@ impl ManifestResult {
 #[derive(Clone)]
 pub(crate) struct Writer {
     pub context: Context,
-    sender_name: String,
+    caller: Caller,
 }
 
 impl FromRequestParts<Context> for Writer {
@@ -80,7 +80,7 @@ impl FromRequestParts<Context> for Writer {
         let caller: &Caller = parts.extensions.get().expect("the route requires a token");
         Ok(Self {
             context: context.clone(),
-            sender_name: caller.name.clone(),
+            caller: caller.clone(),
         })
     }
 }
@@ -90,7 +90,7 @@ impl Writer {
     pub(crate) async fn store_and_land(&self, push: EncodedPush) -> ApiResult<StoredPush> {
         let written = push.list_manifests();
         let (mut manifests, acknowledged_by) = self.store_push(push).await?;
-        let records = land_written_manifests(&self.context, written, &self.sender_name).await?;
+        let records = land_written_manifests(&self.context, written, &self.caller).await?;
         let records_by_id: HashMap<_, _> = records
             .iter()
             .map(|record| (record.source, record))
@@ -162,7 +162,7 @@ impl Writer {
         stream::iter(group_records(records))
             .map(|group| {
                 self.context
-                    .push_records(group, require_visible, &self.sender_name)
+                    .push_records(group, require_visible, &self.caller.name)
             })
             .buffered(PIPELINE_DEPTH)
             .try_concat()
