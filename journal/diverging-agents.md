@@ -5,7 +5,7 @@
 The handoff benchmark's agents drift apart, and its p99 passed 1 s around second 70. Merges took 320 ms at p99, and at 50,000 pushes
 a minute their new blobs were most of every replica's work.
 
-A run of real processes on a shared machine was too noisy to profile, and no two runs have the same history. So `history divergence` replays
+A run of real processes on a shared machine was too noisy to profile, and no two runs have the same history. So `history divergence` (in commit `20273dc`, as is `--topology`) replays
 the same 800 agents in one process, with CPU times and a digest of every manifest id. Its checkouts grow as on the real machines: 500 files at
 7,500 pushes, which is second 90. **The digest was the same before and after every change below.**
 

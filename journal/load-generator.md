@@ -1,5 +1,9 @@
 # Measuring a handoff
 
+[The fleet workload](fleet-workload.md) has replaced this one. `weir-bench handoff` keeps what a comparison with [the baseline](baseline.md) needs: one machine,
+and leaves that follow hubs. Commit `20273dc` has the rest, which this and other entries cite: the steps for several machines and their clock offsets, `--topology`,
+`--task-files` and `history divergence`.
+
 ## The problem
 
 A handoff starts on one machine and ends on another, and the machines' clocks agree only within tens of milliseconds, which is

@@ -85,7 +85,7 @@ Old and new alternately, without LTO, on a busy machine (load average 20 to 50).
 | Commit of 5 files, p50 ms | 13.1, 9.7, 21.0 | 9.8, 8.5, 14.1 |
 | Checkout of 615 files, p50 ms | 25, 39, 42 | 27, 22, 60 |
 | `merge`, p50 ms | 8.2, 9.3, 12.0 | 8.3, 7.0, 12.6 |
-| `history divergence`, mean CPU ms of a merge; the digests are equal | 21.3, 20.5, 20.7 | 20.1, 20.1, 19.4 |
+| `history divergence` (commit `20273dc`), mean CPU ms of a merge; the digests are equal | 21.3, 20.5, 20.7 | 20.1, 20.1, 19.4 |
 | `feed_replay` on 4 threads, µs a push, elapsed: mean (range) of 20 | 49.4 (40 to 68) | 49.4 (41 to 64) |
 | The same in CPU time | 162 (142 to 177) | 162 (142 to 181) |
 

@@ -26,15 +26,12 @@ mod wire_bytes;
 mod working_loop;
 mod workload;
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use crate::handoff::fleet::{Fleet, FleetOptions, TreeOptions, push_initial_tree};
-use crate::handoff::report::{MachineRecord, build_report};
-use crate::handoff::run::{LoadOptions, run_load};
+use crate::handoff::TreeOptions;
 use crate::process::{LocalCluster, Weir, confine_to_cores};
 use crate::small_push::{SmallPushOptions, run_small_pushes};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::{Parser, Subcommand};
 use rustix::thread::CpuSet;
 use weir_node::ClientConfig;
@@ -56,16 +53,8 @@ enum Benchmark {
     Fleet(crate::fleet::Command),
     /// Measure what scoped leaves cost while main moves: hub CPU, growth, waits and clones
     Following(following::Arguments),
-    /// Measure the handoff on this machine alone, with a temporary cluster and leaves
-    Handoff {
-        /// Where to put the temporary directory; it must be on a real disk
-        #[arg(long, default_value = ".")]
-        directory: PathBuf,
-        #[command(flatten)]
-        fleet: FleetOptions,
-        #[command(flatten)]
-        load: LoadOptions,
-    },
+    /// Measure the handoff between full replicas, for a comparison with early commits
+    Handoff(handoff::Arguments),
     /// Land tasks from agents with scoped leaves, on a temporary cluster
     LandingLoop(landing_loop::Arguments),
     /// Measure landings a second on one branch, from wire clients on a temporary cluster
@@ -118,36 +107,6 @@ enum Benchmark {
         #[command(flatten)]
         tree: TreeOptions,
     },
-    /// Several machines, step 1: push the initial tree to an empty cluster, from one machine
-    PushTree {
-        client_config: PathBuf,
-        directory: PathBuf,
-        #[command(flatten)]
-        tree: TreeOptions,
-    },
-    /// Several machines, step 2: clone this machine's leaves
-    CreateLeaves {
-        client_config: PathBuf,
-        directory: PathBuf,
-        #[command(flatten)]
-        fleet: FleetOptions,
-    },
-    /// Several machines, step 3: run this machine's share of the load, and print its samples
-    RunAgents {
-        directory: PathBuf,
-        /// HOST:PORT of every machine's load generator, in order of --machine-index
-        #[arg(long, value_delimiter = ',')]
-        machines: Vec<String>,
-        #[command(flatten)]
-        load: LoadOptions,
-    },
-    /// Several machines, step 4: combine the machines' samples
-    Report {
-        sample_files: Vec<PathBuf>,
-        /// Keep only the handoffs that were scheduled in the 10 s after this Unix time, such as that of a fault
-        #[arg(long)]
-        window_start: Option<f64>,
-    },
 }
 
 fn main() -> Result<()> {
@@ -156,31 +115,7 @@ fn main() -> Result<()> {
         Weir::select(path)?;
     }
     match arguments.command {
-        Benchmark::Handoff {
-            directory,
-            fleet,
-            load,
-        } => {
-            let weir = Weir::find()?;
-            let directory = tempfile::Builder::new()
-                .prefix("weir-bench-")
-                .tempdir_in(directory)?;
-            let cluster =
-                LocalCluster::start(&weir, &directory.path().join("cluster"), fleet.hubs)?;
-            push_initial_tree(
-                &weir,
-                &cluster.get_client_config(),
-                directory.path(),
-                &fleet.tree,
-            )?;
-            let fleet =
-                Fleet::create(&weir, &cluster.get_client_config(), directory.path(), fleet)?;
-            // The load must not compete with the write-back of the working trees' creation.
-            rustix::fs::syncfs(fs::File::open(directory.path())?)?;
-            let record = run_load(&weir, &fleet, &load, &[]);
-            fleet.control_daemons(&weir, "stop")?;
-            print_report(&[record?])
-        }
+        Benchmark::Handoff(arguments) => handoff::run(arguments),
         Benchmark::SmallPush {
             client_config: Some(path),
             load,
@@ -228,58 +163,7 @@ fn main() -> Result<()> {
             );
             Ok(())
         }
-        Benchmark::PushTree {
-            client_config,
-            directory,
-            tree,
-        } => push_initial_tree(&Weir::find()?, &client_config, &directory, &tree),
-        Benchmark::CreateLeaves {
-            client_config,
-            directory,
-            fleet,
-        } => Fleet::create(&Weir::find()?, &client_config, &directory, fleet).map(drop),
-        Benchmark::RunAgents {
-            directory,
-            machines,
-            load,
-        } => {
-            let (weir, fleet) = (Weir::find()?, Fleet::open(&directory)?);
-            fleet.control_daemons(&weir, "start")?;
-            println!(
-                "{}",
-                serde_json::to_string(&run_load(&weir, &fleet, &load, &machines)?)?
-            );
-            Ok(())
-        }
-        Benchmark::Report {
-            sample_files,
-            window_start,
-        } => {
-            let read_record = |path| Ok(serde_json::from_slice(&fs::read(path)?)?);
-            let mut records: Vec<MachineRecord> = sample_files
-                .iter()
-                .map(read_record)
-                .collect::<Result<_>>()?;
-            if let Some(start) = window_start {
-                for record in &mut records {
-                    record.retain_window(start);
-                }
-            }
-            print_report(&records)
-        }
     }
-}
-
-fn print_report(records: &[MachineRecord]) -> Result<()> {
-    let report = build_report(records);
-    println!("{}", serde_json::to_string(&report)?);
-    ensure!(report.handoff_ms.count > 0, "the run has no handoff");
-    ensure!(
-        report.violation_count == 0,
-        "the run had {} violations",
-        report.violation_count
-    );
-    Ok(())
 }
 
 fn print_small_pushes(client_config: &Path, load: &SmallPushOptions) -> Result<()> {

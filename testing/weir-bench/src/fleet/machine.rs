@@ -14,11 +14,11 @@ use weir_format::Id;
 
 use super::agent::{Agent, PushKind};
 use super::leaves::Leaves;
+use super::peer::{Peer, configure_stream, receive_message, send_message};
 use super::pool::AgentPool;
 use super::record::{Clock, MachineRecord, Recorder};
 use super::socket::SocketClient;
 use super::task::Task;
-use crate::handoff::peer::{Peer, configure_stream, receive_message, send_message};
 use crate::workload::{generate_arrivals, make_random};
 
 /// A machine hands off to those whose indexes are greater by these.

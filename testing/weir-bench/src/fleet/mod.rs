@@ -10,6 +10,7 @@ mod leaves;
 mod machine;
 mod mainline;
 mod overload;
+mod peer;
 mod pool;
 mod record;
 mod soak;

@@ -6,7 +6,6 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use weir_format::{Id, Kind};
 
 use crate::workload::{FileKey, SourceTree};
@@ -19,18 +18,13 @@ fn compute_fingerprint(content: &[u8]) -> u64 {
 }
 
 /// The files in which a tree may differ from the initial tree.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Overlay(BTreeMap<FileKey, Fingerprint>);
 
 impl Overlay {
     /// Records that `key` has `content`.
     pub(super) fn set_file(&mut self, key: FileKey, content: Option<&[u8]>) {
         self.0.insert(key, content.map(compute_fingerprint));
-    }
-
-    /// Returns the number of files that may differ from the initial tree.
-    pub(super) fn count_files(&self) -> usize {
-        self.0.len()
     }
 
     /// Returns the files in which the two trees may differ.

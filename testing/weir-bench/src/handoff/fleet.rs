@@ -1,24 +1,22 @@
-//! The leaves of one machine.
+//! The leaves.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use clap::{Args, ValueEnum};
+use anyhow::{Result, ensure};
+use clap::Args;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 
 use crate::process::{Weir, get_text};
 use crate::workload::SourceTree;
 
-const FLEET_FILE_NAME: &str = "fleet.json";
 const SETUP_TIMEOUT: [&str; 2] = ["--timeout", "3000"];
 /// P5's bound.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Selects the source tree. Every machine must use the same values.
-#[derive(Args, Clone, Debug, Serialize, Deserialize)]
+/// Selects the source tree.
+#[derive(Args, Clone, Debug)]
 pub(crate) struct TreeOptions {
     /// The number of files in the tree
     #[arg(long, default_value_t = 60_000)]
@@ -35,19 +33,8 @@ impl TreeOptions {
     }
 }
 
-/// How the agents of one machine get the feed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
-pub(crate) enum Topology {
-    /// Every leaf follows a hub
-    Direct,
-    /// The last leaf follows a hub, and the others follow that leaf
-    Relay,
-    /// There is one leaf, and the agents have worktrees of it
-    Worktrees,
-}
-
-/// Shapes the leaves of one machine.
-#[derive(Args, Clone, Debug, Serialize, Deserialize)]
+/// Shapes the leaves.
+#[derive(Args, Clone, Debug)]
 pub(crate) struct FleetOptions {
     #[command(flatten)]
     pub tree: TreeOptions,
@@ -60,15 +47,9 @@ pub(crate) struct FleetOptions {
     /// How many of the leaves have a working tree and an agent; the others only follow the feed
     #[arg(long, default_value_t = 24)]
     pub agents: usize,
-    #[arg(long, value_enum, default_value_t = Topology::Direct)]
-    pub topology: Topology,
-    /// The index of this machine among those that run agents
-    #[arg(long, default_value_t = 0)]
-    pub machine_index: usize,
 }
 
 /// Prepared leaves in one directory.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Fleet {
     pub options: FleetOptions,
     pub directory: PathBuf,
@@ -125,94 +106,48 @@ impl Fleet {
             directory: directory.canonicalize()?,
             initial_id: String::new(),
         };
-        let first_index = fleet.get_leaf_indices().end - 1;
-        fleet.clone_leaf(weir, &client_config, first_index)?;
-        let initial = weir.run(
-            &fleet.get_root(first_index),
-            &["log", "main", "--limit", "1"],
-        )?;
-        fleet.initial_id = get_text(&initial["manifests"][0], "id")?.to_owned();
-        if fleet.options.topology == Topology::Worktrees {
-            (1..fleet.options.agents)
-                .into_par_iter()
-                .try_for_each(|index| {
-                    let root = fleet.get_root(index);
-                    weir.run(
-                        &fleet.get_root(0),
-                        &["worktree", "add", &root.to_string_lossy(), "main"],
-                    )
-                    .map(drop)
-                })?;
-        }
-        (0..first_index)
+        (0..fleet.options.leaves)
             .into_par_iter()
             .try_for_each(|index| fleet.clone_leaf(weir, &client_config, index))?;
-        fs::write(directory.join(FLEET_FILE_NAME), serde_json::to_vec(&fleet)?)?;
+        let initial = weir.run(&fleet.get_root(0), &["log", "main", "--limit", "1"])?;
+        fleet.initial_id = get_text(&initial["manifests"][0], "id")?.to_owned();
         Ok(fleet)
     }
 
-    /// Opens what [`Fleet::create`] made.
-    pub(crate) fn open(directory: &Path) -> Result<Self> {
-        let path = directory.join(FLEET_FILE_NAME);
-        Ok(serde_json::from_slice(&fs::read(&path).with_context(
-            || format!("cannot read {}", path.display()),
-        )?)?)
-    }
-
     fn clone_leaf(&self, weir: &Weir, client_config: &Path, index: usize) -> Result<()> {
-        let relay_index = self.get_leaf_indices().end - 1;
         let mut arguments = vec![
             "clone".into(),
             client_config.into(),
             self.get_root(index).into_os_string(),
-        ];
-        arguments.extend([
             "--hub".into(),
             format!("hub-{}", self.get_hub_index(index) + 1).into(),
-        ]);
+        ];
         arguments.extend(SETUP_TIMEOUT.map(Into::into));
         if index >= self.options.agents {
             arguments.push("--no-checkout".into());
         }
-        if self.options.topology == Topology::Relay && index != relay_index {
-            arguments.extend(["--relay".into(), self.get_root(relay_index).into()]);
-        }
         weir.run(&self.directory, &arguments).map(drop)
     }
 
-    fn get_leaf_indices(&self) -> std::ops::Range<usize> {
-        0..if self.options.topology == Topology::Worktrees {
-            1
-        } else {
-            self.options.leaves
-        }
-    }
-
-    /// Returns the working tree of the leaf or agent at `index`.
+    /// Returns the directory of the leaf at `index`.
     pub(crate) fn get_root(&self, index: usize) -> PathBuf {
         self.directory.join(format!("leaf-{index}"))
     }
 
-    /// Returns the directory of the leaf that the agent at `index` uses.
-    pub(crate) fn get_leaf_root(&self, index: usize) -> PathBuf {
-        self.get_root(index % self.get_leaf_indices().len())
-    }
-
-    /// Returns the index of the hub that the leaf or agent at `index` prefers.
+    /// Returns the index of the hub that the leaf at `index` prefers.
     pub(crate) fn get_hub_index(&self, index: usize) -> usize {
-        (self.options.machine_index + index % self.get_leaf_indices().len()) % self.options.hubs
+        index % self.options.hubs
     }
 
-    /// Runs `weir daemon ACTION` in every leaf, the relay first.
-    pub(crate) fn control_daemons(&self, weir: &Weir, action: &str) -> Result<()> {
-        self.get_leaf_indices().rev().try_for_each(|index| {
-            weir.run(&self.get_root(index), &["daemon", action])
-                .map(drop)
-        })
+    pub(crate) fn stop_daemons(&self, weir: &Weir) -> Result<()> {
+        for index in 0..self.options.leaves {
+            weir.run(&self.get_root(index), &["daemon", "stop"])?;
+        }
+        Ok(())
     }
 
-    /// Waits until every leaf shows the same manifests as this machine's preferred hub, and returns their digest.
-    pub(crate) fn wait_for_convergence(&self, weir: &Weir) -> Result<String> {
+    /// Waits until every leaf shows the same manifests as the first hub.
+    pub(crate) fn wait_for_convergence(&self, weir: &Weir) -> Result<()> {
         let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
         let read_digest = |index, arguments: &[&str]| -> Result<String> {
             Ok(get_text(
@@ -222,28 +157,18 @@ impl Fleet {
             .to_owned())
         };
         loop {
-            let mut hub_names = (0..self.options.hubs).map(|index| {
-                format!(
-                    "hub-{}",
-                    (self.get_hub_index(0) + index) % self.options.hubs + 1
-                )
-            });
-            let hub_digest =
-                hub_names.find_map(|name| read_digest(0, &["status", "--hub", &name]).ok());
-            let digests: Vec<String> = self
-                .get_leaf_indices()
+            let hub_digest = read_digest(0, &["status", "--hub", "hub-1"])?;
+            let digests: Vec<String> = (0..self.options.leaves)
                 .into_par_iter()
                 .map(|index| read_digest(index, &["status"]))
                 .collect::<Result<_>>()?;
-            match hub_digest {
-                Some(hub_digest) if digests.iter().all(|digest| *digest == hub_digest) => {
-                    return Ok(hub_digest);
-                }
-                _ => ensure!(
-                    Instant::now() < deadline,
-                    "the hub's digest {hub_digest:?} differs from the leaves': {digests:?}"
-                ),
+            if digests.iter().all(|digest| *digest == hub_digest) {
+                return Ok(());
             }
+            ensure!(
+                Instant::now() < deadline,
+                "the hub's digest {hub_digest} differs from the leaves': {digests:?}"
+            );
             std::thread::sleep(Duration::from_millis(100));
         }
     }

@@ -1,18 +1,17 @@
-//! The raw samples of each machine, and their percentiles.
+//! The raw samples, and their percentiles.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::agent::Measurements;
-use super::propagation::{Role, Visibility, compute_propagation_ms};
 use crate::statistics::{Summary, summarize_samples};
 
 const WINDOW_SECONDS: f64 = 10.0;
 const MAX_LISTED_ERROR_COUNT: usize = 5;
 
 /// One handoff.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Sample {
     /// The scheduled start.
     pub start_unix_seconds: f64,
@@ -31,28 +30,12 @@ impl Sample {
     }
 }
 
-/// What one machine measured and found.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct MachineRecord {
+/// What a run measured and found.
+pub(crate) struct RunRecord {
     pub samples: Vec<Sample>,
-    pub visibilities: Vec<Visibility>,
-    pub clock_error_ms: f64,
-    /// The digest on which the machine's leaves and a hub agreed at the end.
-    pub visible_digest: Option<String>,
+    pub propagation_ms: Vec<f64>,
     /// Wrong checkouts, and leaves that did not converge.
     pub violations: Vec<String>,
-}
-
-impl MachineRecord {
-    /// Keeps only what started in the 10 s from `start_unix_seconds`.
-    pub(crate) fn retain_window(&mut self, start_unix_seconds: f64) {
-        self.samples
-            .retain(|sample| is_in_window(sample.start_unix_seconds, start_unix_seconds));
-        self.visibilities.retain(|visibility| {
-            visibility.role == Role::Receiver
-                || is_in_window(visibility.unix_seconds, start_unix_seconds)
-        });
-    }
 }
 
 fn is_in_window(unix_seconds: f64, start_unix_seconds: f64) -> bool {
@@ -62,7 +45,6 @@ fn is_in_window(unix_seconds: f64, start_unix_seconds: f64) -> bool {
 /// The result of a run.
 #[derive(Serialize)]
 pub(crate) struct Report {
-    pub machine_count: usize,
     pub failure_count: usize,
     pub violation_count: usize,
     /// The first few failures and violations.
@@ -73,27 +55,16 @@ pub(crate) struct Report {
     pub worst_window_handoff_ms: Summary,
     /// The propagation time of commits. It has no samples unless the daemons run with `WEIR_LOG_LEVEL=debug`.
     pub propagation_ms: Summary,
-    /// The bound on each machine's clock error. A sample of `propagation_ms` has two machines' errors.
-    pub clock_error_ms: Summary,
     pub stages: BTreeMap<String, Summary>,
 }
 
-/// Combines the records of all machines.
-pub(crate) fn build_report(records: &[MachineRecord]) -> Report {
-    let samples: Vec<&Sample> = records.iter().flat_map(|record| &record.samples).collect();
-    let mut violations: Vec<String> = records
-        .iter()
-        .flat_map(|record| record.violations.clone())
-        .collect();
-    let digests: BTreeSet<&String> = records
-        .iter()
-        .filter_map(|record| record.visible_digest.as_ref())
-        .collect();
-    if digests.len() > 1 {
-        violations.push(format!(
-            "machines ended with different digests: {digests:?}"
-        ));
-    }
+pub(crate) fn build_report(
+    RunRecord {
+        samples,
+        propagation_ms,
+        violations,
+    }: RunRecord,
+) -> Report {
     let failures: Vec<&String> = samples
         .iter()
         .filter_map(|sample| sample.error.as_ref())
@@ -111,7 +82,6 @@ pub(crate) fn build_report(records: &[MachineRecord]) -> Report {
         }
     }
     Report {
-        machine_count: records.len(),
         failure_count: failures.len(),
         violation_count: violations.len(),
         errors: violations
@@ -124,10 +94,7 @@ pub(crate) fn build_report(records: &[MachineRecord]) -> Report {
             / samples.len() as f64,
         handoff_ms: summarize_samples(samples.iter().map(|sample| sample.get_handoff_ms())),
         worst_window_handoff_ms: find_worst_window(&samples),
-        propagation_ms: summarize_samples(compute_propagation_ms(
-            records.iter().flat_map(|record| &record.visibilities),
-        )),
-        clock_error_ms: summarize_samples(records.iter().map(|record| record.clock_error_ms)),
+        propagation_ms: summarize_samples(propagation_ms),
         stages: stages
             .into_iter()
             .map(|(name, values)| (name.clone(), summarize_samples(values)))
@@ -135,7 +102,7 @@ pub(crate) fn build_report(records: &[MachineRecord]) -> Report {
     }
 }
 
-fn find_worst_window(samples: &[&Sample]) -> Summary {
+fn find_worst_window(samples: &[Sample]) -> Summary {
     let starts = samples.iter().map(|sample| sample.start_unix_seconds);
     let (first, last) = (
         starts.clone().fold(f64::MAX, f64::min),

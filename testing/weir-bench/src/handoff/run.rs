@@ -1,33 +1,27 @@
-//! One machine's share of the open-loop load.
+//! The open-loop load.
 
-use std::net::{TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::Result;
 use clap::Args;
 use parking_lot::Mutex;
 use rand::Rng;
-use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
-use super::agent::{Agent, Head, Measurements};
-use super::expectation::{Expectation, Overlay};
-use super::fleet::{Fleet, Topology};
-use super::peer::{Notice, Peer, Request, configure_stream, receive_message, send_message};
+use super::agent::{Agent, Head};
+use super::expectation::Expectation;
+use super::fleet::Fleet;
 use super::pool::{AgentPool, Lease};
-use super::propagation::{
-    ClockOffset, Role, Transfer, get_unix_seconds, measure_clock_offset, read_visibilities,
-};
-use super::report::{MachineRecord, Sample};
+use super::propagation::{Transfer, measure_propagation};
+use super::report::{RunRecord, Sample};
 use crate::process::Weir;
 use crate::statistics::to_milliseconds;
 use crate::workload::{generate_arrivals, make_random};
 
 const MERGE_PROBABILITY: f64 = 0.2;
 
-/// Shapes the load. Every machine must use the same values.
+/// Shapes the load.
 #[derive(Args, Clone, Debug)]
 pub(crate) struct LoadOptions {
     /// Pushes a minute, on all machines together
@@ -39,10 +33,6 @@ pub(crate) struct LoadOptions {
     /// The seed of the arrivals and edits
     #[arg(long)]
     pub seed: u64,
-    /// An agent whose tree differs from the initial tree in more files than this starts a new task from the
-    /// initial tree, which gives a run a steady state [default: agents diverge without limit]
-    #[arg(long)]
-    pub task_files: Option<usize>,
 }
 
 struct Machine<'a> {
@@ -54,14 +44,8 @@ struct Machine<'a> {
     violations: Mutex<Vec<String>>,
 }
 
-/// Runs this machine's handoffs and serves the other machines', then verifies every working tree and leaf.
-/// `addresses` has each machine's load generator; if it is empty, this machine is the only one.
-pub(crate) fn run_load(
-    weir: &Weir,
-    fleet: &Fleet,
-    load: &LoadOptions,
-    addresses: &[String],
-) -> Result<MachineRecord> {
+/// Runs the handoffs, and then verifies every working tree and leaf.
+pub(crate) fn run_load(weir: &Weir, fleet: &Fleet, load: &LoadOptions) -> Result<RunRecord> {
     let expectation = Expectation::new(fleet.options.tree.build_tree());
     let make_agent = |index| Agent {
         weir,
@@ -81,31 +65,16 @@ pub(crate) fn run_load(
         violations: Mutex::default(),
     };
 
-    let (listener, addresses) = bind_listener(addresses, fleet.options.machine_index)?;
-    let is_finished = AtomicBool::new(false);
-    let (samples, clock_offsets) = thread::scope(|scope| {
-        scope.spawn(|| machine.serve_peers(&listener, addresses.len(), &is_finished));
-        let result = machine.send_handoffs(&addresses);
-        is_finished.store(true, Ordering::Relaxed);
-        result
-    })?;
-    // A faster machine's next run must not mistake this listener for the start of that run.
-    drop(listener);
-
-    let visible_digest = machine.record_violation(fleet.wait_for_convergence(weir));
+    let samples = machine.send_handoffs()?;
+    machine.record_violation(fleet.wait_for_convergence(weir));
     for (index, agent) in machine.agents.iter().enumerate() {
         machine.record_violation(
             expectation.check_tree(&agent.root, &machine.pool.get_head(index).overlay),
         );
     }
-    Ok(MachineRecord {
+    Ok(RunRecord {
         samples,
-        visibilities: read_visibilities(machine.transfers.into_inner(), clock_offsets)?,
-        clock_error_ms: clock_offsets[0]
-            .error_seconds
-            .max(clock_offsets[1].error_seconds)
-            * 1000.0,
-        visible_digest,
+        propagation_ms: measure_propagation(fleet, &machine.transfers.into_inner())?,
         violations: machine.violations.into_inner(),
     })
 }
@@ -117,23 +86,6 @@ fn get_initial_head(fleet: &Fleet) -> Head {
     }
 }
 
-fn bind_listener(addresses: &[String], machine_index: usize) -> Result<(TcpListener, Vec<String>)> {
-    if addresses.is_empty() {
-        let listener = TcpListener::bind("127.0.0.1:0")?;
-        let address = listener.local_addr()?.to_string();
-        return Ok((listener, vec![address]));
-    }
-    let own_port = addresses
-        .get(machine_index)
-        .and_then(|address| address.rsplit_once(':'));
-    let (_, port) = own_port
-        .with_context(|| format!("--machines has no HOST:PORT at index {machine_index}"))?;
-    Ok((
-        TcpListener::bind(format!("0.0.0.0:{port}"))?,
-        addresses.to_vec(),
-    ))
-}
-
 impl Machine<'_> {
     fn record_violation<T>(&self, result: Result<T>) -> Option<T> {
         result
@@ -141,139 +93,18 @@ impl Machine<'_> {
             .ok()
     }
 
-    /// Returns once this machine has finished, and every machine has connected and closed its connections.
-    fn serve_peers(&self, listener: &TcpListener, machine_count: usize, is_finished: &AtomicBool) {
-        listener
-            .set_nonblocking(true)
-            .expect("a listener can be made non-blocking");
-        thread::scope(|scope| {
-            let mut servers: Vec<thread::ScopedJoinHandle<'_, _>> = Vec::new();
-            let started = Instant::now();
-            loop {
-                if let Ok((stream, _)) = listener.accept() {
-                    servers
-                        .push(scope.spawn(move || self.serve_stream(&configure_stream(stream)?)));
-                    continue;
-                }
-                let has_all_peers =
-                    servers.len() >= machine_count || started.elapsed() > Duration::from_secs(300);
-                if is_finished.load(Ordering::Relaxed)
-                    && has_all_peers
-                    && servers.iter().all(|server| server.is_finished())
-                {
-                    return;
-                }
-                wait_until_readable(listener);
-            }
-        });
-    }
-
-    fn serve_stream(&self, stream: &TcpStream) -> Result<()> {
-        loop {
-            let Request::Handoff(notice) = receive_message(stream)? else {
-                send_message(stream, &get_unix_seconds())?;
-                continue;
-            };
-            // With worktrees a machine has one hub, and the sender chose a machine on another.
-            let is_eligible = |index| {
-                self.fleet.options.topology == Topology::Worktrees
-                    || self.fleet.get_hub_index(index) != notice.sender_hub_index
-            };
-            let started = Instant::now();
-            let lease = self.pool.lease_agent(&mut rand::rng(), |index| {
-                f64::from(u8::from(is_eligible(index)))
-            });
-            let queue_ms = to_milliseconds(started.elapsed());
-            let agent = &self.agents[lease.index];
-            let result = agent
-                .check_out(&notice.id)
-                .map_err(|error| format!("{error:#}"))
-                .map(|mut measurements| {
-                    measurements.insert("receiver_queue_ms".into(), queue_ms);
-                    measurements.insert(
-                        "receiver_command_ms".into(),
-                        to_milliseconds(started.elapsed()) - queue_ms,
-                    );
-                    measurements
-                });
-            self.record_transfer(&lease, &notice.id, Role::Receiver);
-            let overlay =
-                send_message(stream, &result).and_then(|()| receive_message::<Overlay>(stream));
-            match (result, overlay) {
-                (Ok(_), Ok(overlay)) => {
-                    let head = Head {
-                        id: notice.id,
-                        overlay: overlay.into(),
-                    };
-                    self.record_violation(
-                        agent.verify_checkout(&self.pool.get_head(lease.index), &head),
-                    );
-                    self.advance_agent(&lease, head);
-                }
-                _ => self.reset_agent(&lease),
-            }
-        }
-    }
-
-    fn record_transfer(&self, lease: &Lease<'_>, id: &str, role: Role) {
-        let leaf_root = self.fleet.get_leaf_root(lease.index);
-        self.transfers.lock().push(Transfer {
-            leaf_root,
-            id: id.to_owned(),
-            role,
-        });
-    }
-
-    /// Records that the agent is at `head`, and starts its next task if `head` is past `--task-files`.
-    fn advance_agent(&self, lease: &Lease<'_>, head: Head) {
-        if self
-            .load
-            .task_files
-            .is_none_or(|limit| head.overlay.count_files() <= limit)
-        {
-            return lease.set_head(head);
-        }
-        let initial_head = get_initial_head(self.fleet);
-        lease.set_head(initial_head.clone());
-        self.reset_agent(lease);
-        self.record_violation(self.agents[lease.index].verify_checkout(&head, &initial_head));
-    }
-
     fn reset_agent(&self, lease: &Lease<'_>) {
         self.record_violation(self.agents[lease.index].reset(&self.pool.get_head(lease.index).id));
     }
 
-    fn send_handoffs(&self, addresses: &[String]) -> Result<(Vec<Sample>, [ClockOffset; 2])> {
-        let load = self.load;
-        let peers: Vec<Peer> = addresses
-            .iter()
-            .map(|address| Peer::connect(address))
-            .collect::<Result<_>>()?;
-        let options = &self.fleet.options;
-        let is_receiver = |index: usize| {
-            options.topology != Topology::Worktrees
-                || peers.len() == 1
-                || index % options.hubs != self.fleet.get_hub_index(0)
-        };
-        let receivers: Vec<&Peer> = (0..peers.len())
-            .filter(|&index| is_receiver(index))
-            .map(|index| &peers[index])
-            .collect();
-        let mut random = make_random(load.seed, options.machine_index as u64);
-        let arrivals = generate_arrivals(
-            &mut random,
-            load.rate / 60.0 / peers.len() as f64,
-            load.duration,
-        );
-        let first_offset = measure_clock_offset(&peers[0])?;
+    fn send_handoffs(&self) -> Result<Vec<Sample>> {
+        let mut random = make_random(self.load.seed, 0);
+        let arrivals = generate_arrivals(&mut random, self.load.rate / 60.0, self.load.duration);
         let (started, started_unix) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
         let samples = Mutex::new(Vec::new());
         thread::scope(|scope| {
             for offset in arrivals {
-                let (peer, seed) = (
-                    *receivers.choose(&mut random).expect("there is a receiver"),
-                    random.random(),
-                );
+                let seed = random.random();
                 thread::sleep((started + offset).saturating_duration_since(Instant::now()));
                 let samples = &samples;
                 scope.spawn(move || {
@@ -281,25 +112,16 @@ impl Machine<'_> {
                         start_unix_seconds: (started_unix + offset).as_secs_f64(),
                         ..Sample::default()
                     };
-                    let result = self.send_handoff(started + offset, peer, seed, &mut sample);
+                    let result = self.send_handoff(started + offset, seed, &mut sample);
                     sample.error = result.err().map(|error| format!("{error:#}"));
                     samples.lock().push(sample);
                 });
             }
         });
-        Ok((
-            samples.into_inner(),
-            [first_offset, measure_clock_offset(&peers[0])?],
-        ))
+        Ok(samples.into_inner())
     }
 
-    fn send_handoff(
-        &self,
-        scheduled: Instant,
-        peer: &Peer,
-        seed: u64,
-        sample: &mut Sample,
-    ) -> Result<()> {
+    fn send_handoff(&self, scheduled: Instant, seed: u64, sample: &mut Sample) -> Result<()> {
         let mut random = make_random(seed, 0);
         // Hubs are Zipf-distributed, and so are the agents of one hub.
         let get_weight = |index| {
@@ -333,48 +155,49 @@ impl Machine<'_> {
         };
         measurements.insert(name.into(), to_milliseconds(scheduled.elapsed()));
         measurements.append(&mut push.measurements);
-        if !is_merge {
-            self.record_transfer(&lease, &push.id, Role::Sender);
-        }
-
-        peer.use_stream(|stream| {
-            let notice = Notice {
-                id: push.id.clone(),
-                sender_hub_index: sample.hub_index,
-            };
-            send_message(stream, &Request::Handoff(notice))?;
-            thread::scope(|scope| {
-                let expectation_sender = scope.spawn(move || {
-                    let head = agent.read_head(&ours, &push).inspect_err(|error| {
-                        self.violations.lock().push(format!("{error:#}"));
-                    })?;
-                    self.advance_agent(&lease, head.clone());
-                    drop(lease);
-                    send_message(stream, &*head.overlay)
+        let (id, sender_index, sender_hub_index) = (push.id.clone(), lease.index, sample.hub_index);
+        thread::scope(|scope| {
+            let expected_head = scope.spawn(move || {
+                let head = self.record_violation(agent.read_head(&ours, &push))?;
+                lease.set_head(head.clone());
+                Some(head)
+            });
+            let start_time = Instant::now();
+            let receiver = self.pool.lease_agent(&mut random, |index| {
+                f64::from(self.fleet.get_hub_index(index) != sender_hub_index)
+            });
+            let queue_ms = to_milliseconds(start_time.elapsed());
+            let result = self.agents[receiver.index]
+                .check_out(&id)
+                .map(|mut stages| {
+                    measurements.append(&mut stages);
+                    measurements.extend([
+                        ("receiver_queue_ms".into(), queue_ms),
+                        (
+                            "receiver_command_ms".into(),
+                            to_milliseconds(start_time.elapsed()) - queue_ms,
+                        ),
+                        ("handoff_ms".into(), to_milliseconds(scheduled.elapsed())),
+                    ]);
                 });
-                let answer: Result<Measurements, String> = receive_message(stream)?;
-                let handoff_ms = to_milliseconds(scheduled.elapsed());
-                expectation_sender
-                    .join()
-                    .expect("the thread does not panic")?;
-                Ok(answer.map(|mut answer| {
-                    measurements.append(&mut answer);
-                    measurements.insert("handoff_ms".into(), handoff_ms);
-                }))
-            })
-        })?
-        .map_err(|error| anyhow!(error))
+            if !is_merge {
+                self.transfers.lock().push(Transfer {
+                    id,
+                    sender_index,
+                    receiver_index: receiver.index,
+                });
+            }
+            match expected_head.join().expect("the thread does not panic") {
+                Some(head) if result.is_ok() => {
+                    let previous = self.pool.get_head(receiver.index);
+                    self.record_violation(
+                        self.agents[receiver.index].verify_checkout(&previous, &head),
+                    );
+                    receiver.set_head(head);
+                }
+                _ => self.reset_agent(&receiver),
+            }
+            result
+        })
     }
-}
-
-fn wait_until_readable(listener: &TcpListener) {
-    use rustix::event::{PollFd, PollFlags, Timespec, poll};
-    // An interrupted or failed poll only makes the caller check again sooner.
-    let _ = poll(
-        &mut [PollFd::new(listener, PollFlags::IN)],
-        Some(&Timespec {
-            tv_sec: 0,
-            tv_nsec: 50_000_000,
-        }),
-    );
 }

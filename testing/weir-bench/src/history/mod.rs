@@ -2,7 +2,6 @@
 
 mod baselines;
 mod deltas;
-mod divergence;
 mod merges;
 pub(crate) mod repository;
 mod scaling;
@@ -31,8 +30,6 @@ enum Command {
     Baselines(baselines::Arguments),
     /// Compare blob deltas with whole compressed blobs
     Deltas,
-    /// Time the merges and checkouts of the handoff benchmark's diverging agents
-    Divergence(divergence::Arguments),
     /// Time merges while many agents fork and land
     Merges(merges::Arguments),
     /// Time queries as the history grows
@@ -51,7 +48,6 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     match command {
         Command::Baselines(arguments) => baselines::run_benchmark(&arguments, &source, random),
         Command::Deltas => deltas::run_benchmark(&source, random),
-        Command::Divergence(arguments) => divergence::run_benchmark(&arguments, &source, random),
         Command::Merges(arguments) => merges::run_benchmark(&arguments, &source, random),
         Command::Scaling(arguments) => scaling::run_benchmark(&arguments, &source, random),
     }

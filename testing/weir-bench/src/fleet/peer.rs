@@ -1,7 +1,4 @@
 //! The connections on which load generators tell each other of handoffs.
-//!
-//! The sender writes a [`Notice`] and then the expected tree. The receiver answers with its measurements as soon as
-//! the checkout returns, and verifies the checkout afterwards.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -9,44 +6,28 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 /// How long the slowest machine may take to start its load generator.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(300);
 const READ_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// The first message of an exchange.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Request {
-    Handoff(Notice),
-    /// Answered with the wall clock in Unix seconds.
-    ReadClock,
-}
-
-/// Names an acknowledged push.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Notice {
-    pub id: String,
-    /// The receiving agent must be on another hub.
-    pub sender_hub_index: usize,
-}
-
 /// Prepares a connected or accepted socket.
-pub(crate) fn configure_stream(stream: TcpStream) -> Result<TcpStream> {
+pub(super) fn configure_stream(stream: TcpStream) -> Result<TcpStream> {
     stream.set_nodelay(true)?;
     stream.set_read_timeout(Some(READ_TIMEOUT))?;
     Ok(stream)
 }
 
 /// Writes one length-prefixed message.
-pub(crate) fn send_message(mut stream: &TcpStream, message: &impl Serialize) -> Result<()> {
+pub(super) fn send_message(mut stream: &TcpStream, message: &impl Serialize) -> Result<()> {
     let body = postcard::to_vec(message)?;
     Ok(stream.write_all(&[&(body.len() as u32).to_le_bytes()[..], &body].concat())?)
 }
 
 /// Reads what [`send_message`] wrote.
-pub(crate) fn receive_message<T: DeserializeOwned>(mut stream: &TcpStream) -> Result<T> {
+pub(super) fn receive_message<T: DeserializeOwned>(mut stream: &TcpStream) -> Result<T> {
     let mut length = [0; 4];
     stream.read_exact(&mut length)?;
     let mut body = Vec::new();
@@ -58,14 +39,14 @@ pub(crate) fn receive_message<T: DeserializeOwned>(mut stream: &TcpStream) -> Re
 
 /// The connections to one load generator. They stay open until this is dropped, which tells it that this machine
 /// has finished.
-pub(crate) struct Peer {
+pub(super) struct Peer {
     address: String,
     idle_streams: Mutex<Vec<TcpStream>>,
 }
 
 impl Peer {
     /// Waits until the load generator at `address` listens.
-    pub(crate) fn connect(address: &str) -> Result<Self> {
+    pub(super) fn connect(address: &str) -> Result<Self> {
         let deadline = Instant::now() + CONNECT_TIMEOUT;
         loop {
             match TcpStream::connect(address) {
@@ -86,7 +67,7 @@ impl Peer {
     }
 
     /// Runs `exchange` on a connection that nothing else uses meanwhile.
-    pub(crate) fn use_stream<T>(
+    pub(super) fn use_stream<T>(
         &self,
         exchange: impl FnOnce(&TcpStream) -> Result<T>,
     ) -> Result<T> {
