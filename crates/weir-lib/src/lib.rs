@@ -6,6 +6,7 @@
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
+pub mod background;
 mod context;
 mod conversions;
 mod diff;

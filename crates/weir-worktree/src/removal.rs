@@ -11,6 +11,7 @@ use weir_os::files::{allow_absence, sync_directory};
 use crate::disk::is_mount_point;
 use crate::error::IoContext;
 use crate::links::{LEAF_LINK, REGISTRATION_LINK};
+use crate::mount::is_own_bind_mount;
 use crate::state_directory::STATE_DIRECTORY;
 use crate::{Error, Result};
 
@@ -49,7 +50,9 @@ impl NestedContent {
     fn search_directory(&mut self, root: &Path, directory: &Path) -> Result<Vec<PathBuf>> {
         let mut subdirectories = Vec::new();
         for path in list_subdirectories(directory).at_path("list directory", directory)? {
-            if is_mount_point(CWD, path.as_os_str().as_encoded_bytes()).at_path("stat", &path)? {
+            if is_mount_point(CWD, path.as_os_str().as_encoded_bytes()).at_path("stat", &path)?
+                && !is_own_bind_mount(root, &path).at_path("stat", &path)?
+            {
                 self.mount_points.push(path);
                 continue;
             }

@@ -7,7 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
+use weir_lib::background::start_mount_server;
+use weir_lib::location::FileIdentity;
 use weir_lib::{ApiError, ApiResult, Environment, ErrorCode};
+use weir_worktree::mount::{find_dead_mount, is_mounted_tree};
 
 use crate::arguments::GlobalOptions;
 use crate::console::{ProcessCaller, write_stderr, write_stdout};
@@ -19,6 +22,7 @@ pub(crate) fn capture_environment(global: &GlobalOptions) -> ApiResult<Environme
         .working_directory
         .as_deref()
         .unwrap_or(Path::new("."));
+    replace_dead_mount(directory)?;
     let working_directory = directory.join(".").canonicalize().map_err(|error| {
         ApiError::new(
             ErrorCode::NotFound,
@@ -34,6 +38,21 @@ pub(crate) fn capture_environment(global: &GlobalOptions) -> ApiResult<Environme
         tree_caller: weir_worktree::Caller::default(),
         shows_progress: io::stderr().is_terminal(),
     })
+}
+
+/// Mounts the tree of `directory` again, if its server has been killed.
+fn replace_dead_mount(directory: &Path) -> ApiResult<()> {
+    if let Ok(directory) = std::path::absolute(directory)
+        && let Some(root) = find_dead_mount(&directory)
+    {
+        let current_directory = std::env::current_dir();
+        start_mount_server(root)?;
+        // The current directory may have been in the dead mount.
+        if let Ok(path) = current_directory {
+            std::env::set_current_dir(path)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the variable `name` unless it is blank, without the byte order mark and line ending of a file that it
@@ -127,6 +146,18 @@ impl Context {
             (true, true) => ErrorFormat::JsonAfterArray,
         };
         report_error(error, format)
+    }
+
+    /// Prints a notice if a tree has been mounted over the current directory, which then shows none of its files.
+    pub(crate) fn warn_of_hidden_directory(&self) {
+        if is_mounted_tree(Path::new(".")).unwrap_or(false)
+            && let (Ok(metadata), Ok(path)) = (std::fs::metadata("."), std::env::current_dir())
+            && FileIdentity::from(metadata).is_replaced(&path)
+        {
+            self.print_notice(
+                "the tree is mounted over the current directory: run `cd \"$PWD\"` to enter it",
+            );
+        }
     }
 
     /// Prints `message` as a line on stderr. A closed stderr does not fail the command.

@@ -42,7 +42,9 @@ fn main() -> ExitCode {
     let exit_status = match capture_environment(&global) {
         Ok(environment) => {
             let context = Context::new(&global, environment);
-            run_command(command, &context).unwrap_or_else(|error| context.report_error(&error))
+            let result = run_command(command, &context);
+            context.warn_of_hidden_directory();
+            result.unwrap_or_else(|error| context.report_error(&error))
         }
         Err(error) => report_error(&error, ErrorFormat::from_command_line(&command_line)),
     };

@@ -85,12 +85,14 @@ impl Leaf {
         }
         let history = History::new(Arc::new(node.store().clone()));
         migrate_unlanded_commits(&directory, node.store())?;
+        let options = weir_worktree::Options {
+            background: connectivity == Connectivity::Daemon,
+        };
+        let trees = TreeCache::new(options, &directory, history.clone())?;
         Ok(Leaf {
             directory,
             connectivity,
-            trees: TreeCache::new(weir_worktree::Options {
-                background: connectivity == Connectivity::Daemon,
-            }),
+            trees,
             queries: LocalQueries::new(node.store().clone(), history, node.shared().clone()),
             node,
             is_stopping: AtomicBool::new(false),

@@ -8,10 +8,13 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
+use weir_history::History;
 use weir_node::LEAF_DIRECTORY;
+use weir_worktree::mount::{ContentService, find_dead_mount, is_mounted_tree};
 use weir_worktree::{Options, TreeRegistry, WorkingTree, find_linked_leaf};
 
 use crate::ApiResult;
+use crate::background::start_mount_server;
 use crate::error::PathContext;
 use crate::location::FileIdentity;
 
@@ -26,6 +29,10 @@ pub struct TreeCache {
     options: Options,
     /// Each entry has a lock of its own, so opening one tree delays no command in another.
     entries: Mutex<HashMap<FileIdentity, Arc<Mutex<Option<OpenTree>>>>>,
+    leaf_directory: PathBuf,
+    history: History,
+    /// Runs if the leaf has ever had a mounted tree.
+    content_service: Mutex<Option<ContentService>>,
 }
 
 struct OpenTree {
@@ -43,22 +50,52 @@ impl OpenTree {
 }
 
 impl TreeCache {
-    pub(super) fn new(options: Options) -> Self {
-        TreeCache {
+    pub(super) fn new(
+        options: Options,
+        leaf_directory: &Path,
+        history: History,
+    ) -> ApiResult<Self> {
+        let cache = TreeCache {
             options,
             entries: Mutex::default(),
+            leaf_directory: leaf_directory.to_owned(),
+            history,
+            content_service: Mutex::default(),
+        };
+        if ContentService::is_expected(leaf_directory)? {
+            cache.start_content_service()?;
         }
+        Ok(cache)
     }
 
-    /// Returns the working tree at the canonical path `root`.
+    fn start_content_service(&self) -> ApiResult<()> {
+        let mut service = self.content_service.lock();
+        if service.is_none() {
+            *service = Some(ContentService::start(
+                &self.leaf_directory,
+                self.history.clone(),
+            )?);
+        }
+        Ok(())
+    }
+
+    /// Returns the working tree at the canonical path `root`. A mounted tree is mounted again if necessary.
     pub fn open_tree(&self, root: &Path) -> ApiResult<Arc<WorkingTree>> {
         let path = root.join(LEAF_DIRECTORY);
-        let metadata_directory = File::open(&path).with_path(&path)?;
+        let mut result = File::open(&path);
+        if result.is_err() && find_dead_mount(root) == Some(root) {
+            start_mount_server(root)?;
+            result = File::open(&path);
+        }
+        let metadata_directory = result.with_path(&path)?;
         let identity = FileIdentity::from(metadata_directory.metadata().with_path(&path)?);
         let entry = self.entries.lock().entry(identity).or_default().clone();
         let mut entry = entry.lock();
         if let Some(open_tree) = entry.as_mut().filter(|open_tree| open_tree.root == root) {
             open_tree.last_use_time = Instant::now();
+            if open_tree.tree.is_disconnected() {
+                start_mount_server(root)?;
+            }
             return Ok(open_tree.tree.clone());
         }
         *entry = None;
@@ -68,6 +105,10 @@ impl TreeCache {
             && let Err(error) = TreeRegistry::new(&leaf_directory).link_tree(root)
         {
             tracing::info!(%error, "cannot register the working tree");
+        }
+        if is_mounted_tree(root)? && WorkingTree::exists(root)? {
+            self.start_content_service()?;
+            start_mount_server(root)?;
         }
         let tree = Arc::new(WorkingTree::open(root, self.options)?);
         *entry = Some(OpenTree {
@@ -121,6 +162,25 @@ impl TreeCache {
         });
     }
 
+    /// Mounts the open trees again whose servers have been killed.
+    pub fn replace_dead_mounts(&self) {
+        let mut roots = Vec::new();
+        for entry in self.entries.lock().values() {
+            if let Some(Some(open_tree)) = entry.try_lock().as_deref()
+                && open_tree.tree.is_disconnected()
+            {
+                roots.push(open_tree.root.clone());
+            }
+        }
+        for root in roots {
+            if find_dead_mount(&root) == Some(&root)
+                && let Err(error) = start_mount_server(&root)
+            {
+                tracing::warn!(%error, root = %root.display(), "cannot mount the tree again");
+            }
+        }
+    }
+
     fn discard_trees(&self, should_discard: impl Fn(FileIdentity, &OpenTree) -> bool) {
         let entries: Vec<_> = self.entries.lock().clone().into_iter().collect();
         for (identity, entry) in entries {
@@ -139,5 +199,6 @@ impl TreeCache {
     /// Closes every tree, which syncs its files.
     pub(super) fn release_all(&self) {
         drop(std::mem::take(&mut *self.entries.lock()));
+        *self.content_service.lock() = None;
     }
 }

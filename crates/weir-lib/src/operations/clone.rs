@@ -6,6 +6,7 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_node::{ClientConfig, LEAF_CONFIG_FILE, LeafHandle, ScopeConfig};
+use weir_worktree::mount::{check_mounting_is_permitted, is_mounted_tree};
 use weir_worktree::{StagedCheckout, WorkingTree};
 
 use super::branch::find_start_revision;
@@ -41,6 +42,8 @@ pub struct CloneOptions {
     pub scope: ScopeConfig,
     /// A leaf on this machine whose feed to follow.
     pub relay: Option<LocalPath>,
+    /// Whether the working tree is a mounted one.
+    pub mount: bool,
 }
 
 /// Creates an empty leaf and calls `populate`, which runs a [`PopulateRequest`] on it. If that
@@ -57,12 +60,21 @@ pub fn clone_leaf<T>(
     if !config.scope.is_full() {
         purpose = format!("{} {purpose}", serde_json::json!(config.scope));
     }
+    if options.mount {
+        check_mounting_is_permitted()?;
+        purpose.insert_str(0, "mounted ");
+    }
     let directory = NewDirectory::claim(
         &context.resolve_path(&options.directory),
         purpose.as_bytes(),
     )?;
     let location = Location::from_clone_root(directory.root.clone());
-    let result = create_leaf(&location, &config).and_then(|()| populate(&location));
+    let result = create_leaf(&location, &config).and_then(|()| {
+        if options.mount {
+            directory.mount_tree()?;
+        }
+        populate(&location)
+    });
     match result {
         Ok(output) => directory.finish().map(|()| output),
         Err(error) if error.details.contains_key(RESUMABLE_DETAIL) => {
@@ -200,7 +212,7 @@ impl PopulateRequest {
         let scope = leaf.node.get_config().scope;
         let confirmation = begin_confirmation(session);
         let download = || download_scope(leaf, &scope, context);
-        let staged = if scope.is_full() || self.no_checkout {
+        let staged = if scope.is_full() || self.no_checkout || is_mounted_tree(session.tree_root)? {
             download().map(|()| None)?
         } else {
             let expected = scope.rev.map_or(

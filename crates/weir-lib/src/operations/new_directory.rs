@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::allow_absence;
 use weir_worktree::Caller;
+use weir_worktree::mount::{create_mounted_tree, unmount_tree};
 
+use crate::background::start_mount_server;
 use crate::error::PathContext;
 use crate::secrets::exclude_from_commits;
 use crate::{ApiError, ApiResult, ErrorCode};
@@ -95,6 +97,12 @@ impl NewDirectory {
         exclude_from_commits(&directory)
     }
 
+    /// Makes the working tree, which has no files yet, a mounted one.
+    pub(crate) fn mount_tree(&self) -> ApiResult<()> {
+        create_mounted_tree(&self.root)?;
+        start_mount_server(&self.root)
+    }
+
     /// Declares the working tree complete.
     pub(crate) fn finish(self) -> ApiResult<()> {
         let marker_path = self.root.join(LEAF_DIRECTORY).join(MARKER_FILE);
@@ -107,7 +115,8 @@ impl NewDirectory {
         if self.origin == Origin::Interrupted {
             return;
         }
-        if let Err(error) = clear_directory(&self.root) {
+        let unmounted = unmount_tree(&self.root).map_err(io::Error::other);
+        if let Err(error) = unmounted.and_then(|()| clear_directory(&self.root)) {
             tracing::warn!(%error, root = %self.root.display(), "cannot delete an incomplete tree");
         } else if self.origin == Origin::Created {
             let _ = fs::remove_dir(&self.root);

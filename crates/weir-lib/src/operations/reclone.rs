@@ -18,6 +18,7 @@ use weir_node::{
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_sync::{Request, list_branch_records, read_branch_record, read_scope_rules};
 use weir_worktree::TreeRegistry;
+use weir_worktree::mount::is_mounted_tree;
 
 use super::unlanded::UnlandedSet;
 use crate::location::LeafLock;
@@ -159,7 +160,7 @@ fn catch_up(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> ApiResult<()
         new_leaf.wait_until_visible(id, context)?;
     }
     let sink = Session::new(new_leaf, &new_leaf.directory).sink;
-    let mut references = retained.merged_contents;
+    let mut references = retained.contents;
     while let Some(reference) = references.pop() {
         if new_leaf.node.store().read_artifact(reference)?.is_none() || reference.kind != Kind::Blob
         {
@@ -201,8 +202,8 @@ fn pull_until_current(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> Ap
 struct RetainedSet {
     /// The manifests with their ordinals in the old store, so that parents come first.
     manifests: BTreeSet<(u64, Id)>,
-    /// The results of pending merges, which `restore` reads.
-    merged_contents: Vec<Reference>,
+    /// The results of pending merges, which `restore` reads, and the files that mounted trees have no copy of.
+    contents: Vec<Reference>,
 }
 
 impl RetainedSet {
@@ -220,8 +221,17 @@ impl RetainedSet {
                     ids.extend(list_task_commits(leaf, id, &state.branch)?);
                 }
             }
+            if is_mounted_tree(root)? {
+                let tree_context =
+                    weir_worktree::Context::new(leaf.queries.history(), &session.sink);
+                retained.contents.extend(
+                    leaf.trees
+                        .open_tree(root)?
+                        .list_referenced_contents(tree_context)?,
+                );
+            }
             if let Some(merge) = state.merge {
-                retained.merged_contents.extend(merge.list_contents());
+                retained.contents.extend(merge.list_contents());
                 ids.extend(merge.parents);
             }
             for set in [

@@ -6,6 +6,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_os::files::allow_absence;
+use weir_worktree::mount::{check_mounting_is_permitted, unmount_tree};
 use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed, remove_tree};
 
 use super::branch::find_start_revision;
@@ -27,6 +28,9 @@ pub struct AddWorktreeRequest {
     pub directory: LocalPath,
     /// The revision to check out, or else `main`.
     pub revision: Option<String>,
+    /// Whether the tree is a mounted one.
+    #[serde(default)]
+    pub mount: bool,
 }
 
 /// The result of an [`AddWorktreeRequest`].
@@ -52,7 +56,7 @@ impl Operation for AddWorktreeRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<AddWorktreeResult> {
         add_worktree(
             &context.resolve_path(&self.directory),
-            self.revision.as_deref(),
+            self,
             session,
             context,
         )
@@ -135,12 +139,15 @@ impl Operation for RemoveWorktreeRequest {
 
 fn add_worktree(
     directory: &Path,
-    revision: Option<&str>,
+    request: &AddWorktreeRequest,
     session: &Session,
     context: &Context,
 ) -> ApiResult<AddWorktreeResult> {
     let leaf = session.leaf;
-    let id = match revision {
+    if request.mount {
+        check_mounting_is_permitted()?;
+    }
+    let id = match &request.revision {
         Some(text) => Some(wait_for_revision(text, session, context)?.id),
         None => find_start_revision(DEFAULT_BRANCH, session, context)?,
     };
@@ -151,7 +158,7 @@ fn add_worktree(
         &context.environment.tree_caller,
     )?;
     let root = directory.root.clone();
-    let file_count = match populate_worktree(&root, id, leaf, context) {
+    let file_count = match populate_worktree(&directory, request, id, leaf, context) {
         Ok(file_count) => directory.finish().map(|()| file_count)?,
         Err(error) => {
             directory.discard();
@@ -166,14 +173,19 @@ fn add_worktree(
 }
 
 fn populate_worktree(
-    root: &Path,
+    directory: &NewDirectory,
+    request: &AddWorktreeRequest,
     id: Option<Id>,
     leaf: &Leaf,
     context: &Context,
 ) -> ApiResult<usize> {
+    let root = &directory.root;
     TreeRegistry::new(&leaf.directory).link_tree(root)?;
     if !WorkingTree::exists(root)? {
         WorkingTree::create(root, DEFAULT_BRANCH, Default::default())?;
+    }
+    if request.mount {
+        directory.mount_tree()?;
     }
     match id {
         Some(id) => update_tree(id, None, false, &Session::new(leaf, root), context),
@@ -231,6 +243,10 @@ fn remove_worktree(
         context.get_caller().check_new_directory(&root)?;
     }
     let may_discard = force || is_repeat;
+    if !may_discard {
+        // A tree that is not mounted shows no nested content.
+        leaf.trees.open_tree(&root)?;
+    }
     check_nested_content(&root, &registry, may_discard)?;
     if !may_discard {
         require_clean_tree(
@@ -240,6 +256,7 @@ fn remove_worktree(
         )?;
     }
     leaf.trees.discard_tree(&root);
+    unmount_tree(&root)?;
     remove_tree(&root)?;
     registry.unregister_tree(&root);
     Ok(RemoveWorktreeResult {

@@ -33,6 +33,9 @@ pub(crate) struct CloneArguments {
     /// Do not write the working tree's files
     #[arg(long)]
     no_checkout: bool,
+    /// Serve the files from the store through FUSE, instead of writing them
+    #[arg(long, conflicts_with = "no_daemon")]
+    mount: bool,
     /// Do not leave a daemon running
     #[arg(long)]
     no_daemon: bool,
@@ -50,6 +53,7 @@ pub(crate) fn run_clone(arguments: CloneArguments, context: &Context) -> ApiResu
             rev: arguments.scope.revision,
         },
         relay: arguments.relay.map(LocalPath),
+        mount: arguments.mount,
     };
     let request = PopulateRequest {
         no_checkout: arguments.no_checkout,

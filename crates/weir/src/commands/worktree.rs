@@ -1,4 +1,6 @@
-//! `worktree add`, `list` and `remove`.
+//! `worktree add`, `list`, `remove`, `mount` and `unmount`.
+
+mod mount;
 
 use std::path::PathBuf;
 
@@ -22,6 +24,9 @@ pub(crate) enum WorktreeCommand {
         /// The revision to check out [default: main]
         #[arg(value_name = "REV")]
         revision: Option<String>,
+        /// Serve the files from the store through FUSE, instead of writing them
+        #[arg(long)]
+        mount: bool,
     },
     /// List this leaf's working trees
     List,
@@ -34,6 +39,14 @@ pub(crate) enum WorktreeCommand {
         #[arg(long, short)]
         force: bool,
     },
+    /// Mount the current tree again, as after a reboot; any command that uses its files does so too
+    Mount {
+        /// Serve the mount in this process
+        #[arg(long)]
+        foreground: bool,
+    },
+    /// Unmount the current tree, so that it can be moved or deleted; its edits are kept
+    Unmount,
 }
 
 /// Runs `worktree`.
@@ -46,16 +59,20 @@ pub(crate) fn run_worktree(
         WorktreeCommand::Add {
             directory,
             revision,
+            mount,
         } => {
             let request = AddWorktreeRequest {
                 directory: directory.into(),
                 revision,
+                mount,
             };
             context.print_output(&client.run(&request)?, |result| {
                 let files = format_count(result.changed_file_count, "file");
                 format!("Created {} with {files}.", result.directory.display())
             })
         }
+        WorktreeCommand::Mount { foreground } => mount::run_mount(foreground, context),
+        WorktreeCommand::Unmount => mount::run_unmount(context),
         WorktreeCommand::List => {
             context.print_output(&client.run(&ListWorktreesRequest {})?, format_worktrees)
         }

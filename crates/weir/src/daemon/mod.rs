@@ -14,22 +14,19 @@ mod remote_caller;
 pub(crate) mod remote_store;
 mod server;
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
-use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, kill_process};
 use serde::de::IgnoredAny;
 use serde_json::json;
+use weir_lib::background::start_process;
 use weir_lib::location::{LeafLock, Location};
-use weir_lib::{ApiError, ApiResult, ErrorCode, ErrorDocument, PathContext};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 
 use self::client::{DaemonClient, Dispatch};
 use self::protocol::{DaemonStatus, Request, STATUS_OPERATION, STOP_OPERATION, VERSION};
 use crate::arguments::DaemonCommand;
 use crate::context::Context;
-use crate::process::{build_detached_command, classify_exit};
 
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -92,38 +89,13 @@ fn build_version_error(message: &str) -> ApiError {
 
 /// Starts `weir daemon run` in a session of its own, and returns when it or another daemon accepts commands.
 pub(crate) fn start_daemon(location: &Location, context: &Context) -> ApiResult<()> {
-    let log_path = location.get_log_path();
-    let log_file = File::options()
-        .create(true)
-        .append(true)
-        .open(&log_path)
-        .with_path(&log_path)?;
-    let mut command = build_detached_command()?;
-    command.args([
-        "daemon",
-        "run",
-        "--json",
-        "--timeout",
-        &context.get_timeout().as_secs_f64().to_string(),
-    ]);
-    command.arg("-C").arg(location.get_clone_root());
-    let mut child = command.stdout(Stdio::piped()).stderr(log_file).spawn()?;
-
-    // The daemon prints one JSON document: that it is running, or why it is not.
-    let mut document = String::new();
-    BufReader::new(child.stdout.take().expect("stdout is piped")).read_line(&mut document)?;
-    match serde_json::from_str::<ErrorDocument>(&document) {
-        Ok(ErrorDocument { error }) if error.code != ErrorCode::AlreadyExists => Err(error),
-        _ if document.is_empty() => {
-            let exit_status = child.wait()?;
-            let message = format!("the daemon ended while starting ({exit_status})");
-            Err(
-                ApiError::new(classify_exit(exit_status, ErrorCode::Internal), message)
-                    .with_hint(format!("see {}", log_path.display())),
-            )
-        }
-        _ => Ok(()),
-    }
+    let timeout = context.get_timeout().as_secs_f64().to_string();
+    start_process(
+        location.get_clone_root(),
+        &["daemon", "run", "--timeout", &timeout],
+        &location.get_log_path(),
+        "the daemon",
+    )
 }
 
 /// Asks the daemon to stop, if one is running, and returns when it has released the leaf.

@@ -136,7 +136,7 @@ impl Server {
             if last_heartbeat_time.elapsed() >= HEARTBEAT_INTERVAL {
                 last_heartbeat_time = Instant::now();
                 self.send_heartbeats();
-                self.release_unused_memory(handler);
+                self.maintain_leaf(handler);
             }
         }
     }
@@ -169,11 +169,13 @@ impl Server {
         }
     }
 
-    fn release_unused_memory(&mut self, handler: &RequestHandler) {
+    /// Replaces dead mounts, and releases unused memory.
+    fn maintain_leaf(&mut self, handler: &RequestHandler) {
         let leaf_guard = handler.leaf.try_read();
         let Some(Ok(leaf)) = leaf_guard.as_deref() else {
             return;
         };
+        leaf.trees.replace_dead_mounts();
         leaf.trees.release_deleted();
         let mut connections = self.connections.iter().filter_map(Weak::upgrade);
         if connections.any(|connection| connection.is_running()) {

@@ -3,7 +3,9 @@
 use std::path::Path;
 use std::process::Command;
 
-use crate::support::{Cluster, CommandExt, build_command, collect_field, wait_until};
+use crate::support::{
+    Cluster, CommandExt, build_command, can_mount_trees, collect_field, wait_until,
+};
 
 fn read_document(path: &str) -> String {
     std::fs::read_to_string(
@@ -44,8 +46,20 @@ fn build_shell(script: &str, directory: &Path) -> Command {
 
 #[test]
 fn agent_guide_commands_succeed() {
+    run_agent_guide(&[]);
+}
+
+#[test]
+fn agent_guide_commands_succeed_in_mounted_trees() {
+    if can_mount_trees() {
+        run_agent_guide(&["--mount"]);
+    }
+}
+
+fn run_agent_guide(clone_options: &[&str]) {
     let cluster = Cluster::start(2);
-    let [colleague, agent] = ["colleague", "agent"].map(|name| cluster.clone_agent(name, &[]));
+    let [colleague, agent] =
+        ["colleague", "agent"].map(|name| cluster.clone_agent(name, clone_options));
     colleague.write_file("README", "hello\n");
     agent.run_json(&["wait", &colleague.commit_and_push("Start")]);
     colleague.run_json(&["checkout", "--new-branch", "handoff"]);

@@ -1,6 +1,7 @@
 //! The working tree's guarantees with real processes. weir-worktree's own tests cover every crash point.
 
 mod environments;
+mod mounts;
 
 use std::fs;
 use std::os::unix::fs::symlink;

@@ -14,7 +14,7 @@ use weir_history::hash_file;
 use super::nodes::{Attributes, BackingId};
 use crate::disk::FileStat;
 
-pub(super) const BACKING_DIRECTORY: &str = "files";
+pub(in crate::mount) const BACKING_DIRECTORY: &str = "files";
 pub(super) const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
 pub(super) struct BackingFiles {

@@ -5,6 +5,7 @@
 //! | `nodes` | The [`log`] of every inode and directory entry |
 //! | `files/NUMBER` | The [`backing`] file of an edit, or a [`native`] directory |
 //! | `control.sock` | The socket of [`control`] |
+//! | `server.pid` | The process id of the last server |
 //! | `staging` | The mount while it is being assembled |
 
 mod backing;
@@ -34,7 +35,8 @@ use fuser::{BackgroundSession, Notifier, Session, SessionACL};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
 use weir_os::files::sync_directory;
 
-use self::backing::{BACKING_DIRECTORY, get_descriptor_path, to_attributes};
+pub(super) use self::backing::BACKING_DIRECTORY;
+use self::backing::{get_descriptor_path, to_attributes};
 use self::fuse::{RequestHandler, THREAD_COUNT};
 use self::log::NodeLog;
 pub(super) use self::mounting::detach_dead_mount;
@@ -97,7 +99,7 @@ pub struct MountServer {
 impl MountServer {
     /// Mounts the tree at the canonical path `root`. Returns `None` if another server has.
     ///
-    /// `start_daemon` is called with the root when no process supplies stored content. It must not block.
+    /// `start_daemon` is called with the root of the leaf's first tree when no process supplies stored content. It must not block.
     pub fn mount(root: &Path, start_daemon: fn(&Path)) -> Result<Option<Self>> {
         let Some(directory) = lock_directory(root).at_path("lock the mount of", root)? else {
             return Ok(None);
@@ -105,6 +107,11 @@ impl MountServer {
         check_has_no_files(root)?;
         let (state, files) = State::load(&get_descriptor_path(&directory))
             .at_path("load", &root.join(MOUNT_DIRECTORY))?;
+        // Only operators read it, and a tree must mount on a full disk.
+        let _ = fs::write(
+            get_descriptor_path(&directory).join("server.pid"),
+            format!("{}\n", std::process::id()),
+        );
         let leaf_path = find_linked_leaf(root)?.unwrap_or_else(|| root.join(METADATA_DIRECTORY));
         let leaf_directory = File::open(&leaf_path).at_path("open", &leaf_path)?;
         let (stop_sender, stop_receiver) = mpsc::channel();
@@ -161,7 +168,8 @@ impl MountServer {
     }
 
     /// Serves until it is stopped, or the tree is unmounted or deleted, and then unmounts.
-    pub fn run(self) -> Result<()> {
+    /// It calls `handle_tick` every second.
+    pub fn run(self, mut handle_tick: impl FnMut()) -> Result<()> {
         let Self {
             shared,
             session,
@@ -173,6 +181,7 @@ impl MountServer {
         while stop_receiver.recv_timeout(MAINTENANCE_INTERVAL).is_err()
             && !volume.state.lock().log.is_deleted()
         {
+            handle_tick();
             if let Err(error) = volume.free_disk_space() {
                 tracing::warn!(%error, "cannot free the disk space of deleted edits");
             }

@@ -19,6 +19,7 @@ use rustix::process::{getegid, geteuid};
 
 use super::backing::get_descriptor_path;
 use super::requester::Requester;
+use crate::error::IoContext;
 use crate::{Error, Result};
 
 const DEVICE_PATH: &str = "/dev/fuse";
@@ -51,13 +52,17 @@ fn open_device() -> Result<File> {
 /// A FUSE mount that is not at its root yet. Its bind mounts are made here, so that all appear there at once.
 pub(super) struct StagedMount<'a> {
     path: &'a Path,
+    /// The parent of `path`, which the mount hides once it has moved.
+    parent: OwnedFd,
 }
 
 impl<'a> StagedMount<'a> {
     /// Mounts at `path`, and returns the connection.
     pub(super) fn create(path: &'a Path) -> Result<(Self, OwnedFd)> {
         let device = open_device()?;
-        let staged = Self { path };
+        let parent = open_path(path.parent().expect("the path is absolute"))
+            .at_path("open the parent of", path)?;
+        let staged = Self { path, parent };
         // An earlier server may have been killed here.
         staged.detach_all();
         let options = format!(
@@ -85,11 +90,7 @@ impl<'a> StagedMount<'a> {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 Err(Error::MountNotPermitted("call mount(2)", error))
             }
-            Err(error) => Err(Error::from_io(
-                "mount",
-                path.as_os_str().as_encoded_bytes(),
-                error,
-            )),
+            Err(error) => Err(error).at_path("mount", path),
         }
     }
 
@@ -100,7 +101,9 @@ impl<'a> StagedMount<'a> {
     }
 
     fn detach_all(&self) {
-        while unmount(self.path, UnmountFlags::DETACH).is_ok() {}
+        let path =
+            get_descriptor_path(&self.parent).join(self.path.file_name().unwrap_or_default());
+        while unmount(&path, UnmountFlags::DETACH).is_ok() {}
     }
 }
 

@@ -48,7 +48,7 @@ impl TestMount {
         let server = MountServer::mount(root, |_| {}).unwrap().unwrap();
         Some(Self {
             root: root.to_owned(),
-            server_thread: Some(std::thread::spawn(|| server.run())),
+            server_thread: Some(std::thread::spawn(|| server.run(|| {}))),
             _content_service: content_service,
         })
     }

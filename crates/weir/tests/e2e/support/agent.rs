@@ -11,7 +11,7 @@ use super::{
     build_command, get_string, is_process_in, is_process_running, send_signal, wait_until,
 };
 
-/// Runs commands in one working tree. Dropping it kills the leaf's daemon, if this directory has one.
+/// Runs commands in one working tree. Dropping it unmounts the tree, and kills the leaf's daemon, if this directory has one.
 pub struct Agent {
     pub directory: PathBuf,
     author: String,
@@ -92,6 +92,9 @@ impl Agent {
 
 impl Drop for Agent {
     fn drop(&mut self) {
+        if self.directory.join(".weir/mount").exists() {
+            self.run(&["worktree", "unmount"]);
+        }
         self.kill_daemon();
     }
 }

@@ -21,6 +21,14 @@ pub use terminal::run_on_terminal;
 /// Bounds every wait of a test. It is long because tests share a loaded machine.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Returns false, and says that the test is skipped, if this process may not mount working trees.
+pub fn can_mount_trees() -> bool {
+    let result = weir_worktree::mount::check_mounting_is_permitted();
+    result
+        .inspect_err(|error| eprintln!("skipped: {error}"))
+        .is_ok()
+}
+
 /// Polls `condition` until it holds, and panics with `description` after [`TEST_TIMEOUT`].
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {

@@ -1,0 +1,73 @@
+//! Starts this program again, as a daemon or as the server of a mounted tree.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{ExitStatus, Stdio};
+
+use weir_node::LEAF_DIRECTORY;
+use weir_os::process::build_detached_command;
+use weir_worktree::mount::{detach_dead_mount, is_served};
+
+use crate::{ApiError, ApiResult, ErrorCode, ErrorDocument, PathContext};
+
+/// Runs `weir -C root ARGUMENTS` in a session of its own, and returns once it has printed that it is ready.
+/// `description` names the process in errors.
+pub fn start_process(
+    root: &Path,
+    arguments: &[&str],
+    log_path: &Path,
+    description: &str,
+) -> ApiResult<()> {
+    let log_file = File::options()
+        .create(true)
+        .append(true)
+        .open(log_path)
+        .with_path(log_path)?;
+    let mut command = build_detached_command()?;
+    command.args(arguments).args(["--json", "-C"]).arg(root);
+    let mut child = command.stdout(Stdio::piped()).stderr(log_file).spawn()?;
+
+    // The process prints one JSON document: that it is running, or why it is not.
+    let mut document = String::new();
+    BufReader::new(child.stdout.take().expect("stdout is piped")).read_line(&mut document)?;
+    if document.is_empty() {
+        let exit_status = child.wait()?;
+        let message = format!("{description} ended while starting ({exit_status})");
+        return Err(
+            ApiError::new(classify_exit(exit_status, ErrorCode::Internal), message)
+                .with_hint(format!("see {}", log_path.display())),
+        );
+    }
+    // Without the thread, the process stays a zombie for as long as this one lives.
+    let _ = std::thread::Builder::new().spawn(move || child.wait());
+    match serde_json::from_str::<ErrorDocument>(&document) {
+        Ok(ErrorDocument { error }) if error.code != ErrorCode::AlreadyExists => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Returns once a server has mounted the tree at the canonical path `root`.
+pub fn start_mount_server(root: &Path) -> ApiResult<()> {
+    if is_served(root) {
+        return Ok(());
+    }
+    detach_dead_mount(root)?;
+    let log_path = root.join(LEAF_DIRECTORY).join("mount.log");
+    start_process(
+        root,
+        &["worktree", "mount", "--foreground"],
+        &log_path,
+        "the mount's server",
+    )
+}
+
+/// Returns the code for a background process that has ended with `exit_status` while it was starting: `failure_code`
+/// if it failed by itself, and a retryable one if it was killed or stopped.
+pub fn classify_exit(exit_status: ExitStatus, failure_code: ErrorCode) -> ErrorCode {
+    if matches!(exit_status.code(), None | Some(0)) {
+        ErrorCode::Unavailable
+    } else {
+        failure_code
+    }
+}

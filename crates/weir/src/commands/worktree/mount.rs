@@ -1,0 +1,72 @@
+//! `worktree mount` and `worktree unmount`. They need no daemon.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use serde_json::json;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use weir_lib::background::start_mount_server;
+use weir_lib::location::Location;
+use weir_lib::{ApiError, ApiResult, ErrorCode, LocalPath};
+use weir_worktree::mount::{MountServer, is_mounted_tree, unmount_tree};
+
+use crate::context::Context;
+use crate::memory::HeapTrimmer;
+use crate::process::{build_detached_command, unblock_signals};
+
+pub(super) fn run_mount(foreground: bool, context: &Context) -> ApiResult<()> {
+    let root = &find_location(context)?.tree_root;
+    if !foreground {
+        start_mount_server(root)?;
+        return print_state(root, true, context);
+    }
+    crate::logging::initialize_logging(false)?;
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    unblock_signals();
+    let mut heap_trimmer = HeapTrimmer::start();
+    let Some(server) = MountServer::mount(root, start_daemon)? else {
+        return print_state(root, true, context);
+    };
+    let stop_server = server.create_stopper();
+    std::thread::Builder::new().spawn(move || signals.forever().next().map(|_| stop_server()))?;
+    // The process that started the server may have been killed.
+    let _ = print_state(root, true, context);
+    Ok(server.run(|| heap_trimmer.trim_if_grown())?)
+}
+
+pub(super) fn run_unmount(context: &Context) -> ApiResult<()> {
+    let root = &find_location(context)?.tree_root;
+    unmount_tree(root)?;
+    print_state(root, false, context)
+}
+
+fn find_location(context: &Context) -> ApiResult<Location> {
+    let location = Location::find(&context.environment.working_directory)?;
+    if !is_mounted_tree(&location.tree_root)? {
+        let message = format!("{} is a tree of plain files", location.tree_root.display());
+        return Err(ApiError::new(ErrorCode::InvalidState, message)
+            .with_hint("run `weir worktree add --mount DIR` to create a mounted one"));
+    }
+    Ok(location)
+}
+
+fn print_state(root: &Path, is_mounted: bool, context: &Context) -> ApiResult<()> {
+    let document = json!({ "directory": LocalPath::from(root), "mounted": is_mounted });
+    let state = if is_mounted { "mounted" } else { "not mounted" };
+    context.print_result(&document, || format!("{} is {state}.", root.display()))
+}
+
+/// Another process does it, since the server must not wait for its own mount.
+fn start_daemon(clone_root: &Path) {
+    let result = build_detached_command().and_then(|mut command| {
+        command
+            .args(["daemon", "start", "-C"])
+            .arg(clone_root)
+            .stdout(Stdio::null());
+        std::thread::Builder::new().spawn(move || command.status())
+    });
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot start the daemon");
+    }
+}

@@ -1,0 +1,249 @@
+//! Mounted trees, with their server and their daemon as real processes.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::process::{Command, Stdio};
+
+use rustix::fs::OFlags;
+
+use crate::support::{
+    Agent, Cluster, CommandExt, Signal, can_mount_trees, collect_field, is_process_running,
+    send_signal, wait_until,
+};
+
+fn kill_server(agent: &Agent) {
+    let pid = agent
+        .read_file(".weir/mount/server.pid")
+        .trim()
+        .parse()
+        .unwrap();
+    send_signal(pid, Signal::KILL);
+    wait_until("the server has exited", || !is_process_running(pid));
+}
+
+fn list_changed_paths(agent: &Agent) -> Vec<String> {
+    collect_field(&agent.run_json(&["status"])["changes"], "path")
+}
+
+/// Returns the output of the shell command `script`, which must succeed.
+fn run_script(agent: &Agent, script: &str) -> String {
+    let mut command = Command::new("sh");
+    command.args(["-ec", script]).current_dir(&agent.directory);
+    command
+        .env_remove("CARGO_TARGET_DIR")
+        .run()
+        .expect_success()
+}
+
+#[test]
+fn a_mount_and_its_open_files_outlive_a_killed_a_stopped_and_an_upgraded_daemon() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    let ids = ["0", "1"].map(|version| {
+        for index in 0..500 {
+            author.write_file(format!("files/{index}"), format!("{version} {index}"));
+        }
+        author.commit_and_push("Rewrite every file")
+    });
+    let executable = cluster.get_root().join("weir");
+    let install_executable = || {
+        let mut command = Command::new("cp");
+        command
+            .args(["--remove-destination", env!("CARGO_BIN_EXE_weir")])
+            .arg(&executable)
+            .run()
+            .expect_success();
+    };
+    install_executable();
+    let agent = Agent::new(cluster.get_root().join("agent"), "agent");
+    let mut command = Command::new(&executable);
+    command
+        .args(["clone", "--mount"])
+        .args([&cluster.get_client_config(), &agent.directory])
+        .run()
+        .expect_success();
+
+    let directory = File::open(agent.directory.join("files")).unwrap();
+    let read_file = |index: u64| {
+        let file = rustix::fs::openat(&directory, index.to_string(), OFlags::RDONLY, 0.into());
+        std::io::read_to_string(File::from(file.unwrap())).unwrap()
+    };
+    let mut notes = File::create(agent.directory.join("notes")).unwrap();
+    for round in 0..8 {
+        let mut checkout = agent.build_command(&["checkout", &ids[round as usize % 2]]);
+        let mut checkout = checkout
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(round * 4));
+        agent.kill_daemon();
+        checkout.wait().unwrap();
+        write!(notes, "{round}").unwrap();
+        let status = agent.run_json(&["status"]);
+        let version = ids.iter().position(|id| status["id"] == *id).unwrap();
+        assert_eq!(read_file(round), format!("{version} {round}"));
+        assert_eq!(collect_field(&status["changes"], "path"), ["notes"]);
+    }
+
+    install_executable();
+    agent.run_json(&["daemon", "stop"]);
+    assert!(read_file(100).ends_with(" 100"));
+    wait_until("the read has started a daemon", || {
+        agent.get_daemon_pid().is_some()
+    });
+    let daemon_executable = fs::metadata(format!("/proc/{}/exe", agent.get_daemon_pid().unwrap()));
+    assert_eq!(
+        daemon_executable.unwrap().ino(),
+        executable.metadata().unwrap().ino()
+    );
+    assert_eq!(agent.read_file("notes"), "01234567");
+}
+
+#[test]
+fn a_killed_server_is_replaced_by_the_daemon_or_the_next_command_and_loses_no_edit() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--mount"]);
+    agent.write_file("sub/tracked", "tracked");
+    agent.write_file(".gitignore", "/build\n");
+    agent.commit_and_push("Start");
+    agent.write_file("build/output", "output");
+    agent.write_file("first", "first");
+    kill_server(&agent);
+    wait_until("the daemon has mounted the tree", || {
+        fs::read(agent.directory.join("sub/tracked")).is_ok()
+    });
+    assert_eq!(list_changed_paths(&agent), ["first"]);
+
+    agent.kill_daemon();
+    agent.write_file("second", "second");
+    kill_server(&agent);
+    let mut command = agent.build_command(&["-C", "agent/sub", "status"]);
+    command
+        .current_dir(cluster.get_root())
+        .run()
+        .expect_success();
+    assert_eq!(
+        run_script(&agent, "cat first second build/output"),
+        "firstsecondoutput"
+    );
+
+    agent.run_json(&["worktree", "unmount"]);
+    agent.write_file("hidden", "");
+    let error = agent.try_json(&["status"]).expect_error(1, "invalid_state");
+    assert!(
+        error["message"].as_str().unwrap().ends_with("hidden"),
+        "{error}"
+    );
+    fs::remove_file(agent.directory.join("hidden")).unwrap();
+    assert!(agent.run(&["status"]).stderr.contains("cd \"$PWD\""));
+    assert_eq!(list_changed_paths(&agent), ["first", "second"]);
+}
+
+#[test]
+fn make_and_cargo_rebuild_exactly_what_a_checkout_changed() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--mount"]);
+    agent.write_file(".gitignore", "/target\n/Cargo.lock\n*.o\n/program\n");
+    agent.write_file(
+        "Makefile",
+        "program: main.o value.o\n\t@cc -o $@ $^\n%.o: %.c\n\t@cc -c $< && echo $@\n",
+    );
+    agent.write_file(
+        "main.c",
+        "int puts(const char *); extern char value[]; int main(void) { puts(value); }",
+    );
+    agent.write_file(
+        "Cargo.toml",
+        "[workspace]\nmembers = ['changed', 'unchanged']\n",
+    );
+    for name in ["changed", "unchanged"] {
+        agent.write_file(
+            format!("{name}/Cargo.toml"),
+            format!("[package]\nname = '{name}'\nedition = '2018'\n"),
+        );
+        agent.write_file(format!("{name}/src/lib.rs"), "");
+    }
+    let ids = ["old", "new"].map(|version| {
+        agent.write_file("value.c", format!("char value[] = \"{version}\";"));
+        agent.write_file("changed/src/lib.rs", format!("pub fn {version}() {{}}"));
+        agent.commit_and_push("Change the value")
+    });
+    let build = || {
+        run_script(
+            &agent,
+            "make -s; ./program; cargo build --offline --color never 2>&1 | awk '/Compiling|error/ { print $2 }' | sort",
+        )
+    };
+    assert_eq!(build(), "main.o\nvalue.o\nnew\nchanged\nunchanged\n");
+    agent.run_json(&["checkout", &ids[0]]);
+    assert_eq!(build(), "value.o\nold\nchanged\n");
+    agent.run_json(&["worktree", "unmount"]);
+    agent.run_json(&["worktree", "mount"]);
+    assert_eq!(build(), "old\n");
+
+    let get_device = |path| agent.directory.join(path).metadata().unwrap().dev();
+    assert_eq!(get_device("target/debug"), get_device(".."));
+    run_script(&agent, "cargo clean --offline; test ! -e target");
+    assert_eq!(list_changed_paths(&agent), [""; 0]);
+}
+
+#[test]
+fn an_added_mounted_tree_keeps_restored_files_through_a_reclone_and_is_removed() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    let ids = ["old", "middle", "new"].map(|version| {
+        author.write_file("file", version);
+        author.write_file(".gitignore", "/build\n");
+        author.commit_and_push("Rewrite the file")
+    });
+    let leaf = cluster.clone_agent("leaf", &["--branch", "main", "--depth", "1"]);
+    let agent = Agent::new(cluster.get_root().join("agent"), "agent");
+    leaf.run_json(&["worktree", "add", "--mount", "../agent"]);
+    agent.run_json(&["restore", "file", "--from", &ids[0]]);
+    leaf.run_json(&["reclone"]);
+    assert_eq!(agent.read_file("file"), "old");
+
+    agent.write_file("build/output", "");
+    let remove_tree = || leaf.try_json(&["worktree", "remove", "../agent"]);
+    remove_tree().expect_error(1, "uncommitted_changes");
+    agent.run_json(&["restore", "file"]);
+    remove_tree().expect_success();
+    assert!(!agent.directory.exists());
+}
+
+#[test]
+fn a_process_that_may_not_mount_is_told_so_and_leaves_nothing() {
+    let cluster = Cluster::start(2);
+    let mut command = Command::new("setpriv");
+    if rustix::process::geteuid().is_root() {
+        command.arg("--bounding-set=-sys_admin");
+    }
+    let directory = cluster.get_root().join("agent");
+    command.args([env!("CARGO_BIN_EXE_weir"), "--json", "clone", "--mount"]);
+    let error = command
+        .args([&cluster.get_client_config(), &directory])
+        .run()
+        .expect_error(1, "forbidden");
+    assert!(
+        error["message"]
+            .as_str()
+            .unwrap()
+            .starts_with("mounting is not permitted"),
+        "{error}"
+    );
+    assert!(!directory.exists());
+}
