@@ -6,7 +6,7 @@ use bytes::Bytes;
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::{Id, Reference};
 
-use crate::lines::LineComparer;
+use crate::lines::compare_as_git_blame;
 use crate::text::is_binary;
 use crate::{History, HistoryError, Result};
 
@@ -129,7 +129,7 @@ fn take_common_lines(
     parent_text: &[u8],
     text: &[u8],
 ) -> Vec<TracedLine> {
-    let (_, hunks) = LineComparer::new(parent_text).compare_text(text);
+    let hunks = compare_as_git_blame(parent_text, text);
     let mut common_lines = Vec::new();
     for mut line in std::mem::take(lines) {
         let hunk_count = hunks.partition_point(|hunk| hunk.new.start <= line.version_index);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use gix_imara_diff::{Algorithm, Diff, Interner, NoSliderHeuristic, Token};
+use gix_imara_diff::{Algorithm, Diff, InternedInput, Interner, NoSliderHeuristic, Token};
 use weir_format::delta::count_common_prefix;
 
 /// The histogram diff can scan the whole text once for each matching run. Past this many scanned lines, about 50 ms,
@@ -12,6 +12,8 @@ const MAX_HISTOGRAM_SCAN_COUNT: usize = 1 << 23;
 const MAX_LINEAR_RUN_COUNT: usize = 32;
 /// Myers' diff is superlinear too, so it runs on segments of about this many lines of both texts together.
 const SEGMENT_LINE_COUNT: usize = 4096;
+/// The most bytes of two texts together that [`compare_as_git_blame`] gives to Myers' diff whole.
+const MAX_UNSEGMENTED_BYTES: usize = 1 << 20;
 
 /// The lines `old` of one text are replaced by the lines `new` of another.
 pub(crate) struct Hunk {
@@ -143,6 +145,17 @@ impl<'a> LineComparer<'a> {
     }
 }
 
+/// Returns the diff that `git blame` uses, Myers' with the indent heuristic, unless the texts are too long for it.
+pub(crate) fn compare_as_git_blame(old: &[u8], new: &[u8]) -> Vec<Hunk> {
+    if old.len() + new.len() > MAX_UNSEGMENTED_BYTES {
+        return LineComparer::new(old).compare_text(new).1;
+    }
+    let input = InternedInput::new(old, new);
+    let mut diff = Diff::compute(Algorithm::Myers, &input);
+    diff.postprocess_lines(&input);
+    list_hunks(&diff, [0, 0])
+}
+
 /// Diffs two texts that begin at the lines `starts`.
 fn compute_hunks(
     algorithm: Algorithm,
@@ -153,6 +166,10 @@ fn compute_hunks(
     let mut diff = Diff::default();
     diff.compute_with(algorithm, old, new, token_count);
     diff.postprocess_with(old, new, NoSliderHeuristic);
+    list_hunks(&diff, starts)
+}
+
+fn list_hunks(diff: &Diff, starts: [usize; 2]) -> Vec<Hunk> {
     let shift_range =
         |range: Range<u32>, start: usize| start + range.start as usize..start + range.end as usize;
     diff.hunks()

@@ -50,9 +50,9 @@ impl Bridge<'_> {
         branches: &[String],
         output: &mut dyn Write,
     ) -> Result<ExportReport> {
-        let (refs, mut warnings) =
-            refs::choose_refs(self, &list_branch_heads(self, branches)?, BTreeSet::new())?;
-        let tags = self.list_exported_tags(branches, &mut warnings)?;
+        let mut warnings = Vec::new();
+        let (branch_heads, tags) = self.select_heads_and_tags(branches, &mut warnings)?;
+        let refs = refs::choose_refs(self, &branch_heads, BTreeSet::new(), &mut warnings)?;
         let all_refs = [refs.clone(), tags.list_refs()].concat();
         let tips = all_refs.iter().map(|exported| exported.id);
         let plan = ExportPlan::build(self.history, tips, |_| Ok(None))?;
@@ -69,15 +69,20 @@ impl Bridge<'_> {
         })
     }
 
-    fn list_exported_tags(
+    fn select_heads_and_tags(
         &self,
         branches: &[String],
         warnings: &mut Vec<Warning>,
-    ) -> Result<ExportedTags> {
-        if branches.is_empty() {
-            ExportedTags::list(self, warnings)
+    ) -> Result<(refs::BranchHeads, ExportedTags)> {
+        let tags = if branches.is_empty() {
+            ExportedTags::list(self, warnings)?
         } else {
-            Ok(ExportedTags::default())
-        }
+            ExportedTags::default()
+        };
+        let mut branch_heads = list_branch_heads(self, branches)?;
+        branch_heads.retain(
+            |branch, heads| !matches!(heads[..], [head] if tags.replaces_head(branch, head)),
+        );
+        Ok((branch_heads, tags))
     }
 }

@@ -87,10 +87,10 @@ pub(super) fn choose_refs(
     bridge: &Bridge<'_>,
     branch_heads: &BranchHeads,
     existing_ref_names: BTreeSet<String>,
-) -> Result<(Vec<ExportedRef>, Vec<Warning>)> {
+    warnings: &mut Vec<Warning>,
+) -> Result<Vec<ExportedRef>> {
     let mut used_names = existing_ref_names;
     let mut refs = Vec::new();
-    let mut warnings = Vec::new();
     for (branch, heads) in branch_heads {
         for (index, &head) in heads.iter().enumerate() {
             let mut ref_name = format!("refs/heads/{branch}");
@@ -100,7 +100,7 @@ pub(super) fn choose_refs(
                 check_ref_name(&ref_name, &used_names).err()
             };
             if let Some(reason) = rejection_reason {
-                ref_name = choose_head_ref(branch, head, reason, &mut warnings);
+                ref_name = choose_head_ref(branch, head, reason, warnings);
             }
             used_names.insert(ref_name.clone());
             refs.push(ExportedRef {
@@ -109,7 +109,7 @@ pub(super) fn choose_refs(
             });
         }
     }
-    Ok((refs, warnings))
+    Ok(refs)
 }
 
 /// Returns the ref of a `head` that cannot be the git branch, and adds a warning with the `reason`.

@@ -42,20 +42,20 @@ impl Bridge<'_> {
     /// becomes a bare repository. Only the commits that it lacks are written. The export fails if a git branch has a
     /// commit that this leaf lacks.
     pub fn export_repository(&self, branches: &[String], path: &Path) -> Result<ExportReport> {
-        let branch_heads = refs::list_branch_heads(self, branches)?;
+        let mut warnings = Vec::new();
+        let (branch_heads, tags) = self.select_heads_and_tags(branches, &mut warnings)?;
         let repository = GitRepository(path);
         self.create_absent_repository(path, &branch_heads, &[])?;
         let id_map = IdMap::open(&repository.find_git_directory()?)?;
         let git_refs = GitRefs::read(&repository, &id_map)?;
-        let (mut refs, mut warnings) =
-            refs::choose_refs(self, &branch_heads, git_refs.list_names())?;
+        let mut refs =
+            refs::choose_refs(self, &branch_heads, git_refs.list_names(), &mut warnings)?;
         let exporter = CommitExporter {
             bridge: self,
             repository: &repository,
             lfs_store: &LfsStore::open(&repository)?,
             id_map: &id_map,
         };
-        let tags = self.list_exported_tags(branches, &mut warnings)?;
         let plan = plan_export(
             &exporter,
             &git_refs,
@@ -88,7 +88,7 @@ impl Bridge<'_> {
         if !claim_new_directory(path)? {
             return Ok(());
         }
-        let (refs, _) = refs::choose_refs(self, branch_heads, BTreeSet::new())?;
+        let refs = refs::choose_refs(self, branch_heads, BTreeSet::new(), &mut Vec::new())?;
         let names = refs
             .iter()
             .filter_map(|exported| exported.ref_name.strip_prefix("refs/heads/"));

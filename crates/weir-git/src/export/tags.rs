@@ -62,6 +62,15 @@ impl ExportedTags {
             .collect()
     }
 
+    /// Returns whether `head` is on `branch` only because an import found it through a tag.
+    pub(crate) fn replaces_head(&self, branch: &str, head: Id) -> bool {
+        branch.strip_prefix("tags/").is_some_and(|name| {
+            self.tags
+                .iter()
+                .any(|(_, tag)| tag.name == name && tag.target == head)
+        })
+    }
+
     /// Writes the object of each tag that can be added to `existing_names`, and returns the id for its ref.
     /// `git_ids` has the commits.
     pub(crate) fn write_new_objects(

@@ -37,7 +37,7 @@ const BRANCH_PREFIX: &str = "refs/heads/";
 /// With more packs than this, [`Mirror::repack`] merges the small ones.
 const MAX_PACK_COUNT: usize = 48;
 
-const SETTINGS: [[&str; 2]; 12] = [
+const SETTINGS: [[&str; 2]; 13] = [
     // An object must be durable before the id map lists it.
     ["core.fsync", "all"],
     ["fastimport.unpackLimit", "0"],
@@ -45,6 +45,7 @@ const SETTINGS: [[&str; 2]; 12] = [
     ["core.protectNTFS", "false"],
     ["core.hooksPath", "/dev/null"],
     ["gc.auto", "0"],
+    ["pack.threads", "4"],
     // A ref may move or be dropped between a client's two requests.
     ["uploadpack.allowAnySHA1InWant", "true"],
     ["uploadpack.allowFilter", "true"],
@@ -68,6 +69,7 @@ pub struct Mirror {
 struct MirrorState {
     refs: MirrorRefs,
     named_refs: NamedRefs,
+    tags: ExportedTags,
     /// The version of the leaf's tags that has been exported.
     tags_version: Option<Id>,
 }
@@ -92,6 +94,7 @@ impl Mirror {
             state: Mutex::new(MirrorState {
                 refs,
                 named_refs,
+                tags: ExportedTags::default(),
                 tags_version: None,
             }),
             git_directory,
@@ -158,15 +161,24 @@ impl Mirror {
 
     /// Merges packs if there are many, so that their number stays logarithmic. It blocks no other method.
     pub fn repack(&self) -> Result<()> {
-        let mut pack_count = 0;
+        let (mut pack_count, mut has_bitmap) = (0, false);
         for entry in fs::read_dir(self.git_directory.join("objects/pack"))? {
-            pack_count += usize::from(entry?.path().extension() == Some("pack".as_ref()));
+            let path = entry?.path();
+            pack_count += usize::from(path.extension() == Some("pack".as_ref()));
+            has_bitmap |= path.extension() == Some("bitmap".as_ref());
         }
-        if pack_count > MAX_PACK_COUNT {
-            self.get_repository()
-                .run(&["repack", "--quiet", "-d", "--geometric=2"], b"")?;
-        }
-        Ok(())
+        // fast-import's deltas are poor, so they are computed again after the first export. The bitmap of that pack
+        // lasts until the pack is merged, when the repository has grown by half.
+        let options: &[&str] = if pack_count > 0 && !has_bitmap {
+            &["-a", "-f", "--keep-unreachable", "--write-bitmap-index"]
+        } else if pack_count > MAX_PACK_COUNT {
+            &["--geometric=2"]
+        } else {
+            return Ok(());
+        };
+        self.get_repository()
+            .run(&[&["repack", "--quiet", "-d"], options].concat(), b"")
+            .map(drop)
     }
 
     fn get_repository(&self) -> GitRepository<'_> {
@@ -201,7 +213,13 @@ impl Mirror {
         state: &mut MirrorState,
         prefixes: &[String],
     ) -> Result<BTreeMap<String, Id>> {
-        let selection = Selection::build(bridge, prefixes, &mut state.named_refs)?;
+        self.update_tags(bridge, state)?;
+        let mut selection = Selection::build(bridge, prefixes, &mut state.named_refs)?;
+        selection.heads.retain(|name, head| {
+            !state
+                .tags
+                .replaces_head(name.trim_start_matches(BRANCH_PREFIX), *head)
+        });
         let mut ids = Vec::new();
         for &head in selection.heads.values() {
             let is_exported = self.id_map.find_commit(head)?.is_some();
@@ -223,7 +241,6 @@ impl Mirror {
             prefixes,
             selection.protected_names,
         )?;
-        self.update_tags(bridge, state)?;
         Ok(selection.heads)
     }
 
@@ -246,6 +263,7 @@ impl Mirror {
         if tags.absent_count == 0 {
             state.tags_version = version;
         }
+        state.tags = tags;
         Ok(())
     }
 

@@ -1,5 +1,5 @@
-//! `git import` and `git export`. They run git and use its files, so they run in the caller's
-//! process and reach the leaf through a [`LeafStore`].
+//! `git import` and `git export`. Whatever runs git or uses its files runs in the caller's
+//! process, and reaches the leaf through a [`LeafStore`].
 
 use std::io::{BufReader, BufWriter};
 use std::path::Path;
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_git::{Bridge, Catalog, ExportReport, GitError, ImportOptions, ImportReport};
 use weir_history::{History, RecordSink};
 
+use super::branch::refresh_tips;
 use super::push::{LandingReport, push_and_land};
 use super::unlanded::UnlandedSet;
 use super::{Access, Operation};
@@ -26,6 +27,16 @@ pub struct LeafStore<'a> {
     pub history: &'a History,
     /// Its outbox.
     pub sink: &'a dyn RecordSink,
+}
+
+impl<'a> From<&'a Session<'a>> for LeafStore<'a> {
+    fn from(session: &'a Session<'a>) -> Self {
+        Self {
+            catalog: session.leaf.node.store(),
+            history: session.leaf.queries.history(),
+            sink: &session.sink,
+        }
+    }
 }
 
 /// What to import.
@@ -117,18 +128,17 @@ impl Operation for FinishImportRequest {
     }
 }
 
-/// What to export, and where to.
-#[derive(Clone, Debug, Default)]
-pub struct GitExportOptions {
-    /// The git repository to update or create.
-    pub destination: Option<LocalPath>,
+/// Exports a fast-import stream.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ExportStreamRequest {
     /// The branches to export. Empty means all.
     pub branches: Vec<String>,
     /// Whether the bytes go to the caller's output stream, instead of into the result.
     pub stream: bool,
 }
 
-/// The result of [`export_history`].
+/// The result of an export.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GitExportResult {
     /// What was exported.
@@ -142,51 +152,59 @@ pub struct GitExportResult {
     pub stream: Option<String>,
 }
 
-/// Exports into a git repository, or as a fast-import stream.
-pub fn export_history(
-    options: &GitExportOptions,
-    store: LeafStore<'_>,
-    context: &Context,
-) -> ApiResult<GitExportResult> {
-    use_bridge(store, context, |bridge| {
-        run_export(options, bridge, context)
-    })
+impl Operation for ExportStreamRequest {
+    const NAME: &str = "export_stream";
+    type Output = GitExportResult;
+
+    fn get_access(&self) -> Access {
+        Access::Query
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<GitExportResult> {
+        refresh_tips(session, context)?;
+        use_bridge(LeafStore::from(session), context, |bridge| {
+            if self.stream {
+                let mut output =
+                    BufWriter::with_capacity(STREAM_BUFFER_BYTES, context.get_output());
+                return Ok(bridge.export_stream(&self.branches, &mut output)?.into());
+            }
+            let (report, encoding, stream) =
+                JsonContent::collect(|output| Ok(bridge.export_stream(&self.branches, output)?))?;
+            Ok(GitExportResult {
+                report,
+                encoding: Some(encoding),
+                stream: Some(stream),
+            })
+        })
+    }
 }
 
-fn run_export(
-    options: &GitExportOptions,
-    bridge: Bridge<'_>,
+impl From<ExportReport> for GitExportResult {
+    fn from(report: ExportReport) -> Self {
+        Self {
+            report,
+            encoding: None,
+            stream: None,
+        }
+    }
+}
+
+/// Exports `branches`, or everything if that is empty, into the git repository `destination`.
+pub fn export_repository(
+    destination: &Path,
+    branches: &[String],
+    store: LeafStore<'_>,
     context: &Context,
-) -> ApiResult<GitExportResult> {
-    let branches = &options.branches;
-    let report = if let Some(destination) = &options.destination {
-        refuse_url(
-            destination,
-            "export to a directory, and run `git push` there",
-        )?;
-        let path = context.resolve_path(destination);
+) -> ApiResult<ExportReport> {
+    refuse_url(
+        destination,
+        "export to a directory, and run `git push` there",
+    )?;
+    let path = context.resolve_path(destination);
+    use_bridge(store, context, |bridge| {
         bridge
             .export_repository(branches, &path)
-            .map_err(|error| ApiError::from(error).with_context(path.display()))?
-    } else if options.stream {
-        let mut output = BufWriter::with_capacity(STREAM_BUFFER_BYTES, context.get_output());
-        bridge.export_stream(branches, &mut output)?
-    } else {
-        let (report, encoding, stream) = JsonContent::collect(|output| {
-            bridge
-                .export_stream(branches, output)
-                .map_err(ApiError::from)
-        })?;
-        return Ok(GitExportResult {
-            report,
-            encoding: Some(encoding),
-            stream: Some(stream),
-        });
-    };
-    Ok(GitExportResult {
-        report,
-        encoding: None,
-        stream: None,
+            .map_err(|error| ApiError::from(error).with_context(path.display()))
     })
 }
 

@@ -45,6 +45,7 @@ register_operations! {
     deferred::DeferredRequest,
     diff::DiffRequest,
     files::FilesRequest,
+    git::ExportStreamRequest,
     git::FinishImportRequest,
     heads::HeadsRequest,
     land::LandRequest,

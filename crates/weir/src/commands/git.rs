@@ -5,14 +5,14 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use weir_git::Warning;
+use weir_lib::ApiResult;
 use weir_lib::operations::git::{
-    FinishImportRequest, GitExportOptions, GitImportOptions, GitImportResult, export_history,
+    ExportStreamRequest, FinishImportRequest, GitImportOptions, GitImportResult, export_repository,
     import_history,
 };
 use weir_lib::operations::imported_tags::encode_tags;
 use weir_lib::operations::store::StoreRequest;
 use weir_lib::text::{escape_text, format_count};
-use weir_lib::{ApiResult, LocalPath};
 use weir_protocol::{BranchRequest, split_tag_requests};
 
 use super::git_serve::{ServeArguments, run_serve};
@@ -109,15 +109,22 @@ fn format_import(result: &GitImportResult) -> String {
 }
 
 fn run_export(arguments: ExportArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
-    let options = GitExportOptions {
-        destination: arguments.destination.map(LocalPath),
-        branches: arguments.branches,
-        stream: !context.json,
+    let ExportArguments {
+        destination,
+        branches,
+    } = arguments;
+    let result = match &destination {
+        Some(path) => client
+            .use_store(|store| export_repository(path, &branches, store, context))?
+            .into(),
+        None => client.run(&ExportStreamRequest {
+            branches,
+            stream: !context.json,
+        })?,
     };
-    let result = client.use_store(|store| export_history(&options, store, context))?;
     print_warnings(&result.report.warnings, context);
     context.print_output(&result, |result| {
-        if options.destination.is_none() {
+        if destination.is_none() {
             return String::new();
         }
         format!(
