@@ -7,8 +7,8 @@ use tokio::sync::{mpsc, oneshot};
 use weir_format::{Id, Lane, Record, Reference, encode_records, parse_records};
 use weir_node::{ClientConfig, WireClient};
 use weir_protocol::{
-    BranchMessage, BranchRecord, BranchRequest, BranchResponse, HubAddress, LandingOutcome,
-    LandingRequest, Message,
+    BranchMessage, BranchRecord, BranchRequest, BranchResponse, CheckResult, CheckState,
+    HubAddress, LandingOutcome, LandingRequest, Message,
 };
 
 /// A request with its id, and the receiver of its answer.
@@ -65,9 +65,20 @@ impl Connection {
         }
     }
 
+    pub(crate) async fn pass_check(&self, id: Id, name: &str) -> Result<()> {
+        let result = CheckResult::new(name.to_owned(), CheckState::Passed, rand::random())?;
+        match self.request(BranchRequest::SetCheck(id, result)).await? {
+            BranchResponse::Checks { .. } => Ok(()),
+            response => bail!("a check result got {response:?}"),
+        }
+    }
+
     pub(crate) async fn confirm_tips(&self) -> Result<Vec<BranchRecord>> {
         match self.request(BranchRequest::ConfirmTips).await? {
-            BranchResponse::ConfirmedTips(records) => Ok(records),
+            BranchResponse::ConfirmedTips(mut records) => {
+                records.retain(|record| record.get_ledger_head().is_none());
+                Ok(records)
+            }
             response => bail!("a confirmation got {response:?}"),
         }
     }

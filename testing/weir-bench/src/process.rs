@@ -133,10 +133,15 @@ impl LocalCluster {
 
     /// Runs `weir cluster ARGUMENTS --directory DIRECTORY`.
     pub(crate) fn run_command(&self, arguments: &[&str]) -> Result<Value> {
+        self.run_admin_command(&[&["cluster"], arguments].concat())
+    }
+
+    /// Runs `weir ARGUMENTS --directory DIRECTORY`.
+    pub(crate) fn run_admin_command(&self, arguments: &[&str]) -> Result<Value> {
         let directory = self.directory.to_string_lossy();
         self.weir.run(
             &self.directory,
-            &[&["cluster"], arguments, &["--directory", &directory]].concat(),
+            &[arguments, &["--directory", &directory]].concat(),
         )
     }
 }

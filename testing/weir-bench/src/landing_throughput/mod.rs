@@ -23,7 +23,7 @@ use self::checker::Checker;
 use self::model::Model;
 use self::task::{Task, TaskGenerator};
 use crate::connection::Connection;
-use crate::process::{LocalCluster, Weir, confine_to_cores};
+use crate::process::{LocalCluster, Weir, confine_to_cores, get_text};
 use crate::statistics::{Summary, summarize_samples, to_milliseconds};
 use crate::usage::read_cpu_time;
 use crate::workload::tasks::TaskTree;
@@ -32,6 +32,7 @@ use crate::workload::{generate_arrivals, make_random};
 /// A landing that has no answer this long after its scheduled start fails the run.
 const LANDING_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECTIONS_PER_HUB: usize = 8;
+const CHECK_NAME: &str = "unit";
 
 /// Shapes the load.
 #[derive(Args, Clone, Debug)]
@@ -60,6 +61,9 @@ pub(crate) struct Arguments {
     /// The commits of each task
     #[arg(long, default_value_t = 1)]
     commits: usize,
+    /// Give `main` a policy, and record a check result on each task before it lands
+    #[arg(long)]
+    require_check: bool,
     /// The seed of the tree, the arrivals and the tasks
     #[arg(long)]
     seed: u64,
@@ -100,14 +104,26 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let (model, record) = runtime.block_on(land_initial_tree(&config, &generator))?;
     let model = Arc::new(RwLock::new(model));
     let mut checker = Checker::new(model.clone(), record);
+    let tokens = create_tokens(&cluster, CONNECTIONS_PER_HUB * arguments.hubs)?;
+    if arguments.require_check {
+        cluster.run_admin_command(&[
+            "branch",
+            "protect",
+            "main",
+            "--allow-token=agent-*",
+            "--require-check",
+            CHECK_NAME,
+        ])?;
+    }
 
     for (run_index, &rate) in (1..).zip(&arguments.rates) {
-        let connections = runtime.block_on(connect_to_hubs(&config))?;
+        let connections = runtime.block_on(connect_with_tokens(&config, &tokens))?;
         let start_cpu_times = read_cpu_times(directory.path(), &config)?;
         let (sender, answers) = mpsc::channel();
         let load = Load {
             seed: arguments.seed.wrapping_mul(1000).wrapping_add(run_index),
             task_duration: Duration::from_secs_f64(arguments.lag / rate),
+            is_check_required: arguments.require_check,
             generator: generator.clone(),
             model: model.clone(),
             connections: connections.clone(),
@@ -173,15 +189,31 @@ pub(crate) async fn land_initial_tree(
 
 /// Returns connections that alternate between the hubs.
 pub(crate) async fn connect_to_hubs(config: &ClientConfig) -> Result<Vec<Connection>> {
+    let tokens = vec![config.token.clone(); CONNECTIONS_PER_HUB * config.hubs.len()];
+    connect_with_tokens(config, &tokens).await
+}
+
+/// Returns the secrets of new tokens. Agents have a token each, and only the requests of one token share a batch.
+fn create_tokens(cluster: &LocalCluster, token_count: usize) -> Result<Vec<String>> {
+    let mut tokens = Vec::new();
+    for index in 0..token_count {
+        let name = format!("agent-{index}");
+        let document =
+            cluster.run_admin_command(&["token", "create", &name, "--check", CHECK_NAME])?;
+        tokens.push(get_text(&document, "token")?.to_owned());
+    }
+    Ok(tokens)
+}
+
+async fn connect_with_tokens(config: &ClientConfig, tokens: &[String]) -> Result<Vec<Connection>> {
     let mut connections = Vec::new();
-    for hub in config
-        .hubs
-        .iter()
-        .cycle()
-        .take(CONNECTIONS_PER_HUB * config.hubs.len())
-    {
+    for (token, hub) in tokens.iter().zip(config.hubs.iter().cycle()) {
+        let config = ClientConfig {
+            token: token.clone(),
+            ..config.clone()
+        };
         let name = format!("agent-{}", connections.len());
-        connections.push(Connection::open_as(config, hub, &name).await?);
+        connections.push(Connection::open_as(&config, hub, &name).await?);
     }
     Ok(connections)
 }
@@ -200,6 +232,7 @@ struct Load {
     seed: u64,
     /// The time from a task's fork to its landing.
     task_duration: Duration,
+    is_check_required: bool,
     generator: Arc<TaskGenerator>,
     model: Arc<RwLock<Model>>,
     connections: Vec<Connection>,
@@ -244,6 +277,9 @@ impl Load {
         .await??;
         let connection = &self.connections[index % self.connections.len()];
         connection.push(&records).await?;
+        if self.is_check_required {
+            connection.pass_check(task.source, CHECK_NAME).await?;
+        }
         sleep_until(landing_time).await;
         let outcome = connection.land(task.source).await?;
         let latency_ms = to_milliseconds(landing_time.elapsed());
