@@ -19,6 +19,8 @@ pub fn get_core_count() -> usize {
 const SAMPLE_DURATION: Duration = Duration::from_micros(200);
 /// A thread is started for each such amount of remaining work.
 const WORK_PER_THREAD: Duration = Duration::from_millis(1);
+/// A thread beyond the number of cores only fills the others' waits for a disk, so it needs this many times as much.
+const EXTRA_THREAD_WORK_FACTOR: usize = 20;
 const MAX_RUN_LENGTH: usize = 64;
 
 /// How many threads a map uses, the calling one included.
@@ -53,7 +55,11 @@ impl ThreadCount {
         }
         let finished_work = start_time.elapsed().div_duration_f64(WORK_PER_THREAD);
         let remaining_work = finished_work * remaining_count as f64 / finished_count as f64;
-        let count = (remaining_work.ceil() as usize).min(max_count);
+        let work_count = remaining_work.ceil() as usize;
+        let busy_count = get_core_count().max(2);
+        let count = work_count
+            .min(busy_count.max(work_count / EXTRA_THREAD_WORK_FACTOR))
+            .min(max_count);
         (
             count,
             (remaining_count / (count * 16)).clamp(1, MAX_RUN_LENGTH),

@@ -1,22 +1,26 @@
 //! Makes the files of finished transitions durable, off the path of any command, and then forgets the transitions.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use rustix::io::Errno;
 use weir_format::FileState;
 use weir_format::path::{iterate_ancestors, split_path};
 
-use crate::disk::{DirectoryCursor, Disk, Timestamp, hash_path, open_for_reading};
+use crate::disk::{DirectoryCursor, Disk, FileSystem, Timestamp, hash_path, open_for_reading};
 use crate::error::IoContext;
 use crate::index::IndexWrite;
 use crate::journal::Readiness;
 use crate::open_tree::OpenTree;
 use crate::{Error, Result};
 
-/// A job that is awaited syncs the whole file system instead of more than this many paths.
-const MAX_AWAITED_FSYNC_COUNT: usize = 64;
+/// Up to this many paths are always synced one by one.
+const MAX_SMALL_FLUSH_PATH_COUNT: usize = 64;
+/// A background flush has this many files in the device's queue, where they delay the log's fsync.
+const WRITEBACK_GROUP_SIZE: usize = 16;
+/// A background flush syncs the whole file system only if that writes at most this much of other processes' data.
+const MAX_OTHER_DIRTY_BYTES: u64 = 48 << 20;
 
 /// A path of a transition in the journal.
 pub(crate) struct UnsyncedFile {
@@ -39,6 +43,10 @@ pub(crate) struct UnsyncedFiles {
 impl UnsyncedFiles {
     pub(crate) fn extend(&mut self, files: impl Iterator<Item = UnsyncedFile>) {
         self.batches.push(files.collect());
+    }
+
+    pub(crate) fn count_files(&self) -> usize {
+        self.batches.iter().map(|batch| batch.len()).sum()
     }
 
     /// Returns those of `paths` that belong to a transition in the journal.
@@ -131,8 +139,8 @@ impl FlushJob {
     }
 }
 
-/// Syncs one path at a time, so that the log's fsync never queues behind more than one file, and other
-/// processes' unsynced data stays unsynced (journal/working-tree-durability.md).
+/// Makes `files` durable without filling the device's queue, unless the flush is awaited
+/// (journal/working-tree-durability.md).
 pub(crate) fn sync_files<'a>(
     disk: &Disk,
     files: impl Iterator<Item = &'a UnsyncedFile>,
@@ -148,29 +156,36 @@ pub(crate) fn sync_files<'a>(
         }
     }
     let mut cursor = disk.create_cursor();
+    let mut is_synced = false;
+    if paths.len() > MAX_SMALL_FLUSH_PATH_COUNT && disk.file_system == FileSystem::Local {
+        let paths = Vec::from_iter(paths.keys().copied());
+        match sync_in_bulk(&mut cursor, &paths, &get_priority)? {
+            Some(SyncOutcome::Durable) => is_synced = true,
+            Some(outcome) => return Ok(outcome),
+            None => {}
+        }
+    }
     // A directory comes after its files: a later command may have replaced one of them before it was synced.
     for (remaining_count, (path, expected)) in paths.into_iter().enumerate().rev() {
         match get_priority() {
             FlushPriority::Canceled => return Err(Error::Interrupted),
-            FlushPriority::Awaited if remaining_count > MAX_AWAITED_FSYNC_COUNT => {
+            FlushPriority::Awaited if remaining_count > MAX_SMALL_FLUSH_PATH_COUNT => {
                 return Ok(sync_file_system(disk));
             }
             FlushPriority::Awaited | FlushPriority::Background => {}
         }
-        let (prefix, name) = split_path(path);
-        let Some(directory) = cursor.find(prefix)? else {
-            continue;
-        };
-        let file = match open_for_reading(directory, if name.is_empty() { b"." } else { name }) {
-            // A removal or a symlink is synced with its directory.
-            Err(Errno::NOENT | Errno::LOOP | Errno::NXIO) => continue,
-            Err(Errno::ACCESS) => return Ok(sync_file_system(disk)),
-            result => result.in_operation("open", path)?,
-        };
-        match disk.system.sync_file(file.as_fd()) {
-            // A special file has nothing to sync.
-            Ok(()) | Err(Errno::INVAL) => {}
-            Err(error) => return Ok(SyncOutcome::Failed(Error::from_io("fsync", path, error))),
+        if !is_synced {
+            let file = match open_path(&mut cursor, path) {
+                Ok(Some(file)) => file,
+                Ok(None) => continue,
+                Err(error) if error.is_permission_denied() => return Ok(sync_file_system(disk)),
+                Err(error) => return Err(error),
+            };
+            match disk.system.sync_file(file.as_fd()) {
+                // A special file has nothing to sync.
+                Ok(()) | Err(Errno::INVAL) => {}
+                Err(error) => return Ok(SyncOutcome::Failed(Error::from_io("fsync", path, error))),
+            }
         }
         if let Some((file, end_time)) = expected
             && has_changed_silently(&mut cursor, path, file, end_time)?
@@ -179,6 +194,58 @@ pub(crate) fn sync_files<'a>(
         }
     }
     Ok(SyncOutcome::Durable)
+}
+
+/// Writes `paths` back in groups, and then flushes the device once instead of once for each. Returns `None` if they
+/// must be synced one by one after all, or the flush is no longer in the background.
+fn sync_in_bulk(
+    cursor: &mut DirectoryCursor<'_>,
+    paths: &[&[u8]],
+    get_priority: impl Fn() -> FlushPriority,
+) -> Result<Option<SyncOutcome>> {
+    let disk = cursor.disk;
+    let root_stat = disk.system.stat(disk.root()).in_operation("stat", b"")?;
+    for group in paths.chunks(WRITEBACK_GROUP_SIZE) {
+        if get_priority() != FlushPriority::Background {
+            return Ok(None);
+        }
+        let mut files = Vec::new();
+        for path in group {
+            let file = match open_path(cursor, path) {
+                Err(error) if error.is_permission_denied() => None,
+                result => result?,
+            };
+            let Some(file) = file else {
+                continue;
+            };
+            let stat = disk.system.stat(file.as_fd()).in_operation("stat", path)?;
+            if stat.device != root_stat.device {
+                return Ok(None);
+            }
+            if stat.get_mode().is_some() {
+                files.push(file);
+            }
+        }
+        if let Err(error) = disk.system.write_back_files(&files) {
+            let error = Error::from_io("write back the files from", group[0], error);
+            return Ok(Some(SyncOutcome::Failed(error)));
+        }
+    }
+    let dirty_bytes = disk.system.read_dirty_bytes();
+    let is_cheap = dirty_bytes.is_some_and(|bytes| bytes <= MAX_OTHER_DIRTY_BYTES);
+    Ok(is_cheap.then(|| sync_file_system(disk)))
+}
+
+/// Returns `None` for a removal or a symlink, which are synced with their directory.
+fn open_path(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Option<OwnedFd>> {
+    let (prefix, name) = split_path(path);
+    let Some(directory) = cursor.find(prefix)? else {
+        return Ok(None);
+    };
+    match open_for_reading(directory, if name.is_empty() { b"." } else { name }) {
+        Err(Errno::NOENT | Errno::LOOP | Errno::NXIO) => Ok(None),
+        result => result.map(Some).in_operation("open", path),
+    }
 }
 
 /// The root was opened before this process wrote any file, so the call reports each writeback error of those.

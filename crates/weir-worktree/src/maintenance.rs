@@ -19,6 +19,10 @@ const REFRESH_DELAY: Duration = Duration::from_millis(5);
 /// How long files stay unsynced at most. A file that changes again meanwhile is written once. It is below the
 /// kernel's 30 s, after which that writes them in one burst.
 const FLUSH_DELAY: Duration = Duration::from_secs(20);
+/// The same for more than [`MAX_DELAYED_FILE_COUNT`] files, whose dirty pages would keep the machine's other trees
+/// from syncing in bulk.
+const LARGE_FLUSH_DELAY: Duration = Duration::from_secs(2);
+const MAX_DELAYED_FILE_COUNT: usize = 256;
 /// This many transitions are flushed at once, which keeps the journal within one block.
 const MAX_TRANSITION_COUNT: usize = 48;
 /// How long a flush that is due waits for the previous one before it checks again.
@@ -46,20 +50,25 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    pub(crate) fn handle_command_finished(&mut self, transition_count: usize) {
+    pub(crate) fn handle_command_finished(&mut self, tree: &OpenTree) {
         let now = Instant::now();
         self.refresh_time = Some(now + REFRESH_DELAY);
-        self.flush_time = if transition_count >= MAX_TRANSITION_COUNT {
-            Some(now)
+        let max_delay = if tree.journal.transitions().len() >= MAX_TRANSITION_COUNT {
+            Duration::ZERO
+        } else if tree.unsynced_files.count_files() > MAX_DELAYED_FILE_COUNT {
+            LARGE_FLUSH_DELAY
         } else {
-            self.flush_time.or_else(|| Some(now + draw_flush_delay()))
+            FLUSH_DELAY
         };
+        if self.flush_time.is_none_or(|time| time > now + max_delay) {
+            self.flush_time = Some(now + draw_delay(max_delay));
+        }
     }
 }
 
-/// Returns half to all of [`FLUSH_DELAY`], so that agents that start together do not flush together.
-fn draw_flush_delay() -> Duration {
-    FLUSH_DELAY.mul_f64(0.5 + (RandomState::new().hash_one(()) % 1000) as f64 / 2000.0)
+/// Returns half to all of `max_delay`, so that agents that start together do not flush together.
+fn draw_delay(max_delay: Duration) -> Duration {
+    max_delay.mul_f64(0.5 + (RandomState::new().hash_one(()) % 1000) as f64 / 2000.0)
 }
 
 /// Runs until [`Schedule::is_stopping`] is set.

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::inotify::{self, WatchFlags};
@@ -14,6 +14,10 @@ use weir_os::threads::get_core_count;
 
 use crate::disk::{FileStat, FileSystem, read_superblock_id};
 use crate::scan::notifier::Fanotify;
+
+/// Even on fewer cores a long step has this many threads, since some wait for uncached inodes and blobs
+/// (journal/checkout-writes.md).
+const MIN_THREAD_LIMIT: usize = 6;
 
 /// The operating system of a working tree. Tests simulate one that is killed, loses power or has a coarse clock.
 pub(crate) trait System: Sync {
@@ -46,7 +50,14 @@ pub(crate) trait System: Sync {
 
     fn sync_file(&self, file: BorrowedFd<'_>) -> Result<()>;
 
+    /// Writes the dirty pages of `files` to the device, but no metadata, and does not flush the device's cache.
+    /// Like an fsync, it reports a writeback error once.
+    fn write_back_files(&self, files: &[OwnedFd]) -> io::Result<()>;
+
     fn sync_file_system(&self, file: BorrowedFd<'_>) -> Result<()>;
+
+    /// Returns the size of the dirty pages of the whole machine.
+    fn read_dirty_bytes(&self) -> Option<u64>;
 
     /// Returns bytes that differ after each boot.
     fn read_boot_id(&self) -> io::Result<Vec<u8>>;
@@ -139,8 +150,29 @@ impl System for Linux {
         rustix::fs::fsync(file)
     }
 
+    fn write_back_files(&self, files: &[OwnedFd]) -> io::Result<()> {
+        for flags in [
+            libc::SYNC_FILE_RANGE_WRITE,
+            libc::SYNC_FILE_RANGE_WAIT_BEFORE,
+        ] {
+            for file in files {
+                // SAFETY: `file` is open, and the call takes no pointer.
+                if unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } != 0 {
+                    return Err(io::Error::last_os_error());
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn sync_file_system(&self, file: BorrowedFd<'_>) -> Result<()> {
         rustix::fs::syncfs(file)
+    }
+
+    fn read_dirty_bytes(&self) -> Option<u64> {
+        let text = std::fs::read_to_string("/proc/meminfo").ok()?;
+        let value = text.lines().find_map(|line| line.strip_prefix("Dirty:"))?;
+        Some(value.strip_suffix("kB")?.trim().parse::<u64>().ok()? << 10)
     }
 
     fn read_boot_id(&self) -> io::Result<Vec<u8>> {
@@ -185,6 +217,6 @@ impl System for Linux {
     }
 
     fn get_max_thread_count(&self) -> usize {
-        get_core_count().min(MAX_WORKING_TREE_THREAD_COUNT)
+        get_core_count().clamp(MIN_THREAD_LIMIT, MAX_WORKING_TREE_THREAD_COUNT)
     }
 }

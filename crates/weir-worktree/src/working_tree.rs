@@ -286,10 +286,7 @@ impl WorkingTree {
             .store(tree.journal.repaired_file_count(), Ordering::Relaxed);
         let result = result.and_then(|()| command(tree));
         if is_background {
-            self.shared
-                .schedule
-                .lock()
-                .handle_command_finished(tree.journal.transitions().len());
+            self.shared.schedule.lock().handle_command_finished(tree);
             self.shared.schedule_changed.notify_one();
         }
         result

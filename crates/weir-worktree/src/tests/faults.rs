@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::UNIX_EPOCH;
 
@@ -48,7 +48,10 @@ pub(crate) struct Faults {
     pub short_write_length: Option<usize>,
     /// The inode number and the ctime of each simulated change, with the mtime and ctime that it reads as.
     pub hidden_changes: BTreeMap<(u64, Timestamp), [Timestamp; 2]>,
+    pub file_sync_count: usize,
     pub file_system_sync_count: usize,
+    /// The size of other processes' dirty pages.
+    pub dirty_bytes: u64,
     /// How many more directories and files can be watched.
     pub remaining_watch_count: Option<usize>,
     /// The granularity of file timestamps.
@@ -202,7 +205,17 @@ impl System for SimulatedSystem {
         Ok(reach_fault_point()?)
     }
 
+    fn write_back_files(&self, files: &[OwnedFd]) -> io::Result<()> {
+        take_writeback_error()?;
+        Linux.write_back_files(files)
+    }
+
+    fn read_dirty_bytes(&self) -> Option<u64> {
+        Some(FAULTS.with_borrow(|faults| faults.dirty_bytes))
+    }
+
     fn sync_file(&self, file: BorrowedFd<'_>) -> Result<()> {
+        FAULTS.with_borrow_mut(|faults| faults.file_sync_count += 1);
         take_writeback_error()?;
         if is_simulating() {
             return Ok(());

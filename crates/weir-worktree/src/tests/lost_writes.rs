@@ -218,3 +218,49 @@ fn a_symlink_is_synced_without_the_whole_file_system() {
         0
     );
 }
+
+/// Returns a tree in which a checkout has just created 100 files, each of which holds `new`.
+fn create_large_unsynced_tree() -> Fixture {
+    let mut fixture = Fixture::new(false);
+    // Simulated timestamps exist only on this thread.
+    FAULTS.with_borrow_mut(|faults| faults.is_simulating = true);
+    let paths = Vec::from_iter((0..100).map(|index| index.to_string()));
+    let files = Vec::from_iter(paths.iter().map(|path| (path.as_str(), "new")));
+    let id = fixture.store_files(None, &make_files(&files));
+    fixture.checkout(id).unwrap();
+    fixture
+}
+
+fn flush_in_background(fixture: &mut Fixture) {
+    let job = FlushJob::begin(&mut fixture.tree).unwrap();
+    let outcome = job.run(|| FlushPriority::Background).unwrap();
+    job.finish(&mut fixture.tree, outcome).unwrap();
+}
+
+#[test]
+fn many_files_are_synced_with_one_call_unless_other_processes_have_much_dirty_data() {
+    for (dirty_bytes, expected_counts) in [(1 << 20, (0, 1)), (1 << 30, (101, 0))] {
+        let mut fixture = create_large_unsynced_tree();
+        FAULTS.with_borrow_mut(|faults| {
+            faults.dirty_bytes = dirty_bytes;
+            faults.file_sync_count = 0;
+        });
+        flush_in_background(&mut fixture);
+        assert_eq!(fixture.tree.journal.transitions(), []);
+        let counts =
+            FAULTS.with_borrow(|faults| (faults.file_sync_count, faults.file_system_sync_count));
+        assert_eq!(counts, expected_counts);
+    }
+}
+
+#[test]
+fn a_failed_writeback_of_one_of_many_files_is_repaired() {
+    for run_flush in [fail_flush, flush_in_background] {
+        let mut fixture = create_large_unsynced_tree();
+        let files = fixture.read_disk();
+        fixture.damage("50", "\0\0\0");
+        run_flush(&mut fixture);
+        assert_eq!(fixture.get_status_lines(), NO_CHANGES);
+        assert_eq!(fixture.read_disk(), files);
+    }
+}
