@@ -12,6 +12,7 @@ mod config;
 mod descriptors;
 mod driver;
 mod error;
+pub mod fairness;
 mod feed_socket;
 mod files;
 mod frames;

@@ -55,6 +55,7 @@ pub(crate) struct StageMetrics {
     histograms: [Histogram; STAGE_NAMES.len()],
     pub failed_handshakes: Counter,
     pub connections_over_limit: Counter,
+    pub fairness: crate::fairness::Counters,
     blocking_reads: Counter,
 }
 
@@ -64,6 +65,7 @@ impl Default for StageMetrics {
             histograms: STAGE_NAMES.map(|_| Histogram::new(exponential_buckets(8e-6, 2.0, 21))),
             failed_handshakes: Counter::default(),
             connections_over_limit: Counter::default(),
+            fairness: Default::default(),
             blocking_reads: Counter::default(),
         }
     }
@@ -248,6 +250,16 @@ impl Snapshot {
                 "refused_connections",
                 "Connections that were refused",
                 refused_count,
+            ),
+            (
+                "throttled_requests",
+                "Requests and jobs of clients over their share",
+                stages.fairness.delayed_requests.get(),
+            ),
+            (
+                "throttle_timeouts",
+                "Requests of such clients that were refused",
+                stages.fairness.refused_requests.get(),
             ),
             (
                 "failed_handshakes",

@@ -69,6 +69,11 @@ impl ParsedFrame {
         }
     }
 
+    /// Returns the message, unless the frame is malformed.
+    pub fn get_message(&self) -> Option<&Message> {
+        self.message.as_ref().ok()
+    }
+
     /// The size of the frame, without its header.
     pub fn body_bytes(&self) -> usize {
         self.body.len()

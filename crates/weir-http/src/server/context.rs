@@ -60,6 +60,7 @@ impl Context {
         &self,
         work: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
+        let job_permit = super::fairness::admit_job().await;
         let permit = self
             .0
             .blocking_threads
@@ -70,7 +71,10 @@ impl Context {
         let context = self.clone();
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            work(&context.0.queries)
+            match job_permit {
+                Some(job_permit) => job_permit.run_job(|| work(&context.0.queries)),
+                None => work(&context.0.queries),
+            }
         });
         task.await.map_err(convert_join_error)?
     }

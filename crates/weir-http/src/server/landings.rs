@@ -113,6 +113,7 @@ async fn request_landing(
     request: LandingRequest,
     timeout: Duration,
 ) -> ApiResult<LandingOutcome> {
+    super::fairness::charge_time(weir_node::fairness::LANDING_COST);
     let result = context.hub().land(request, timeout).await;
     result.map_err(describe_leader_error)
 }

@@ -103,6 +103,7 @@ async fn ask_leader(
         .authorize(&context.authenticate_token(&caller.secret)?)
         .map_err(|error| ApiError::new(ErrorCode::Forbidden, error.message))?;
     wait_for_source(context, id).await?;
+    super::fairness::charge_time(weir_node::fairness::ENTRY_COST);
     let result = context.hub().ask_leader(request, LANDING_TIMEOUT).await;
     result.map_err(describe_leader_error)
 }

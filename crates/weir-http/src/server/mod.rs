@@ -7,6 +7,7 @@ mod branch_events;
 mod content;
 mod context;
 mod events;
+mod fairness;
 mod landings;
 mod ledgers;
 mod monitoring;
@@ -66,6 +67,7 @@ pub fn create_handler() -> HttpHandler {
 }
 
 fn create_router(context: Context) -> Router {
+    let admission = from_fn_with_state(context.clone(), fairness::admit_request);
     let immutable_routes = Router::new()
         .route("/v1/blobs/{id}", get(reads::get_blob))
         .route("/v1/manifests/{id}", get(reads::get_manifest))
@@ -99,6 +101,7 @@ fn create_router(context: Context) -> Router {
         ));
     let token_routes = repository_routes
         .merge(immutable_routes)
+        .route_layer(admission.clone())
         .route("/v1/status", get(monitoring::get_status))
         .route("/v1/membership", get(monitoring::get_membership))
         .route("/metrics", get(monitoring::get_metrics))
@@ -112,6 +115,7 @@ fn create_router(context: Context) -> Router {
     let check_routes = Router::new()
         .route("/v1/manifests/{id}/checks", get(ledgers::list_checks))
         .route("/v1/manifests/{id}/checks/{name}", put(ledgers::put_check))
+        .route_layer(admission)
         .route_layer(from_fn_with_state(
             context.clone(),
             access::require_any_token,
@@ -163,12 +167,13 @@ async fn add_security_headers(mut response: Response) -> Response {
 }
 
 pub(crate) async fn serve_connection(router: Router, mut stream: ServerStream) {
-    let result = http1::Builder::new()
+    let address = stream.get_ref().0.peer_addr();
+    let address = address.map(|address| address.ip().to_canonical().to_string());
+    let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
-        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router))
-        .await;
-    if let Err(error) = result {
+        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router));
+    if let Err(error) = fairness::serve_peer(address.unwrap_or_default(), connection).await {
         // No TLS close_notify is sent, so even an HTTP/1.0 client can tell an aborted body from a whole one.
         tracing::debug!(%error, "an HTTP connection failed");
         return;

@@ -1,6 +1,7 @@
 //! The life of one connection: how it starts and ends.
 
 use std::pin::pin;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -10,14 +11,19 @@ use weir_sync::{ConnectionId, Input};
 use super::receive::receive_frames;
 use super::send_queue::SendQueue;
 use super::{DriverHandle, Event};
+use crate::fairness::Client;
 use crate::metrics::Stage;
 
 /// How long a closed connection may take to deliver its last frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A hub's client, once its hello has been authenticated.
+pub(super) type ClientCell = Arc<OnceLock<Arc<Client>>>;
+
 /// The driver's end of a connection. Dropping it closes the connection.
 pub(super) struct ConnectionHandle {
     pub queue: SendQueue,
+    pub client: ClientCell,
     _close_signal: oneshot::Sender<()>,
 }
 
@@ -26,6 +32,7 @@ pub(super) struct Connection {
     pub driver: DriverHandle,
     pub id: ConnectionId,
     is_client: bool,
+    client: ClientCell,
     queue: SendQueue,
     close_signal: oneshot::Receiver<()>,
 }
@@ -41,6 +48,7 @@ impl Connection {
         let queue = SendQueue::default();
         let handle = ConnectionHandle {
             queue: queue.clone(),
+            client: ClientCell::default(),
             _close_signal: close_sender,
         };
         (
@@ -48,6 +56,7 @@ impl Connection {
                 driver,
                 id,
                 is_client,
+                client: handle.client.clone(),
                 queue,
                 close_signal,
             },
@@ -72,6 +81,7 @@ impl Connection {
             driver,
             id,
             is_client,
+            client,
             queue,
             close_signal,
         } = self;
@@ -83,7 +93,7 @@ impl Connection {
             biased;
             _ = close_signal => (None, false),
             result = &mut send => (result.err(), true),
-            error = receive_frames(&driver, id, is_client, &mut read_half) => (Some(error), false),
+            error = receive_frames(&driver, id, is_client.then_some(client), &mut read_half) => (Some(error), false),
         };
         if let Some(error) = error {
             return driver.send_input(Input::Disconnected {

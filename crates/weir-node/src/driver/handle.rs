@@ -17,6 +17,7 @@ use super::frame_memory::FrameMemory;
 use super::stall::StallTimer;
 use super::{Callback, Event, StopReason};
 use crate::error::NodeError;
+use crate::fairness::FairScheduler;
 use crate::metrics::StageMetrics;
 
 /// A cloneable handle to a driver.
@@ -28,6 +29,7 @@ struct DriverHandleInner {
     shared: SharedState,
     events: mpsc::UnboundedSender<Event>,
     metrics: StageMetrics,
+    scheduler: Arc<FairScheduler>,
     client_frame_memory: FrameMemory,
     flush_timer: StallTimer,
     machine_timer: StallTimer,
@@ -44,12 +46,17 @@ impl DriverHandle {
         shared: SharedState,
         events: mpsc::UnboundedSender<Event>,
     ) -> Self {
+        let metrics = StageMetrics::default();
         Self(Arc::new(DriverHandleInner {
             visible_count: watch::Sender::new(store.get_visible_count()),
             store,
             shared,
             events,
-            metrics: StageMetrics::default(),
+            scheduler: FairScheduler::new(
+                weir_os::threads::get_core_count(),
+                metrics.fairness.clone(),
+            ),
+            metrics,
             client_frame_memory: FrameMemory::new(MAX_CLIENT_FRAME_MEMORY_BYTES - MAX_FRAME_BYTES),
             flush_timer: StallTimer::default(),
             machine_timer: StallTimer::default(),
@@ -69,6 +76,10 @@ impl DriverHandle {
 
     pub(crate) fn metrics(&self) -> &StageMetrics {
         &self.0.metrics
+    }
+
+    pub(crate) fn scheduler(&self) -> &Arc<FairScheduler> {
+        &self.0.scheduler
     }
 
     pub(crate) fn subscribe_visible_count(&self) -> watch::Receiver<u64> {

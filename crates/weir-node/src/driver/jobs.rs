@@ -1,13 +1,14 @@
 //! The threads that do a state machine's disk I/O.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use weir_sync::{Input, Job, JobKind};
 
 use super::{DriverHandle, Event, StopReason};
 use crate::error::{IoContext, NodeError};
+use crate::fairness::Client;
 use crate::metrics::Stage;
 
 /// Runs each kind of flush on a thread of its own, so that none queues behind another job, and the other jobs on
@@ -41,14 +42,19 @@ impl JobRunner {
         })
     }
 
-    pub(crate) fn start_job(&mut self, job: Job) {
+    /// A job for a `client` waits while that is over its share.
+    pub(crate) fn start_job(&mut self, job: Job, client: Option<Arc<Client>>) {
         self.running_count += 1;
         let flushes = match job.kind() {
             JobKind::StoreFlush => &self.store_flushes,
             JobKind::TipLogFlush => self.tip_log_flushes.as_ref().expect("the node is a hub"),
             JobKind::Background => {
                 let handle = self.handle.clone();
-                tokio::task::spawn_blocking(move || run_job(&handle, job, Stage::BackgroundJob));
+                let run = move || run_job(&handle, job, Stage::BackgroundJob);
+                match client {
+                    None => drop(tokio::task::spawn_blocking(run)),
+                    Some(client) => client.spawn_job(run),
+                }
                 return;
             }
         };

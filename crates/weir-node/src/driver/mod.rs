@@ -7,6 +7,7 @@
 
 mod connection;
 mod dialer;
+mod frame_cost;
 pub mod frame_memory;
 mod handle;
 mod jobs;
@@ -318,9 +319,16 @@ impl<M: StateMachine> Driver<M> {
                 self.connections.insert(connection, handle);
             }
             Action::Send { connection, frames } => {
-                let Some(ConnectionHandle { queue, .. }) = self.connections.get(&connection) else {
+                let Some(ConnectionHandle { queue, client, .. }) =
+                    self.connections.get(&connection)
+                else {
                     return;
                 };
+                if let Some(cost) = frame_cost::estimate_reply_cost(frames.len())
+                    && let Some(client) = client.get()
+                {
+                    client.charge_time(cost);
+                }
                 let queued_bytes = queue.push_frames(frames);
                 if queued_bytes == 0 {
                     self.unwritten_queues.push(queue.clone());
@@ -335,7 +343,11 @@ impl<M: StateMachine> Driver<M> {
             Action::Close { connection } => {
                 self.connections.remove(&connection);
             }
-            Action::RunJob(job) => self.jobs.start_job(job),
+            Action::RunJob(job) => {
+                let requester = job.requester().and_then(|id| self.connections.get(&id));
+                let client = requester.and_then(|connection| connection.client.get().cloned());
+                self.jobs.start_job(job, client);
+            }
             Action::Reply { request_id, result } => {
                 if let Some(reply) = self.replies.remove(&request_id) {
                     reply(result);

@@ -11,11 +11,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::io::AsyncRead;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use weir_format::Lane;
 use weir_format::limits::{MAX_FRAME_BYTES, MAX_HELLO_BYTES};
-use weir_sync::{ConnectionId, Inbound, Input, ParsedFrame};
+use weir_sync::{ConnectionId, Inbound, Input, Message, ParsedFrame, SyncError};
 
+use super::connection::ClientCell;
+use super::frame_cost::estimate_request_cost;
 use super::frame_memory::{FrameReservation, STEP_TIMEOUT};
-use super::{DriverHandle, Event};
+use super::{DriverHandle, Event, get_unix_time};
 use crate::frames::{FrameError, FrameReader};
 use crate::metrics::Stage;
 
@@ -46,14 +49,15 @@ pub(super) struct ReceivePermit {
 pub(super) async fn receive_frames(
     driver: &DriverHandle,
     connection: ConnectionId,
-    is_client: bool,
+    client: Option<ClientCell>,
     stream: impl AsyncRead + Unpin,
 ) -> io::Error {
     let window = Arc::new(Semaphore::new(WINDOW_BYTES));
     let mut receiver = Receiver {
         driver,
         connection,
-        is_client,
+        client,
+        lane: Lane::Small,
         window,
         frames: FrameReader::new(stream),
         uninterrupted_time: Duration::ZERO,
@@ -62,21 +66,29 @@ pub(super) async fn receive_frames(
     let Err(error) = receiver.run().await;
     match error {
         FrameError::Io(error) => error,
-        FrameError::Oversized(error) => {
-            // The state machine tells the sender why, and then closes the connection.
-            driver.send_input(Input::Received {
-                connection,
-                inbound: Inbound::from_error(error),
-            });
-            std::future::pending().await
-        }
+        FrameError::Oversized(error) => refuse_connection(driver, connection, error).await,
     }
+}
+
+/// Has the state machine tell the sender of `error`, and then close the connection.
+async fn refuse_connection<T>(
+    driver: &DriverHandle,
+    connection: ConnectionId,
+    error: SyncError,
+) -> T {
+    driver.send_input(Input::Received {
+        connection,
+        inbound: Inbound::from_error(error),
+    });
+    std::future::pending().await
 }
 
 struct Receiver<'a, R> {
     driver: &'a DriverHandle,
     connection: ConnectionId,
-    is_client: bool,
+    /// `None` if the other side is a hub.
+    client: Option<ClientCell>,
+    lane: Lane,
     window: Arc<Semaphore>,
     frames: FrameReader<R>,
     /// The verification time of the current run of frames, and when the last one was verified.
@@ -123,10 +135,11 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
     /// Receives one frame and, after a batch of deltas, those that have arrived behind it.
     async fn receive_frames(&mut self, max_body_bytes: usize) -> Result<(), FrameError> {
         let body_length = self.frames.read_header(max_body_bytes).await?;
-        let is_charged = self.is_client && body_length > MAX_INLINE_FRAME_BYTES;
+        let is_charged = self.client.is_some() && body_length > MAX_INLINE_FRAME_BYTES;
         let mut client_memory = is_charged.then(FrameReservation::default);
         let frame = ParsedFrame::parse(self.read_body(body_length, &mut client_memory).await?);
-        let is_grouped = !self.is_client && frame.is_delta_batch();
+        self.admit_frame(&frame).await;
+        let is_grouped = self.client.is_none() && frame.is_delta_batch();
         let mut group = FrameGroup::default();
         group.add_frame(frame);
         let mut read_result = Ok(());
@@ -137,6 +150,28 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
         }
         self.deliver_group(group, client_memory).await?;
         read_result
+    }
+
+    /// Waits while the sender of `frame` is over its share of a hub. A relay knows no token, and so has no shares.
+    async fn admit_frame(&mut self, frame: &ParsedFrame) {
+        let Some(cell) = &self.client else { return };
+        let driver = self.driver;
+        if let Some(client) = cell.get() {
+            if let Some(cost) = estimate_request_cost(frame, self.lane)
+                && let Err(error) = client.admit_request(cost).await
+            {
+                refuse_connection(driver, self.connection, error).await
+            }
+        } else if let Some(Message::Hello(hello)) = frame.get_message()
+            && let Some(secret) = &hello.token
+            && let Ok(token) = driver
+                .shared()
+                .get_membership()
+                .authenticate_token(secret, get_unix_time())
+        {
+            self.lane = hello.lane;
+            cell.get_or_init(|| driver.scheduler().get_client(&token.name, &hello.name));
+        }
     }
 
     /// Adds the frames that can be read without waiting. A partial one stays in the reader.
@@ -301,7 +336,6 @@ mod tests {
     use weir_format::{Artifact, Batch, Kind, Origin, Record};
     use weir_store::disk::MemoryDisk;
     use weir_store::{StoreOptions, StoreWriter};
-    use weir_sync::Message;
 
     use super::*;
 
@@ -336,7 +370,7 @@ mod tests {
         sender.write_all(bytes).await.unwrap();
         drop(sender);
         let receive =
-            async move { receive_frames(&driver, ConnectionId::Outbound(1), false, stream).await };
+            async move { receive_frames(&driver, ConnectionId::Outbound(1), None, stream).await };
         let collect = async {
             let mut descriptions = Vec::new();
             while let Some(event) = events.recv().await {

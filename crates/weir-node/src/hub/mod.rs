@@ -221,6 +221,11 @@ impl HubHandle {
         self.driver.shared()
     }
 
+    /// Returns the share of this hub that the client `name` of the token `token_name` has.
+    pub fn get_client(&self, token_name: &str, name: &str) -> Arc<crate::fairness::Client> {
+        self.driver.scheduler().get_client(token_name, name)
+    }
+
     /// Returns the token whose secret is `secret`, unless it is unknown, revoked or expired.
     pub fn authenticate_token(&self, secret: &str) -> Result<Token, NodeError> {
         Ok(self

@@ -417,7 +417,7 @@ impl Replica {
         let (batches, is_cache_miss) =
             publisher.take_cached(id, self.now, &self.cache, credit, &mut self.random);
         if is_cache_miss && let Some(read) = publisher.begin_read(id, connection, &self.tuning) {
-            self.spawn_job(move |store| {
+            self.spawn_requested_job(Some(id), move |store| {
                 let (batches, error) = read_batches(store, &read.ranges, read.budget_bytes);
                 Output::BatchesRead {
                     connection: id,

@@ -11,6 +11,7 @@ mod daemon;
 mod deferral;
 mod disk_space;
 mod documentation;
+mod fairness;
 mod git;
 mod git_server;
 mod handoff;
