@@ -1,5 +1,6 @@
 //! One agent: its pushes, and the handoffs that it receives.
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -88,6 +89,7 @@ impl Agent<'_> {
             json!({"revision": id, "force": self.has_failed}),
         )?;
         self.recorder.add_stages("checkout", time, &result);
+        let read_time = Instant::now();
         let own_keys = task
             .edits
             .iter()
@@ -102,11 +104,29 @@ impl Agent<'_> {
                 self.get_files().read_file(key)?.as_ref().map(hash_file),
             ));
         }
+        self.recorder
+            .add_latency("receiver_read_ms", read_time, &Ok(()));
         self.recorder.lock().checkouts.push(Checkout {
             task: task.clone(),
             files,
         });
         self.task = Some((task, id));
+        Ok(())
+    }
+
+    pub(super) fn run_shell_command(&self, command: &str) -> Result<()> {
+        let time = Instant::now();
+        let output = Command::new("sh")
+            .args(["-c", command])
+            .current_dir(&self.client.root)
+            .output()?;
+        ensure!(
+            output.status.success(),
+            "command failed: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        self.recorder
+            .add_latency("receiver_command_ms", time, &Ok(()));
         Ok(())
     }
 

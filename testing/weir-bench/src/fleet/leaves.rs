@@ -30,6 +30,10 @@ pub(crate) struct LeafOptions {
     /// Put every fourth leaf on the first hub, and spread the rest over the others
     #[arg(long)]
     busy_hub: bool,
+    /// Mount the working trees
+    #[arg(long)]
+    #[serde(default)]
+    mount: bool,
     /// The index of this machine among those that run agents
     #[arg(long, default_value_t = 0)]
     pub(super) machine_index: usize,
@@ -78,10 +82,15 @@ impl Leaves {
     pub(super) fn create(&mut self, client_config: &Path) -> Result<()> {
         let weir = Weir::find()?;
         let config = client_config.canonicalize()?.to_string_lossy().into_owned();
+        let options: &[&str] = if self.options.mount {
+            &["--mount"]
+        } else {
+            &[]
+        };
         let run = |directory: &Path, arguments: &[&str]| {
             weir.run(
                 directory,
-                &[arguments, &["--timeout", SETUP_TIMEOUT_SECONDS]].concat(),
+                &[arguments, options, &["--timeout", SETUP_TIMEOUT_SECONDS]].concat(),
             )
             .map(drop)
         };
@@ -142,6 +151,28 @@ impl Leaves {
             }
         }
         Ok(())
+    }
+
+    /// Runs `weir worktree ACTION` in every mounted tree that exists.
+    pub(super) fn control_mounts(&self, action: &str) -> Result<()> {
+        let weir = Weir::find()?;
+        for root in self
+            .list_mounted_roots()
+            .iter()
+            .filter(|root| root.exists())
+        {
+            weir.run(root, &["worktree", action])?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_mounted_roots(&self) -> Vec<PathBuf> {
+        let count = if self.options.mount {
+            self.options.agents
+        } else {
+            0
+        };
+        (0..count).map(|index| self.get_root(index)).collect()
     }
 
     pub(super) fn get_root(&self, agent_index: usize) -> PathBuf {

@@ -26,7 +26,7 @@ const PEER_OFFSETS: [usize; 4] = [1, 2, 7, 29];
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
 /// Shapes the load. Every machine must use the same values.
-#[derive(Args, Clone, Copy, Debug)]
+#[derive(Args, Clone, Debug)]
 pub(crate) struct LoadOptions {
     /// Pushes a minute, of all machines together
     #[arg(long, default_value_t = 5000.0)]
@@ -45,6 +45,9 @@ pub(crate) struct LoadOptions {
     /// Make every push a landing, so that one machine moves main as fast as a whole fleet does
     #[arg(long)]
     landings_only: bool,
+    /// A shell command, such as a search or a build, that each receiver runs in its tree as part of the handoff
+    #[arg(long)]
+    receiver_command: Option<String>,
     /// The seed of the arrivals and the tasks; each run on one cluster needs its own
     #[arg(long)]
     pub(super) seed: u64,
@@ -148,11 +151,15 @@ impl Machine<'_> {
                 .iter()
                 .map(|root| root.join(".weir/daemon.pid")),
         );
+        let mounted_roots = self.leaves.list_mounted_roots().into_iter();
+        let server_pid_files =
+            Vec::from_iter(mounted_roots.map(|root| root.join(".weir/mount/server.pid")));
         let connection_count = &AtomicUsize::new(0);
         let has_finished = &AtomicBool::new(false);
         let own_address = ("127.0.0.1", listener.local_addr()?.port());
         thread::scope(|scope| {
             scope.spawn(|| self.recorder.sample_processes("daemon", &pid_files));
+            scope.spawn(|| self.recorder.sample_processes("mount", &server_pid_files));
             scope.spawn(move || {
                 for stream in listener
                     .incoming()
@@ -270,6 +277,9 @@ impl Machine<'_> {
                 |agent, random| {
                     let was_idle = std::mem::take(&mut agent.is_idle);
                     agent.receive(task, id, random)?;
+                    if let Some(command) = &self.load.receiver_command {
+                        agent.run_shell_command(command)?;
+                    }
                     Ok(was_idle)
                 },
             );

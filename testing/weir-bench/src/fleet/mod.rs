@@ -171,6 +171,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             load,
         } => {
             let leaves = Leaves::open(&directory)?;
+            leaves.control_mounts("mount")?;
             leaves.control_daemons("start")?;
             leaves.prepare_agents(load.idle_agents)?;
             print_json(&run_machine(&leaves, &load, &machines)?)
@@ -233,7 +234,9 @@ fn run_locally(
             Ok([record, hubs.join().expect("sampling does not panic")])
         })
     });
-    let stopped = leaves.control_daemons("stop");
+    let stopped = leaves
+        .control_mounts("unmount")
+        .and(leaves.control_daemons("stop"));
     print_report(&config, options.tree, &records?, None)?;
     stopped
 }

@@ -212,7 +212,7 @@ fn run_agents(
     let mut follower = MainlineFollower::new(connection.clone());
     follower.apply_landings(&model, earlier_landings)?;
 
-    let mut load = options.load;
+    let mut load = options.load.clone();
     load.clock = load.clock.fix_start_time();
     let agents = Arc::new(WireAgents {
         tree,

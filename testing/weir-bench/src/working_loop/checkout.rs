@@ -47,7 +47,7 @@ pub(super) struct Options {
 }
 
 /// The files that differ from the initial tree.
-type Overlay = BTreeMap<FileKey, Option<Vec<u8>>>;
+pub(super) type Overlay = BTreeMap<FileKey, Option<Vec<u8>>>;
 
 /// A leaf with a chain of commits.
 struct Benchmark<'a> {
@@ -82,7 +82,15 @@ pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> R
         ],
     )?;
     drop(cluster);
-    benchmark.create_commits(&builds[0], seed)?;
+    benchmark.commits = create_commits(
+        &builds[0],
+        &benchmark.root,
+        &benchmark.tree,
+        options.file_count,
+        options.changed_file_count,
+        options.checkout_count,
+        seed,
+    )?;
     confine_to_cores(0..options.core_count)?;
     for _ in 0..options.round_count {
         for weir in &builds {
@@ -95,40 +103,49 @@ pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> R
     Ok(benchmark.report)
 }
 
-impl Benchmark<'_> {
-    fn create_commits(&mut self, weir: &Weir, seed: u64) -> Result<()> {
-        let mut random = make_random(seed, u64::MAX - 3);
-        let mut overlay = BTreeMap::new();
-        self.tree.write_files(&self.root)?;
-        for index in 0..=self.options.checkout_count {
-            let mut change = Change::default();
-            while index > 0 && change.0.len() < self.options.changed_file_count {
-                let key = random.random_range(0..self.options.file_count as u64);
-                let new_key = random.random_range(1 << 32..1 << 44);
-                let content = overlay
-                    .get(&key)
-                    .cloned()
-                    .unwrap_or_else(|| Some(self.tree.generate_content(key)));
-                match (random.random_range(0..20), content) {
-                    (_, None) => continue,
-                    (0, _) => change.0.insert(key, None),
-                    (1, _) => change
-                        .0
-                        .insert(new_key, Some(self.tree.generate_content(new_key))),
-                    (_, Some(content)) => change
-                        .0
-                        .insert(key, Some(self.tree.text.edit_text(&mut random, &content))),
-                };
-            }
-            change.apply(&self.tree, &self.root)?;
-            overlay.extend(change.0);
-            let reply = weir.run(&self.root, &["commit", "-m", "Edit", "--branch", "task"])?;
-            self.commits
-                .push((get_text(&reply, "id")?.to_owned(), overlay.clone()));
+/// Commits `tree` in `root`, and then `commit_count` changes. Returns each id, with its changes from `tree`.
+pub(super) fn create_commits(
+    weir: &Weir,
+    root: &Path,
+    tree: &SourceTree,
+    file_count: usize,
+    changed_file_count: usize,
+    commit_count: usize,
+    seed: u64,
+) -> Result<Vec<(String, Overlay)>> {
+    let mut commits = Vec::new();
+    let mut random = make_random(seed, u64::MAX - 3);
+    let mut overlay = BTreeMap::new();
+    tree.write_files(root)?;
+    for index in 0..=commit_count {
+        let mut change = Change::default();
+        while index > 0 && change.0.len() < changed_file_count {
+            let key = random.random_range(0..file_count as u64);
+            let new_key = random.random_range(1 << 32..1 << 44);
+            let content = overlay
+                .get(&key)
+                .cloned()
+                .unwrap_or_else(|| Some(tree.generate_content(key)));
+            match (random.random_range(0..20), content) {
+                (_, None) => continue,
+                (0, _) => change.0.insert(key, None),
+                (1, _) => change
+                    .0
+                    .insert(new_key, Some(tree.generate_content(new_key))),
+                (_, Some(content)) => change
+                    .0
+                    .insert(key, Some(tree.text.edit_text(&mut random, &content))),
+            };
         }
-        Ok(())
+        change.apply(tree, root)?;
+        overlay.extend(change.0);
+        let reply = weir.run(root, &["commit", "-m", "Edit", "--branch", "task"])?;
+        commits.push((get_text(&reply, "id")?.to_owned(), overlay.clone()));
     }
+    Ok(commits)
+}
 
+impl Benchmark<'_> {
     /// Checks out each commit in order, as an agent does that follows a branch.
     fn run_round(&mut self, weir: &Weir) -> Result<()> {
         weir.run(&self.root, &["checkout", &self.commits[0].0])?;

@@ -5,7 +5,6 @@ mod checkout;
 mod commands;
 mod detection;
 mod mount;
-mod mounted_tree;
 mod report;
 mod tools;
 mod writes;
@@ -36,7 +35,7 @@ enum Benchmark {
     Commands(commands::Options),
     /// Times `status` in the library with the watcher, with the parallel scan, and from a cold handle.
     Detection(detection::Options),
-    /// Compares plain files with a prototype of a tree that FUSE serves. It needs permission to mount.
+    /// Compares plain files with a mounted tree. It needs permission to mount.
     Mount(mount::Options),
     /// Times the ways to replace a file's content, and to make many files durable.
     Writes(writes::Options),

@@ -1,162 +1,221 @@
-//! Compares plain files with the prototype of a mounted tree, on a checkout and on the reads that follow it.
+//! Compares a plain and a mounted tree of one leaf through the command line: on a checkout, and on the reads, searches
+//! and writes that follow it.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
-use rand::Rng;
-use weir_format::Id;
-use weir_worktree::{CheckoutRequest, Context, WorkingTree};
+use anyhow::{Context, Result, ensure};
 
-use super::mounted_tree::MountedTree;
+use super::checkout::{Overlay, create_commits};
 use super::report::Report;
-use crate::history::repository::{Changes, Repository, make_header};
-use crate::process::confine_to_cores;
-use crate::statistics::to_milliseconds;
-use crate::usage::get_process_cpu_time;
-use crate::workload::{SourceTree, make_random};
+use crate::process::{LocalCluster, Weir, confine_to_cores};
+use crate::workload::SourceTree;
 
+/// The name of each tree, and the options that create it.
+const KINDS: [(&str, &[&str]); 2] = [("plain", &[]), ("mounted", &["--mount"])];
 /// How many of the changed files the receiver of a handoff reads.
-const TASK_FILE_COUNT: usize = 20;
+const TASK_FILE_COUNT: usize = 25;
+const WRITTEN_FILE_COUNT: usize = 10_000;
+const WRITTEN_FILE_BYTES: usize = 16 << 10;
+/// The background work of one tree ends before the other is timed.
+const PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(super) struct Options {
     #[arg(long, default_value_t = 60_000)]
     file_count: usize,
-    /// How many files each checkout modifies.
+    /// How many files each checkout changes: 90% modifications, 5% additions and 5% deletions, drawn uniformly.
     #[arg(long, default_value_t = 4500)]
     changed_file_count: usize,
-    /// How many checkouts are timed without a search of the whole tree, and then with one.
-    #[arg(long, default_value_t = 3)]
+    /// How often each step is timed.
+    #[arg(long, default_value_t = 5)]
     round_count: usize,
     #[arg(long, default_value_t = 2)]
     core_count: usize,
 }
 
+struct Benchmark<'a> {
+    weir: Weir,
+    directory: &'a Path,
+    leaf: PathBuf,
+    tree: SourceTree,
+    report: Report,
+}
+
 pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
-    let source = SourceTree::new(seed, options.file_count);
-    let (repository, mut id) = Repository::create_with_tree(&source)?;
-    let history = &repository.history;
-    confine_to_cores(0..options.core_count)?;
-    let kinds = ["plain", "mounted"];
-    fs::create_dir(directory.join("mounted"))?;
-    let plain = WorkingTree::create(
-        &directory.join("plain"),
-        "main",
-        weir_worktree::Options::default(),
+    let (weir, leaf) = (Weir::find()?, directory.join("leaf"));
+    let tree = SourceTree::new(seed, options.file_count);
+    let cluster = LocalCluster::start(&weir, &directory.join("cluster"), 2)?;
+    let config = cluster.get_client_config();
+    weir.run(
+        directory,
+        &["clone", &config.to_string_lossy(), "leaf", "--no-daemon"],
     )?;
-    plain.discard();
-    let mut mounted = MountedTree::mount(&directory.join("mounted"), repository.store.clone())
-        .context("cannot mount a FUSE file system")?;
-    let mut check_out = |kind: &str, id: Id| -> Result<()> {
-        if kind == "mounted" {
-            return mounted.check_out(history, id);
-        }
-        plain.checkout(
-            Context::new(history, &repository.sink),
-            CheckoutRequest {
-                id,
-                branch: None,
-                force: false,
-            },
-        )?;
-        Ok(())
+    drop(cluster);
+    fs::write(leaf.join(".gitignore"), "/build/\n/scratch/\n")?;
+    let commits = create_commits(
+        &weir,
+        &leaf,
+        &tree,
+        options.file_count,
+        options.changed_file_count,
+        2 * options.round_count,
+        seed,
+    )?;
+    confine_to_cores(0..options.core_count)?;
+    weir.run(&leaf, &["daemon", "start"])?;
+    let mut benchmark = Benchmark {
+        weir,
+        directory,
+        leaf,
+        tree,
+        report: Report::default(),
     };
+    let result = benchmark.run_steps(options.round_count, &commits);
+    let removed = benchmark.remove_tree("mounted");
+    benchmark.weir.run(&benchmark.leaf, &["daemon", "stop"])?;
+    result.and(removed).map(|()| benchmark.report)
+}
 
-    let mut report = Report::default();
-    for kind in kinds {
-        measure_step(&mut report, &format!("new tree, {kind}"), || {
-            check_out(kind, id)
-        })?;
-    }
-    let mut random = make_random(seed, u64::MAX - 4);
-    for (workload, should_search) in [("reader", false), ("searcher", true)] {
-        if should_search {
-            compare_searches(&mut report, "first search", directory)?;
+impl Benchmark<'_> {
+    fn run_steps(&mut self, round_count: usize, commits: &[(String, Overlay)]) -> Result<()> {
+        for _ in 1..round_count {
+            self.add_tree(KINDS[1], &commits[0].0)?;
+            self.remove_tree(KINDS[1].0)?;
         }
-        for _ in 0..options.round_count {
-            let mut changes = Changes::new();
-            let mut task_files = Vec::new();
-            let tree = history.load_tree(Some(id))?;
-            while changes.len() < options.changed_file_count {
-                let path = source.get_path(random.random_range(0..options.file_count as u64));
-                if changes.contains_key(path.as_bytes()) {
-                    continue;
+        for kind in KINDS.into_iter().rev() {
+            self.add_tree(kind, &commits[0].0)?;
+        }
+        rustix::fs::syncfs(fs::File::open(self.directory)?)?;
+        for commit in &commits[1..=round_count] {
+            self.check_out("reader's", commit)?;
+        }
+        self.compare_searches("first search")?;
+        self.compare_searches("second search")?;
+        self.compare_searches("third search")?;
+        for commit in &commits[round_count + 1..] {
+            self.check_out("searcher's", commit)?;
+            self.compare_searches("search after a checkout")?;
+        }
+        for _ in 0..round_count {
+            self.write_files("build", "a build directory")?;
+            self.write_files("scratch", "another directory")?;
+        }
+        Ok(())
+    }
+
+    fn add_tree(&mut self, (kind, options): (&str, &[&str]), id: &str) -> Result<()> {
+        let path = format!("../{kind}");
+        let arguments = [&["worktree", "add", &path, id], options].concat();
+        self.report.measure(&format!("new tree, {kind}"), || {
+            self.weir.run(&self.leaf, &arguments).map(drop)
+        })
+    }
+
+    fn remove_tree(&self, kind: &str) -> Result<()> {
+        self.weir
+            .run(
+                &self.leaf,
+                &["worktree", "remove", "--force", &format!("../{kind}")],
+            )
+            .map(drop)
+    }
+
+    fn check_out(&mut self, agent: &str, (id, overlay): &(String, Overlay)) -> Result<()> {
+        for (kind, _) in KINDS {
+            std::thread::sleep(PAUSE);
+            let root = self.directory.join(kind);
+            let reply = self
+                .report
+                .measure(&format!("{agent} checkout, {kind}"), || {
+                    self.weir.run(&root, &["checkout", id])
+                })?;
+            self.report
+                .measure(&format!("{agent} task files, {kind}"), || {
+                    for (&key, content) in overlay
+                        .iter()
+                        .step_by(overlay.len().div_ceil(TASK_FILE_COUNT))
+                    {
+                        let path = root.join(self.tree.get_path(key));
+                        ensure!(
+                            fs::read(&path).ok() == *content,
+                            "{} is wrong",
+                            path.display()
+                        );
+                    }
+                    Ok(())
+                })?;
+            for (stage, microseconds) in reply["timings"].as_object().context("no timings")? {
+                if let (Some(stage), Some(microseconds)) =
+                    (stage.strip_prefix("tree_"), microseconds.as_f64())
+                {
+                    self.report.add_sample(
+                        &format!("{agent} checkout, {kind}, {stage}"),
+                        microseconds / 1e3,
+                    );
                 }
-                let mut file = tree
-                    .find_file(path.as_bytes())
-                    .context("the file is absent")?;
-                let content = source
-                    .text
-                    .edit_text(&mut random, &history.read_blob(file.content.id)?);
-                file.content = history.write_content(
-                    content.clone().into(),
-                    Some(file.content),
-                    &repository.sink,
-                )?;
-                changes.insert(path.clone().into(), Some(file));
-                task_files.push((path, content));
             }
-            id = repository
-                .commit(make_header("main", &[id], 1), Some(id), &changes)?
-                .id();
-            for kind in kinds {
-                measure_step(
-                    &mut report,
-                    &format!("{workload}'s checkout, {kind}"),
-                    || check_out(kind, id),
-                )?;
-                measure_step(
-                    &mut report,
-                    &format!("{workload}'s task files, {kind}"),
-                    || {
-                        for (path, content) in task_files.iter().take(TASK_FILE_COUNT) {
-                            ensure!(
-                                fs::read(directory.join(kind).join(path))? == *content,
-                                "{kind}: {path} is wrong"
-                            );
-                        }
-                        Ok(())
-                    },
-                )?;
-            }
-            if should_search {
-                compare_searches(&mut report, "search after a checkout", directory)?;
-            }
+            let status = self
+                .report
+                .measure(&format!("{agent} status, {kind}"), || {
+                    self.weir.run(&root, &["status"])
+                })?;
+            ensure!(
+                status["changes"] == serde_json::json!([]),
+                "the {kind} tree is not clean"
+            );
         }
+        Ok(())
     }
-    Ok(report)
-}
 
-/// Counts the matching lines of every file in both trees, which must agree.
-fn compare_searches(report: &mut Report, name: &str, directory: &Path) -> Result<()> {
-    let mut outputs = Vec::new();
-    for kind in ["plain", "mounted"] {
-        let mut command = Command::new("grep");
-        command
-            .args(["-rc", "--exclude-dir=.weir", ";", "."])
-            .current_dir(directory.join(kind));
-        let output = measure_step(report, &format!("{name}, {kind}"), || Ok(command.output()?))?;
-        ensure!(output.status.success(), "grep failed in the {kind} tree");
-        let mut lines: Vec<String> = String::from_utf8(output.stdout)?
-            .lines()
-            .map(str::to_owned)
-            .collect();
-        lines.sort();
-        outputs.push(lines);
+    /// Counts the matching lines of every file in both trees, which must agree.
+    fn compare_searches(&mut self, name: &str) -> Result<()> {
+        let mut outputs = Vec::new();
+        for (kind, _) in KINDS {
+            let mut command = Command::new("grep");
+            command
+                .args([
+                    "-rc",
+                    "--exclude-dir=.weir",
+                    "--exclude-dir=.git",
+                    "--exclude=.git",
+                    ";",
+                    ".",
+                ])
+                .current_dir(self.directory.join(kind));
+            let output = self
+                .report
+                .measure(&format!("{name}, {kind}"), || Ok(command.output()?))?;
+            ensure!(output.status.success(), "grep failed in the {kind} tree");
+            let mut lines =
+                Vec::from_iter(String::from_utf8(output.stdout)?.lines().map(str::to_owned));
+            lines.sort();
+            outputs.push(lines);
+        }
+        ensure!(outputs[0] == outputs[1], "the trees differ");
+        Ok(())
     }
-    ensure!(outputs[0] == outputs[1], "the trees differ");
-    Ok(())
-}
 
-/// Adds the duration of `step`, and the CPU time of this process, which excludes that of `grep`.
-fn measure_step<T>(report: &mut Report, name: &str, step: impl FnOnce() -> Result<T>) -> Result<T> {
-    let start_cpu_time = get_process_cpu_time();
-    let result = report.measure(name, step)?;
-    report.add_sample(
-        &format!("{name}, weir's CPU"),
-        to_milliseconds(get_process_cpu_time() - start_cpu_time),
-    );
-    Ok(result)
+    /// Fills the ignored directory `name` with files, each by its whole path, and deletes it.
+    fn write_files(&mut self, name: &str, description: &str) -> Result<()> {
+        for (kind, _) in KINDS {
+            std::thread::sleep(PAUSE);
+            let directory = self.directory.join(kind).join(name);
+            self.report
+                .measure(&format!("writing {description}, {kind}"), || {
+                    fs::create_dir(&directory)?;
+                    for index in 0..WRITTEN_FILE_COUNT {
+                        fs::write(directory.join(index.to_string()), [1; WRITTEN_FILE_BYTES])?;
+                    }
+                    Ok(())
+                })?;
+            self.report
+                .measure(&format!("deleting {description}, {kind}"), || {
+                    Ok(fs::remove_dir_all(&directory)?)
+                })?;
+        }
+        Ok(())
+    }
 }
