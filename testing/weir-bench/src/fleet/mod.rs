@@ -5,6 +5,7 @@
 
 mod agent;
 mod checker;
+mod convergence;
 mod history;
 mod leaves;
 mod machine;
@@ -119,6 +120,12 @@ pub(crate) enum Command {
         #[command(flatten)]
         clock: Clock,
     },
+    /// After step 3, on each agents' machine: print a record of how long its leaves take to show the last landing
+    Converge {
+        directory: PathBuf,
+        #[command(flatten)]
+        clock: Clock,
+    },
     /// Step 4, once: check the records against main, and combine them
     Report {
         client_config: PathBuf,
@@ -176,6 +183,10 @@ pub(crate) fn run(command: Command) -> Result<()> {
             leaves.prepare_agents(load.idle_agents)?;
             print_json(&run_machine(&leaves, &load, &machines)?)
         }
+        Command::Converge { directory, clock } => print_json(&convergence::measure_convergence(
+            &Leaves::open(&directory)?,
+            clock,
+        )),
         Command::SampleHubs { pid_files, clock } => print_json(&sample_hubs(&pid_files, clock)),
         Command::Report {
             client_config,

@@ -165,7 +165,14 @@ impl Recorder {
                     );
                     if let Ok(pid) = std::fs::read_to_string(path)
                         && let Ok(megabytes) = read_anonymous_megabytes(pid.trim())
+                        && let Ok(descriptors) =
+                            std::fs::read_dir(format!("/proc/{}/fd", pid.trim()))
                     {
+                        self.add_sample(
+                            &format!("{kind}_descriptors"),
+                            time - interval,
+                            descriptors.count() as f64,
+                        );
                         self.add_sample(
                             &format!("{kind}_memory_mb"),
                             time - interval,
