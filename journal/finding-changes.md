@@ -108,6 +108,31 @@ a quarter of the limit their wait for the tree's lock stayed under 100 ms in the
 | Start at a random block, so that a tree's locks are adjacent and coalesce | Not built. When the blocks are nearly all taken, trees meet at the end of each other's runs and interleave again |
 | **At most 256 blocks, whatever the limit; continue after the last claim; test a block before locking it** | Chosen. A tree passes over the blocks once, and a test counts the calls. It wastes up to one block a tree, and a 257th tree examines every file |
 
+### A fleet machine's default limit
+
+A machine with 8 GB allows 68,460 inotify watches. Thirteen trees of the fleet workload have 780,000 files, and their 65,000 directories alone nearly use that up, so every commit scanned.
+
+| Option | Verdict |
+|---|---|
+| `IN_OPEN` on directories, and probe a file only after an open | Finds mappings, if the queue is drained between the probe's `open` and its lease. But a new hard link elsewhere has no event in the file's directory, and the directories do not fit either |
+| That, with one fanotify mark on the file system for link counts | Needs `CAP_SYS_ADMIN`. An `open_by_handle_at` of an uncached name, as NFS and virtiofs servers use, has no parent to report to |
+| Unprivileged fanotify | Its own limit is 73,764 marks |
+| Scan while the commit is pushed | The command cannot return before the scan has ended |
+| Raise the sysctl when the daemon is root | Changes the whole host behind its operator |
+| **fanotify with `FAN_UNLIMITED_MARKS`, and a mark where inotify has a watch** | Chosen where it is permitted. The argument for exactness is the same, and the tests of silent writes run with both |
+
+| Finding a commit's changes on the fleet's machines | p50, ms | p99, ms |
+|---|---|---|
+| inotify, default limit | 115 | 300 |
+| inotify, 2,000,000 watches; three groups of machines | 10 to 11 | 34, 43, 589 |
+| fanotify, default limits; the same groups | 1.1 to 1.8 | 32, 39, 32 |
+
+It beats the raised limit because an event names its process. A checkout's and a flush's own opens no longer end a watch, so the 4,096 recently changed files that every command examined are gone.
+With inotify we also saw full scans of cold directories in the middle of a run, up to 957 ms in a commit, presumably after overflows. With fanotify the daemons logged no overflow.
+The remaining tail fits a commit right after a task's start, which examines the files of that checkout.
+
+**An unprivileged daemon under the default limit still scans.** I found no exact way to learn of a new hard link without a watch on its inode.
+
 ## Edits within a timestamp tick
 
 A file that is edited twice in one tick, at the same size, keeps its metadata. git's rule is to distrust entries as new as the index, and hash them again. weir

@@ -84,6 +84,23 @@ on this file system. The delay went from 5 s to a random 10 to 20 s: a popular f
 window already makes an agent's unsynced edits unreliable for longer. `syncfs` remains for when someone waits (exit without a daemon, shutdown).
 In the next run on real machines, which had other changes too, the commit's sync took 1.8 ms at p50 and still 30 ms at p99.
 
+### One device flush for a checkout
+
+Once `main` moved, one fsync for each file was most of what a fleet machine's disk did, and the flush thread used more CPU than the checkouts. Three methods ran side by side for four minutes,
+on three or four machines each, with 13 agents at the fleet's rate, on ext4 without a journal:
+
+| Method | Device flushes a second | Writes a second; MB/s | The machine's CPU | A commit's fsyncs, p50 / p90 / p99 in ms |
+|---|---|---|---|---|
+| `fsync` of each file, after 10 to 20 s | 603 | 1,892; 13.6 | 19.4% | 1.6 / 3.7 / 16 |
+| `syncfs` after 1 to 2 s | 33 | 1,443; 15.8 | 17.5% | 1.8 / 6.5 / 29 |
+| **`sync_file_range` of 16 files at a time, then `syncfs`, after 1 to 2 s** | 34 | 1,450; 16.0 | 17.7% | 1.6 / 3.5 / 8.4 |
+
+The second group's hosts took 7% of its CPU time, and the others' 1%, so its latencies overstate the method's cost. The flushes that remain are mostly the leaves' logs.
+
+`syncfs` had lost because it writes everyone's data in one burst. After the paced writeback only metadata is left, provided that the other trees do not hold 140 to 280 MB of dirty pages, which is why a large flush
+now starts early. A build can still hold them, so the flush reads `Dirty` in `/proc/meminfo`, and above 48 MiB it syncs each file as before. The short delay costs 18% more written bytes.
+The handoff's latency did not change measurably.
+
 ## What the tests found
 
 The crash test replays a random history, then injects a kill, a power loss or a full disk at every step of the last command, and kills the recovery

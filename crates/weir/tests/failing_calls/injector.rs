@@ -66,6 +66,7 @@ fn list_calls() -> Vec<Call> {
     add_calls!(Target::None, ALLOCATES_DESCRIPTOR, SYS_eventfd2 SYS_epoll_create1);
     add_calls!(Target::None, STARTS_THREAD, SYS_clone SYS_clone3);
     add_calls!(Target::None, WATCHES, SYS_inotify_init1 SYS_inotify_add_watch);
+    add_calls!(Target::None, WATCHES, SYS_fanotify_init SYS_fanotify_mark);
     #[cfg(target_arch = "x86_64")]
     {
         add_calls!(Target::Path(0), opens, SYS_open);
