@@ -15,8 +15,11 @@ use weir_os::lease::{is_write_lease_broken, release_lease, try_take_write_lease_
 
 use crate::files::{Files, PRIVATE_DIRECTORY, delete_file, link_or_copy_file};
 
-/// Exists while an update is pending. A copy of the directory may have it beside files that are no placeholders.
+/// Is empty unless an update is pending, which a copy of the directory may be without having placeholders.
 const PENDING_MARKER: &str = "weir/pending";
+/// `config` includes the marker, so that git quotes this invalid value instead of calling the index corrupt.
+const PENDING_CONFIG: &[u8] =
+    b"[advice]\ndetachedHead = weir has not updated this .git yet: run `weir status`\n";
 
 /// A file that a barrier replaces. No reader learns what is checked out without opening one of them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,8 +43,8 @@ impl GuardedFile {
 
     fn get_placeholder(self) -> &'static [u8] {
         match self {
-            // git quotes the first 80 bytes of this line in its error.
-            Self::PackedRefs => b"weir has not updated this .git yet: run `weir status`\n",
+            // git validates the header line, but not the entries that it skips.
+            Self::PackedRefs => b"# weir has not updated this .git yet: run `weir status`\n",
             // With an invalid `HEAD`, git would use an enclosing repository.
             Self::Head => b"ref: refs/heads/weir-update-pending\n",
             Self::Index => b"weir has not updated this index yet: run `weir status`\n",
@@ -88,12 +91,13 @@ impl Barrier {
                 return Ok(true);
             }
         }
-        files.join(PENDING_MARKER).try_exists()
+        Ok(files
+            .read_file(PENDING_MARKER)?
+            .is_some_and(|content| !content.is_empty()))
     }
 
     /// Saves the guarded files, and replaces them. The placeholders are new inodes, so no reader prevents a lease.
     pub(crate) fn install(files: &Files, mut should_lease: bool) -> io::Result<Self> {
-        File::create(files.join(PENDING_MARKER))?;
         let mut leased_files = Vec::new();
         let mut has_saved_file = false;
         for guarded in GuardedFile::ALL {
@@ -109,6 +113,7 @@ impl Barrier {
             fs::rename(temporary_path, path)?;
             leased_files.push(file);
         }
+        files.replace_without_sync(PENDING_MARKER, PENDING_CONFIG)?;
         if !should_lease {
             leased_files.clear();
         }
@@ -158,7 +163,7 @@ impl Barrier {
     pub(crate) fn publish(self, content: &GuardedContent) -> io::Result<()> {
         self.write_file(GuardedFile::Index, &content.index, content.index_time)?;
         self.write_file(GuardedFile::Head, &content.head, SystemTime::now())?;
-        delete_file(&self.files.join(PENDING_MARKER))?;
+        self.files.replace_without_sync(PENDING_MARKER, b"")?;
         self.write_file(
             GuardedFile::PackedRefs,
             &content.packed_refs,

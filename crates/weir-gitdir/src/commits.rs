@@ -50,8 +50,8 @@ impl CommitWriter<'_, '_> {
         }
         let plan = Plan::build(target, &head_ids)?;
         let mut tags = Vec::new();
-        for (name, id) in &target.tags {
-            tags.push((name, find_git_manifest(history, *id)?));
+        for tag in &target.tags {
+            tags.push((&tag.name, find_git_manifest(history, tag.target)?));
         }
 
         let mut git_ids = HashMap::default();

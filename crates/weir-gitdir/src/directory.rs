@@ -1,7 +1,7 @@
 //! The handle of a git directory that weir made.
 
-use std::fs::{self, Metadata};
-use std::io::{self, Write};
+use std::fs::Metadata;
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -16,7 +16,7 @@ use crate::refs::{GitHead, Refs};
 use crate::update::prepare_update;
 use crate::{Error, Position, RefVersion, Result, Target};
 
-const INITIAL_DIRECTORIES: [&str; 7] = [
+const INITIAL_DIRECTORIES: [&str; 10] = [
     PRIVATE_DIRECTORY,
     "objects",
     "refs",
@@ -24,18 +24,23 @@ const INITIAL_DIRECTORIES: [&str; 7] = [
     "refs/tags",
     "info",
     "hooks",
+    // The empty repository that `.weir/.git` links to, so that git skips `.weir`.
+    "weir/guard",
+    "weir/guard/objects",
+    "weir/guard/refs",
 ];
 const INITIAL_FILES: [(&str, &str); 4] = [
     (
         "config",
-        "[core]\n\trepositoryformatversion = 0\n\tfilemode = true\n\tbare = false\n\tlogallrefupdates = true\n",
+        "[core]\n\trepositoryformatversion = 0\n\tfilemode = true\n\tbare = false\n\tlogallrefupdates = true\n\
+         [include]\n\tpath = weir/pending\n",
     ),
     // weir stores files as they are, so git must not convert them either.
     (
         "info/attributes",
         "* -text -filter -ident !eol !working-tree-encoding\n",
     ),
-    ("info/exclude", "/.weir\n"),
+    ("weir/guard/HEAD", "ref: refs/heads/main\n"),
     (RECORD_FILE, ""),
 ];
 
@@ -69,9 +74,7 @@ impl GitDirectory {
             files.create_directory(name)?;
         }
         for (name, content) in INITIAL_FILES {
-            let (mut file, temporary_path) = files.create_temporary_file("file")?;
-            file.write_all(content.as_bytes())?;
-            fs::rename(temporary_path, files.join(name))?;
+            files.replace_without_sync(name, content.as_bytes())?;
         }
         Barrier::install(&files, false).map(drop)
     }

@@ -59,6 +59,13 @@ impl Files {
         fs::rename(temporary_path, self.join(name))
     }
 
+    /// Replaces the file `name` atomically. A power loss may leave it empty.
+    pub(crate) fn replace_without_sync(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        let (mut file, temporary_path) = self.create_temporary_file("file")?;
+        file.write_all(content)?;
+        fs::rename(temporary_path, self.join(name))
+    }
+
     /// Makes the file `name` hold `content`, or deletes it if that is empty.
     pub(crate) fn update_optional_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
         if content.is_empty() {

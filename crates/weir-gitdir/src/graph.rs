@@ -57,23 +57,29 @@ impl<'a> CommitGraph<'a> {
         Ok(bases)
     }
 
-    /// Removes each of `bases` that is an ancestor of another, or has the manifest of an earlier one.
-    pub(crate) fn remove_ancestors(&self, bases: &mut Vec<&CommitRecord>) {
-        let mut stack: Vec<_> = bases.iter().flat_map(|base| &base.parents).collect();
-        let mut ancestor_ids = HashSet::default();
+    /// Returns the proper ancestors of `commits`, which weir wrote.
+    pub(crate) fn find_ancestors(
+        &self,
+        commits: &[&CommitRecord],
+    ) -> HashMap<ObjectId, &'a CommitRecord> {
+        let mut stack: Vec<_> = commits.iter().flat_map(|commit| &commit.parents).collect();
+        let mut ancestors = HashMap::default();
         while let Some(id) = stack.pop() {
-            if ancestor_ids.insert(id) {
-                stack.extend(
-                    self.records
-                        .get(id)
-                        .iter()
-                        .flat_map(|record| &record.parents),
-                );
+            if let Some(&record) = self.records.get(id)
+                && ancestors.insert(*id, record).is_none()
+            {
+                stack.extend(&record.parents);
             }
         }
+        ancestors
+    }
+
+    /// Removes each of `bases` that is an ancestor of another, or has the manifest of an earlier one.
+    pub(crate) fn remove_ancestors(&self, bases: &mut Vec<&CommitRecord>) {
+        let ancestors = self.find_ancestors(bases);
         let mut manifest_ids = HashSet::default();
         bases.retain(|base| {
-            !ancestor_ids.contains(&base.git_id) && manifest_ids.insert(base.manifest_id)
+            !ancestors.contains_key(&base.git_id) && manifest_ids.insert(base.manifest_id)
         });
     }
 

@@ -30,6 +30,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};
 use weir_history::History;
+use weir_protocol::Tag;
 
 pub use self::directory::{GitDirectory, HeadChange};
 pub use self::error::{Error, Result};
@@ -50,8 +51,8 @@ pub struct Position {
 /// What decides the refs, apart from the position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RefVersion {
-    /// Changes when the repository's tags do.
-    pub tags: String,
+    /// The newest page of the ledger of tags.
+    pub tag_page: Option<Id>,
     /// The tip of `main`, if that is the working tree's branch.
     pub main_tip: Option<Id>,
 }
@@ -76,8 +77,8 @@ pub struct Target<'a> {
     pub merged_files: Vec<(&'a [u8], Option<FileState>)>,
     /// The paths at which the pending merge had conflicts.
     pub conflicted_paths: Vec<&'a [u8]>,
-    /// The name and the manifest of each tag whose manifest is visible.
-    pub tags: Vec<(String, Id)>,
+    /// The tags whose manifests are visible.
+    pub tags: Vec<Tag>,
     /// The version of `tags`, and the tip.
     pub ref_version: RefVersion,
 }

@@ -49,12 +49,14 @@ pub(crate) fn prepare_update(
     let has_moved = has_moved || old_index_metadata.is_none();
     let mut private_refs = refs.list_targets()?;
     private_refs.retain(|name, id| record.refs.get(name) != Some(id));
-    let private_bases = CommitGraph::open(files, record)?
-        .find_bases(&Vec::from_iter(private_refs.values().copied()))?;
+    let graph = CommitGraph::open(files, record)?;
+    let mut private_bases = graph.find_bases(&Vec::from_iter(private_refs.values().copied()))?;
+    private_bases.extend(graph.find_ancestors(&private_bases).into_values());
     let private_bases = private_bases
         .iter()
         .map(|base| (base.manifest_id, base.git_id))
         .collect();
+    drop(graph);
 
     let mut objects = ObjectCache::open(files, target.shared_pack_directory)?;
     let mut trees = TreeBuilder::new(target.history);
@@ -144,6 +146,7 @@ pub(crate) fn prepare_update(
     record.refs.extend(written.refs);
     record.pack_names = packs.iter().map(Pack::get_name).collect();
     write_derived_files(files, record)?;
+    exclude_metadata_directory(files)?;
     Ok(content)
 }
 
@@ -159,6 +162,19 @@ fn build_head(branch: &str, parent_ids: &[ObjectId]) -> GitHead {
         commit: parent_ids.first().copied(),
         merge_commits: parent_ids.iter().skip(1).copied().collect(),
     }
+}
+
+/// Adds `.weir` to `info/exclude`, which a tool may have overwritten.
+fn exclude_metadata_directory(files: &Files) -> Result<()> {
+    let rules = files.read_file("info/exclude")?.unwrap_or_default();
+    if !rules
+        .split(|&byte| byte == b'\n')
+        .any(|line| line == b"/.weir")
+    {
+        files.create_directory("info")?;
+        files.replace_file("info/exclude", &[&rules, &b"\n/.weir\n"[..]].concat())?;
+    }
+    Ok(())
 }
 
 /// Writes `shallow`, and `origin/HEAD`, from which tools learn the default branch.

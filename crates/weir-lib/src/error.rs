@@ -77,6 +77,8 @@ error_codes! {
     UncommittedChanges = "uncommitted_changes", 409, 1;
     /// A commit would publish a token or a private key.
     CredentialsFound = "credentials_found", 409, 1;
+    /// A git hook refused the commit.
+    HookFailed = "hook_failed", 409, 1;
     /// The working tree has no changes.
     NothingToCommit = "nothing_to_commit", 409, 1;
     /// The operation does not apply in the current state, such as `merge --abort` without a merge.

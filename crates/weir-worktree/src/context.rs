@@ -79,7 +79,7 @@ impl<'a> Context<'a> {
     }
 
     /// Runs `operation`, and adds its duration to `stage`.
-    pub(crate) fn measure<T>(&self, stage: &'static str, operation: impl FnOnce() -> T) -> T {
+    pub fn measure<T>(&self, stage: &'static str, operation: impl FnOnce() -> T) -> T {
         let start_time = Instant::now();
         let result = operation();
         if let Some(timings) = self.timings {

@@ -18,9 +18,13 @@ use weir_os::files::allow_absence;
 use crate::Result;
 use crate::error::IoContext;
 
+/// An empty repository in a git directory that weir made. Unlike a link to the enclosing one, a link to it also keeps
+/// `git stash --all` from copying `.weir`, but git must be told to ignore `.weir`.
+const GUARD_REPOSITORY: &str = "weir/guard";
+
 /// Returns the text of the file that `core.excludesFile` names for this process in `tree_root`, or of its default.
 pub(crate) fn read_global_excludes(tree_root: &Path) -> Result<String> {
-    let path = match find_configured_excludes_file(tree_root)? {
+    let path = match find_configured_path(tree_root, "core.excludesFile")? {
         Some(path) => Some(tree_root.join(path)),
         None => gix_path::env::xdg_config("ignore", &mut gix_path::env::var),
     };
@@ -41,7 +45,7 @@ pub(crate) fn read_local_excludes(directory: &Path) -> Result<Vec<u8>> {
 ///
 /// They skip a directory that has a repository of its own. If `.weir/.git` is a symlink to the enclosing repository's
 /// git directory, they take it for one, and `git add` and `git status` do not.
-pub(crate) fn protect_metadata_directory(tree_root: &Path) -> Result<()> {
+pub fn protect_metadata_directory(tree_root: &Path) -> Result<()> {
     // Without a repository, `git init` is most likely to run in the root.
     let mut target = PathBuf::from("../.git");
     for (depth, directory) in tree_root.ancestors().enumerate() {
@@ -55,6 +59,15 @@ pub(crate) fn protect_metadata_directory(tree_root: &Path) -> Result<()> {
             break;
         }
     }
+    if tree_root
+        .join(".weir")
+        .join(&target)
+        .join(GUARD_REPOSITORY)
+        .is_dir()
+        && tree_root.join(".git").exists()
+    {
+        target.push(GUARD_REPOSITORY);
+    }
     let link = tree_root.join(".weir/.git");
     match allow_absence(fs::read_link(&link)).at_path("read symlink", &link)? {
         Some(current_target) if current_target == target => return Ok(()),
@@ -64,7 +77,15 @@ pub(crate) fn protect_metadata_directory(tree_root: &Path) -> Result<()> {
     symlink(target, &link).at_path("create symlink", &link)
 }
 
-fn find_configured_excludes_file(tree_root: &Path) -> Result<Option<PathBuf>> {
+/// Returns the directory in which git looks for the hooks of the working tree at `tree_root`.
+pub fn find_hooks_directory(tree_root: &Path) -> Result<PathBuf> {
+    Ok(match find_configured_path(tree_root, "core.hooksPath")? {
+        Some(path) => tree_root.join(path),
+        None => find_common_directory(tree_root)?.join("hooks"),
+    })
+}
+
+fn find_configured_path(tree_root: &Path, key: &str) -> Result<Option<PathBuf>> {
     let git_directory = find_common_directory(tree_root)?;
     let mut files = Vec::new();
     for source in [Source::System, Source::Git, Source::User, Source::Local] {
@@ -96,7 +117,7 @@ fn find_configured_excludes_file(tree_root: &Path) -> Result<Option<PathBuf>> {
     let find_path = || -> Result<_, String> {
         let config = gix_config::File::from_paths_metadata(files, options)
             .map_err(|error| format!("{error:#}"))?;
-        let path = config.and_then(|config| config.path("core.excludesFile"));
+        let path = config.and_then(|config| config.path(key));
         path.filter(|path| !path.is_empty())
             .map(|path| path.interpolate(interpolation))
             .transpose()
@@ -104,11 +125,11 @@ fn find_configured_excludes_file(tree_root: &Path) -> Result<Option<PathBuf>> {
     };
     find_path()
         .map_err(io::Error::other)
-        .at_path("read git's core.excludesFile for", tree_root)
+        .at_path("read git's configuration for", tree_root)
 }
 
 /// Returns the git directory of a git working tree at `directory`. It need not exist.
-fn find_git_directory(directory: &Path) -> Result<PathBuf> {
+pub fn find_git_directory(directory: &Path) -> Result<PathBuf> {
     let path = directory.join(".git");
     let text = read_optional_file(&path)?.unwrap_or_default();
     Ok(match text.strip_prefix(b"gitdir: ") {

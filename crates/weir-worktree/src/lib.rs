@@ -55,6 +55,7 @@ pub use commands::{
 pub use context::{Context, StageTimings};
 pub use credentials::find_credential;
 pub use error::{Error, Result, list_paths};
+pub use git::{find_git_directory, find_hooks_directory, protect_metadata_directory};
 pub use journal::{PendingMerge, TreeState};
 pub use links::{TreeRegistry, find_linked_leaf};
 pub use removal::{NestedContent, is_partly_removed, remove_tree};

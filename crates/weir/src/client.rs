@@ -1,6 +1,7 @@
 //! Runs a command's operations: in the leaf's daemon, or in this process if none is running.
 
 use std::cell::RefCell;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -67,6 +68,16 @@ impl<'a> LeafClient<'a> {
                 .push((record, error_code));
         }
         result
+    }
+
+    /// Returns the root of the command's working tree.
+    pub(crate) fn get_tree_root(&self) -> &Path {
+        &self.location.tree_root
+    }
+
+    /// Lets other processes open the leaf until the next operation.
+    pub(crate) fn release_leaf(&self) {
+        self.local_leaf.take();
     }
 
     /// Calls `work` in this process, with the leaf's store. It must precede the command's operations.

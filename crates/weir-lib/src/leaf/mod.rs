@@ -1,6 +1,9 @@
 //! An open leaf: its node, its caches and its working trees. Commands use it alike in the daemon and in a
 //! process of their own.
 
+mod git_directories;
+mod git_sync;
+mod git_update;
 mod session;
 mod sink;
 mod trees;
@@ -17,6 +20,8 @@ use weir_os::files::allow_absence;
 use weir_protocol::{BranchRecord, BranchRule, find_depth};
 use weir_sync::{NodeState, Request};
 
+use self::git_directories::GitDirectories;
+pub(crate) use self::git_sync::{TreeAccess, create_git_directory, finish_command};
 pub use self::session::Session;
 use self::sink::OutboxSink;
 use self::trees::TreeCache;
@@ -34,6 +39,8 @@ pub struct Leaf {
     pub connectivity: Connectivity,
     /// The open working trees.
     pub trees: TreeCache,
+    /// The `.git` of each working tree. A daemon must serve their readers.
+    pub git_directories: GitDirectories,
     /// The queries of the local store.
     pub queries: LocalQueries,
     /// The store and the connection to the cluster.
@@ -89,7 +96,12 @@ impl Leaf {
             background: connectivity == Connectivity::Daemon,
         };
         let trees = TreeCache::new(options, &directory, history.clone())?;
+        let git_directories = GitDirectories::new(connectivity == Connectivity::Daemon);
+        if connectivity == Connectivity::Daemon {
+            git_directories.open_all(&directory);
+        }
         Ok(Leaf {
+            git_directories,
             directory,
             connectivity,
             trees,
@@ -157,6 +169,7 @@ impl Leaf {
     /// Syncs the working trees and the latest acknowledgements, and stops the node. Nothing confirmed depends
     /// on this: it spares the next process a recovery and a repeated push.
     pub fn close(&self) {
+        self.git_directories.close_all(self);
         self.trees.release_all();
         if let Err(error) = self.wait_until_durable(self.node.begin_request(Request::Flush)) {
             tracing::warn!(%error, "cannot flush the store before closing it");

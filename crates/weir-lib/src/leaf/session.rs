@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Once, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use weir_format::{Id, escape_path, validate_path};
 use weir_history::RecordSink;
 use weir_worktree::{REPAIR_REPORT_PATH, StageTimings, TreeState, Warning, WorkingTree};
 
+use super::git_sync::{TreeAccess, run_synchronized};
 use super::{Leaf, OutboxSink};
 use crate::context::Context;
 use crate::progress::Progress;
@@ -33,6 +34,7 @@ pub struct Session<'a> {
     repaired_file_count: OnceLock<usize>,
     /// The working tree's warnings that the user has been told.
     warnings: Mutex<BTreeSet<Warning>>,
+    git_error_notice: Once,
 }
 
 impl<'a> Session<'a> {
@@ -45,6 +47,7 @@ impl<'a> Session<'a> {
             tree_timings: StageTimings::default(),
             repaired_file_count: OnceLock::new(),
             warnings: Mutex::default(),
+            git_error_notice: Once::new(),
         }
     }
 
@@ -55,12 +58,31 @@ impl<'a> Session<'a> {
         progress_label: &'static str,
         operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<T>,
     ) -> ApiResult<T> {
+        self.access_tree(context, progress_label, TreeAccess::Write, operation)
+    }
+
+    /// As [`Self::use_tree`], for an `operation` that changes nothing, so that `.git` stays valid.
+    pub fn read_tree<T>(
+        &self,
+        context: &Context,
+        operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<T>,
+    ) -> ApiResult<T> {
+        self.access_tree(context, "Reading files", TreeAccess::Read, operation)
+    }
+
+    pub(crate) fn access_tree<T>(
+        &self,
+        context: &Context,
+        progress_label: &'static str,
+        access: TreeAccess,
+        operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<T>,
+    ) -> ApiResult<T> {
         let foreign_mounts = context.get_caller().check_tree_access(self.tree_root)?;
         let foreign_paths: Vec<_> = foreign_mounts
             .iter()
             .map(|path| path.as_os_str().as_bytes().to_vec())
             .collect();
-        self.run_on_tree(context, progress_label, |tree, tree_context| {
+        self.run_on_tree(context, progress_label, access, |tree, tree_context| {
             let tree_context = weir_worktree::Context {
                 foreign_paths: &foreign_paths,
                 ..tree_context
@@ -82,10 +104,11 @@ impl<'a> Session<'a> {
     }
 
     /// Does not check the caller's access, so `operation` must not use the tree's files for it.
-    fn run_on_tree<T>(
+    pub(super) fn run_on_tree<T>(
         &self,
         context: &Context,
         progress_label: &'static str,
+        access: TreeAccess,
         operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> ApiResult<T>,
     ) -> ApiResult<T> {
         let tree = self.leaf.trees.open_tree(self.tree_root)?;
@@ -104,7 +127,9 @@ impl<'a> Session<'a> {
             timings: Some(&self.tree_timings),
             ..weir_worktree::Context::new(self.leaf.queries.history(), &self.sink)
         };
-        let result = operation(&tree, tree_context);
+        let result = run_synchronized(self, context, access, (&tree, tree_context), || {
+            operation(&tree, tree_context)
+        });
         drop(progress);
         let mut new_warnings = new_warnings.into_inner();
         new_warnings.sort();
@@ -120,6 +145,12 @@ impl<'a> Session<'a> {
             ));
         }
         result
+    }
+
+    /// Tells the user, once, of an error in `.git` that does not stop the command.
+    pub(super) fn report_git_error(&self, error: &ApiError, context: &Context) {
+        self.git_error_notice
+            .call_once(|| context.report_notice(&error.to_string()));
     }
 
     /// Returns how many files were repaired, since the last commit before this command.
@@ -149,6 +180,7 @@ impl<'a> Session<'a> {
         self.run_on_tree(
             context,
             "Finishing an interrupted update",
+            TreeAccess::Read,
             |tree, tree_context| Ok(tree.get_state(tree_context)?),
         )
     }

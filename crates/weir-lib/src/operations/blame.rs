@@ -46,7 +46,7 @@ impl Operation for BlameRequest {
             result => result?,
         };
         if self.revision.is_none() {
-            let changes = session.use_tree(context, "Reading files", |tree, tree_context| {
+            let changes = session.read_tree(context, |tree, tree_context| {
                 tree.list_changes(tree_context, &paths)
             })?;
             if !changes.is_empty() {

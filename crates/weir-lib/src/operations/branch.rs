@@ -103,7 +103,7 @@ pub(super) fn find_start_revision(
 ///
 /// A new name must not read as another revision. A name in use must not belong to unrelated work, which
 /// `merge --all-heads` and `land` would then take along.
-pub(super) fn check_branch_choice(
+pub(crate) fn check_branch_choice(
     branch: &str,
     start_id: Option<Id>,
     session: &Session,

@@ -11,7 +11,7 @@ use super::revision::{CURRENT_REVISION, is_relative_to_current, wait_for_revisio
 use super::unlanded::list_unlanded_commits;
 use super::{Access, Operation, build_usage_error};
 use crate::context::Context;
-use crate::leaf::Session;
+use crate::leaf::{Session, TreeAccess};
 use crate::text::escape_text;
 use crate::{ApiResult, Revision, Timings};
 
@@ -162,7 +162,12 @@ pub(super) fn update_tree(
     context: &Context,
 ) -> ApiResult<usize> {
     let request = weir_worktree::CheckoutRequest { id, branch, force };
-    session.use_tree(context, "Writing files", |tree, tree_context| {
+    let access = if force {
+        TreeAccess::Overwrite
+    } else {
+        TreeAccess::Write
+    };
+    session.access_tree(context, "Writing files", access, |tree, tree_context| {
         tree.checkout(tree_context, request)
     })
 }

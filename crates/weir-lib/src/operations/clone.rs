@@ -17,7 +17,7 @@ use super::staging::{ExpectedManifest, stage_during_download};
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
 use crate::error::PathContext;
-use crate::leaf::{Leaf, Session};
+use crate::leaf::{Leaf, Session, create_git_directory};
 use crate::location::Location;
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
 
@@ -170,6 +170,9 @@ pub struct PopulateRequest {
     /// Whether to leave the working tree without files.
     #[serde(default)]
     pub no_checkout: bool,
+    /// Whether to leave the working tree without a `.git`.
+    #[serde(default)]
+    pub no_git: bool,
 }
 
 /// A new leaf.
@@ -233,6 +236,9 @@ impl PopulateRequest {
             .map(|id| check_out(id, staged, session, context))
             .transpose()?
             .unwrap_or(0);
+        if !self.no_git {
+            create_git_directory(session, context)?;
+        }
         let visible_count = leaf.node.store().get_visible_count();
         Ok(CloneResult {
             directory: session.tree_root.into(),

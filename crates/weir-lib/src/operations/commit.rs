@@ -44,7 +44,7 @@ impl Operation for PreviewCommitRequest {
         }
         let paths = session.to_tree_paths(&request.paths, context)?;
         let allowed_paths = session.convert_paths(&request.allowed_paths, context)?;
-        let changes = session.use_tree(context, "Reading files", |tree, tree_context| {
+        let changes = session.read_tree(context, |tree, tree_context| {
             tree.preview_commit(tree_context, &paths, &allowed_paths)
         })?;
         Ok(CommitPreview {
@@ -209,7 +209,7 @@ fn find_repeated_commit(
         return Ok(None);
     }
     let changes = history.diff(header.parents.first().copied(), Some(id))?;
-    let is_unchanged = session.use_tree(context, "Reading files", |tree, tree_context| {
+    let is_unchanged = session.read_tree(context, |tree, tree_context| {
         loop {
             match tree.preview_commit(tree_context, &paths, &[]) {
                 Err(weir_worktree::Error::NothingToCommit) => return Ok(true),

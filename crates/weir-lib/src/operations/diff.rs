@@ -129,13 +129,12 @@ impl<'a> DiffPrinter<'a> {
         output_file: Option<(u64, u64)>,
     ) -> ApiResult<Option<Id>> {
         let (current_id, mut changes) =
-            self.session
-                .use_tree(self.context, "Reading files", |tree, tree_context| {
-                    Ok((
-                        tree.get_state(tree_context)?.id,
-                        tree.list_changes(tree_context, &self.paths)?,
-                    ))
-                })?;
+            self.session.read_tree(self.context, |tree, tree_context| {
+                Ok((
+                    tree.get_state(tree_context)?.id,
+                    tree.list_changes(tree_context, &self.paths)?,
+                ))
+            })?;
         if let Some(identity) = output_file {
             changes.retain(|change| {
                 let path = self.session.tree_root.join(OsStr::from_bytes(&change.path));
@@ -207,9 +206,7 @@ impl DiffSource for DiffPrinter<'_> {
         let mut bytes = Vec::new();
         let file = self
             .session
-            .use_tree(self.context, "Reading files", |tree, _| {
-                tree.open_file(path)
-            })?;
+            .read_tree(self.context, |tree, _| tree.open_file(path))?;
         file.take(MAX_PATCH_FILE_BYTES as u64 + 1)
             .read_to_end(&mut bytes)?;
         Ok((bytes.len() <= MAX_PATCH_FILE_BYTES).then(|| bytes.into()))

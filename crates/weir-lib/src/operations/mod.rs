@@ -99,10 +99,19 @@ pub enum Access {
 }
 
 /// Runs `request`.
-///
+pub fn run_operation<R: Operation>(
+    request: &R,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<R::Output> {
+    let result = run_with_repairs(request, session, context);
+    crate::leaf::finish_command(session, request.get_access() != Access::Query, context);
+    result
+}
+
 /// An operation that reads a damaged artifact waits for the good copy, since without a daemon
 /// nothing would fetch it afterwards.
-pub fn run_operation<R: Operation>(
+fn run_with_repairs<R: Operation>(
     request: &R,
     session: &Session,
     context: &Context,

@@ -154,7 +154,7 @@ impl Operation for StatusRequest {
         let conflicts = state.merge.iter().flat_map(|merge| &merge.conflicts);
         let mut unresolved = Vec::new();
         if state.merge.is_some() {
-            unresolved = session.use_tree(context, "Reading files", |tree, tree_context| {
+            unresolved = session.read_tree(context, |tree, tree_context| {
                 tree.list_unresolved_conflicts(tree_context)
             })?;
         }
@@ -215,9 +215,7 @@ impl Operation for HubStatusRequest {
 }
 
 fn read_tree_status(session: &Session, context: &Context) -> ApiResult<Status> {
-    session.use_tree(context, "Reading files", |tree, tree_context| {
-        tree.get_status(tree_context)
-    })
+    session.read_tree(context, |tree, tree_context| tree.get_status(tree_context))
 }
 
 /// Fails with `hint` if the working tree has uncommitted changes or a pending merge.

@@ -17,7 +17,7 @@ use super::status::require_clean_tree;
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
 use crate::error::PathContext;
-use crate::leaf::{Leaf, Session};
+use crate::leaf::{Leaf, Session, create_git_directory};
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
 
 /// Creates another working tree on this leaf's store.
@@ -28,6 +28,9 @@ pub struct AddWorktreeRequest {
     pub directory: LocalPath,
     /// The revision to check out, or else `main`.
     pub revision: Option<String>,
+    /// Whether to leave the working tree without a `.git`.
+    #[serde(default)]
+    pub no_git: bool,
     /// Whether the tree is a mounted one.
     #[serde(default)]
     pub mount: bool,
@@ -158,7 +161,14 @@ fn add_worktree(
         &context.environment.tree_caller,
     )?;
     let root = directory.root.clone();
-    let file_count = match populate_worktree(&directory, request, id, leaf, context) {
+    let populated =
+        populate_worktree(&directory, request, id, leaf, context).and_then(|file_count| {
+            if !request.no_git {
+                create_git_directory(&Session::new(leaf, &root), context)?;
+            }
+            Ok(file_count)
+        });
+    let file_count = match populated {
         Ok(file_count) => directory.finish().map(|()| file_count)?,
         Err(error) => {
             directory.discard();

@@ -39,6 +39,9 @@ pub(crate) struct CloneArguments {
     /// Do not leave a daemon running
     #[arg(long)]
     no_daemon: bool,
+    /// Do not give the working tree a .git
+    #[arg(long)]
+    no_git: bool,
 }
 
 /// Runs `clone`. A clone that fails leaves nothing behind.
@@ -57,6 +60,7 @@ pub(crate) fn run_clone(arguments: CloneArguments, context: &Context) -> ApiResu
     };
     let request = PopulateRequest {
         no_checkout: arguments.no_checkout,
+        no_git: arguments.no_git,
     };
     let populate = |location: &Location| {
         if !arguments.no_daemon {

@@ -8,6 +8,7 @@ use weir_lib::operations::CommitResult;
 use weir_lib::operations::commit::{CommitRequest, PreviewCommitRequest};
 use weir_lib::text::{escape_text, format_count};
 
+use super::hooks::run_commit_hooks;
 use super::options::{MessageOption, unescape_arguments};
 use super::push::{format_acknowledgement, format_landings};
 use super::status::format_changes;
@@ -27,6 +28,9 @@ pub(crate) struct CommitArguments {
     /// List what would be committed, and store nothing
     #[arg(long, conflicts_with = "push")]
     dry_run: bool,
+    /// Do not run git's pre-commit and commit-msg hooks
+    #[arg(long)]
+    no_verify: bool,
     /// Take this file even if it is ignored or seems to hold credentials. May be repeated
     #[arg(long = "allow", value_name = "PATH")]
     allowed_paths: Vec<PathBuf>,
@@ -41,7 +45,7 @@ pub(crate) fn run_commit(
     client: &LeafClient,
     context: &Context,
 ) -> ApiResult<()> {
-    let request = CommitRequest {
+    let mut request = CommitRequest {
         message: arguments.message.join_paragraphs(),
         branch: arguments.branch,
         push: arguments.push,
@@ -51,6 +55,9 @@ pub(crate) fn run_commit(
     if arguments.dry_run {
         let preview = client.run(&PreviewCommitRequest(request))?;
         return context.print_output(&preview, |preview| format_changes(&preview.changes));
+    }
+    if !arguments.no_verify {
+        run_commit_hooks(&mut request, client)?;
     }
     context.print_output(&client.run(&request)?, |result| {
         format_commit("Committed", result)

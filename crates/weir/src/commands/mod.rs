@@ -16,6 +16,7 @@ mod files;
 mod git;
 mod git_serve;
 mod heads;
+mod hooks;
 mod land;
 mod listing;
 mod log;

@@ -24,6 +24,9 @@ pub(crate) enum WorktreeCommand {
         /// The revision to check out [default: main]
         #[arg(value_name = "REV")]
         revision: Option<String>,
+        /// Do not give the working tree a .git
+        #[arg(long)]
+        no_git: bool,
         /// Serve the files from the store through FUSE, instead of writing them
         #[arg(long)]
         mount: bool,
@@ -59,11 +62,13 @@ pub(crate) fn run_worktree(
         WorktreeCommand::Add {
             directory,
             revision,
+            no_git,
             mount,
         } => {
             let request = AddWorktreeRequest {
                 directory: directory.into(),
                 revision,
+                no_git,
                 mount,
             };
             context.print_output(&client.run(&request)?, |result| {

@@ -5,6 +5,7 @@ mod base_cache;
 mod callbacks;
 pub(crate) mod client;
 mod connection;
+mod git_readers;
 mod handler;
 mod mounts;
 mod ownership;

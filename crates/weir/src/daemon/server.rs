@@ -13,6 +13,7 @@ use weir_node::Connectivity;
 use weir_os::unix_socket::bind_unix_socket;
 
 use super::connection::Connection;
+use super::git_readers::GitReaders;
 use super::handler::RequestHandler;
 use super::ownership::LeafOwnership;
 use super::protocol::HEARTBEAT_INTERVAL;
@@ -33,6 +34,7 @@ pub(crate) fn run_daemon(location: &Location, lock: LeafLock, context: &Context)
     for signal in [SIGINT, SIGTERM] {
         signal_hook::low_level::pipe::register(signal, stop_sender.try_clone()?)?;
     }
+    let git_readers = GitReaders::register()?;
     crate::process::unblock_signals();
     let stop_sender = Arc::new(stop_sender);
     let heap_trimmer = HeapTrimmer::start();
@@ -45,6 +47,7 @@ pub(crate) fn run_daemon(location: &Location, lock: LeafLock, context: &Context)
     let ownership = Arc::new(LeafOwnership::new(lock, &socket_path)?);
     let mut server = Server {
         stop_receiver,
+        git_readers,
         connections: Vec::new(),
         heap_trimmer,
     };
@@ -96,6 +99,7 @@ enum StopCause {
 
 struct Server {
     stop_receiver: UnixStream,
+    git_readers: GitReaders,
     connections: Vec<Weak<Connection>>,
     heap_trimmer: HeapTrimmer,
 }
@@ -113,10 +117,11 @@ impl Server {
             let mut descriptors = [
                 PollFd::new(listener, PollFlags::IN),
                 PollFd::new(&self.stop_receiver, PollFlags::IN),
+                PollFd::new(&self.git_readers.signal_receiver, PollFlags::IN),
             ];
             // A signal interrupts the call, and the next one sees the pipe.
             let _ = poll(&mut descriptors, Some(&poll_timeout));
-            let [is_client_waiting, is_stop_requested] =
+            let [is_client_waiting, is_stop_requested, is_lease_broken] =
                 descriptors.map(|entry| !entry.revents().is_empty());
             let must_reopen = match handler.leaf.try_read().as_deref() {
                 None => false,
@@ -129,12 +134,16 @@ impl Server {
             } else if must_reopen {
                 return StopCause::NodeFailed;
             }
+            if is_lease_broken {
+                self.git_readers.start_updates(handler);
+            }
             if is_client_waiting && let Err(error) = self.accept_client(listener, handler) {
                 tracing::warn!(%error, "cannot accept a client");
                 std::thread::sleep(DRAIN_POLL_INTERVAL);
             }
             if last_heartbeat_time.elapsed() >= HEARTBEAT_INTERVAL {
                 last_heartbeat_time = Instant::now();
+                self.git_readers.start_updates(handler);
                 self.send_heartbeats();
                 self.maintain_leaf(handler);
             }
@@ -177,6 +186,7 @@ impl Server {
         };
         leaf.trees.replace_dead_mounts();
         leaf.trees.release_deleted();
+        leaf.git_directories.release_deleted();
         let mut connections = self.connections.iter().filter_map(Weak::upgrade);
         if connections.any(|connection| connection.is_running()) {
             return;

@@ -13,6 +13,7 @@ mod disk_space;
 mod documentation;
 mod fairness;
 mod git;
+mod git_directory;
 mod git_server;
 mod handoff;
 mod history_check;

@@ -78,9 +78,12 @@ fn git_working_tree_gets_no_secret_to_commit() {
         "token create ignored --directory ../cluster --output ignored.toml",
     )
     .expect_success();
-    run_weir(&tree, "clone ignored.toml leaf --no-daemon").expect_success();
+    run_weir(&tree, "clone ignored.toml leaf --no-daemon --no-git").expect_success();
+    run_weir(&tree, "clone ignored.toml nested --no-daemon").expect_success();
+    let arguments = ["status", "--porcelain", "--untracked-files"];
     assert_eq!(
-        run_git(&tree, &["status", "--porcelain", "--untracked-files"], b""),
-        "?? .gitignore\n"
+        run_git(&tree, &arguments, b""),
+        "?? .gitignore\n?? nested/\n"
     );
+    assert_eq!(run_git(&tree.join("nested"), &arguments, b""), "");
 }

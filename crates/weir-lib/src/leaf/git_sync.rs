@@ -1,0 +1,168 @@
+//! Keeps a working tree and its `.git` in agreement around each command.
+
+use std::fs;
+
+use weir_gitdir::GitDirectory;
+use weir_node::LEAF_DIRECTORY;
+use weir_os::files::allow_absence;
+use weir_worktree::mount::is_mounted_tree;
+use weir_worktree::{WorkingTree, protect_metadata_directory};
+
+use super::Session;
+use super::git_update::{build_position, convert_git_error, read_ref_version};
+use crate::operations::branch::check_branch_choice;
+use crate::{ApiResult, Context, ErrorCode, PathContext};
+
+/// What a command does to a working tree.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TreeAccess {
+    /// It changes neither the files nor what is checked out.
+    Read,
+    Write,
+    /// It discards all uncommitted work, and so whatever git has checked out.
+    Overwrite,
+}
+
+/// Gives the session's new tree a `.git`, unless it has one. Nothing is written for its files until a tool reads it.
+pub(crate) fn create_git_directory(session: &Session, context: &Context) -> ApiResult<()> {
+    let root = session.tree_root;
+    let path = root.join(".git");
+    if allow_absence(path.symlink_metadata())
+        .with_path(&path)?
+        .is_none()
+    {
+        let staged_path = root.join(LEAF_DIRECTORY).join("git");
+        allow_absence(fs::remove_dir_all(&staged_path))
+            .and_then(|_| {
+                context
+                    .environment
+                    .tree_caller
+                    .create_directory(&staged_path)
+            })
+            .and_then(|()| GitDirectory::initialize(&staged_path))
+            .with_path(&path)?;
+        // Leases need a real file system, which in a mounted tree only `.weir` is.
+        if is_mounted_tree(root)? {
+            fs::write(&path, format!("gitdir: {LEAF_DIRECTORY}/git\n")).with_path(&path)?;
+        } else {
+            fs::rename(&staged_path, &path).with_path(&path)?;
+        }
+    }
+    protect_metadata_directory(root)?;
+    session.get_tree_state(context).map(drop)
+}
+
+/// Runs `operation` on `tree`, after following git's changes to it. git cannot be read from before the first change
+/// until its next update.
+pub(super) fn run_synchronized<T>(
+    session: &Session,
+    context: &Context,
+    access: TreeAccess,
+    (tree, tree_context): (&WorkingTree, weir_worktree::Context<'_>),
+    operation: impl FnOnce() -> ApiResult<T>,
+) -> ApiResult<T> {
+    let entry = session.leaf.git_directories.get_entry(session.tree_root);
+    let mut guard = tree_context.measure("lock", || entry.directory.lock());
+    let prepared = entry.refresh_handle(&mut guard).and_then(|()| {
+        let Some(directory) = &mut *guard else {
+            return Ok(());
+        };
+        if access != TreeAccess::Overwrite {
+            follow_git(directory, tree, tree_context, session, context)?;
+        }
+        // The positions differ if a release that knows no `.git` has changed the tree.
+        if access != TreeAccess::Read
+            || !directory.is_pending()
+                && directory.get_position() != Some(&build_position(&tree.get_state(tree_context)?))
+        {
+            let result = tree_context.measure("git", || directory.invalidate(entry.should_lease));
+            result.map_err(|error| convert_git_error(error, session.tree_root))?;
+        }
+        Ok(())
+    });
+    match prepared {
+        Err(error) if access == TreeAccess::Read => session.report_git_error(&error, context),
+        result => result?,
+    }
+    let result = operation();
+    if let Some(directory) = guard
+        .as_mut()
+        .filter(|_| access != TreeAccess::Read && result.is_ok())
+    {
+        let position = tree
+            .get_state(tree_context)
+            .ok()
+            .as_ref()
+            .map(build_position);
+        if access == TreeAccess::Overwrite || position.as_ref() != directory.get_position() {
+            directory.mark_moved();
+        }
+    }
+    result
+}
+
+/// Makes the tree's next commit start from what git has checked out. git has already written the files.
+fn follow_git(
+    directory: &mut GitDirectory,
+    tree: &WorkingTree,
+    tree_context: weir_worktree::Context<'_>,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    let convert_error = |error| convert_git_error(error, session.tree_root);
+    let Some(mut change) = directory.find_head_change().map_err(convert_error)? else {
+        return Ok(());
+    };
+    let (old, new) = (
+        build_position(&tree.get_state(tree_context)?),
+        &change.position,
+    );
+    // A reclone may have dropped them.
+    for &id in &new.parents {
+        session.leaf.wait_until_visible(id, context)?;
+    }
+    if new.branch != old.branch {
+        check_branch_choice(&new.branch, new.parents.first().copied(), session, context).map_err(
+            |error| {
+                let error = error.with_context("cannot follow git to its branch");
+                if error.retryable || error.code == ErrorCode::Io {
+                    error
+                } else {
+                    error.with_hint("rename it with `git branch -m NAME`")
+                }
+            },
+        )?;
+    }
+    if new.parents != old.parents {
+        tree.reset_state(tree_context, &new.parents, &new.branch)?;
+    } else if new.branch != old.branch {
+        tree.set_branch(tree_context, &new.branch)?;
+    }
+    change.position = build_position(&tree.get_state(tree_context)?);
+    directory.confirm_head_change(change).map_err(convert_error)
+}
+
+/// Ends a command: notes new tags and tips if it `may_write`, and runs the updates that cannot be deferred.
+pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Context) {
+    let leaf = session.leaf;
+    let invalidate_refs = || -> ApiResult<()> {
+        let entry = leaf.git_directories.get_entry(session.tree_root);
+        // A command such as `pull` must not wait for one that is writing files.
+        let Some(mut guard) = entry.directory.try_lock() else {
+            return Ok(());
+        };
+        entry.refresh_handle(&mut guard)?;
+        if let Some(directory) = guard.as_mut().filter(|directory| !directory.is_pending())
+            && let Some(position) = directory.get_position()
+            && directory.is_outdated(&read_ref_version(&position.branch, leaf)?)
+        {
+            drop(guard);
+            session.run_on_tree(context, "Reading files", TreeAccess::Write, |_, _| Ok(()))?;
+        }
+        Ok(())
+    };
+    if may_write && let Err(error) = invalidate_refs() {
+        session.report_git_error(&error, context);
+    }
+    leaf.git_directories.update_unleased(leaf, context);
+}

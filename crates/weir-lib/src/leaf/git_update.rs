@@ -1,0 +1,154 @@
+//! Describes a working tree to its `.git`.
+
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use rustix::time::{ClockId, clock_gettime};
+use weir_format::{Id, Ledger};
+use weir_gitdir::{GitDirectory, Position, RefVersion, Target};
+use weir_node::Connectivity;
+use weir_protocol::Tag;
+use weir_sync::Request;
+use weir_worktree::TreeState;
+
+use super::{Leaf, OutboxSink};
+use crate::operations::DEFAULT_BRANCH;
+use crate::{ApiError, ApiResult, ErrorCode};
+
+/// The directory, in the leaf's, through which its working trees share packs.
+const SHARED_PACK_DIRECTORY: &str = "git-packs";
+/// Bounds the fetch of a tag, and that of a task's history. The kernel lets a reader wait for 45 s by default.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) fn build_position(state: &TreeState) -> Position {
+    let mut parents = Vec::from_iter(state.id);
+    let merge_parents = state.merge.iter().flat_map(|merge| &merge.parents);
+    parents.extend(merge_parents.filter(|&&id| Some(id) != state.id));
+    Position {
+        parents,
+        branch: state.branch.clone(),
+    }
+}
+
+pub(super) fn read_ref_version(branch: &str, leaf: &Leaf) -> ApiResult<RefVersion> {
+    let tag_ledger = weir_sync::read_ledger_head(leaf.node.store(), Ledger::Tags)?;
+    let mut version = RefVersion {
+        tag_page: tag_ledger.map(|head| head.id),
+        main_tip: None,
+    };
+    if branch == DEFAULT_BRANCH {
+        version.main_tip = leaf.queries.find_tip(branch)?;
+    }
+    Ok(version)
+}
+
+pub(super) fn count_tracked_files(tree_root: &Path, leaf: &Leaf) -> ApiResult<usize> {
+    let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
+    let state = leaf
+        .trees
+        .open_tree(tree_root)?
+        .get_state(weir_worktree::Context::new(history, &sink))?;
+    Ok(history.load_tree(state.id)?.iterate_files().count())
+}
+
+/// Runs the pending update of `directory`.
+pub(super) fn update_git_directory(
+    directory: GitDirectory,
+    tree_root: &Path,
+    leaf: &Leaf,
+) -> ApiResult<GitDirectory> {
+    let start_time = Instant::now();
+    let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
+    let scan_time = wait_for_next_clock_tick();
+    let status = leaf
+        .trees
+        .open_tree(tree_root)?
+        .get_status(weir_worktree::Context::new(history, &sink))?;
+    let merges = status.state.merge.iter();
+    let ref_version = read_ref_version(&status.state.branch, leaf)?;
+    let tags = list_visible_tags(Instant::now() + FETCH_TIMEOUT, leaf)?;
+    let deadline = Instant::now() + FETCH_TIMEOUT;
+    let target = Target {
+        history,
+        fetch_manifest: &|id| fetch_manifest(id, deadline, leaf),
+        shared_pack_directory: &leaf.directory.join(SHARED_PACK_DIRECTORY),
+        tree_root,
+        position: build_position(&status.state),
+        changed_paths: status.changes.iter().map(|change| &*change.path).collect(),
+        scan_time,
+        merged_files: merges
+            .clone()
+            .flat_map(|merge| merge.iterate_results())
+            .collect(),
+        conflicted_paths: merges
+            .flat_map(|merge| &merge.conflicts)
+            .map(|conflict| &*conflict.path)
+            .collect(),
+        ref_version,
+        tags,
+    };
+    let result = directory.update(&target);
+    tracing::debug!(root = %tree_root.display(), duration = ?start_time.elapsed(), "updated .git");
+    result.map_err(|error| convert_git_error(error, tree_root))
+}
+
+/// A scoped leaf fetches the manifest of the newest tag, from which build tools derive a version.
+fn list_visible_tags(deadline: Instant, leaf: &Leaf) -> ApiResult<Vec<Tag>> {
+    let tags = weir_sync::list_tags(leaf.node.store())?;
+    if let Some(newest) = tags.iter().max_by_key(|tag| tag.time) {
+        fetch_manifest(newest.target, deadline, leaf);
+    }
+    let mut visible_tags = Vec::new();
+    for tag in tags {
+        if leaf.node.store().is_visible(tag.target)? {
+            visible_tags.push(tag);
+        }
+    }
+    Ok(visible_tags)
+}
+
+/// Returns whether the manifest `id` is visible by `deadline`.
+fn fetch_manifest(id: Id, deadline: Instant, leaf: &Leaf) -> bool {
+    if leaf.node.store().is_visible(id).unwrap_or(false) {
+        return true;
+    }
+    let timeout = deadline.saturating_duration_since(Instant::now());
+    leaf.connectivity != Connectivity::Offline
+        && !leaf.is_stopping()
+        && leaf
+            .node
+            .begin_request(Request::WaitUntilVisible { id })
+            .wait(timeout)
+            .is_ok()
+}
+
+/// Returns a time after the timestamps of all earlier writes, and not after those of any later one. File systems use
+/// the coarse clock, which is up to 10 ms behind.
+fn wait_for_next_clock_tick() -> SystemTime {
+    let start_time = SystemTime::now();
+    loop {
+        let duration =
+            Duration::try_from(clock_gettime(ClockId::RealtimeCoarse)).unwrap_or_default();
+        let time = SystemTime::UNIX_EPOCH + duration;
+        // The second condition holds if the clock was set back.
+        if time > start_time || SystemTime::now() < start_time {
+            return time;
+        }
+        std::thread::sleep(Duration::from_micros(500));
+    }
+}
+
+pub(super) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> ApiError {
+    let context = format!("cannot update {}", tree_root.join(".git").display());
+    match error {
+        weir_gitdir::Error::UnrelatedHead(_) => ApiError::new(
+            ErrorCode::InvalidState,
+            error.to_string(),
+        )
+        .with_hint(
+            "return with `git checkout -`, or discard the files with `weir checkout HEAD --force`",
+        ),
+        weir_gitdir::Error::Io(error) => ApiError::from(error).with_context(context),
+        weir_gitdir::Error::History(error) => ApiError::from(error).with_context(context),
+    }
+}

@@ -1,0 +1,145 @@
+//! git's `pre-commit` and `commit-msg` hooks. They run in the caller's process, with its sandbox and its environment.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use rustix::fs::Access;
+use weir_format::unescape_path;
+use weir_gitdir::GitDirectory;
+use weir_lib::operations::commit::{CommitRequest, PreviewCommitRequest};
+use weir_lib::{ApiError, ApiResult, ErrorCode, PathContext};
+use weir_worktree::{find_git_directory, find_hooks_directory};
+
+use crate::client::LeafClient;
+
+const SKIP_HINT: &str = "fix what it reports, or skip the hooks with `--no-verify`";
+
+/// Runs the hooks of the tree's `.git`, if weir made it. `commit-msg` may change the message of `request`.
+pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient) -> ApiResult<()> {
+    let tree_root = client.get_tree_root();
+    let git_directory = find_git_directory(tree_root)?;
+    if !GitDirectory::exists(&git_directory).with_path(&git_directory)? {
+        return Ok(());
+    }
+    let hooks_directory = find_hooks_directory(tree_root)?;
+    let pre_commit = find_hook(hooks_directory.join("pre-commit"))?;
+    let commit_message = find_hook(hooks_directory.join("commit-msg"))?;
+    if pre_commit.is_none() && commit_message.is_none() {
+        return Ok(());
+    }
+    let preview = match client.run(&PreviewCommitRequest(request.clone())) {
+        // The command may repeat one whose commit exists.
+        Err(error) if matches!(error.code, ErrorCode::NothingToCommit | ErrorCode::NotFound) => {
+            return Ok(());
+        }
+        result => result?,
+    };
+    // A hook may run weir itself.
+    client.release_leaf();
+
+    let scratch_directory = tempfile::tempdir()?;
+    let runner = HookRunner {
+        tree_root,
+        index_path: scratch_directory.path().join("index"),
+    };
+    let mut paths = Vec::new();
+    for change in &preview.changes {
+        paths.extend_from_slice(&unescape_path(&change.path));
+        paths.push(0);
+    }
+    runner.stage_paths(&git_directory.join("index"), &paths)?;
+    if let Some(hook) = pre_commit {
+        runner.run_program("the pre-commit hook", &mut Command::new(hook), &[])?;
+    }
+    if let (Some(hook), Some(message)) = (commit_message, &mut request.message) {
+        let path = scratch_directory.path().join("COMMIT_EDITMSG");
+        let old_text = format!("{}\n", message.trim_end());
+        fs::write(&path, &old_text).with_path(&path)?;
+        runner.run_program("the commit-msg hook", Command::new(hook).arg(&path), &[])?;
+        let new_text = fs::read_to_string(&path).with_path(&path)?;
+        if new_text != old_text {
+            new_text.trim_end().clone_into(message);
+        }
+    }
+    Ok(())
+}
+
+/// Like git, it skips a hook that is not executable.
+fn find_hook(path: PathBuf) -> ApiResult<Option<PathBuf>> {
+    match rustix::fs::access(&path, Access::EXEC_OK).map_err(io::Error::from) {
+        Ok(()) => Ok(Some(path)),
+        Err(error)
+            if weir_lib::is_absent(&error) || error.kind() == io::ErrorKind::PermissionDenied =>
+        {
+            Ok(None)
+        }
+        Err(error) => Err(error).with_path(&path),
+    }
+}
+
+/// Runs programs with an index of their own, as git does for a commit of some paths.
+struct HookRunner<'a> {
+    tree_root: &'a Path,
+    index_path: PathBuf,
+}
+
+impl HookRunner<'_> {
+    /// Stages exactly the NUL-terminated `paths`, since hooks check what is staged.
+    fn stage_paths(&self, real_index_path: &Path, paths: &[u8]) -> ApiResult<()> {
+        // The copy supplies the stat data of all other files, which is valid only with the same mtime.
+        fs::copy(real_index_path, &self.index_path)
+            .and_then(|_| {
+                fs::File::open(&self.index_path)?
+                    .set_modified(real_index_path.metadata()?.modified()?)
+            })
+            .with_path(real_index_path)?;
+        let reset = ["reset", "--quiet", "--", ":/"];
+        let add = [
+            "update-index",
+            "--add",
+            "--remove",
+            "--replace",
+            "-z",
+            "--stdin",
+        ];
+        self.run_program(
+            "`git reset` for the hooks",
+            Command::new("git").args(reset),
+            &[],
+        )?;
+        self.run_program(
+            "`git update-index` for the hooks",
+            Command::new("git").args(add),
+            paths,
+        )
+    }
+
+    /// The program's stdout goes to stderr, so that `--json` still prints one document.
+    fn run_program(&self, description: &str, command: &mut Command, input: &[u8]) -> ApiResult<()> {
+        command
+            .current_dir(self.tree_root)
+            .env_remove("GIT_DIR")
+            .env_remove("GIT_WORK_TREE")
+            .env("GIT_INDEX_FILE", &self.index_path)
+            .env("GIT_EDITOR", ":")
+            .stdin(Stdio::piped())
+            .stdout(io::stderr());
+        let result = command.spawn().and_then(|mut child| {
+            let written = child.stdin.take().expect("stdin is piped").write_all(input);
+            let status = child.wait()?;
+            if status.success() {
+                written.map(|()| status)
+            } else {
+                Ok(status)
+            }
+        });
+        let message = match result {
+            Ok(status) if status.success() => return Ok(()),
+            Ok(status) => format!("{description} failed ({status}), so nothing was committed"),
+            Err(error) => format!("cannot run {description}: {error}"),
+        };
+        Err(ApiError::new(ErrorCode::HookFailed, message).with_hint(SKIP_HINT))
+    }
+}

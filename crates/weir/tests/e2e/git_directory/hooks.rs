@@ -1,0 +1,59 @@
+//! git's hooks in `weir commit`.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use super::{GitUser, list_changed_paths, start_project};
+use crate::support::{Agent, Cluster, CommandExt};
+
+fn write_hook(agent: &Agent, path: &str, script: &str) {
+    agent.write_file(path, format!("#!/bin/sh\n{script}\n"));
+    fs::set_permissions(agent.directory.join(path), PermissionsExt::from_mode(0o755)).unwrap();
+}
+
+#[test]
+fn failing_hook_stops_even_the_first_commit_unless_it_is_skipped() {
+    let cluster = Cluster::start(2);
+    let alice = cluster.clone_agent("alice", &[]);
+    alice.write_file("data.txt", "customer data");
+    write_hook(
+        &alice,
+        ".git/hooks/pre-commit",
+        "! git diff --cached | grep customer",
+    );
+    let outcome = alice.try_json(&["commit", "-m", "Add"]);
+    outcome.expect_error(1, "hook_failed");
+    assert!(
+        outcome.stderr.contains("+customer data"),
+        "{}",
+        outcome.stderr
+    );
+    assert_eq!(alice.run_json(&["status"])["visible_count"], 0);
+    alice.run_json(&["commit", "-m", "Add", "--no-verify"]);
+}
+
+#[test]
+fn hooks_see_the_committed_paths_and_the_callers_environment_and_may_edit() {
+    let (cluster, alice) = start_project();
+    for agent in [alice, cluster.clone_agent("bob", &["--no-daemon"])] {
+        agent.run_git("config core.hooksPath .git/custom");
+        let script = "\"$WEIR\" status && git diff --cached --name-only > library.txt";
+        write_hook(&agent, ".git/custom/pre-commit", script);
+        write_hook(
+            &agent,
+            ".git/custom/commit-msg",
+            "echo \"$TRAILER\" >> \"$1\"",
+        );
+        agent.write_file("library.txt", "new\n");
+        agent.write_file("other.txt", "");
+        agent.run_git("add other.txt");
+        agent
+            .build_command(&["-C", "source", "commit", "-m", "Edit", "../library.txt"])
+            .envs([("WEIR", env!("CARGO_BIN_EXE_weir")), ("TRAILER", "Checked")])
+            .run()
+            .expect_success();
+        assert_eq!(agent.run_git("log -1 --format=%B"), "Edit Checked");
+        assert_eq!(agent.run_git("show HEAD:library.txt"), "library.txt");
+        assert_eq!(list_changed_paths(&agent), ["other.txt"]);
+    }
+}

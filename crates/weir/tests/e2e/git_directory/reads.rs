@@ -1,0 +1,213 @@
+//! What git reads after weir has changed the tree.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+
+use super::{GitUser, land_task, list_changed_paths, start_project, start_task};
+use crate::support::{Agent, Cluster};
+
+const SCOPE: [&str; 4] = ["--branch", "main", "--depth", "1"];
+
+#[test]
+fn receiver_sees_the_whole_task_against_its_fork_point_with_and_without_a_daemon() {
+    let (cluster, alice) = start_project();
+    land_task(&alice, "before", &["library.txt"]);
+    start_task(&alice, "task");
+    alice.write_file("source.txt", "sorts before the directory");
+    alice.write_file(
+        "large",
+        Vec::from_iter((0..1_500_000_u32).flat_map(u32::to_le_bytes)),
+    );
+    alice.commit_and_push("First");
+    fs::remove_file(alice.directory.join("library.txt")).unwrap();
+    alice.write_file("library.txt/run", "");
+    fs::set_permissions(
+        alice.directory.join("library.txt/run"),
+        PermissionsExt::from_mode(0o755),
+    )
+    .unwrap();
+    symlink("source", alice.directory.join("link")).unwrap();
+    let id = alice.commit_and_push("Second");
+    land_task(&alice, "after", &["other.txt"]);
+
+    for (name, options) in [("bob", &[][..]), ("carol", &["--no-daemon"])] {
+        let agent = cluster.clone_agent(name, &[&SCOPE, options].concat());
+        agent.run_json(&["checkout", &id]);
+        // The edit keeps the size, and with a daemon it precedes the index.
+        agent.write_file("source/main.txt", "new\n");
+        agent.write_file("build.log", "");
+        assert_eq!(agent.run_git("diff-files --name-only"), "source/main.txt");
+        assert_eq!(
+            agent.run_git("status --short --branch"),
+            "## task M source/main.txt"
+        );
+        assert_eq!(
+            agent.run_git("log --format=%s origin/main..HEAD"),
+            "Second First"
+        );
+        assert_eq!(
+            agent.run_git("diff --name-only main...HEAD"),
+            "large library.txt library.txt/run link source.txt"
+        );
+        assert_eq!(agent.run_git("show main:library.txt"), "before");
+        assert_eq!(
+            agent.run_git("write-tree"),
+            agent.run_git("rev-parse HEAD^{tree}")
+        );
+        agent.run_git("fsck --strict");
+    }
+}
+
+#[test]
+fn no_reader_sees_the_previous_checkout() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "task");
+    let git_directory = alice.directory.join(".git");
+    assert!(
+        !git_directory.join("objects/pack").exists(),
+        "objects were written without a reader"
+    );
+    for round in 0..12 {
+        let branch = format!("task-{round}");
+        alice.write_file(&branch, "");
+        alice.run_json(&["commit", "-m", &branch, "--branch", &branch]);
+        std::thread::scope(|scope| {
+            for name in ["HEAD", "index", "packed-refs"].into_iter().skip(round % 4) {
+                let (path, branch) = (git_directory.join(name), &branch);
+                scope.spawn(move || {
+                    assert!(String::from_utf8_lossy(&fs::read(path).unwrap()).contains(branch))
+                });
+            }
+            assert_eq!(alice.run_git("log -1 --format=%s"), branch);
+        });
+    }
+}
+
+#[test]
+fn git_fails_after_the_daemon_is_killed_and_works_after_it_is_stopped() {
+    let (cluster, alice) = start_project();
+    Agent::new(cluster.get_root().into(), "outer").run_git("init");
+    alice.run_git("branch private");
+    alice.run_git("pack-refs --all");
+    for (branch, repair) in [("first", &["daemon", "start"][..]), ("second", &["status"])] {
+        land_task(&alice, branch, &["library.txt"]);
+        alice.kill_daemon();
+        for command_line in [
+            "status",
+            "rev-parse HEAD",
+            "log main",
+            "ls-files",
+            "reset --hard",
+            "clean -fd",
+        ] {
+            assert_eq!(
+                alice.try_git(command_line).exit_status,
+                Some(128),
+                "{command_line}"
+            );
+        }
+        let message = alice.try_git("status").stderr;
+        assert!(message.contains("run `weir status`"), "{message}");
+        alice.run_json(repair);
+        assert_eq!(
+            alice.run_git("show HEAD:library.txt private:library.txt"),
+            format!("{branch} old")
+        );
+    }
+    alice.run_json(&["daemon", "start"]);
+    land_task(&alice, "third", &["library.txt"]);
+    alice.run_json(&["daemon", "stop"]);
+    assert_eq!(alice.run_git("show HEAD:library.txt"), "third");
+}
+
+#[test]
+fn git_directory_that_weir_did_not_make_is_never_changed() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-git"]);
+    alice.run_json(&["worktree", "add", "../carol", "--no-git"]);
+    let carol = Agent::new(cluster.get_root().join("carol"), "carol");
+    fs::remove_dir_all(alice.directory.join(".git")).unwrap();
+    for (agent, branch) in [(&alice, "first"), (&bob, "second"), (&carol, "third")] {
+        assert!(!agent.directory.join(".git").exists());
+        for command_line in ["init", "add library.txt", "commit -m Own"] {
+            agent.run_git(command_line);
+        }
+        let read_files = || {
+            ["HEAD", "index", "packed-refs"]
+                .map(|name| fs::read(agent.directory.join(".git").join(name)).ok())
+        };
+        let expected = read_files();
+        land_task(agent, branch, &["library.txt"]);
+        assert_eq!(read_files(), expected);
+        assert_eq!(agent.run_git("log --all --format=%s"), "Own");
+    }
+}
+
+#[test]
+fn task_on_imported_history_has_the_ids_of_an_export() {
+    let cluster = Cluster::start(2);
+    let project = Agent::new(cluster.get_root().join("project"), "project");
+    project.write_file("file", "old");
+    project.run_git("init --initial-branch=main");
+    project.run_git("add file");
+    project.run_git("commit -m First");
+    project.run_git(&format!(
+        "update-index --add --cacheinfo 160000,{},module",
+        "1".repeat(40)
+    ));
+    project.run_git("commit -m Second");
+    let alice = cluster.clone_agent("alice", &[]);
+    assert_eq!(
+        alice.run_git("status --short --branch"),
+        "## No commits yet on main"
+    );
+    alice.run_json(&["git", "import", "../project", "--push"]);
+    start_task(&alice, "task");
+    alice.write_file("file", "new");
+    alice.commit_and_push("Third");
+    alice.run_json(&["git", "export", "../project"]);
+    assert_eq!(
+        alice.run_git("rev-parse main task"),
+        project.run_git("rev-parse main task")
+    );
+    assert_eq!(alice.run_git("log --format=%s"), "Third Second");
+    assert_eq!(alice.run_git("status --short"), "");
+    alice.run_git("fsck --strict");
+    alice.run_git("reset --hard");
+    assert!(list_changed_paths(&alice).is_empty());
+}
+
+#[test]
+fn origin_main_gains_a_direct_commit_when_it_lands() {
+    let (_cluster, alice) = start_project();
+    alice.write_file("library.txt", "new\n");
+    alice.run_json(&["commit", "-m", "Direct"]);
+    assert_eq!(alice.run_git("log --format=%s origin/HEAD..main"), "Direct");
+    alice.write_file("staged.txt", "");
+    alice.run_git("add staged.txt");
+    alice.run_json(&["push"]);
+    assert_eq!(alice.run_git("log --format=%s origin/main"), "Direct Base");
+    assert_eq!(alice.run_git("diff --cached --name-only"), "staged.txt");
+}
+
+#[test]
+fn nearest_tag_describes_the_task_on_a_scoped_leaf() {
+    let (cluster, alice) = start_project();
+    land_task(&alice, "first", &["library.txt"]);
+    alice.run_json(&["tag", "v1"]);
+    land_task(&alice, "second", &["library.txt"]);
+    let second_id = alice.run_json(&["status"])["id"].take();
+    land_task(&alice, "third", &["library.txt"]);
+    let bob = cluster.clone_agent("bob", &SCOPE);
+    assert_eq!(bob.run_git("describe --tags --abbrev=0"), "v1");
+    assert_eq!(bob.run_git("show v1:library.txt"), "first");
+
+    alice.run_json(&["tag", "v2", second_id.as_str().unwrap()]);
+    bob.run_json(&["pull"]);
+    assert_eq!(bob.run_git("describe --tags --abbrev=0"), "v2");
+    land_task(&alice, "fourth", &["library.txt"]);
+    alice.run_json(&["tag", "v3"]);
+    bob.run_json(&["pull"]);
+    assert_eq!(bob.run_git("describe --tags --abbrev=0"), "v2");
+    assert_eq!(alice.run_git("describe --tags"), "v3");
+}
