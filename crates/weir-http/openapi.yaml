@@ -961,6 +961,15 @@ components:
         client_count: { type: integer }
         unacknowledged_count: { type: integer }
         backlog_batch_count: { type: integer, description: Batches that a peer has and this hub lacks. }
+        catch_up:
+          type: [object, "null"]
+          description: The progress of a recovering hub that is far behind.
+          required: [done_bytes, remaining_bytes, bytes_per_second, remaining_seconds]
+          properties:
+            done_bytes: { type: integer }
+            remaining_bytes: { type: integer, description: An estimate. }
+            bytes_per_second: { type: integer, description: The rate of the last 30 seconds. }
+            remaining_seconds: { type: [integer, "null"] }
         digest_alarm: { type: boolean }
         visible_count: { type: integer }
         visible_digest: { type: string, description: Equal on nodes that show the same manifests. }

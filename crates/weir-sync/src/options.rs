@@ -114,6 +114,13 @@ pub struct Tuning {
     pub consensus: weir_consensus::Tuning,
 }
 
+impl Tuning {
+    /// Returns the size of the parts in which a recovering hub copies a large backlog.
+    pub(crate) fn get_slice_bytes(&self) -> usize {
+        self.window_bytes[weir_format::Lane::Bulk] / 3
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {

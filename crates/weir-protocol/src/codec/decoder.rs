@@ -170,11 +170,11 @@ pub(super) fn decode_message(body: &Bytes) -> Result<Message, SyncError> {
             patches: read_list(reader, ManifestPatch::read_from)?,
             records: read_rest(reader),
         },
-        60 => Message::PlanCatchUp {
+        43 => Message::PlanCatchUp {
             request_id: read_request_id(reader)?,
             vector: read_vector(reader)?,
         },
-        61 => Message::CatchUpPlan {
+        44 => Message::CatchUpPlan {
             request_id: read_request_id(reader)?,
             slices: read_list(reader, read_vector)?,
             remaining_bytes: reader.read_varint("remaining bytes")?,

@@ -155,7 +155,7 @@ pub(super) fn write_fields(message: &Message, output: &mut Vec<u8>) {
             interval_milliseconds,
         } => output.extend_from_slice(&[25, *interval_milliseconds]),
         Message::PlanCatchUp { request_id, vector } => {
-            output.push(60);
+            output.push(43);
             write_varint(output, *request_id);
             vector.write_to(output);
         }
@@ -164,7 +164,7 @@ pub(super) fn write_fields(message: &Message, output: &mut Vec<u8>) {
             slices,
             remaining_bytes,
         } => {
-            output.push(61);
+            output.push(44);
             write_varint(output, *request_id);
             write_list(output, slices, |output, slice| slice.write_to(output));
             write_varint(output, *remaining_bytes);

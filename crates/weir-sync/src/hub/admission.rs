@@ -323,7 +323,10 @@ impl Hub {
             Some(id) => {
                 format!("the admin record {id} is damaged, and is being fetched from a peer")
             }
-            None => self.recovery.describe_wait(&self.replica, &self.peers),
+            None => {
+                self.recovery
+                    .describe_wait(&self.replica, &self.peers, self.rebuild.get_progress())
+            }
         }
     }
 }

@@ -15,6 +15,7 @@ mod membership;
 mod peers;
 mod pushes;
 mod quotas;
+mod rebuild;
 mod recovery;
 mod slots;
 mod sources;
@@ -59,6 +60,7 @@ pub struct Hub {
     quotas: quotas::Quotas,
     lag_monitor: lag::LagMonitor,
     recovery: recovery::Recovery,
+    rebuild: rebuild::Rebuild,
     lost_batches: LostBatchRecovery,
     next_client_check_time: Time,
     has_warned_of_recovery: bool,
@@ -130,6 +132,7 @@ impl Hub {
             quotas: quotas::Quotas::default(),
             lag_monitor: lag::LagMonitor::default(),
             recovery: recovery::Recovery::new(&replica),
+            rebuild: rebuild::Rebuild::default(),
             lost_batches: LostBatchRecovery::load(&replica),
             next_client_check_time: now,
             has_warned_of_recovery: false,
@@ -276,6 +279,16 @@ impl Hub {
             {
                 recovery.handle_batch_mismatch(replica, peers, &name, origin, sequence)
             }
+            Message::PlanCatchUp { request_id, vector } => {
+                rebuild::serve_plan(replica, id, request_id, vector)
+            }
+            Message::CatchUpPlan {
+                request_id,
+                slices,
+                remaining_bytes,
+            } => self
+                .rebuild
+                .handle_plan(replica, request_id, slices, remaining_bytes),
             Message::ProbeLag => lag::answer_probe(replica, id),
             Message::LagPosition { vector } => self.lag_monitor.handle_position(&name, vector),
             Message::RequestRecoveryTarget { request_id } => {
@@ -523,8 +536,17 @@ impl StateMachine for Hub {
             self.recovery
                 .record_position(replica, peers, self.is_stopping);
         }
-        self.sources
-            .update(replica, peers, &self.replication.receiver);
+        self.rebuild.poll(replica, peers);
+        if is_tick {
+            self.rebuild.tick(replica, &mut self.replication.receiver);
+        }
+        self.replication.is_rebuilding = self.rebuild.is_active();
+        if self.rebuild.suspends_streams(replica.now) {
+            self.sources.suspend(replica);
+        } else {
+            self.sources
+                .update(replica, peers, &self.replication.receiver);
+        }
         self.pushes.append_queued(replica);
         self.branches.poll(replica, self.is_stopping);
         replica.begin_output(true);
@@ -547,6 +569,7 @@ impl StateMachine for Hub {
             unacknowledged_count: self.pushes.count_pending() as u64,
             consensus: Some(self.branches.get_status()),
             backlog_batch_count: peers.count_backlog(replica),
+            catch_up: self.rebuild.get_progress(),
             ..replica.get_status(now)
         };
         if status.state == NodeState::Recovering {

@@ -111,6 +111,11 @@ impl Peer {
             && self.connections[Lane::Small].is_some_and(|id| replica.is_responsive(id))
     }
 
+    /// Whether the peer has been silent for longer than a restart takes.
+    pub(crate) fn is_unreachable(&self, replica: &Replica) -> bool {
+        replica.get_age(self.last_heard_time) >= STALE_MEMBERSHIP_TIMEOUT
+    }
+
     /// Whether the peer's confirmations count towards an acknowledgement.
     pub(crate) fn can_confirm(&self) -> bool {
         self.is_member() && matches!(self.state, Some(NodeState::Serving | NodeState::Isolated))
@@ -203,8 +208,7 @@ impl Peers {
     }
 
     pub(crate) fn are_all_unreachable(&self, replica: &Replica) -> bool {
-        self.list_members()
-            .all(|peer| replica.get_age(peer.last_heard_time) >= STALE_MEMBERSHIP_TIMEOUT)
+        self.list_members().all(|peer| peer.is_unreachable(replica))
     }
 
     /// Forgets the revoked hubs that are disconnected or have drained.

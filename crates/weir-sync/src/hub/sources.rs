@@ -57,6 +57,14 @@ impl Sources {
         self.needs_update = true;
     }
 
+    /// Ends every subscription, until the next [`Self::update`].
+    pub(super) fn suspend(&mut self, replica: &mut Replica) {
+        for (origin, source) in std::mem::take(&mut self.by_origin) {
+            replica.send(source.connection, &Message::UnsubscribeOrigin { origin });
+        }
+        self.needs_update = true;
+    }
+
     pub(super) fn update(&mut self, replica: &mut Replica, peers: &Peers, receiver: &Receiver) {
         if !std::mem::take(&mut self.needs_update) {
             return;

@@ -401,7 +401,7 @@ impl Replica {
 
     /// Whether data of `lane` may be appended now.
     pub(crate) fn can_append(&self, lane: Lane) -> bool {
-        self.storage.can_append(lane, &self.tuning)
+        self.storage.can_append(lane, self.state, &self.tuning)
     }
 
     /// Like [`Self::append`], for records that the token `pushed_by` pushed.

@@ -143,9 +143,13 @@ impl Storage {
     }
 
     /// One flush takes a bounded amount of bulk data, because small pushes share its fsync.
-    pub(super) fn can_append(&self, lane: Lane, tuning: &Tuning) -> bool {
-        self.get_fault().is_none()
-            && (lane == Lane::Small || self.staged_bulk_bytes < tuning.bulk_threshold_bytes)
+    /// A recovering hub takes none, and stages a slice of its catch-up while it flushes another.
+    pub(super) fn can_append(&self, lane: Lane, state: NodeState, tuning: &Tuning) -> bool {
+        let has_room = match state {
+            NodeState::Recovering => self.get_staged_bytes() < 2 * tuning.get_slice_bytes(),
+            _ => lane == Lane::Small || self.staged_bulk_bytes < tuning.bulk_threshold_bytes,
+        };
+        has_room && self.get_fault().is_none()
     }
 
     pub(super) fn write_entry(

@@ -157,7 +157,14 @@ pub(super) fn serve_batch_fetch(
     for (origin, _, last) in &mut ranges {
         *last = limit.get(*origin).min(*last);
     }
-    let budget_bytes = replica.tuning.bulk_threshold_bytes;
+    let budget_bytes = match replica.connections[&id].role {
+        // A slice of a catch-up may be larger here than on the peer that planned it.
+        Role::Peer => replica
+            .tuning
+            .bulk_threshold_bytes
+            .max(2 * replica.tuning.get_slice_bytes()),
+        _ => replica.tuning.bulk_threshold_bytes,
+    };
     if replica.begin_reply(id) {
         replica.spawn_job(move |store| {
             let (batches, _) = read_batches(store, &ranges, budget_bytes);

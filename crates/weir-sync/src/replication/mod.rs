@@ -36,6 +36,8 @@ pub(crate) struct Replication {
     artifact_repair: ArtifactRepair,
     pub batch_repair: BatchRepair,
     pub digests: DigestChecker,
+    /// Whether a hub is fetching slices of a peer's log, which hold what is missing.
+    pub is_rebuilding: bool,
 }
 
 impl Replication {
@@ -357,7 +359,9 @@ impl Replication {
             self.missing_artifacts.tick(replica);
             if replica.storage.get_fault().is_none() {
                 self.request_repairs(replica);
-                self.missing_artifacts.begin_round(replica);
+                if !self.is_rebuilding {
+                    self.missing_artifacts.begin_round(replica);
+                }
                 self.missing_artifacts.advance_client_sweeps(replica);
                 self.batch_repair.tick(replica);
             }
@@ -368,7 +372,11 @@ impl Replication {
     }
 
     fn request_repairs(&mut self, replica: &mut Replica) {
-        let bases = self.receiver.list_overdue_bases(replica);
+        let bases = if self.is_rebuilding {
+            Vec::new()
+        } else {
+            self.receiver.list_overdue_bases(replica)
+        };
         if let Some((references, fan_out)) = self.artifact_repair.plan_request(replica, bases) {
             for id in self.missing_artifacts.choose_targets(replica, fan_out) {
                 replica.fetch(id, references.to_vec(), FetchPurpose::Repair);

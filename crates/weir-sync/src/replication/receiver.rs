@@ -241,6 +241,19 @@ impl Receiver {
         }
     }
 
+    /// Drops the batches that wait behind one that has not arrived, and returns their credit.
+    pub(crate) fn discard_batches_after_gaps(&mut self, replica: &mut Replica) {
+        for (&origin, queue) in &mut self.queues {
+            let mut sequence = replica.storage.staged.get(origin) + 1;
+            while queue.contains_key(&sequence) {
+                sequence += 1;
+            }
+            for queued in queue.split_off(&sequence).into_values() {
+                replica.consume_bytes(queued.connection, queued.body.len());
+            }
+        }
+    }
+
     /// Whether the next batch of `origin` has arrived and is waiting.
     pub(crate) fn has_queued_batch(&self, replica: &Replica, origin: Origin) -> bool {
         let sequence = replica.storage.staged.get(origin) + 1;

@@ -136,7 +136,10 @@ fn list_examples() -> Vec<Message> {
             vector: vector.clone(),
         },
         Message::RequestRecoveryTarget { request_id },
-        Message::RecoveryTarget { request_id, vector },
+        Message::RecoveryTarget {
+            request_id,
+            vector: vector.clone(),
+        },
         Message::BatchMismatch {
             origin,
             sequence: 2,
@@ -171,6 +174,15 @@ fn list_examples() -> Vec<Message> {
                 delta: Bytes::from_static(b"delta"),
             }],
             records: encode_records([&blob]),
+        },
+        Message::PlanCatchUp {
+            request_id,
+            vector: vector.clone(),
+        },
+        Message::CatchUpPlan {
+            request_id,
+            slices: vec![vector; 2],
+            remaining_bytes: 1 << 41,
         },
     ]
 }

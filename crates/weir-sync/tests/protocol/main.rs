@@ -11,6 +11,7 @@ mod landing;
 mod leaf_damage;
 mod lost_batches;
 mod measurements;
+mod rebuild;
 mod recovery;
 mod refusal;
 mod replication;

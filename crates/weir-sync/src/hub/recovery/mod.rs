@@ -359,29 +359,55 @@ impl Recovery {
         }
     }
 
-    pub(crate) fn describe_wait(&self, replica: &Replica, peers: &Peers) -> String {
-        let names = self.list_awaited_peers(replica, peers).join(", ");
-        let backlog = peers.count_backlog(replica);
+    /// Says what the recovery waits for. It suggests giving up only hubs that are unreachable.
+    pub(crate) fn describe_wait(
+        &self,
+        replica: &Replica,
+        peers: &Peers,
+        progress: Option<crate::TransferProgress>,
+    ) -> String {
+        let awaited_names = self.list_awaited_peers(replica, peers);
+        let names = awaited_names.join(", ");
+        let backlog = match progress {
+            Some(progress) => progress.to_string(),
+            None => format!("{} batches behind", peers.count_backlog(replica)),
+        };
+        let is_awaited =
+            |name: &str| names.is_empty() || awaited_names.iter().any(|awaited| awaited == name);
+        let unreachable = peers
+            .iter()
+            .filter(|(name, peer)| is_awaited(name) && peer.is_unreachable(replica));
+        let unreachable_names: Vec<&str> = unreachable.map(|(name, _)| &**name).collect();
+        let suggest_command = |command: &str| match unreachable_names.join(" or ").as_str() {
+            "" => String::new(),
+            names => format!(". If {names} is permanently lost, run `weir cluster {command}`"),
+        };
         if replica.storage.get_fault() == Some(crate::NodeState::DiskFull) {
             "its disk is full, so it cannot catch up with its peers. Free space in its data directory".to_owned()
         } else if names.is_empty() && self.is_waiting_for_repair(replica, peers) {
-            "stored data is damaged, and is being fetched from a peer. If a hub is permanently lost, \
-             run `weir cluster remove-hub`".to_owned()
+            format!(
+                "stored data is damaged, and is being fetched from a peer{}",
+                suggest_command("remove-hub")
+            )
         } else if names.is_empty() && self.lost_frames != LostFrames::Resolved {
             "it is searching its log for artifacts whose batches are lost".to_owned()
         } else if let Some(loss) = self.get_loss() {
             format!(
-                "{loss}, so it must catch up with every peer; it is waiting for {names} ({backlog} \
-                 batches behind). If one of them is permanently lost, run `weir cluster remove-hub`"
+                "{loss}, so it must catch up with every peer; it is waiting for {names} ({backlog}){}",
+                suggest_command("remove-hub")
+            )
+        } else if self.first_catch_up_time.is_none() && peers.are_all_unreachable(replica) {
+            format!(
+                "only a peer can tell whether it was rolled back, and it reaches none of {names}. If all are \
+                 permanently lost, run `weir cluster replace-hub`"
             )
         } else if self.first_catch_up_time.is_none() {
             format!(
                 "only a peer can tell whether it was rolled back, so it must catch up with one of \
-                 {names} ({backlog} batches behind). If all are permanently lost, run \
-                 `weir cluster replace-hub`"
+                 {names} ({backlog})"
             )
         } else {
-            format!("it is waiting for {names} ({backlog} batches behind)")
+            format!("it is waiting for {names} ({backlog})")
         }
     }
 }
