@@ -38,6 +38,7 @@ pub struct JobOutput(pub(crate) Output);
 pub(crate) enum Output {
     Flushed(FlushResult),
     Maintained(JobResult),
+    ClosuresPreloaded,
     Branch(BranchJobOutput),
     /// A waiting batch was verified again, after its delta base arrived.
     BatchVerified {

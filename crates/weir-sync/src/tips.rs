@@ -259,7 +259,17 @@ impl BranchTips {
         if self.checked_visible_count == visible_count && !is_ledger {
             return Ok(());
         }
-        if let Some(record) = self.find_visible_record(&replica.store)?.cloned() {
+        let mut visible_record = None;
+        for record in self.pending.values().rev() {
+            let poll_closure = |content| replica.closures.poll_closure(content);
+            match record.get_content().map_or(Ok(Some(true)), poll_closure)? {
+                None => return Ok(()),
+                Some(false) => continue,
+                Some(true) => visible_record = Some(record.clone()),
+            }
+            break;
+        }
+        if let Some(record) = visible_record {
             let key = stage.make_key(&record.branch);
             let result = replica
                 .write_entry(|writer| writer.set_metadata(&key, encode_record(&record).into()));
@@ -273,18 +283,6 @@ impl BranchTips {
         }
         self.checked_visible_count = visible_count;
         Ok(())
-    }
-
-    fn find_visible_record(&self, store: &Store) -> Result<Option<&BranchRecord>, StoreError> {
-        for record in self.pending.values().rev() {
-            if record
-                .get_content()
-                .map_or(Ok(true), |content| store.has_closure(content))?
-            {
-                return Ok(Some(record));
-            }
-        }
-        Ok(None)
     }
 }
 

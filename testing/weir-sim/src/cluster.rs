@@ -45,6 +45,8 @@ pub(crate) enum Observation {
     Started,
     /// The process handled its inputs and timers.
     Stepped,
+    /// In that step, a read missed the page cache.
+    WaitedForDisk,
     /// The process announced that these manifests are visible.
     Announced(Vec<Id>),
     Reply {
@@ -288,6 +290,9 @@ impl Cluster {
                 Box::new(Leaf::new(Time::ZERO, options, writer)?)
             }
         };
+        // Every process starts with a cold page cache.
+        node.disk.evict_cache();
+        self.nodes[node_index].disk_faults.has_evicted_cache = false;
         Ok(machine)
     }
 
@@ -462,6 +467,7 @@ impl Cluster {
         {
             return;
         }
+        let mut blocking_read_count = 0;
         let (actions, timeout) = self.run_with_disk_errors(node_index, |cluster| {
             let process = cluster.get_process(node_index);
             let now = now - process.start_time;
@@ -470,11 +476,13 @@ impl Cluster {
                     .machine
                     .handle_input(now, Input::WallClock { unix_time });
             }
-            for input in process.inbox.drain(..) {
-                process.machine.handle_input(now, input);
-            }
             let mut actions = Vec::new();
-            process.machine.poll_actions(now, &mut actions);
+            blocking_read_count = weir_store::count_blocking_reads(|| {
+                for input in process.inbox.drain(..) {
+                    process.machine.handle_input(now, input);
+                }
+                process.machine.poll_actions(now, &mut actions);
+            });
             (
                 actions,
                 process.machine.get_next_timeout().saturating_sub(now),
@@ -491,6 +499,9 @@ impl Cluster {
         let node = &mut self.nodes[node_index];
         node.has_ever_answered |= node.get_state() != Some(NodeState::Recovering);
         self.push_observation(node_index, Observation::Stepped);
+        if blocking_read_count > 0 {
+            self.push_observation(node_index, Observation::WaitedForDisk);
+        }
         for action in actions {
             let is_last = matches!(action, Action::Stop { .. });
             self.perform_action(node_index, action);

@@ -46,6 +46,8 @@ pub(crate) struct DiskFaults {
     /// The time until which operations fail at random.
     pub error_end_time: Time,
     pub slow_end_time: Time,
+    /// Whether the page cache was emptied while the process ran, possibly between a preload and its use.
+    pub has_evicted_cache: bool,
     pub is_full: bool,
     /// Whether the scheduled crash in the middle of an operation also loses power.
     pub is_crash_power_loss: bool,

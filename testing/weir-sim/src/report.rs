@@ -26,6 +26,8 @@ pub enum Check {
     I11,
     /// A tag never moves, a check has its last acknowledged result, and no landing avoids a policy.
     Ledger,
+    /// A hub's state machine does not wait for its disk.
+    I13,
     /// A working majority elects a leader, and answers every request.
     Liveness,
     /// A pull brings all that the hub had in the leaf's scope.

@@ -437,7 +437,7 @@ impl Hub {
             recovery.renew_targets(replica, peers);
         }
         let has_admin_records = self.administration.get_unreadable_id().is_none();
-        let are_ready = has_admin_records && self.branches.has_recovered(&replica.store);
+        let are_ready = has_admin_records && self.branches.has_recovered(replica);
         recovery.try_finish(replica, peers, are_ready) && has_admin_records
     }
 

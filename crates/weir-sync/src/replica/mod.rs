@@ -7,6 +7,7 @@ mod batch_hashes;
 mod batches;
 mod bulk_rate;
 mod bulk_sender;
+mod closure_lookups;
 mod connection;
 mod fetch;
 #[cfg(test)]
@@ -33,6 +34,7 @@ use weir_store::{
 
 pub(crate) use self::batches::read_batches;
 use self::bulk_sender::BulkSender;
+pub(crate) use self::closure_lookups::ClosureLookups;
 pub(crate) use self::connection::{Connection, Role};
 pub(crate) use self::fetch::{FetchPurpose, FetchReply, FetchRequest};
 pub(crate) use self::preload::preload_message;
@@ -97,6 +99,7 @@ pub(crate) struct Replica {
     pub unix_time: u64,
     pub random: ChaCha8Rng,
     pub store: Store,
+    pub closures: ClosureLookups,
     pub shared: SharedState,
     pub counters: Counters,
     pub connections: BTreeMap<ConnectionId, Connection>,
@@ -141,6 +144,7 @@ impl Replica {
             unix_time: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
             store: writer.store().clone(),
+            closures: ClosureLookups::new(writer.store().clone()),
             shared: SharedState::default(),
             counters: Counters::default(),
             connections: BTreeMap::new(),
@@ -218,6 +222,7 @@ impl Replica {
             self.wake_at(self.now);
         }
         actions.append(&mut self.actions);
+        actions.extend(self.closures.poll_job().map(Action::RunJob));
     }
 
     /// Returns the time of the next poll. A node with nothing to do may postpone its periodic work by `tick_delay`.

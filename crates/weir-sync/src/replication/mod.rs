@@ -216,6 +216,7 @@ impl Replication {
     fn handle_output(&mut self, replica: &mut Replica, output: Output) {
         match output {
             Output::Flushed(result) => replica.finish_flush(result),
+            Output::ClosuresPreloaded => replica.closures.finish_job(),
             Output::Maintained(result) => replica.finish_maintenance(result),
             Output::BatchVerified {
                 origin,

@@ -68,10 +68,22 @@ impl Checkers {
         self.check_leader_manifests(cluster)?;
         match observation {
             Observation::Announced(ids) => check_announced(cluster, node_index, ids),
+            Observation::WaitedForDisk => check_blocking_read(&cluster.nodes[node_index]),
             Observation::FeedBatch(batch) => durability::check_feed_batch(cluster, batch),
             _ => Ok(()),
         }
     }
+}
+
+/// A hub's state machine may wait for its disk only after an eviction, or to repair damage.
+fn check_blocking_read(node: &Node) -> CheckResult {
+    require!(
+        !node.is_hub() || node.disk_faults.has_evicted_cache || node.has_had_disk_fault,
+        I13,
+        "the state machine of {} read what was not in the page cache",
+        node.name
+    );
+    Ok(())
 }
 
 /// Returns the value of a read, or `None` if it failed on a disk that was made unreliable. A node

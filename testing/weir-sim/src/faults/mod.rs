@@ -334,7 +334,11 @@ impl FaultInjector {
                     end_time,
                 );
             }
-            FaultKind::SlowDisk => node.disk_faults.slow_end_time = end_time,
+            FaultKind::SlowDisk => {
+                node.disk_faults.slow_end_time = end_time;
+                node.disk_faults.has_evicted_cache = true;
+                node.disk.evict_cache();
+            }
             FaultKind::DiskErrors => {
                 node.disk_faults.error_end_time = end_time;
                 node.has_had_disk_fault = true;

@@ -163,7 +163,7 @@ impl Forwarder {
             }
             // It only saves a round trip: the leader asks each voter that has not said so.
             let is_source_visible = matches!(&request, BranchRequest::Land(request)
-                if matches!(replica.store.is_visible(request.source), Ok(true)));
+                if matches!(replica.closures.is_known_closed(weir_format::Reference::manifest(request.source)), Ok(true)));
             mesh.send(
                 replica,
                 leader,

@@ -154,7 +154,12 @@ impl Leading {
                     self.quorum.add_holder(&hub, source);
                 }
                 // An error is found again when the quorum asks this hub.
-                if matches!(replica.store.is_visible(source), Ok(true)) {
+                if matches!(
+                    replica
+                        .closures
+                        .is_known_closed(weir_format::Reference::manifest(source)),
+                    Ok(true)
+                ) {
                     self.quorum.add_holder(&replica.name, source);
                 }
             }

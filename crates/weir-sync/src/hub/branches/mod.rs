@@ -23,7 +23,7 @@ use weir_format::{Id, Reference};
 use weir_history::History;
 use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, OrderingMessage};
 use weir_store::disk::Disk;
-use weir_store::{LogPosition, Store, StoreError};
+use weir_store::{LogPosition, StoreError};
 
 use self::feed::RecordFeed;
 use self::forwarder::Forwarder;
@@ -238,8 +238,8 @@ impl Branches {
     }
 
     /// Whether the hub has its peers' tips (I11). It never waits for the consensus group.
-    pub(super) fn has_recovered(&mut self, store: &Store) -> bool {
-        self.records.has_recovered(store)
+    pub(super) fn has_recovered(&mut self, replica: &Replica) -> bool {
+        self.records.has_recovered(replica)
     }
 
     /// Does all that is due. A hub that `is_stopping` hands over its leadership.
@@ -371,7 +371,7 @@ impl Branches {
 
         let mut events = Vec::new();
         let host = ConsensusHost {
-            store: &replica.store,
+            closures: &replica.closures,
             records: &self.records,
         };
         if let Err(error) = self.consensus.poll(replica.now, &host, &mut events) {
@@ -449,14 +449,15 @@ impl Branches {
 }
 
 struct ConsensusHost<'a> {
-    store: &'a Store,
+    closures: &'a crate::replica::ClosureLookups,
     records: &'a HubRecords,
 }
 
 impl weir_consensus::Host for ConsensusHost<'_> {
     fn is_visible(&self, id: Id) -> Result<bool, StoreError> {
         // Each kind has its own hash domain, so no id is that of both.
-        Ok(self.store.is_visible(id)? || self.store.has_closure(Reference::ledger_page(id))?)
+        Ok(self.closures.is_known_closed(Reference::manifest(id))?
+            || self.closures.is_known_closed(Reference::ledger_page(id))?)
     }
 
     fn list_stored_records(&self) -> Vec<BranchRecord> {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_protocol::{BranchRecord, TipPosition};
-use weir_store::{Store, StoreError};
+use weir_store::StoreError;
 
 use crate::replica::Replica;
 use crate::tips::{RecordStage, TipTable};
@@ -78,13 +78,13 @@ impl HubRecords {
 
     /// Whether the hub shows each record that a peer had stored, as far as its tip is visible here (I11). The
     /// second copy is the hub's own, so this waits for no other hub.
-    pub(super) fn has_recovered(&mut self, store: &Store) -> bool {
+    pub(super) fn has_recovered(&mut self, replica: &Replica) -> bool {
         self.recovery_records
             .retain(|record| !self.shown.includes(record));
         self.recovery_records.iter().all(|record| {
             record
                 .get_content()
-                .is_some_and(|content| matches!(store.has_closure(content), Ok(false)))
+                .is_some_and(|content| replica.closures.poll_closure(content) == Ok(Some(false)))
         })
     }
 
@@ -188,9 +188,9 @@ mod tests {
         let mut records = HubRecords::load(replica).unwrap();
         records.require_for_recovery(&[make_record(5)]);
         records.add_copy(&"hub-b".into(), make_record(5));
-        assert!(!records.has_recovered(&replica.store));
+        assert!(!records.has_recovered(replica));
         assert_eq!(advance_records(&mut records, replica), [make_record(5)]);
-        assert!(records.has_recovered(&replica.store));
+        assert!(records.has_recovered(replica));
     }
 
     #[test]

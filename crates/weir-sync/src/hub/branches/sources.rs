@@ -64,7 +64,10 @@ impl SourceWatches {
         for id in ids {
             self.expiry_times
                 .insert(id, replica.now + 4 * WATCH_INTERVAL);
-            match replica.store.is_visible(id) {
+            match replica
+                .closures
+                .is_known_closed(weir_format::Reference::manifest(id))
+            {
                 Ok(true) => visible_ids.push(id),
                 Ok(false) => {}
                 // The leader asks again.

@@ -105,7 +105,15 @@ impl DeltaServer {
         // Other followers join this job, and must not wait because its first requester is over its share.
         let is_shared = key.is_some() && !fetch.known.is_empty();
         replica.spawn_requested_job((!is_shared).then_some(requester.connection), move |store| {
-            let result = encode_reply(store, &caches, &fetch, budget_bytes);
+            // A leaf that has nothing is cloning.
+            let priority = if fetch.known.is_empty() {
+                weir_store::Priority::Background
+            } else {
+                weir_store::Priority::Interactive
+            };
+            let result = store.with_priority(priority, || {
+                encode_reply(store, &caches, &fetch, budget_bytes)
+            });
             if let (Some(key), Ok(reply)) = (&key, &result)
                 && reply.last_ordinal > 0
             {
