@@ -11,6 +11,8 @@ use weir_format::{Artifact, Encoding, FormatError, Record, Reference};
 use crate::StoreError;
 use crate::base_cache::BaseCache;
 
+type Links = SmallVec<[Record; MAX_DELTA_CHAIN_LENGTH + 2]>;
+
 /// A hash-checked artifact, with how it was reconstructed.
 pub(crate) struct Reconstruction {
     pub artifact: Artifact,
@@ -18,6 +20,8 @@ pub(crate) struct Reconstruction {
     pub depth: usize,
     /// The record that was checked: if the chain's deltas were composed, one delta on the chain's whole record.
     pub composed_record: Option<Record>,
+    /// The artifact's record, and then each base down to the whole record.
+    pub links: Links,
 }
 
 /// Follows the bases of `record` through `load_record`, and hash-checks the result. [`StoreError::Damaged`] names the
@@ -27,7 +31,7 @@ pub(crate) fn reconstruct_artifact(
     cache: Option<&BaseCache>,
     mut load_record: impl FnMut(Reference) -> Result<Option<Record>, StoreError>,
 ) -> Result<Reconstruction, StoreError> {
-    let mut links = SmallVec::<[Record; MAX_DELTA_CHAIN_LENGTH + 2]>::new();
+    let mut links = Links::new();
     let mut visited_ids = BTreeSet::new();
     let mut link = record;
     while let Some(base) = link.base() {
@@ -59,13 +63,14 @@ pub(crate) fn reconstruct_artifact(
             artifact,
             depth,
             composed_record,
+            links,
         }),
         Err(_) => Err(StoreError::Damaged(find_damaged_link(target, bases))),
     }
 }
 
 /// Returns the first of `links` as one delta on the last, so that no version in between is built.
-fn compose_chain(links: &[Record]) -> Option<Record> {
+pub(crate) fn compose_chain(links: &[Record]) -> Option<Record> {
     let (root, deltas) = links.split_last().filter(|(_, deltas)| deltas.len() > 1)?;
     let payloads = deltas
         .iter()

@@ -67,8 +67,14 @@ pub(crate) fn parse_reference_key(key: &[u8]) -> Reference {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ArtifactLocation {
     pub extent: Extent,
-    /// The offset of the second copy in the segment's summary file.
-    pub copy_offset: Option<u32>,
+    pub copy: Option<SummaryCopy>,
+}
+
+/// What the segment's summary file has of an artifact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SummaryCopy {
+    Whole { offset: u32 },
+    Outline { offset: u32, length: u32 },
 }
 
 impl ArtifactLocation {
@@ -78,19 +84,30 @@ impl ArtifactLocation {
             offset,
             length,
         } = self.extent;
-        encode_numbers(&[segment, offset, length, self.copy_offset.unwrap_or(0)].map(u64::from))
+        let copy = match self.copy {
+            None => 0,
+            Some(SummaryCopy::Whole { offset }) => offset.into(),
+            Some(SummaryCopy::Outline { offset, length }) => {
+                u64::from(length) << 32 | u64::from(offset)
+            }
+        };
+        encode_numbers(&[segment.into(), offset.into(), length.into(), copy])
     }
 
     pub(crate) fn decode(value: &[u8]) -> Self {
-        let [segment, offset, length, copy_offset] =
-            decode_numbers(value).map(|number| number as u32);
+        let numbers @ [.., copy] = decode_numbers::<4>(value);
+        let [segment, offset, length, copy_offset] = numbers.map(|number| number as u32);
         Self {
             extent: Extent {
                 segment,
                 offset,
                 length,
             },
-            copy_offset: (copy_offset > 0).then_some(copy_offset),
+            copy: match (copy_offset, (copy >> 32) as u32) {
+                (0, _) => None,
+                (offset, 0) => Some(SummaryCopy::Whole { offset }),
+                (offset, length) => Some(SummaryCopy::Outline { offset, length }),
+            },
         }
     }
 }

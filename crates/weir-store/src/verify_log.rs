@@ -120,6 +120,16 @@ impl LogVerifier {
                 .as_ref()
                 .map(|(_, copy)| copy.decode(&[]))
                 .transpose()?;
+            // The entries that an outline leaves out are checked too, unless they are damaged.
+            let artifact = if record.is_outlined() && !self.suspects.contains_key(&reference) {
+                Some(
+                    segments
+                        .read_record(reference, Part::Log, record.extent)?
+                        .decode(&[])?,
+                )
+            } else {
+                artifact
+            };
             self.closure.add(reference, artifact);
         }
         Ok(())

@@ -104,7 +104,10 @@ impl ScanJob {
         let mut deferred = self.deferred;
         let mut manifest = None;
         let references = if deferred.reference.kind == Kind::Manifest {
-            manifest = store.load_manifest(deferred.reference.id);
+            manifest = store
+                .read_outline_or_manifest(deferred.reference.id)
+                .ok()
+                .flatten();
             manifest.as_ref().map(References::of_manifest)
         } else {
             store.load_references(deferred.reference)

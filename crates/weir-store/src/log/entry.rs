@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use weir_format::codec::{Reader, write_bytes, write_varint};
-use weir_format::{FormatError, Id, Kind, Origin, Record, Reference};
+use weir_format::{Encoding, FormatError, Id, Kind, Manifest, Origin, Record, Reference};
 
 use super::Extent;
+use crate::store::build_outline;
 use crate::{Arrival, ScopeRecord};
 
 const BATCH_TAG: u8 = 0;
@@ -16,10 +17,12 @@ const RETIRE_HEAD_TAG: u8 = 5;
 const PARTIAL_BATCH_TAG: u8 = 6;
 /// Precedes a batch's own tag, with the name of the token that pushed it.
 const PUSHER_TAG: u8 = 7;
+const OUTLINED_BATCH_TAG: u8 = 8;
 
 const WHOLE_BLOB_TAG: u8 = 0;
 const DELTA_BLOB_TAG: u8 = 1;
 const RECORD_COPY_TAG: u8 = 2;
+const OUTLINE_TAG: u8 = 3;
 
 /// One unit of the log. `Body` is a batch's records: [`Bytes`] in the log, a [`BatchSummary`] in the summary.
 #[derive(Clone, Debug)]
@@ -31,6 +34,8 @@ pub(crate) enum Entry<Body> {
         body: Body,
         /// The blobs of the batch that `body` leaves out, because the log already had them.
         omitted_ids: Vec<Id>,
+        /// Whether the summary has only outlines of its manifests.
+        is_outlined: bool,
     },
     Metadata {
         key: String,
@@ -53,8 +58,14 @@ pub(crate) struct RecordSummary {
     pub reference: Reference,
     pub is_delta: bool,
     pub extent: Extent,
-    /// For every kind but blobs, the second copy with its offset in the summary file.
+    /// For every kind but blobs, the second copy or the outline, with its offset in the summary file.
     pub copy: Option<(u32, Record)>,
+}
+
+impl RecordSummary {
+    pub(crate) fn is_outlined(&self) -> bool {
+        (self.copy.as_ref()).is_some_and(|(_, copy)| copy.id != self.reference.id)
+    }
 }
 
 impl<Body> Entry<Body> {
@@ -81,12 +92,16 @@ impl<Body> Entry<Body> {
                 arrival,
                 body,
                 omitted_ids,
+                is_outlined,
             } => {
                 if let Some(name) = &arrival.pushed_by {
                     output.push(PUSHER_TAG);
                     write_bytes(output, name.as_bytes());
                 }
-                if omitted_ids.is_empty() {
+                if *is_outlined {
+                    assert!(omitted_ids.is_empty(), "a fetched batch omits no blob");
+                    output.push(OUTLINED_BATCH_TAG);
+                } else if omitted_ids.is_empty() {
                     output.push(BATCH_TAG);
                 } else {
                     output.push(PARTIAL_BATCH_TAG);
@@ -113,7 +128,8 @@ impl<Body> Entry<Body> {
             tag = reader.read_byte("entry tag")?;
         }
         Ok(match tag {
-            tag @ (BATCH_TAG | PARTIAL_BATCH_TAG) => Self::Batch {
+            tag @ (BATCH_TAG | PARTIAL_BATCH_TAG | OUTLINED_BATCH_TAG) => Self::Batch {
+                is_outlined: tag == OUTLINED_BATCH_TAG,
                 omitted_ids: if tag == PARTIAL_BATCH_TAG {
                     read_ids(reader)?
                 } else {
@@ -212,19 +228,31 @@ pub(super) fn summarize_payload(
                 weir_format::parse_records(body)?,
             ))
         })?;
+        let is_outlined = matches!(
+            entry,
+            Entry::Batch {
+                is_outlined: true,
+                ..
+            }
+        );
+        let mut result = Ok(());
         entry.write_with(&mut summary, |(offset, checksum, records), output| {
             write_varint(output, *offset as u64);
             output.extend_from_slice(&checksum.to_le_bytes());
             write_varint(output, records.len() as u64);
-            for record in records {
-                write_record_summary(record, output);
-            }
+            result = (records.iter())
+                .try_for_each(|record| write_record_summary(record, is_outlined, output));
         });
+        result?;
     }
     Ok(summary)
 }
 
-fn write_record_summary(record: &Record, output: &mut Vec<u8>) {
+fn write_record_summary(
+    record: &Record,
+    is_outlined: bool,
+    output: &mut Vec<u8>,
+) -> Result<(), FormatError> {
     write_varint(output, record.get_encoded_length() as u64);
     if record.kind == Kind::Blob {
         output.push(if record.base().is_some() {
@@ -233,10 +261,27 @@ fn write_record_summary(record: &Record, output: &mut Vec<u8>) {
             WHOLE_BLOB_TAG
         });
         output.extend_from_slice(&record.id.0);
+    } else if is_outlined
+        && record.kind == Kind::Manifest
+        && let outline = build_outline(Manifest::parse(record.decode_unverified(&[])?)?.header())?
+        && outline.id() != record.id
+    {
+        output.push(OUTLINE_TAG);
+        output.extend_from_slice(&record.id.0);
+        // A summary must be reproducible from its frame, which a compressor does not promise.
+        let copy = Record {
+            id: outline.id(),
+            kind: Kind::Manifest,
+            encoding: Encoding::Raw,
+            content_length: outline.bytes().len() as u32,
+            payload: outline.bytes().clone(),
+        };
+        copy.write_to(output);
     } else {
         output.push(RECORD_COPY_TAG);
         record.write_to(output);
     }
+    Ok(())
 }
 
 /// Parses what [`summarize_payload`] returned. `summary` starts at `summary_offset` of the summary file of `segment`.
@@ -252,7 +297,7 @@ pub(super) fn parse_summary(
             length: reader.read_varint("record length")? as u32,
         };
         let tag = reader.read_byte("record summary tag")?;
-        if tag != RECORD_COPY_TAG {
+        if matches!(tag, WHOLE_BLOB_TAG | DELTA_BLOB_TAG) {
             let reference = Reference::blob(reader.read_id("blob id")?);
             return Ok(RecordSummary {
                 reference,
@@ -261,11 +306,13 @@ pub(super) fn parse_summary(
                 copy: None,
             });
         }
+        let outlined_id = (tag == OUTLINE_TAG)
+            .then(|| reader.read_id("manifest id"))
+            .transpose()?;
         let copy_offset = summary_offset + (summary.len() - reader.get_remaining().len()) as u32;
-        let record = Record::read_from(
-            &mut summary.slice_ref(reader.read_slice("record", extent.length as usize)?),
-        )?;
-        let reference = record.reference();
+        let record = Record::read_from(&mut summary.slice_ref(reader.get_remaining()))?;
+        reader.read_slice("record", record.get_encoded_length())?;
+        let reference = outlined_id.map_or(record.reference(), Reference::manifest);
         Ok::<_, FormatError>(RecordSummary {
             reference,
             is_delta: false,

@@ -9,7 +9,7 @@ use super::Store;
 use crate::chain::{Reconstruction, reconstruct_artifact};
 use crate::index::{END_KEY, Table};
 use crate::log::{Extent, Part};
-use crate::schema::{ArtifactLocation, make_reference_key, parse_reference_key};
+use crate::schema::{ArtifactLocation, SummaryCopy, make_reference_key, parse_reference_key};
 use crate::{Presence, StoreError};
 
 /// A hash-checked artifact, with its stored form.
@@ -158,7 +158,7 @@ impl Store {
         match self.find_location(reference)? {
             Some(ArtifactLocation {
                 extent,
-                copy_offset: Some(offset),
+                copy: Some(SummaryCopy::Whole { offset }),
             }) => self.reconstruct(Some(self.shared.segments.read_record(
                 reference,
                 Part::Summary,

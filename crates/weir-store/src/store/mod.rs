@@ -6,6 +6,7 @@ mod deferred;
 mod ledgers;
 mod loss;
 mod missing_data;
+mod outlines;
 mod preload;
 mod slices;
 mod visible;
@@ -26,6 +27,7 @@ use self::loss::Loss;
 pub(crate) use self::loss::{
     SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY, decode_ranges, encode_ranges,
 };
+pub(crate) use self::outlines::build_outline;
 use crate::base_cache::BaseCache;
 use crate::checkpoint::{CHECKPOINT_NAME, CheckpointState};
 use crate::gate::Gate;

@@ -195,7 +195,7 @@ impl Store {
     ) -> Result<ManifestInfo, StoreError> {
         if !has_parents {
             let manifest = self
-                .read_manifest(info.id)?
+                .read_outline_or_manifest(info.id)?
                 .ok_or(StoreError::Damaged(Reference::manifest(info.id)))?;
             info.parents.clone_from(&manifest.header().parents);
         }

@@ -1,5 +1,6 @@
 //! Verification of arriving records (I1, I2). It runs on any thread, so the writer hashes nothing.
 
+mod fetched;
 mod record;
 mod schedule;
 
@@ -10,7 +11,8 @@ use weir_format::{
     Artifact, FormatError, Id, Kind, Record, Reference, encode_records, parse_records,
 };
 
-use self::record::VerifiedRecord;
+pub use self::fetched::UnresolvedEntries;
+use self::record::{CopyPolicy, VerifiedRecord};
 use self::schedule::Outcome;
 use crate::{Store, StoreError};
 
@@ -51,6 +53,7 @@ pub struct VerifiedRecords {
     /// Another record for each delta that would make its chain too long here, or whose stored copy is damaged.
     pub(crate) local_copies: Vec<Record>,
     pub(crate) cross_batch_bases: Vec<Id>,
+    pub(crate) unresolved_entries: UnresolvedEntries,
 }
 
 impl VerifiedRecords {
@@ -67,6 +70,11 @@ impl VerifiedRecords {
     /// The decoded manifests, chunk lists and admin artifacts among the records, in order.
     pub fn artifacts(&self) -> &[Artifact] {
         &self.artifacts
+    }
+
+    /// What [`Store::verify_fetched`] has found of the manifests' files.
+    pub fn unresolved_entries(&self) -> &UnresolvedEntries {
+        &self.unresolved_entries
     }
 
     /// The delta bases that came from earlier bodies of [`Store::verify_bodies`]. They must be appended first.
@@ -186,8 +194,18 @@ impl Store {
         &self,
         bodies: Vec<UnverifiedRecords>,
     ) -> Vec<Result<VerifiedRecords, StoreError>> {
+        self.verify_with_policy(bodies, CopyPolicy::Add)
+    }
+
+    fn verify_with_policy(
+        &self,
+        bodies: Vec<UnverifiedRecords>,
+        policy: CopyPolicy,
+    ) -> Vec<Result<VerifiedRecords, StoreError>> {
         let records: Vec<_> = bodies.iter().map(UnverifiedRecords::records).collect();
-        let mut outcomes = schedule::verify_all(self, &records).into_iter().peekable();
+        let mut outcomes = schedule::verify_all(self, &records, policy)
+            .into_iter()
+            .peekable();
         let collect_body = |(body_index, UnverifiedRecords { body, records })| {
             let mut verified = VerifiedRecords {
                 body,

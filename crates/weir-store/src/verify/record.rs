@@ -6,7 +6,7 @@ use foldhash::{HashMap, HashSet};
 use weir_format::limits::MAX_DELTA_CHAIN_LENGTH;
 use weir_format::{Artifact, Encoding, Id, Kind, Record, Reference};
 
-use crate::chain::{Reconstruction, reconstruct_artifact};
+use crate::chain::{Reconstruction, compose_chain, reconstruct_artifact};
 use crate::{Presence, Store, StoreError};
 
 /// The most bytes of local copies for one batch. Past it, a chain stays too long until its next delta arrives.
@@ -14,6 +14,41 @@ const MAX_LOCAL_COPY_BYTES: usize = 128 << 20;
 /// A composed delta serves as the local copy while it is this many times smaller than the content: about half the size
 /// of a whole record. Versions then keep sharing one cached root (journal/leaf-feed-cost.md).
 const MIN_COMPOSED_DELTA_RATIO: usize = 8;
+/// The deltas of a fetched blob's chain may have this many bytes, however small its content is.
+const MIN_FETCHED_CHAIN_BYTES: usize = 2048;
+/// About how many times smaller than its content a whole record of source text is.
+const COMPRESSION_RATIO: usize = 4;
+
+/// What happens to a record that gets a local copy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CopyPolicy {
+    /// It is stored too, because its batch is forwarded. So copies should be rare.
+    Add,
+    /// It is dropped. So copies should be small.
+    Replace,
+}
+
+/// Composes the newest of `links` into one delta, so that the chain is within the limit. An older link joins them
+/// while it is no larger than they are, so an edit is rewritten only a few times, as in a binomial counter.
+fn compose_newest_links(links: &[Record]) -> Option<Record> {
+    let (_, deltas) = links.split_last()?;
+    let count_bytes = |deltas: &[Record]| {
+        deltas
+            .iter()
+            .map(|delta| delta.payload.len())
+            .sum::<usize>()
+    };
+    let mut count = (deltas.len() + 1).checked_sub(MAX_DELTA_CHAIN_LENGTH)?;
+    while count < deltas.len() && deltas[count].payload.len() <= count_bytes(&deltas[..count]) {
+        count += 1;
+    }
+    let record = compose_chain(&links[..=count])?;
+    let content_bytes = record.content_length as usize;
+    let max_chain_bytes = MIN_FETCHED_CHAIN_BYTES.max(content_bytes / MIN_COMPOSED_DELTA_RATIO);
+    let is_small = record.payload.len() < content_bytes / COMPRESSION_RATIO
+        && record.payload.len() + count_bytes(&deltas[count..]) < max_chain_bytes;
+    is_small.then_some(record)
+}
 
 /// What the verification of a record adds to [`super::VerifiedRecords`].
 #[derive(Default)]
@@ -29,15 +64,17 @@ pub(super) struct VerifiedRecord {
 pub(super) struct RecordVerifier<'a> {
     store: &'a Store,
     base_ids: &'a HashSet<Id>,
+    policy: CopyPolicy,
     /// The verified records of `base_ids` that the index will use, each with the index of its body.
     earlier_records: HashMap<Id, (Record, usize)>,
 }
 
 impl<'a> RecordVerifier<'a> {
-    pub(super) fn new(store: &'a Store, base_ids: &'a HashSet<Id>) -> Self {
+    pub(super) fn new(store: &'a Store, base_ids: &'a HashSet<Id>, policy: CopyPolicy) -> Self {
         Self {
             store,
             base_ids,
+            policy,
             earlier_records: HashMap::default(),
         }
     }
@@ -111,13 +148,18 @@ impl<'a> RecordVerifier<'a> {
                 .is_ok_and(|stored| stored.as_ref() == Some(record))
     }
 
-    /// A copy is staged before its batch, so it can be a delta only on a stored blob. Only a whole record repairs one.
+    /// An added copy is staged before its batch, so it can be a delta only on a stored blob. Only a whole record repairs one.
     fn create_local_copy(&self, reconstruction: Reconstruction, is_new: bool) -> Record {
         let Reconstruction {
             artifact,
             composed_record,
+            links,
             ..
         } = reconstruction;
+        if is_new && self.policy == CopyPolicy::Replace {
+            return compose_newest_links(&links)
+                .unwrap_or_else(|| Record::from_artifact(&artifact));
+        }
         let is_usable = |record: &Record| {
             is_new
                 && record.payload.len() < record.content_length as usize / MIN_COMPOSED_DELTA_RATIO

@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use weir_format::{Id, Kind, Record};
 use weir_os::threads::map_on_threads;
 
-use super::record::{RecordVerifier, VerifiedRecord};
+use super::record::{CopyPolicy, RecordVerifier, VerifiedRecord};
 use crate::{Store, StoreError};
 
 /// The result for the record at an index of a body.
@@ -24,11 +24,12 @@ pub(super) struct Outcome {
 pub(super) type RecordAddress = (usize, usize);
 
 /// Returns, in order, an outcome for each record of `bodies` up to at least the first failure of its body.
-pub(super) fn verify_all(store: &Store, bodies: &[&[Record]]) -> Vec<Outcome> {
+pub(super) fn verify_all(store: &Store, bodies: &[&[Record]], policy: CopyPolicy) -> Vec<Outcome> {
     let records = || bodies.iter().copied().flatten();
     let run = Run {
         store,
         bodies,
+        policy,
         base_ids: records().filter_map(Record::base).collect(),
         states: bodies
             .iter()
@@ -61,6 +62,7 @@ pub(super) fn verify_all(store: &Store, bodies: &[&[Record]]) -> Vec<Outcome> {
 struct Run<'a> {
     store: &'a Store,
     bodies: &'a [&'a [Record]],
+    policy: CopyPolicy,
     base_ids: HashSet<Id>,
     states: Vec<BodyState>,
 }
@@ -90,7 +92,7 @@ impl Run<'_> {
         addresses: impl Iterator<Item = RecordAddress>,
         outcomes: &mut Vec<Outcome>,
     ) {
-        let mut verifier = RecordVerifier::new(self.store, &self.base_ids);
+        let mut verifier = RecordVerifier::new(self.store, &self.base_ids, self.policy);
         for address @ (body_index, index) in addresses {
             let BodyState {
                 failed_index,

@@ -144,6 +144,7 @@ impl StoreWriter {
             body: records.body.clone(),
         };
         let omitted_ids = self.omit_stored_blobs(&batch, &mut records)?;
+        let is_outlined = origin == Origin::LOCAL && self.store.can_outline(&records)?;
         let local_copies = std::mem::take(&mut records.local_copies);
         if !local_copies.is_empty() {
             let copies = VerifiedRecords {
@@ -157,9 +158,9 @@ impl StoreWriter {
                 sequence: 0,
                 body: copies.body.clone(),
             };
-            self.stage_batch(batch, copies, Vec::new(), arrival.clone());
+            self.stage_batch(batch, copies, Vec::new(), false, arrival.clone());
         }
-        Ok(self.stage_batch(batch, records, omitted_ids, arrival))
+        Ok(self.stage_batch(batch, records, omitted_ids, is_outlined, arrival))
     }
 
     /// A leaf's own writes come back in its feed. This removes their large, whole blobs from `records`, which are those
@@ -447,6 +448,7 @@ impl StoreWriter {
         batch: Batch,
         records: VerifiedRecords,
         omitted_ids: Vec<Id>,
+        is_outlined: bool,
         arrival: Arrival,
     ) -> LogPosition {
         let VerifiedRecords {
@@ -476,6 +478,7 @@ impl StoreWriter {
                 arrival,
                 body,
                 omitted_ids,
+                is_outlined,
             },
             record_count,
             artifacts,

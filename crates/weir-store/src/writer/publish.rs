@@ -8,7 +8,7 @@ use crate::gate::{CLOSURE_WORK, Gate, References};
 use crate::index::{Table, Value};
 use crate::log::{BatchSummary, Entry, Frame, Part, RecordSummary};
 use crate::schema::{
-    ArtifactLocation, BatchLocation, ScopeKey, make_batch_key, make_reference_key,
+    ArtifactLocation, BatchLocation, ScopeKey, SummaryCopy, make_batch_key, make_reference_key,
 };
 use crate::store::State;
 use crate::{Arrival, LogPosition, Published, Store, StoreError};
@@ -99,6 +99,7 @@ impl Publisher<'_> {
                 arrival,
                 body,
                 omitted_ids,
+                ..
             } => {
                 for record in &body.records {
                     self.apply_record(record, arrival)?;
@@ -178,7 +179,8 @@ impl Publisher<'_> {
             .are_in_layers
             .next()
             .expect("each record was looked up");
-        let is_new = index_record(&mut shared.state.write(), record, is_in_layers);
+        let copy = self.locate_copy(record);
+        let is_new = index_record(&mut shared.state.write(), record, copy, is_in_layers);
         if let Some(name) = &arrival.pushed_by
             && record.reference.kind == Kind::Manifest
         {
@@ -204,6 +206,17 @@ impl Publisher<'_> {
         Ok(())
     }
 
+    fn locate_copy(&self, record: &RecordSummary) -> Option<SummaryCopy> {
+        let &(offset, ref copy) = record.copy.as_ref()?;
+        if !record.is_outlined() {
+            return Some(SummaryCopy::Whole { offset });
+        }
+        let length = copy.get_encoded_length() as u32;
+        self.store
+            .trusts_outlines()
+            .then_some(SummaryCopy::Outline { offset, length })
+    }
+
     fn add_to_gate(
         &mut self,
         gate: &mut Gate,
@@ -215,6 +228,19 @@ impl Publisher<'_> {
             gate.add_blob(record.reference.id);
             return Ok(());
         };
+        if record.is_outlined() {
+            let references = match copy.decode(&[])? {
+                Artifact::Manifest(outline) if self.store.trusts_outlines() => {
+                    Some(References::of_manifest(&outline))
+                }
+                _ => None,
+            };
+            if let Some(Artifact::Manifest(manifest)) = self.artifacts.remove(&record.reference) {
+                self.manifests.push(manifest);
+            }
+            gate.add(record.reference, arrival.clone(), references);
+            return Ok(());
+        }
         if record.extent.length > self.store.shared.options.max_inline_scan_bytes
             && matches!(record.reference.kind, Kind::Manifest | Kind::ChunkList)
         {
@@ -248,7 +274,12 @@ impl Publisher<'_> {
 ///
 /// The latest whole record of an artifact is the one in use. A delta is used only for an artifact that is new, so
 /// bases always lead to earlier or whole records and never form a cycle.
-fn index_record(state: &mut State, record: &RecordSummary, is_in_layers: bool) -> bool {
+fn index_record(
+    state: &mut State,
+    record: &RecordSummary,
+    copy: Option<SummaryCopy>,
+    is_in_layers: bool,
+) -> bool {
     let key = make_reference_key(record.reference);
     let is_new = !is_in_layers && state.memtable.get(Table::Artifacts, &key).is_none();
     if is_new {
@@ -264,7 +295,7 @@ fn index_record(state: &mut State, record: &RecordSummary, is_in_layers: bool) -
     if is_new || !record.is_delta {
         let location = ArtifactLocation {
             extent: record.extent,
-            copy_offset: record.copy.as_ref().map(|copy| copy.0),
+            copy,
         };
         state
             .memtable

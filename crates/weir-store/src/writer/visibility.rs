@@ -38,7 +38,7 @@ pub(super) fn promote(
         }
         let manifest = match known_manifests.get(&id) {
             Some(&manifest) => Some(manifest.clone()),
-            None => store.read_manifest(id).ok().flatten(),
+            None => store.read_outline_or_manifest(id).ok().flatten(),
         };
         match manifest {
             Some(manifest)

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_FETCH_REFERENCE_COUNT};
-use weir_format::{Artifact, FormatError, Kind, Record, Reference, encode_records};
+use weir_format::{Artifact, FormatError, Kind, Manifest, Record, Reference, encode_records};
 use weir_protocol::ManifestPatch;
 use weir_store::{Store, StoreError, VerifiedRecords};
 
@@ -67,7 +67,7 @@ fn find_last_ordinal(store: &Store, references: &[Reference]) -> Result<u64, Sto
     Ok(last_ordinal)
 }
 
-fn apply_patch(store: &Store, patch: &ManifestPatch) -> Result<VerifiedRecords, StoreError> {
+fn apply_patch(store: &Store, patch: &ManifestPatch) -> Result<Manifest, StoreError> {
     let mut bases = Vec::new();
     for &id in &patch.bases {
         let Some(Artifact::Manifest(base)) = store.read_artifact(Reference::manifest(id))? else {
@@ -75,9 +75,7 @@ fn apply_patch(store: &Store, patch: &ManifestPatch) -> Result<VerifiedRecords, 
         };
         bases.push(base);
     }
-    store.verify_records(&[Record::from_artifact(&Artifact::Manifest(
-        patch.apply(&bases)?,
-    ))])
+    Ok(patch.apply(&bases)?)
 }
 
 /// Verifies a reply. Only requested artifacts count, so a client with a read token cannot write through it.
@@ -87,15 +85,12 @@ pub(super) fn verify_reply(
     patches: &[ManifestPatch],
     body: Bytes,
 ) -> Result<VerifiedRecords, StoreError> {
-    let records = store.verify_body(body)?;
     // Only a hub is asked for deltas.
     if request.allows_deltas {
-        let mut parts = vec![records];
-        for patch in patches {
-            parts.push(apply_patch(store, patch)?);
-        }
-        return Ok(VerifiedRecords::concatenate(parts));
+        let manifests = patches.iter().map(|patch| apply_patch(store, patch));
+        return store.verify_fetched(body, manifests.collect::<Result<_, _>>()?);
     }
+    let records = store.verify_body(body)?;
     let requested: HashSet<&Reference> = request.references.iter().collect();
     let is_unexpected =
         |record: &&Record| record.base().is_some() || !requested.contains(&record.reference());

@@ -43,7 +43,7 @@ pub(super) fn clone_leaf(config: &ClientConfig, directory: &Path) -> Result<Leaf
     };
     LeafHandle::create(directory, &config)?;
     let leaf = LeafHandle::open(directory, Connectivity::Client, None)?;
-    leaf.pull(TIMEOUT)?;
+    pull_confirmed_tip(&leaf)?;
     Ok(leaf)
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_format::{Artifact, Id, Kind, Lane, Manifest, Reference};
 use weir_protocol::{DeltaFetch, DeltaTarget};
-use weir_store::{ScopeRecord, VerifiedRecords};
+use weir_store::{ScopeRecord, UnresolvedEntries, VerifiedRecords};
 
 use super::heads::is_local_head;
 use super::requests::{FETCH_SIZE, Requests};
@@ -493,9 +493,10 @@ impl Closure {
             Artifact::Manifest(manifest) => self.admit_manifest(replica, manifest, &artifacts),
             _ => true,
         });
+        let unresolved = records.unresolved_entries().clone();
         if is_admitted && replica.store_fetched(connection, records) {
             for artifact in &artifacts {
-                self.expand_artifact(replica, artifact);
+                self.expand_artifact(replica, artifact, &unresolved);
             }
         }
         is_admitted
@@ -542,7 +543,12 @@ impl Closure {
     }
 
     /// Requests what an artifact that was just appended references.
-    fn expand_artifact(&mut self, replica: &Replica, artifact: &Artifact) {
+    fn expand_artifact(
+        &mut self,
+        replica: &Replica,
+        artifact: &Artifact,
+        unresolved: &UnresolvedEntries,
+    ) {
         let Reference { id, kind } = artifact.reference();
         let mut baseline_target = Target::REFERENCED;
         let mut references: Vec<(Reference, &[u8])> = Vec::new();
@@ -554,8 +560,9 @@ impl Closure {
             self.add_parents(replica, id, &header.parents, target);
             references.extend(header.baseline.map(|id| (Reference::manifest(id), &[][..])));
             references.extend(
-                manifest
-                    .entries()
+                unresolved
+                    .list_entries(manifest)
+                    .into_iter()
                     .filter_map(|entry| Some((entry.file?.content, entry.path))),
             );
             baseline_target.is_required = target.is_required;
