@@ -1,5 +1,6 @@
 //! The fleet's tasks, from wire clients.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub(super) struct Load {
     pub(super) model: Arc<RwLock<Model>>,
     pub(super) connections: Vec<Connection>,
     pub(super) followers: Arc<Followers>,
+    /// The landings since the last report.
+    pub(super) landing_count: Arc<AtomicU64>,
     pub(super) answers: mpsc::Sender<(Task, LandingOutcome)>,
 }
 
@@ -94,6 +97,9 @@ impl Load {
         }
         if should_land {
             let outcome = connection.land(task.source).await?;
+            let has_landed = matches!(outcome, LandingOutcome::Landed { .. });
+            self.landing_count
+                .fetch_add(has_landed.into(), Ordering::Relaxed);
             ensure!(
                 self.answers.send((task, outcome)).is_ok(),
                 "the checker has failed"

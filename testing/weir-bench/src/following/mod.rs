@@ -7,6 +7,7 @@ mod followers;
 mod load;
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -74,6 +75,7 @@ pub(crate) struct Arguments {
 #[derive(Serialize)]
 struct PeriodReport {
     period: u32,
+    landing_count: u64,
     /// For each hub. Only the last has followers.
     hub_cores: Vec<f64>,
     /// From a commit's acknowledgement until a follower shows it.
@@ -144,18 +146,20 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 
     let connections = runtime.block_on(connect_to_hubs(&hubs.config))?;
     let (sender, answers) = mpsc::channel();
+    let landing_count = Arc::<AtomicU64>::default();
     let load = Load {
         arguments: arguments.clone(),
         generator,
         model: model.clone(),
         connections: connections.clone(),
         followers: followers.clone(),
+        landing_count: landing_count.clone(),
         answers: sender,
     };
     let load = runtime.spawn(Arc::new(load).run_tasks());
     let mut checker = Checker::new(model.clone(), record);
     std::thread::scope(|scope| {
-        let reports = scope.spawn(|| report_periods(&arguments, &hubs, &followers));
+        let reports = scope.spawn(|| report_periods(&arguments, &hubs, &followers, &landing_count));
         checker.check_answers(answers, &connections[0], runtime.handle())?;
         reports.join().expect("reporting does not panic")
     })?;
@@ -166,7 +170,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     report_clones(arguments.clones, &hubs, directory)
 }
 
-fn report_periods(arguments: &Arguments, hubs: &Hubs, followers: &Followers) -> Result<()> {
+fn report_periods(
+    arguments: &Arguments,
+    hubs: &Hubs,
+    followers: &Followers,
+    landing_count: &AtomicU64,
+) -> Result<()> {
     let duration = Duration::from_secs_f64(arguments.period_seconds / arguments.speed);
     for period in 1..=arguments.periods {
         let start_bytes = followers.measure_store_bytes();
@@ -177,6 +186,7 @@ fn report_periods(arguments: &Arguments, hubs: &Hubs, followers: &Followers) -> 
         let latencies = followers.take_latencies();
         let report = PeriodReport {
             period,
+            landing_count: landing_count.swap(0, Ordering::Relaxed),
             hub_cores: (cpu_times.iter())
                 .map(|time| (time.div_duration_f64(duration) * 1e3).round() / 1e3)
                 .collect(),

@@ -76,11 +76,11 @@ impl BlobEncoder<'_> {
     }
 
     fn find_cached_with_root(&self, id: Id) -> Option<Vec<Record>> {
-        let record = self.caches.cloned_blobs.get(&id)?;
+        let record = self.caches.cloned_blobs.peek(&id)?;
         let Some(root_id) = record.base() else {
             return Some(vec![record]);
         };
-        let root = self.caches.cloned_blobs.get(&root_id)?;
+        let root = self.caches.cloned_blobs.peek(&root_id)?;
         root.base().is_none().then(|| vec![root, record])
     }
 

@@ -67,6 +67,12 @@ impl<K: Hash + Eq, V: Clone> SharedCache<K, V> {
             .map(|(value, _)| value.clone())
     }
 
+    /// Like [`Self::get`], but the entry does not count as used, which saves writes to its neighbours.
+    pub(super) fn peek(&self, key: &K) -> Option<V> {
+        let contents = self.contents.lock();
+        contents.entries.peek(key).map(|(value, _)| value.clone())
+    }
+
     pub(super) fn insert(&self, key: K, value: V, content_bytes: usize) {
         let Contents {
             entries,

@@ -52,7 +52,15 @@ impl Inventory {
     }
 
     /// Returns the request for `target`. If that `is_tip`, it names only the last tip, so that followers share one reply.
-    pub(super) fn build_fetch(&self, target: DeltaTarget, is_tip: bool) -> DeltaFetch {
+    pub(super) fn build_fetch(&self, mut target: DeltaTarget, is_tip: bool) -> DeltaFetch {
+        // A clone has no base at any path.
+        if self.is_empty()
+            && let DeltaTarget::Files(files) = &mut target
+        {
+            for (_, path) in files {
+                path.clear();
+            }
+        }
         let mut fetch = DeltaFetch {
             known: Vec::from_iter(self.last_tip),
             recent_prefixes: Vec::new(),
