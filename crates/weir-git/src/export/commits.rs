@@ -16,6 +16,9 @@ use crate::process::{GitRepository, join_lines};
 use crate::trees::{TREES_EXTENSION, restore_tree};
 use crate::{Bridge, Result, Warning, WarningKind};
 
+/// The commits of one `git fast-import`, whose memory grows with its objects. Each batch is recorded in the id map.
+const BATCH_COMMIT_COUNT: usize = 20_000;
+
 /// Adds commits to a repository, and moves none of its refs.
 pub(crate) struct CommitExporter<'a> {
     pub bridge: &'a Bridge<'a>,
@@ -31,14 +34,38 @@ impl CommitExporter<'_> {
         plan: &ExportPlan,
         warnings: &mut Vec<Warning>,
     ) -> Result<HashMap<Id, String>> {
-        let mut git_ids: HashMap<Id, String> = plan
-            .existing_commits
-            .iter()
+        let mut commits = plan.existing_commits.clone();
+        for (index, new_commits) in plan.new_commits.chunks(BATCH_COMMIT_COUNT).enumerate() {
+            let parents = new_commits.iter().flat_map(|(_, parents)| parents);
+            let batch = ExportPlan {
+                new_commits: new_commits.to_vec(),
+                existing_commits: parents
+                    .filter_map(|id| Some((*id, commits.get(id)?.clone())))
+                    .collect(),
+            };
+            let earlier_count = (index * BATCH_COMMIT_COUNT) as u64;
+            let report_progress = &|count| (self.bridge.report_progress)(earlier_count + count);
+            let bridge = &Bridge {
+                report_progress,
+                ..*self.bridge
+            };
+            commits.extend(CommitExporter { bridge, ..*self }.write_batch(&batch, warnings)?);
+        }
+        Ok(commits
+            .into_iter()
+            .map(|(id, commit)| (id, commit.git_id))
+            .collect())
+    }
+
+    fn write_batch(
+        &self,
+        plan: &ExportPlan,
+        warnings: &mut Vec<Warning>,
+    ) -> Result<Vec<(Id, ExportedCommit)>> {
+        let existing_commits = plan.existing_commits.iter();
+        let mut git_ids = existing_commits
             .map(|(&id, commit)| (id, commit.git_id.clone()))
             .collect();
-        if plan.new_commits.is_empty() {
-            return Ok(git_ids);
-        }
         let scratch_directory = tempfile::tempdir()?;
         let marks_path = scratch_directory.path().join("marks");
         let arguments = [
@@ -79,7 +106,7 @@ impl CommitExporter<'_> {
             )
             .collect();
         self.id_map.insert_commits(&entries)?;
-        Ok(git_ids)
+        Ok(entries)
     }
 
     /// Adds the git id of each of `commits` to `git_ids`, and returns a warning for each that is not its original

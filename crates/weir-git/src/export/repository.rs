@@ -97,16 +97,9 @@ impl Bridge<'_> {
             .unwrap_or("main");
         let branch_option = format!("--initial-branch={default_branch}");
         let mut arguments = vec!["init", "--quiet", "--bare", &branch_option];
-        let tips = refs.iter().map(|exported| exported.id);
-        for (id, _) in ExportPlan::build(self.history, tips, |_| Ok(None))?.new_commits {
-            if let Some(git_id) = self.history.read_manifest(id)?.header().get_git_id() {
-                arguments.push(if git_id.len() == SHA256_ID_LENGTH {
-                    "--object-format=sha256"
-                } else {
-                    "--object-format=sha1"
-                });
-                break;
-            }
+        match self.store.list_imported_roots()?.first().map(String::len) {
+            Some(SHA256_ID_LENGTH) => arguments.push("--object-format=sha256"),
+            _ => arguments.push("--object-format=sha1"),
         }
         let repository = GitRepository(path);
         repository.run(&arguments, b"")?;

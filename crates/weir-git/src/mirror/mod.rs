@@ -33,11 +33,13 @@ use crate::{Bridge, GitError, Result, skip_ref_manifests};
 const GIT_DIRECTORY: &str = "mirror.git";
 /// Holds the body and the repository of each push in progress.
 const PUSH_DIRECTORY: &str = "pushes";
+/// Exists in the git directory once [`Mirror::compress_first_export`] has finished.
+const COMPRESSED_MARKER: &str = "weir-compressed";
 const BRANCH_PREFIX: &str = "refs/heads/";
 /// With more packs than this, [`Mirror::repack`] merges the small ones.
 const MAX_PACK_COUNT: usize = 48;
 
-const SETTINGS: [[&str; 2]; 13] = [
+const SETTINGS: [[&str; 2]; 12] = [
     // An object must be durable before the id map lists it.
     ["core.fsync", "all"],
     ["fastimport.unpackLimit", "0"],
@@ -45,7 +47,6 @@ const SETTINGS: [[&str; 2]; 13] = [
     ["core.protectNTFS", "false"],
     ["core.hooksPath", "/dev/null"],
     ["gc.auto", "0"],
-    ["pack.threads", "4"],
     // A ref may move or be dropped between a client's two requests.
     ["uploadpack.allowAnySHA1InWant", "true"],
     ["uploadpack.allowFilter", "true"],
@@ -159,26 +160,36 @@ impl Mirror {
         Ok(tempfile::tempfile_in(&self.push_directory)?)
     }
 
+    /// Computes the deltas of a new mirror again. Those of `git fast-import` would make each clone several times as large.
+    pub fn compress_first_export(&self) -> Result<()> {
+        let marker_path = self.git_directory.join(COMPRESSED_MARKER);
+        if !marker_path.try_exists()? {
+            let arguments = [
+                "repack",
+                "--quiet",
+                "-adf",
+                "--keep-unreachable",
+                "--write-bitmap-index",
+            ];
+            self.get_repository().run(&arguments, b"")?;
+            fs::write(marker_path, "")?;
+        }
+        Ok(())
+    }
+
     /// Merges packs if there are many, so that their number stays logarithmic. It blocks no other method.
     pub fn repack(&self) -> Result<()> {
-        let (mut pack_count, mut has_bitmap) = (0, false);
+        let mut pack_count = 0;
         for entry in fs::read_dir(self.git_directory.join("objects/pack"))? {
-            let path = entry?.path();
-            pack_count += usize::from(path.extension() == Some("pack".as_ref()));
-            has_bitmap |= path.extension() == Some("bitmap".as_ref());
+            pack_count += usize::from(entry?.path().extension() == Some("pack".as_ref()));
         }
-        // fast-import's deltas are poor, so they are computed again after the first export. The bitmap of that pack
-        // lasts until the pack is merged, when the repository has grown by half.
-        let options: &[&str] = if pack_count > 0 && !has_bitmap {
-            &["-a", "-f", "--keep-unreachable", "--write-bitmap-index"]
-        } else if pack_count > MAX_PACK_COUNT {
-            &["--geometric=2"]
-        } else {
-            return Ok(());
-        };
-        self.get_repository()
-            .run(&[&["repack", "--quiet", "-d"], options].concat(), b"")
-            .map(drop)
+        if pack_count > MAX_PACK_COUNT {
+            self.get_repository().run(
+                &["repack", "--quiet", "-d", "--geometric=2", "--threads=2"],
+                b"",
+            )?;
+        }
+        Ok(())
     }
 
     fn get_repository(&self) -> GitRepository<'_> {

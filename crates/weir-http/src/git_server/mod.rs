@@ -53,7 +53,9 @@ impl GitServer {
             mirror,
             hub_index,
         };
+        tracing::info!("updating the git mirror; the first start exports the whole history");
         server.mirror.update(&server.pull_leaf())?;
+        server.mirror.compress_first_export()?;
         Ok(server)
     }
 

@@ -16,17 +16,20 @@ use weir_history::{Change, Tree};
 use crate::store_scale::history::{PATH_COUNT, make_blob_content, make_path, write_history};
 use crate::workload::make_random;
 
-/// One round is a task of four commits, its landing and its closing manifest, and four abandoned tasks of one commit.
-const MANIFESTS_PER_ROUND: u64 = 10;
+/// One round is a task of four commits, its landing and its closing manifest, and abandoned tasks of one commit.
+const LANDED_MANIFESTS_PER_ROUND: u64 = 6;
 const LANDED_COMMIT_COUNT: usize = 4;
-const ABANDONED_TASK_COUNT: usize = 4;
 const BLOBS_PER_COMMIT: usize = 5;
 /// The landings between a task's fork and its own.
 const LAG: usize = 500;
 
 /// Fills the empty store in `directory` with about `manifest_count` manifests. Equal counts give equal batches, so each
 /// hub may build its own copy.
-pub(super) fn build_history(directory: &Path, manifest_count: u64) -> Result<Value> {
+pub(super) fn build_history(
+    directory: &Path,
+    manifest_count: u64,
+    abandoned_task_count: u64,
+) -> Result<Value> {
     let mut generator = Generator {
         random: make_random(0, 0),
         tips: VecDeque::new(),
@@ -35,10 +38,10 @@ pub(super) fn build_history(directory: &Path, manifest_count: u64) -> Result<Val
         blob_count: 0,
         manifest_count: 0,
     };
-    let round_count = manifest_count.div_ceil(MANIFESTS_PER_ROUND);
+    let round_count = manifest_count.div_ceil(LANDED_MANIFESTS_PER_ROUND + abandoned_task_count);
     write_history(
         directory,
-        (0..round_count).map(move |_| generator.generate_round()),
+        (0..round_count).map(move |_| generator.generate_round(abandoned_task_count)),
     )
 }
 
@@ -54,13 +57,16 @@ struct Generator {
 }
 
 impl Generator {
-    fn generate_round(&mut self) -> Result<(Vec<Record>, Vec<Manifest>)> {
+    fn generate_round(
+        &mut self,
+        abandoned_task_count: u64,
+    ) -> Result<(Vec<Record>, Vec<Manifest>)> {
         if self.tips.is_empty() {
             let header = self.make_header("main", &[]);
             let root = self.add_manifest(&Tree::default(), Manifest::build(&header, [])?)?;
             self.tips.push_back(root);
         }
-        for _ in 0..ABANDONED_TASK_COUNT {
+        for _ in 0..abandoned_task_count {
             self.commit_task(1)?;
         }
         let (source, changes) = self.commit_task(LANDED_COMMIT_COUNT)?;

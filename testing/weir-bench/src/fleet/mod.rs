@@ -86,9 +86,12 @@ pub(crate) enum Command {
     /// For an aged repository, before a hub first starts: fill its data directory with history
     BuildHistory {
         directory: PathBuf,
-        /// There are four blobs for each, and for each ten one landed and four abandoned branches
+        /// There are four blobs for each
         #[arg(long, default_value_t = 10_000_000)]
         manifests: u64,
+        /// The abandoned branches, of one manifest each, for each landed one, which has six
+        #[arg(long, default_value_t = 4)]
+        abandoned: u64,
     },
     /// Step 1, once: make the initial tree the tip of main
     PushTree {
@@ -162,7 +165,8 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::BuildHistory {
             directory,
             manifests,
-        } => print_json(&history::build_history(&directory, manifests)?),
+            abandoned,
+        } => print_json(&history::build_history(&directory, manifests, abandoned)?),
         Command::PushTree {
             client_config,
             tree,
