@@ -10,7 +10,10 @@ use crate::graph::SpanCache;
 use crate::local_blobs::LocalBlobRepository;
 use crate::{Change, GraphNode, HistoryError, KnownMergeBases, Layer, Repository, Result, Tree};
 
-/// Holds the chains of a few trees of 600,000 files. Memory is used only as manifests are read.
+/// The cache holds this many times its largest manifest, which is the chains of a few trees, within the limits below.
+/// A fixed size would fill with outdated chains on every node that follows a branch (journal/soak.md).
+const CACHED_FULL_MANIFEST_COUNT: usize = 8;
+const MIN_CACHE_BYTES: usize = 32 << 20;
 const MAX_CACHE_BYTES: usize = 256 << 20;
 /// The estimated size of a cached manifest's parsed header and cache entry.
 const CACHE_ENTRY_BYTES: usize = 512;
@@ -32,6 +35,7 @@ impl History {
         let cache = ManifestCache {
             manifests: LruCache::unbounded(),
             used_bytes: 0,
+            capacity_bytes: MIN_CACHE_BYTES,
         };
         Self {
             repository,
@@ -129,6 +133,7 @@ impl History {
 struct ManifestCache {
     manifests: LruCache<Id, Layer>,
     used_bytes: usize,
+    capacity_bytes: usize,
 }
 
 impl ManifestCache {
@@ -142,7 +147,9 @@ impl ManifestCache {
         if self.manifests.put(manifest.id(), manifest).is_none() {
             self.used_bytes += weight;
         }
-        while self.used_bytes > MAX_CACHE_BYTES
+        self.capacity_bytes =
+            (weight * CACHED_FULL_MANIFEST_COUNT).clamp(self.capacity_bytes, MAX_CACHE_BYTES);
+        while self.used_bytes > self.capacity_bytes
             && let Some((_, evicted)) = self.manifests.pop_lru()
         {
             self.used_bytes -= get_weight(&evicted);
