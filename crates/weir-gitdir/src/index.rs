@@ -113,7 +113,10 @@ fn add_conflicts(
         .collect();
     // A scoped leaf may lack the history that leads to the base.
     if let [ours, theirs] = parents[..]
-        && let Ok([base, ..]) = target.history.find_merge_bases(ours, theirs).as_deref()
+        && let Ok([base, ..]) = target
+            .history
+            .find_nearby_merge_bases(ours, theirs)
+            .as_deref()
     {
         sides.push((Stage::Base, *base));
     }

@@ -14,6 +14,8 @@ const LEFT: u8 = 1;
 const RIGHT: u8 = 2;
 /// Marks the ancestors of a common ancestor.
 const STALE: u8 = 4;
+/// A walk of this many vertices takes about as long as asking a hub.
+const MAX_NEARBY_VERTEX_COUNT: usize = 2048;
 
 impl History {
     /// Returns those of `heads` that are not ancestors of another, sorted.
@@ -23,11 +25,15 @@ impl History {
 
     /// Returns the common ancestors of `left` and `right` that are not ancestors of another one, sorted.
     pub fn find_merge_bases(&self, left: Id, right: Id) -> Result<Vec<Id>> {
+        Ancestry::new(self).find_bases_of_pair(left, right)
+    }
+
+    /// As [`History::find_merge_bases`], but a long walk fails with `HistoryMissing` as soon as it has met any absent
+    /// history. On a scoped leaf such a walk usually visits all that the leaf has, and then fails anyway.
+    pub fn find_nearby_merge_bases(&self, left: Id, right: Id) -> Result<Vec<Id>> {
         let mut ancestry = Ancestry::new(self);
-        match ancestry.find_independent_heads(&[left, right])?[..] {
-            [head] => Ok(vec![if head == left { right } else { left }]),
-            _ => ancestry.find_merge_bases(&[left], &[right]),
-        }
+        ancestry.max_vertex_count = MAX_NEARBY_VERTEX_COUNT;
+        ancestry.find_bases_of_pair(left, right)
     }
 }
 
@@ -36,6 +42,17 @@ pub(crate) struct Ancestry<'a> {
     history: &'a History,
     indexes: HashMap<Id, usize>,
     vertices: Vec<Vertex>,
+    /// A walk fails at this many vertices, if one of them is `absent_id`.
+    max_vertex_count: usize,
+    absent_id: Option<Id>,
+}
+
+/// What a walk does about the absent vertices that only some heads reach.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AbsentVertices {
+    Ignored,
+    /// It goes on, since the other heads may reach them too. They leave the queue last, so that visits all history.
+    Minimized,
 }
 
 struct Vertex {
@@ -51,6 +68,15 @@ impl<'a> Ancestry<'a> {
             history,
             indexes: HashMap::default(),
             vertices: Vec::new(),
+            max_vertex_count: usize::MAX,
+            absent_id: None,
+        }
+    }
+
+    fn find_bases_of_pair(&mut self, left: Id, right: Id) -> Result<Vec<Id>> {
+        match self.find_independent_heads(&[left, right])?[..] {
+            [head] => Ok(vec![if head == left { right } else { left }]),
+            _ => self.find_merge_bases(&[left], &[right]),
         }
     }
 
@@ -66,11 +92,15 @@ impl<'a> Ancestry<'a> {
             independent.retain(|head| !bases.contains(head));
             return Ok(independent);
         }
-        Ok(self.reduce_heads(heads)?.0)
+        Ok(self.reduce_heads(heads, AbsentVertices::Ignored)?.0)
     }
 
     /// Returns the independent heads, and the absent vertices that could show one of them not to be.
-    fn reduce_heads(&mut self, heads: &[Id]) -> Result<(Vec<Id>, Vec<Id>)> {
+    fn reduce_heads(
+        &mut self,
+        heads: &[Id],
+        absent_vertices: AbsentVertices,
+    ) -> Result<(Vec<Id>, Vec<Id>)> {
         let mut heads = heads.to_vec();
         heads.sort_unstable();
         heads.dedup();
@@ -115,10 +145,12 @@ impl<'a> Ancestry<'a> {
                     for (parent_word, word) in parent_bits.iter_mut().zip(&bits) {
                         *parent_word |= word;
                     }
+                    let is_relevant = self.vertices[parent].node.is_some()
+                        || absent_vertices == AbsentVertices::Minimized;
                     queue.push(
                         parent,
                         self.get_generation(parent),
-                        [count_heads(parent_bits) < heads.len()],
+                        [is_relevant && count_heads(parent_bits) < heads.len()],
                     );
                 }
             }
@@ -207,7 +239,7 @@ impl<'a> Ancestry<'a> {
             }
         }
         if missing.is_empty() && !is_exact {
-            (bases, missing) = self.reduce_heads(&bases)?;
+            (bases, missing) = self.reduce_heads(&bases, AbsentVertices::Minimized)?;
         }
         if !missing.is_empty() {
             missing.sort_unstable();
@@ -235,6 +267,16 @@ impl<'a> Ancestry<'a> {
             return Ok(index);
         }
         let node = self.history.repository().get_graph_node(id)?;
+        if node.is_none() {
+            self.absent_id = Some(id);
+        }
+        if let Some(absent_id) = self.absent_id
+            && self.vertices.len() >= self.max_vertex_count
+        {
+            return Err(HistoryError::HistoryMissing {
+                missing: vec![absent_id],
+            });
+        }
         self.indexes.insert(id, self.vertices.len());
         self.vertices.push(Vertex {
             id,

@@ -8,6 +8,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use weir_format::Id;
 use weir_history::{History, HistoryError, MergeRequest};
 
+use crate::counting::CountingRepository;
+use crate::log::generate_landings;
 use crate::support::{Fixture, make_random};
 
 /// Each manifest's ancestors, itself included.
@@ -149,4 +151,37 @@ fn a_merge_beyond_the_horizon_fails_instead_of_using_an_empty_base() {
     };
     let result = history.merge(request, &*fixture.repository);
     assert!(matches!(result, Err(HistoryError::HistoryMissing { missing }) if missing == [base]));
+}
+
+#[test]
+fn a_leaf_that_has_followed_a_branch_for_long_does_not_walk_all_of_it() {
+    let fixture = Fixture::new();
+    let tips = generate_landings(&fixture, 4000, 0);
+    let task = fixture.commit(&tips[3990..=3990], &[]);
+    let absent_parent = fixture.commit(&[task], &[]);
+    let handoff = fixture.commit(&[absent_parent], &[]);
+    let scoped_copy = fixture
+        .repository
+        .create_scoped_copy(&[&tips[..], &[task, handoff]].concat());
+    let (repository, history) = CountingRepository::create_with_history(Arc::new(scoped_copy));
+
+    assert_eq!(
+        history
+            .find_independent_heads(&[tips[4000], task])
+            .unwrap()
+            .len(),
+        2
+    );
+    assert_eq!(
+        history
+            .find_nearby_merge_bases(tips[3990], tips[4000])
+            .unwrap(),
+        [tips[3990]]
+    );
+    assert!(repository.take_read_count() < 100);
+    for head in [task, handoff] {
+        let result = history.find_nearby_merge_bases(head, tips[4000]);
+        assert!(matches!(result, Err(HistoryError::HistoryMissing { .. })));
+        assert!(repository.take_read_count() < 2100);
+    }
 }

@@ -1,21 +1,17 @@
 //! Logs of a long history of overlapping tasks: what they list, and how much they read.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-
 use rand::Rng;
-use weir_format::{Artifact, Entry, Id, LandingTerm, Reference};
-use weir_history::{
-    GraphNode, History, Log, LogFilter, MemoryRepository, RecordSink, Repository, Result,
-};
+use weir_format::{Entry, Id, LandingTerm};
+use weir_history::{History, Log, LogFilter, RecordSink};
 
+use crate::counting::CountingRepository;
 use crate::support::{Fixture, make_random};
 
 const FILE_COUNT: usize = 100;
 
 /// Returns the tips of `main`, oldest first. Each lands a task that forked up to 200 landings earlier. Most tasks edit
 /// one of the files in `busy`, which has two contents, and a few add or remove one in `rare`.
-fn generate_landings(fixture: &Fixture, landing_count: usize, seed: u64) -> Vec<Id> {
+pub fn generate_landings(fixture: &Fixture, landing_count: usize, seed: u64) -> Vec<Id> {
     let random = &mut make_random(seed);
     let contents = [fixture.write_text("0"), fixture.write_text("1")];
     let mut tips = vec![fixture.commit(&[], &[("constant", contents[0])])];
@@ -43,40 +39,6 @@ fn generate_landings(fixture: &Fixture, landing_count: usize, seed: u64) -> Vec<
         tips.push(landing.id());
     }
     tips
-}
-
-struct CountingRepository {
-    repository: Arc<MemoryRepository>,
-    node_read_count: AtomicUsize,
-}
-
-impl CountingRepository {
-    fn create_with_history(fixture: &Fixture) -> (Arc<Self>, History) {
-        let repository = Arc::new(Self {
-            repository: fixture.repository.clone(),
-            node_read_count: AtomicUsize::new(0),
-        });
-        (repository.clone(), History::new(repository))
-    }
-
-    fn take_read_count(&self) -> usize {
-        self.node_read_count.swap(0, Ordering::Relaxed)
-    }
-}
-
-impl Repository for CountingRepository {
-    fn read_artifact(&self, reference: Reference) -> Result<Artifact> {
-        self.repository.read_artifact(reference)
-    }
-
-    fn contains_artifact(&self, reference: Reference) -> Result<bool> {
-        self.repository.contains_artifact(reference)
-    }
-
-    fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>> {
-        self.node_read_count.fetch_add(1, Ordering::Relaxed);
-        self.repository.get_graph_node(id)
-    }
 }
 
 fn start_log(history: &History, heads: &[Id], path: Option<&str>, first_parent: bool) -> Log {
@@ -170,7 +132,7 @@ fn the_log_of_an_unchanged_path_jumps_from_one_full_manifest_to_the_next() {
     };
     let full_count = tips.iter().filter(is_full).count();
     assert!(full_count > 5);
-    let (repository, history) = CountingRepository::create_with_history(&fixture);
+    let (repository, history) = CountingRepository::create_with_history(fixture.repository.clone());
     let count_reads = |path, first_parent| {
         start_log(&history, &tips[4000..], Some(path), first_parent).count();
         repository.take_read_count()
@@ -191,7 +153,7 @@ fn the_log_of_an_unchanged_path_jumps_from_one_full_manifest_to_the_next() {
 fn a_restarted_log_repeats_a_bounded_part_of_its_walk() {
     let fixture = Fixture::new();
     let tip = generate_landings(&fixture, 4000, 1).pop().unwrap();
-    let (repository, history) = CountingRepository::create_with_history(&fixture);
+    let (repository, history) = CountingRepository::create_with_history(fixture.repository.clone());
     for path in [None, Some("busy")] {
         let expected = list_ids(&mut start_log(&history, &[tip], path, false), usize::MAX);
         let walk_read_count = repository.take_read_count();

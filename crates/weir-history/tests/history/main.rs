@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod content;
+mod counting;
 mod git_merge;
 mod git_oracle;
 mod line_merges;

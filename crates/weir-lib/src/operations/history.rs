@@ -49,17 +49,15 @@ pub(super) fn merge_with_history(
     Ok(outcome)
 }
 
-fn prepare_merge_bases(
-    heads @ [ours, theirs]: [Id; 2],
-    session: &Session,
-    context: &Context,
-) -> ApiResult<()> {
+fn prepare_merge_bases(heads: [Id; 2], session: &Session, context: &Context) -> ApiResult<()> {
     let leaf = session.leaf;
     if !leaf.node.get_config().scope.is_full()
-        && let Err(HistoryError::HistoryMissing { .. }) =
-            leaf.queries.history().find_merge_bases(ours, theirs)
+        && let Err(HistoryError::HistoryMissing { .. }) = leaf
+            .queries
+            .history()
+            .find_nearby_merge_bases(heads[0], heads[1])
     {
-        fetch_merge_bases(heads, session, context)?;
+        find_distant_merge_bases(heads, session, context)?;
     }
     Ok(())
 }
@@ -71,10 +69,26 @@ pub(super) fn find_or_fetch_merge_bases(
     context: &Context,
 ) -> ApiResult<Vec<Id>> {
     let history = session.leaf.queries.history();
-    match history.find_merge_bases(heads[0], heads[1]) {
-        Err(HistoryError::HistoryMissing { .. }) => fetch_merge_bases(heads, session, context),
+    match history.find_nearby_merge_bases(heads[0], heads[1]) {
+        Err(HistoryError::HistoryMissing { .. }) => {
+            find_distant_merge_bases(heads, session, context)
+        }
         result => Ok(result?),
     }
+}
+
+/// Asks the hub, and walks all of this leaf's history only if that fails.
+fn find_distant_merge_bases(
+    heads: [Id; 2],
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Vec<Id>> {
+    let history = session.leaf.queries.history();
+    fetch_merge_bases(heads, session, context).or_else(|error| {
+        history
+            .find_merge_bases(heads[0], heads[1])
+            .map_err(|_| error)
+    })
 }
 
 /// Asks the hub for the merge bases of `heads`, and fetches them.
