@@ -3,6 +3,7 @@
 //! Each [`machine`] records what its agents did and read. The [`checker`] then replays the landings in `main` on a
 //! model, and compares every record with it.
 
+mod ageing;
 mod agent;
 mod checker;
 mod convergence;
@@ -73,6 +74,8 @@ pub(crate) enum Command {
     },
     /// Put a day's pushes through a cluster from wire clients, with real agents beside them, and report each tenth
     Soak(soak::Arguments),
+    /// Time the commands of three scoped leaves on a young and on an aged repository, in turn
+    Ageing(ageing::Arguments),
     /// Report the other agents' latencies while one floods a hub
     Overload(overload::Arguments),
     /// Report each tenth of records, such as those of `sample-hubs` during a soak
@@ -154,6 +157,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
         } => run_locally(&directory, hubs, history.as_deref(), leaves, load),
         Command::Soak(arguments) => soak::run(arguments),
         Command::Overload(arguments) => overload::run(arguments),
+        Command::Ageing(arguments) => ageing::run(arguments),
         Command::Tenths {
             record_files,
             duration,
