@@ -104,22 +104,22 @@ pub(crate) fn set_protection(
     let is_protected = policy.is_some();
     let policy = policy.unwrap_or_default();
     let (allowed_tokens, required_checks) = (policy.allowed_tokens(), policy.required_checks());
-    context.print_result(
-        &json!({
-            "name": name,
-            "protected": is_protected,
-            "tip": tip,
-            "allowed_tokens": allowed_tokens,
-            "required_checks": required_checks,
-        }),
-        || {
-            let name = escape_text(&name);
-            let policy = format_policy(allowed_tokens, required_checks);
-            match tip {
-                _ if !is_protected => format!("{name} is not protected"),
-                Some(tip) => format!("{name} is protected, at {tip}{policy}"),
-                None => format!("{name} is protected, and has no tip yet{policy}"),
-            }
-        },
-    )
+    let mut document = json!({ "name": name, "protected": is_protected, "tip": tip });
+    for (key, names) in [
+        ("allowed_tokens", allowed_tokens),
+        ("required_checks", required_checks),
+    ] {
+        if !names.is_empty() {
+            document[key] = json!(names);
+        }
+    }
+    context.print_result(&document, || {
+        let name = escape_text(&name);
+        let policy = format_policy(allowed_tokens, required_checks);
+        match tip {
+            _ if !is_protected => format!("{name} is not protected"),
+            Some(tip) => format!("{name} is protected, at {tip}{policy}"),
+            None => format!("{name} is protected, and has no tip yet{policy}"),
+        }
+    })
 }
