@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 
 use fuser::INodeNo;
+use weir_os::threads::{get_core_count, map_on_threads};
 
 use super::Shared;
 use super::mounting::run_isolated;
@@ -13,6 +14,8 @@ use super::nodes::{NodeId, Operation};
 use super::requester::Requester;
 use super::state::{State, Transaction};
 
+const NOTIFICATIONS_PER_THREAD: usize = 500;
+const MAX_THREAD_COUNT: usize = 4;
 /// Beyond this many, the records of threads are merged into one for each directory.
 const MAX_RECORDED_THREAD_COUNT: usize = 1024;
 
@@ -116,13 +119,16 @@ impl StaleCaches {
             })?;
         }
         let notifier = shared.notifier.wait();
-        for (parent, name) in &self.entries {
-            // Unlike an invalidation, this leaves it to the next lookup to free the old file's pages.
-            notifier.expire_entry(INodeNo(*parent), OsStr::from_bytes(name))?;
-        }
-        for &id in &self.directories {
-            notifier.inval_inode(INodeNo(id), 0, 0)?;
-        }
+        let thread_count = get_core_count()
+            .min(MAX_THREAD_COUNT)
+            .min((self.entries.len() + self.directories.len()) / NOTIFICATIONS_PER_THREAD);
+        // Unlike an invalidation, this leaves it to the next lookup to free the old file's pages.
+        map_on_threads(&self.entries, thread_count, |(parent, name)| {
+            notifier.expire_entry(INodeNo(*parent), OsStr::from_bytes(name))
+        })?;
+        map_on_threads(&Vec::from_iter(&self.directories), thread_count, |&&id| {
+            notifier.inval_inode(INodeNo(id), 0, 0)
+        })?;
         Ok(())
     }
 }

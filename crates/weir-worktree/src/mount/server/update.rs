@@ -128,10 +128,8 @@ impl<'a> Updater<'a, '_> {
             );
         }
         let parent = self.last_directory.1;
-        let is_expected = match (
-            self.transaction.table.find_child(parent, name),
-            change.expected,
-        ) {
+        let old_id = self.transaction.table.find_child(parent, name);
+        let is_expected = match (old_id, change.expected) {
             (None, expected) => matches!(expected, ExpectedFile::Absent),
             (Some(id), ExpectedFile::Absent) => self.remove_subdirectories(id)?,
             (Some(id), expected) => self.is_expected_file(id, expected)?,
@@ -150,8 +148,20 @@ impl<'a> Updater<'a, '_> {
                 Content::Stored(file, attributes)
             }
         };
-        self.transaction.create_node(parent, name, content)?;
+        match old_id.filter(|&id| self.is_reusable(id, content)) {
+            Some(id) => self.transaction.set_content(id, content)?,
+            None => _ = self.transaction.create_node(parent, name, content)?,
+        }
         Ok(())
+    }
+
+    /// Whether the node `id` can take `content` unnoticed: the kernel does not hold it, and a listing shows the same type.
+    fn is_reusable(&self, id: NodeId, content: Content) -> bool {
+        let is_stored_file =
+            |content| matches!(content, Content::Stored(file, _) if file.mode != Mode::Symlink);
+        let node = self.transaction.table.get(id);
+        is_stored_file(content)
+            && node.is_ok_and(|node| node.lookup_count == 0 && is_stored_file(node.content))
     }
 
     fn is_expected_file(&self, id: NodeId, expected: ExpectedFile) -> io::Result<bool> {
