@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use weir_gitdir::GitDirectory;
+use weir_worktree::mount::{is_mounted_tree, is_served};
 use weir_worktree::{TreeRegistry, find_git_directory};
 
 use super::Leaf;
@@ -168,13 +169,16 @@ impl GitDirectories {
     /// Runs the pending updates, since their leases end with this process.
     pub(super) fn close_all(&self, leaf: &Leaf) {
         for entry in std::mem::take(&mut *self.entries.lock()).into_values() {
+            // An update would mount a tree that the user has unmounted.
+            let root = &entry.tree_root;
+            let is_unmounted = is_mounted_tree(root).unwrap_or(true) && !is_served(root);
             let is_due = |open: &GitDirectory| {
                 open.get_position().is_some()
                     || count_tracked_files(&entry.tree_root, leaf)
                         .is_ok_and(|count| count <= MAX_UNREQUESTED_FILE_COUNT)
             };
             let mut directory = entry.directory.lock();
-            if let Err(error) = entry.update_if(&mut directory, leaf, is_due) {
+            if !is_unmounted && let Err(error) = entry.update_if(&mut directory, leaf, is_due) {
                 tracing::warn!(%error, "a git directory stays pending");
             }
             *directory = None;

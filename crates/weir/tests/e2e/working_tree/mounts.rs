@@ -135,7 +135,14 @@ fn a_killed_server_is_replaced_by_the_daemon_or_the_next_command_and_loses_no_ed
         "firstsecondoutput"
     );
 
+    agent.run_json(&["daemon", "start"]);
+    assert_eq!(
+        run_script(&agent, "git status --short"),
+        "?? first\n?? second\n"
+    );
+    agent.run_json(&["checkout", "--new-branch", "task"]);
     agent.run_json(&["worktree", "unmount"]);
+    agent.run_json(&["daemon", "stop"]);
     agent.write_file("hidden", "");
     let error = agent.try_json(&["status"]).expect_error(1, "invalid_state");
     assert!(
