@@ -41,12 +41,13 @@ impl GuardedFile {
         }
     }
 
+    /// Returns the placeholder, or for `HEAD` its prefix.
     fn get_placeholder(self) -> &'static [u8] {
         match self {
             // git validates the header line, but not the entries that it skips.
             Self::PackedRefs => b"# weir has not updated this .git yet: run `weir status`\n",
             // With an invalid `HEAD`, git would use an enclosing repository.
-            Self::Head => b"ref: refs/heads/weir-update-pending\n",
+            Self::Head => b"ref: refs/weir/_",
             Self::Index => b"weir has not updated this index yet: run `weir status`\n",
         }
     }
@@ -107,7 +108,15 @@ impl Barrier {
                 has_saved_file |= allow_absence(saved)?.is_some();
             }
             let (file, temporary_path) = files.create_temporary_file("placeholder")?;
-            file.write_all_at(guarded.get_placeholder(), 0)?;
+            if guarded == GuardedFile::Head {
+                let metadata = allow_absence(path.metadata())?;
+                write_head_placeholder(
+                    &file,
+                    metadata.map_or(0, |metadata| metadata.len() as usize),
+                )?;
+            } else {
+                file.write_all_at(guarded.get_placeholder(), 0)?;
+            }
             should_lease =
                 should_lease && try_take_write_lease_for_process(file.as_fd()).unwrap_or(false);
             fs::rename(temporary_path, path)?;
@@ -125,6 +134,16 @@ impl Barrier {
             files: files.clone(),
             leased_files,
         })
+    }
+
+    /// Announces that the next `HEAD` has `length` bytes.
+    pub(crate) fn set_head_length(&self, length: usize) -> io::Result<()> {
+        match self.leased_files.get(GuardedFile::Head as usize) {
+            Some(file) if file.metadata()?.len() != length as u64 => {
+                write_head_placeholder(file, length)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn has_leases(&self) -> bool {
@@ -188,6 +207,15 @@ impl Barrier {
         write(&file)?;
         fs::rename(temporary_path, self.files.join(guarded.get_name()))
     }
+}
+
+/// libgit2 takes the size of `HEAD` before it opens it, so the placeholder has the `length` of the content to come.
+fn write_head_placeholder(file: &File, length: usize) -> io::Result<()> {
+    let mut content = GuardedFile::Head.get_placeholder().to_vec();
+    content.resize(length.saturating_sub(1).max(content.len()), b'_');
+    content.push(b'\n');
+    file.write_all_at(&content, 0)?;
+    file.set_len(content.len() as u64)
 }
 
 impl Drop for Barrier {

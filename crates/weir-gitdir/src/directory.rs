@@ -13,8 +13,8 @@ use crate::graph::CommitGraph;
 use crate::pack::{PACK_DIRECTORY, Pack};
 use crate::record::{RECORD_FILE, Record};
 use crate::refs::{GitHead, Refs};
-use crate::update::prepare_update;
-use crate::{Error, Position, RefVersion, Result, Target};
+use crate::update::{build_head, prepare_update};
+use crate::{Error, HASH_KIND, Position, RefVersion, Result, Target};
 
 const INITIAL_DIRECTORIES: [&str; 10] = [
     PRIVATE_DIRECTORY,
@@ -130,10 +130,23 @@ impl GitDirectory {
         Ok(())
     }
 
-    /// Makes the pending update replace `HEAD` and the index, even if the working tree returns to the same position.
-    pub fn mark_moved(&mut self) {
-        assert!(self.is_pending(), "`invalidate` must precede `mark_moved`");
+    /// Makes the pending update replace `HEAD` and the index, even if the working tree returns from `position`.
+    pub fn mark_moved(&mut self, position: &Position) -> Result<()> {
+        let barrier = self
+            .barrier
+            .as_ref()
+            .expect("`invalidate` must precede `mark_moved`");
         self.has_moved = true;
+        let head = build_head(
+            &position.branch,
+            &vec![HASH_KIND.null(); position.parents.len()],
+        );
+        Ok(barrier.set_head_length(head.encode().len())?)
+    }
+
+    /// Whether [`Self::mark_moved`] has been called since the last update.
+    pub fn has_moved(&self) -> bool {
+        self.has_moved
     }
 
     /// Whether the directory needs an update before it can be read.

@@ -151,7 +151,7 @@ pub(crate) fn prepare_update(
 }
 
 /// A branch whose name git does not allow gets a detached `HEAD`.
-fn build_head(branch: &str, parent_ids: &[ObjectId]) -> GitHead {
+pub(crate) fn build_head(branch: &str, parent_ids: &[ObjectId]) -> GitHead {
     let branch = if is_valid_ref_name(&format!("{BRANCH_PREFIX}{branch}")) {
         Some(branch)
     } else {

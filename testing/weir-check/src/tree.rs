@@ -76,7 +76,9 @@ impl Tree {
         let mut tree = Self::default();
         for entry in walkdir::WalkDir::new(directory)
             .into_iter()
-            .filter_entry(|entry| entry.file_name() != ".weir")
+            .filter_entry(|entry| {
+                entry.file_name() != ".weir" && (entry.depth() != 1 || entry.file_name() != ".git")
+            })
         {
             let entry = entry?;
             let file = if entry.file_type().is_symlink() {

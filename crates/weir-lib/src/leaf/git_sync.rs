@@ -49,7 +49,7 @@ pub(crate) fn create_git_directory(session: &Session, context: &Context) -> ApiR
         }
     }
     protect_metadata_directory(root)?;
-    session.get_tree_state(context).map(drop)
+    invalidate_git_directory(session, context)
 }
 
 /// Runs `operation` on `tree`, after following git's changes to it. git cannot be read from before the first change
@@ -85,20 +85,23 @@ pub(super) fn run_synchronized<T>(
         result => result?,
     }
     let result = operation();
-    if let Some(directory) = guard
-        .as_mut()
-        .filter(|_| access != TreeAccess::Read && result.is_ok())
+    if let Some(directory) = &mut *guard
+        && access != TreeAccess::Read
+        && result.is_ok()
+        && let Ok(position) = tree.get_state(tree_context).as_ref().map(build_position)
+        && (access == TreeAccess::Overwrite
+            || directory.get_position() != Some(&position)
+            || directory.has_moved())
+        && let Err(error) = directory.mark_moved(&position)
     {
-        let position = tree
-            .get_state(tree_context)
-            .ok()
-            .as_ref()
-            .map(build_position);
-        if access == TreeAccess::Overwrite || position.as_ref() != directory.get_position() {
-            directory.mark_moved();
-        }
+        session.report_git_error(&convert_git_error(error, session.tree_root), context);
     }
     result
+}
+
+/// Makes the next reader of the tree's `.git` wait for an update.
+fn invalidate_git_directory(session: &Session, context: &Context) -> ApiResult<()> {
+    session.run_on_tree(context, "Reading files", TreeAccess::Write, |_, _| Ok(()))
 }
 
 /// Makes the tree's next commit start from what git has checked out. git has already written the files.
@@ -157,7 +160,7 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
             && directory.is_outdated(&read_ref_version(&position.branch, leaf)?)
         {
             drop(guard);
-            session.run_on_tree(context, "Reading files", TreeAccess::Write, |_, _| Ok(()))?;
+            invalidate_git_directory(session, context)?;
         }
         Ok(())
     };

@@ -138,6 +138,7 @@ class PythonTest(HandoffTest):
         readers = {
             "pygit2.Repository('.')": [
                 "handle.head.peel().tree['file'].data",
+                "handle.references['refs/heads/' + branch].peel().tree['file'].data",
                 "handle.index.read(False) or handle[handle.index['file'].id].data",
             ],
             "git.Repo('.')": [

@@ -244,6 +244,7 @@ fn measure_clone(weir: &Weir, client_config: &Path, directory: &Path) -> Result<
             "leaf",
             "--no-checkout",
             "--no-daemon",
+            "--no-git",
         ],
     )?;
     let seconds = start_time.elapsed().as_secs_f64();

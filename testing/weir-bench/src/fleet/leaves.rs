@@ -34,6 +34,10 @@ pub(crate) struct LeafOptions {
     #[arg(long)]
     #[serde(default)]
     mount: bool,
+    /// Give the working trees no .git
+    #[arg(long)]
+    #[serde(default)]
+    no_git: bool,
     /// The index of this machine among those that run agents
     #[arg(long, default_value_t = 0)]
     pub(super) machine_index: usize,
@@ -82,15 +86,13 @@ impl Leaves {
     pub(super) fn create(&mut self, client_config: &Path) -> Result<()> {
         let weir = Weir::find()?;
         let config = client_config.canonicalize()?.to_string_lossy().into_owned();
-        let options: &[&str] = if self.options.mount {
-            &["--mount"]
-        } else {
-            &[]
-        };
+        let mut options = Vec::new();
+        options.extend(self.options.mount.then_some("--mount"));
+        options.extend(self.options.no_git.then_some("--no-git"));
         let run = |directory: &Path, arguments: &[&str]| {
             weir.run(
                 directory,
-                &[arguments, options, &["--timeout", SETUP_TIMEOUT_SECONDS]].concat(),
+                &[arguments, &options, &["--timeout", SETUP_TIMEOUT_SECONDS]].concat(),
             )
             .map(drop)
         };

@@ -110,7 +110,9 @@ impl Expectation {
         for entry in walkdir::WalkDir::new(root)
             .min_depth(1)
             .into_iter()
-            .filter_entry(|entry| entry.file_name() != ".weir")
+            .filter_entry(|entry| {
+                entry.file_name() != ".weir" && (entry.depth() != 1 || entry.file_name() != ".git")
+            })
         {
             let entry = entry?;
             if !entry.file_type().is_dir() {

@@ -85,7 +85,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     };
 
     let model = &Mutex::new(Model::new(arguments.files)?);
-    let full_leaf = clone_leaf("full", &["--no-daemon"])?;
+    let full_leaf = clone_leaf("full", &["--no-daemon", "--no-git"])?;
     model.lock().write_tree(&full_leaf)?;
     weir.run(
         &full_leaf,

@@ -202,7 +202,9 @@ impl Model {
         }
         let entries = walkdir::WalkDir::new(root)
             .into_iter()
-            .filter_entry(|entry| entry.file_name() != ".weir");
+            .filter_entry(|entry| {
+                entry.file_name() != ".weir" && (entry.depth() != 1 || entry.file_name() != ".git")
+            });
         let actual_count = entries
             .flatten()
             .filter(|entry| !entry.file_type().is_dir())

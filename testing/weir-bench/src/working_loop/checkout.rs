@@ -79,6 +79,7 @@ pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> R
             &cluster.get_client_config().to_string_lossy(),
             "leaf",
             "--no-daemon",
+            "--no-git",
         ],
     )?;
     drop(cluster);

@@ -51,7 +51,13 @@ pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> R
     let config = cluster.get_client_config();
     weir.run(
         directory,
-        &["clone", &config.to_string_lossy(), "leaf", "--no-daemon"],
+        &[
+            "clone",
+            &config.to_string_lossy(),
+            "leaf",
+            "--no-daemon",
+            "--no-git",
+        ],
     )?;
     drop(cluster);
     fs::write(leaf.join(".gitignore"), "/build/\n/scratch/\n")?;

@@ -71,6 +71,12 @@ fn no_reader_sees_the_previous_checkout() {
         let branch = format!("task-{round}");
         alice.write_file(&branch, "");
         alice.run_json(&["commit", "-m", &branch, "--branch", &branch]);
+        // libgit2 reads as many bytes as the file had before its `open`.
+        let head_length = git_directory.join("HEAD").metadata().unwrap().len();
+        assert_eq!(
+            head_length as usize,
+            format!("ref: refs/heads/{branch}\n").len()
+        );
         std::thread::scope(|scope| {
             for name in ["HEAD", "index", "packed-refs"].into_iter().skip(round % 4) {
                 let (path, branch) = (git_directory.join(name), &branch);
