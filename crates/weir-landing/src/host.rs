@@ -7,7 +7,7 @@ use weir_protocol::{
     BranchRecord, BranchState, CheckResult, LandingOutcome, Policy, SyncError, TagOutcome,
     TipPosition,
 };
-use weir_store::VerifiedRecords;
+use weir_store::{StoreError, VerifiedRecords};
 
 use crate::Job;
 
@@ -15,6 +15,9 @@ use crate::Job;
 pub trait Host {
     /// Returns the wall clock, in seconds since the Unix epoch.
     fn get_unix_time(&self) -> u64;
+    /// Returns whether the manifest `id` is visible. If that is not known without waiting for the disk, it returns
+    /// false, and the host polls again later.
+    fn is_visible(&self, id: Id) -> Result<bool, StoreError>;
     /// Runs `job` on another thread, and passes its output to [`crate::Leader::finish_job`].
     fn run_job(&mut self, job: Job);
     /// Appends `records` to a replicated stream, as pushed by `token_name`. They are readable when this returns.

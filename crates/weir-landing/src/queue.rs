@@ -336,8 +336,7 @@ impl Queue {
             && let Some((_, work)) = self.slow_landings.get(index)
         {
             if let SlowWork::Search { tip } = work
-                && (self.slow_job_count >= MAX_SLOW_JOB_COUNT / 2
-                    || !self.context.store.is_visible(*tip)?)
+                && (self.slow_job_count >= MAX_SLOW_JOB_COUNT / 2 || !host.is_visible(*tip)?)
             {
                 index += 1;
                 continue;
@@ -363,7 +362,7 @@ impl Queue {
             if let Step::Propose(proposal) = step {
                 // I10: the leader, too, stores an entry only once its manifest is visible there.
                 if let BranchState::Tip(id) = proposal.state
-                    && !self.context.store.is_visible(id)?
+                    && !host.is_visible(id)?
                 {
                     break;
                 }

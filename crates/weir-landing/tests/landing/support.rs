@@ -31,6 +31,10 @@ pub struct TestHost {
 }
 
 impl Host for TestHost {
+    fn is_visible(&self, id: Id) -> Result<bool, weir_store::StoreError> {
+        self.writer.store().is_visible(id)
+    }
+
     fn get_unix_time(&self) -> u64 {
         UNIX_TIME
     }

@@ -339,12 +339,14 @@ mod tests {
 
     use super::*;
 
+    fn make_version(blob_bytes: usize, version: u64) -> Artifact {
+        let content = [&vec![7; blob_bytes][..], &version.to_le_bytes()].concat();
+        Artifact::parse(Kind::Blob, content.into()).unwrap()
+    }
+
     /// Returns a first frame, then frames of batches in each of which a blob is a delta on the one before.
     fn encode_chain(batch_count: u64, blob_bytes: usize) -> Vec<u8> {
-        let make_version = |version: u64| {
-            let content = [&vec![7; blob_bytes][..], &version.to_le_bytes()].concat();
-            Artifact::parse(Kind::Blob, content.into()).unwrap()
-        };
+        let make_version = |version| make_version(blob_bytes, version);
         let mut frames = Message::Unsubscribe.encode().to_vec();
         for sequence in 1..=batch_count {
             let base = make_version(sequence - 1);
@@ -364,8 +366,12 @@ mod tests {
     /// Returns a description of each frame that the state machine gets from `bytes`. Nothing is ever staged.
     async fn describe_received_frames(bytes: &[u8], options: StoreOptions) -> Vec<String> {
         let (writer, _) = StoreWriter::open(Arc::new(MemoryDisk::new(0)), options).unwrap();
+        describe_frames_for_store(bytes, writer.store()).await
+    }
+
+    async fn describe_frames_for_store(bytes: &[u8], store: &weir_store::Store) -> Vec<String> {
         let (event_sender, mut events) = mpsc::unbounded_channel();
-        let driver = DriverHandle::new(writer.store().clone(), Default::default(), event_sender);
+        let driver = DriverHandle::new(store.clone(), Default::default(), event_sender);
         let (mut sender, stream) = tokio::io::duplex(bytes.len());
         sender.write_all(bytes).await.unwrap();
         drop(sender);
@@ -408,18 +414,37 @@ mod tests {
     }
 
     #[test]
-    fn only_a_hub_verifies_a_small_delta_off_the_thread_of_its_connection() {
-        for (options, expected) in [
-            (StoreOptions::for_hub(), true),
-            (StoreOptions::for_leaf(), false),
+    fn only_a_hub_verifies_a_delta_on_a_cold_base_off_the_thread_of_its_connection() {
+        for (options, is_cold, expected) in [
+            (StoreOptions::for_hub(), true, true),
+            (StoreOptions::for_hub(), false, false),
+            (StoreOptions::for_leaf(), true, false),
         ] {
+            let disk = MemoryDisk::new(0);
+            let (mut writer, _) = StoreWriter::open(Arc::new(disk.clone()), options).unwrap();
+            let base = Record::from_artifact(&make_version(100_000, 0));
+            let records = writer.store().verify_records(&[base]).unwrap();
+            writer
+                .append(Origin::LOCAL, 0, records, Default::default())
+                .unwrap();
+            writer.flush().unwrap();
+            writer
+                .store()
+                .read_artifact(make_version(100_000, 0).reference())
+                .unwrap();
+            if is_cold {
+                disk.evict_cache();
+            }
             let (sender, started_threads) = std::sync::mpsc::channel();
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_time()
                 .on_thread_start(move || sender.send(()).unwrap())
                 .build()
                 .unwrap();
-            runtime.block_on(describe_received_frames(&encode_chain(1, 100_000), options));
+            runtime.block_on(describe_frames_for_store(
+                &encode_chain(1, 100_000),
+                writer.store(),
+            ));
             assert_eq!(started_threads.try_recv().is_ok(), expected);
         }
     }

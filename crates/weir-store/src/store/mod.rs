@@ -193,7 +193,8 @@ impl Store {
             .map(decode))
     }
 
-    /// Like [`Store::get_value`], for a key that is written no earlier than the manifest `id` is stored.
+    /// Like [`Store::get_value`], for a key that is written no earlier than the manifest `id` is stored or, in
+    /// [`Table::Heads`], is visible.
     pub(crate) fn get_manifest_value<T>(
         &self,
         id: weir_format::Id,
@@ -208,9 +209,14 @@ impl Store {
             }
             state.layers.clone()
         };
+        let anchor_table = if table == Table::Heads {
+            Table::Complete
+        } else {
+            Table::Artifacts
+        };
         layers
             .select_since(
-                Table::Artifacts,
+                anchor_table,
                 &crate::schema::make_reference_key(Reference::manifest(id)),
             )
             .and_then(|layers| Ok(layers.get(table, key)?.map(decode)))

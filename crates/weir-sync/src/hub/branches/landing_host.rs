@@ -28,6 +28,12 @@ impl weir_landing::Host for LandingHost<'_> {
         self.replica.unix_time
     }
 
+    fn is_visible(&self, id: Id) -> Result<bool, weir_store::StoreError> {
+        self.replica
+            .closures
+            .is_known_closed(weir_format::Reference::manifest(id))
+    }
+
     fn run_job(&mut self, job: weir_landing::Job) {
         let number = self.number;
         self.replica
