@@ -15,6 +15,8 @@ use crate::{Arrival, LogPosition, Published, Store, StoreError};
 
 /// The most promotion steps that publishing one frame runs, so that ordinary pushes become visible at once.
 const MAX_INLINE_STEP_COUNT: usize = 16;
+/// Readers contend for the locks, so each is taken once for this many records.
+const MAX_RECORDS_PER_LOCK: usize = 64;
 
 /// Publishes `entries`, which are those of `frame`. `artifacts` saves decoding them from the summary.
 pub(super) fn publish_frame(
@@ -101,8 +103,8 @@ impl Publisher<'_> {
                 omitted_ids,
                 ..
             } => {
-                for record in &body.records {
-                    self.apply_record(record, arrival)?;
+                for records in body.records.chunks(MAX_RECORDS_PER_LOCK) {
+                    self.apply_records(records, arrival)?;
                 }
                 for &id in omitted_ids {
                     // The frame that had it is lost. The stream then ends here, so this batch is received again.
@@ -169,52 +171,52 @@ impl Publisher<'_> {
         }
     }
 
-    fn apply_record(
+    fn apply_records(
         &mut self,
-        record: &RecordSummary,
+        records: &[RecordSummary],
         arrival: &Arrival,
     ) -> Result<(), StoreError> {
         let shared = &self.store.shared;
-        let is_in_layers = self
-            .are_in_layers
-            .next()
-            .expect("each record was looked up");
-        let copy = self.locate_copy(record);
-        let is_new = index_record(&mut shared.state.write(), record, copy, is_in_layers);
-        if let Some(name) = &arrival.pushed_by
-            && record.reference.kind == Kind::Manifest
-        {
-            // A manifest may have been fetched by its id, or written here, before its batch came.
-            let key = ScopeKey::Pusher(record.reference.id).encode();
-            if is_new || self.store.find_pusher(record.reference.id)?.is_none() {
-                shared
-                    .state
-                    .write()
-                    .memtable
-                    .insert(Table::Scope, key, name.as_bytes().into());
+        let trusts_outlines =
+            records.iter().any(RecordSummary::is_outlined) && self.store.trusts_outlines();
+        let mut are_new = [false; MAX_RECORDS_PER_LOCK];
+        let mut state = shared.state.write();
+        for (record, is_new) in records.iter().zip(&mut are_new) {
+            let is_in_layers = self
+                .are_in_layers
+                .next()
+                .expect("each record was looked up");
+            let copy = locate_copy(record, trusts_outlines);
+            *is_new = index_record(&mut state, record, copy, is_in_layers);
+            if *is_new {
+                index_pusher(&mut state, record, arrival);
             }
         }
-        let mut gate = shared.gate.lock();
-        if is_new {
-            self.add_to_gate(&mut gate, record, arrival)?;
-        } else if !record.is_delta && shared.damaged.write().remove(&record.reference) {
-            gate.rescan(record.reference);
-        } else {
-            return Ok(());
-        }
-        self.published.artifacts.push(record.reference);
-        Ok(())
-    }
+        drop(state);
 
-    fn locate_copy(&self, record: &RecordSummary) -> Option<SummaryCopy> {
-        let &(offset, ref copy) = record.copy.as_ref()?;
-        if !record.is_outlined() {
-            return Some(SummaryCopy::Whole { offset });
+        for (record, is_new) in records.iter().zip(are_new) {
+            // A manifest may have been fetched by its id, or written here, before its batch came.
+            if !is_new
+                && record.reference.kind == Kind::Manifest
+                && arrival.pushed_by.is_some()
+                && self.store.find_pusher(record.reference.id)?.is_none()
+            {
+                index_pusher(&mut shared.state.write(), record, arrival);
+            }
         }
-        let length = copy.get_encoded_length() as u32;
-        self.store
-            .trusts_outlines()
-            .then_some(SummaryCopy::Outline { offset, length })
+
+        let mut gate = shared.gate.lock();
+        for (record, is_new) in records.iter().zip(are_new) {
+            if is_new {
+                self.add_to_gate(&mut gate, record, arrival)?;
+            } else if !record.is_delta && shared.damaged.write().remove(&record.reference) {
+                gate.rescan(record.reference);
+            } else {
+                continue;
+            }
+            self.published.artifacts.push(record.reference);
+        }
+        Ok(())
     }
 
     fn add_to_gate(
@@ -267,6 +269,26 @@ impl Publisher<'_> {
         self.reference_count += references.parents.len() + references.required.len();
         gate.add(record.reference, arrival.clone(), Some(references));
         Ok(())
+    }
+}
+
+fn locate_copy(record: &RecordSummary, trusts_outlines: bool) -> Option<SummaryCopy> {
+    let &(offset, ref copy) = record.copy.as_ref()?;
+    if !record.is_outlined() {
+        return Some(SummaryCopy::Whole { offset });
+    }
+    let length = copy.get_encoded_length() as u32;
+    trusts_outlines.then_some(SummaryCopy::Outline { offset, length })
+}
+
+fn index_pusher(state: &mut State, record: &RecordSummary, arrival: &Arrival) {
+    if let Some(name) = &arrival.pushed_by
+        && record.reference.kind == Kind::Manifest
+    {
+        let key = ScopeKey::Pusher(record.reference.id).encode();
+        state
+            .memtable
+            .insert(Table::Scope, key, name.as_bytes().into());
     }
 }
 
