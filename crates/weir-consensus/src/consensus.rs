@@ -481,6 +481,7 @@ impl Consensus {
                 &self.environment.options.name,
                 self.joiner.get_raft_id(),
                 &replica.node.summarize_log(),
+                host.get_stored_position(),
                 &self.reports,
                 &self.environment.membership,
             )

@@ -185,6 +185,7 @@ pub(crate) fn find_abandonment_reason(
     name: &str,
     raft_id: RaftId,
     own_log: &LogSummary,
+    stored_position: TipPosition,
     reports: &Reports,
     membership: &Membership,
 ) -> Option<String> {
@@ -205,8 +206,15 @@ pub(crate) fn find_abandonment_reason(
             return Some(format!("the group of epoch {} has replaced it", log.epoch));
         }
     }
-    let is_established =
-        own_log.is_established || reports.list_logs().any(|log| log.is_established);
+    // A commit index is flushed late, so a stored record may be the only evidence of a commit.
+    let is_commit =
+        |position: TipPosition| position.epoch == own_log.epoch && position.index > FOUNDING_INDEX;
+    let is_established = own_log.is_established
+        || is_commit(stored_position)
+        || reports.list_logs().any(|log| log.is_established)
+        || reports
+            .iter()
+            .any(|(_, report)| is_commit(report.stored_position));
     let mut peers = membership.list_peers();
     let has_all_reports = peers.all(|peer| peer == name || reports.get(peer).is_some());
     let mut logs = reports
@@ -230,7 +238,7 @@ mod tests {
 
     /// Whether voter `b`, whose log is empty, abandons a new group of the voters `a`, `b`, `c` and the learner `d`,
     /// if the coordinator `a` has lost its log and only `holder` has the founding state.
-    fn abandons_group(holder: &str) -> bool {
+    fn abandons_group(holder: &str, stored_index: u64) -> bool {
         let empty_log = LogSummary {
             epoch: 1,
             ..LogSummary::default()
@@ -271,12 +279,22 @@ mod tests {
             members: ["a", "b", "c", "d"].map(String::from).into(),
             ..Membership::default()
         };
-        find_abandonment_reason("b", 2, &empty_log, &reports, &membership).is_some()
+        let stored_position = TipPosition {
+            epoch: 1,
+            index: stored_index,
+        };
+        find_abandonment_reason("b", 2, &empty_log, stored_position, &reports, &membership)
+            .is_some()
     }
 
     #[test]
     fn a_new_group_is_abandoned_unless_a_voter_holds_its_founding_state() {
-        assert!(abandons_group("d"));
-        assert!(!abandons_group("c"));
+        assert!(abandons_group("d", FOUNDING_INDEX));
+        assert!(!abandons_group("c", FOUNDING_INDEX));
+    }
+
+    #[test]
+    fn a_stored_record_of_a_commit_keeps_the_group() {
+        assert!(!abandons_group("d", FOUNDING_INDEX + 1));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::Id;
-use weir_protocol::{BranchRecord, BranchState, Policy};
+use weir_protocol::{BranchRecord, BranchState, Policy, TipPosition};
 use weir_store::StoreError;
 
 use crate::FlushJob;
@@ -20,6 +20,16 @@ pub trait Host {
 
     /// Returns the committed records in the hub's store. They seed a rebuilt group.
     fn list_stored_records(&self) -> Vec<BranchRecord>;
+
+    /// Returns the position of the newest stored record.
+    fn get_stored_position(&self) -> TipPosition {
+        let records = self.list_stored_records();
+        records
+            .iter()
+            .map(|record| record.position)
+            .max()
+            .unwrap_or_default()
+    }
 }
 
 /// The hubs of the cluster, from which the leader derives the voters and learners.

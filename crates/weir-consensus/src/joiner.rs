@@ -159,16 +159,15 @@ impl Joiner {
         log: Option<LogSummary>,
         has_consent: bool,
     ) -> Report {
-        let records = host.list_stored_records();
-        let positions = records.iter().map(|record| record.position);
         let mut report = Report {
             raft_id: self.raft_id,
-            stored_position: positions.max().unwrap_or_default(),
+            stored_position: host.get_stored_position(),
             is_restored: self.is_restored && log.is_none(),
             log,
             ..Report::default()
         };
         if has_consent {
+            let records = host.list_stored_records();
             let mut consent = self.abandoned.clone();
             consent.records.extend(records);
             report.consent = Some(consent);
