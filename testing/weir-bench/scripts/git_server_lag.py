@@ -61,7 +61,11 @@ def measure_lag(mirror: Path, events: list[tuple[str, float]], duration: float) 
             export_times[subject] = time.monotonic()
     assert len(dict(events[:])) >= len(export_times) // 2, "the subjects are not distinct"
     end_time = time.monotonic()
-    return [export_times.get(subject, end_time) - arrival for subject, arrival in events if arrival > start_time]
+    return [
+        export_times.get(subject, end_time) - arrival
+        for subject, arrival in events
+        if arrival > start_time
+    ]
 
 
 def measure_fetches(clone: Path, events: list[tuple[str, float]], duration: float) -> list[float]:

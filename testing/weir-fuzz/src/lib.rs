@@ -5,6 +5,7 @@
 
 mod consensus;
 mod format;
+mod git;
 mod ledger;
 mod merge;
 mod wire;
@@ -73,8 +74,14 @@ pub const LEDGER: Target = Target {
     check: ledger::check_page,
     create_seeds: ledger::create_page_seeds,
 };
+/// The requests of git clients.
+pub const GIT_REQUEST: Target = Target {
+    name: "git-request",
+    check: git::check_request,
+    create_seeds: git::create_request_seeds,
+};
 /// Every target.
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 10] = [
     MANIFEST,
     RECORD,
     DELTA,
@@ -83,5 +90,6 @@ pub const TARGETS: [Target; 9] = [
     TIP_LOG,
     MERGE_RECORD,
     ATTRIBUTES,
+    GIT_REQUEST,
     LEDGER,
 ];

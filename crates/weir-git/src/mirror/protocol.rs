@@ -168,6 +168,8 @@ fn parse_update(command: &[u8]) -> Option<RefUpdate> {
     let [old_id, new_id, name] = command.to_str().ok()?.split(' ').collect::<Vec<_>>()[..] else {
         return None;
     };
+    // The name becomes part of the input of `git update-ref`.
+    gix_validate::reference::name(name.into()).ok()?;
     let parse_id = |git_id: &str| {
         let is_null = git_id.bytes().all(|digit| digit == b'0');
         is_git_id(git_id.as_bytes()).then(|| (!is_null).then(|| git_id.to_ascii_lowercase()))
