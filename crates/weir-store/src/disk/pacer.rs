@@ -23,6 +23,9 @@ const MAX_DECREASE: f64 = 0.3;
 const MIN_GROWTH: f64 = 0.005;
 const MAX_GROWTH: f64 = 0.2;
 const GROWTH_ACCELERATION: f64 = 1.1;
+/// The rate rises only after an interval that used this much of it. A shorter burst says nothing about a device whose
+/// limit is a budget for each interval.
+const MIN_UTILIZATION: f64 = 0.9;
 /// The unused time that later operations may make up for.
 const MAX_BURST_TIME: Duration = Duration::from_millis(5);
 /// Nothing is paced after this long without a flush.
@@ -82,8 +85,8 @@ struct Schedule {
     interval_end_time: Instant,
     /// The longest queueing delay of this interval.
     queueing_delay: Duration,
-    /// Whether the rate delayed an operation in this interval.
-    is_rate_limited: bool,
+    /// The turns of this interval's operations.
+    used_time: Duration,
 }
 
 impl Schedule {
@@ -96,7 +99,7 @@ impl Schedule {
             next_background_time: now,
             interval_end_time: now,
             queueing_delay: Duration::ZERO,
-            is_rate_limited: false,
+            used_time: Duration::ZERO,
         }
     }
 
@@ -127,7 +130,7 @@ impl Schedule {
                 take_turn(next_time);
             }
         };
-        let delay = match priority {
+        match priority {
             None => {
                 postpone(&mut self.next_interactive_time);
                 postpone(&mut self.next_background_time);
@@ -138,16 +141,16 @@ impl Schedule {
                 take_turn(&mut self.next_interactive_time)
             }
             Some(Priority::Background) => take_turn(&mut self.next_background_time),
-        };
-        self.is_rate_limited |= !delay.is_zero();
-        delay
+        }
     }
 
     fn record_latency(&mut self, now: Instant, latency: Duration, byte_count: u64) {
         if now >= self.idle_time {
             return;
         }
-        let delay = latency.saturating_sub(self.get_turn_duration(byte_count));
+        let duration = self.get_turn_duration(byte_count);
+        self.used_time += duration;
+        let delay = latency.saturating_sub(duration);
         self.queueing_delay = self.queueing_delay.max(delay);
         if now < self.interval_end_time {
             return;
@@ -157,13 +160,15 @@ impl Schedule {
             let excess = self.queueing_delay.div_duration_f64(ADJUSTMENT_INTERVAL);
             self.rate = (self.rate * (1.0 - excess.min(MAX_DECREASE))).max(MIN_RATE);
             self.growth = MIN_GROWTH;
-        } else if self.is_rate_limited {
+        } else if self.used_time
+            >= (now - self.interval_end_time + ADJUSTMENT_INTERVAL).mul_f64(MIN_UTILIZATION)
+        {
             self.rate *= 1.0 + self.growth;
             self.growth = (self.growth * GROWTH_ACCELERATION).min(MAX_GROWTH);
         }
         self.interval_end_time = now + ADJUSTMENT_INTERVAL;
         self.queueing_delay = Duration::ZERO;
-        self.is_rate_limited = false;
+        self.used_time = Duration::ZERO;
     }
 }
 

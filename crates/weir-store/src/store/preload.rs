@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 
 use weir_format::limits::MAX_DELTA_CHAIN_LENGTH;
-use weir_format::{Artifact, Encoding, Kind, Record, Reference};
+use weir_format::{Artifact, Encoding, Id, Kind, Record, Reference};
 use weir_os::threads::map_on_threads;
 
 use super::Store;
@@ -17,6 +17,7 @@ use crate::schema::make_reference_key;
 
 /// The device reads that interactive work makes before it is paced: enough for an ordinary push or fetch.
 const UNPACED_READ_COUNT: usize = 32;
+const SAMPLED_CHAIN_COUNT: usize = 32;
 
 impl Store {
     /// Runs `work` so that its reads from the device yield to pushes, and to work of a higher priority.
@@ -94,11 +95,17 @@ impl Store {
             .filter(|record| record.kind == Kind::Blob && record.encoding != Encoding::Raw)
             .flat_map(|record| [Some(record.id), record.base()])
             .flatten();
-        self.preload(ids, |&id| {
+        let ids = Vec::from_iter(ids);
+        let read_chain = |&id: &Id| {
             (0..=MAX_DELTA_CHAIN_LENGTH).try_fold(id, |id, _| {
                 self.load_record(Reference::blob(id)).ok()??.base()
             })
-        });
+        };
+        // A sample spares a warm store from reading every chain twice.
+        let mut sample = ids.iter().step_by((ids.len() / SAMPLED_CHAIN_COUNT) | 1);
+        if sample.any(|id| try_without_waiting(|| read_chain(id)).is_none()) {
+            self.preload(ids, read_chain);
+        }
     }
 
     /// Caches the index pages that the writer reads to publish `references`, and to scan the `artifacts` among them.

@@ -391,6 +391,10 @@ impl Recovery {
             )
         } else if names.is_empty() && self.lost_frames != LostFrames::Resolved {
             "it is searching its log for artifacts whose batches are lost".to_owned()
+        } else if names.is_empty() && !replica.storage.is_gate_idle() {
+            "it is checking the references of large manifests".to_owned()
+        } else if names.is_empty() {
+            "it is storing the tips that its peers show".to_owned()
         } else if let Some(loss) = self.get_loss() {
             format!(
                 "{loss}, so it must catch up with every peer; it is waiting for {names} ({backlog}){}",
