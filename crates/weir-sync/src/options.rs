@@ -92,6 +92,14 @@ pub struct Tuning {
     pub idle_feed_interval: Duration,
     /// The same within a minute of a push or a wait. It leaves time to verify and fsync  within 50 ms of the push.
     pub active_feed_interval: Duration,
+    /// How long after its last request a scoped leaf stops fetching tips while they keep moving. Zero makes it fetch only
+    /// on demand, which saves disk space and makes each handoff wait (journal/following.md).
+    pub leaf_idle_timeout: Duration,
+    /// The smallest manifest that a hub sends as a patch. A smaller one costs less to send than its bases cost the leaf to read.
+    pub min_patched_bytes: usize,
+    /// A leaf that follows a branch has each of its baselines of more entries than this. So a hub sends one that is
+    /// older than what the leaf shows only on request.
+    pub max_skipped_baseline_entry_count: usize,
     /// The unconfirmed bytes that may be in flight on one connection.
     pub window_bytes: PerLane<usize>,
     /// A push of more than this travels in the bulk lane, and so does the rest of a burst of large writes on a leaf.
@@ -134,6 +142,9 @@ impl Default for Tuning {
             feed_flush_delay: Duration::from_millis(20),
             idle_feed_interval: Duration::from_millis(100),
             active_feed_interval: Duration::from_millis(40),
+            leaf_idle_timeout: Duration::from_secs(300),
+            min_patched_bytes: 16 << 10,
+            max_skipped_baseline_entry_count: 256,
             window_bytes: [4 << 20, 24 << 20],
             bulk_threshold_bytes: 1 << 20,
             min_bulk_rate: 8e6,

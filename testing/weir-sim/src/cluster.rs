@@ -622,6 +622,9 @@ impl Cluster {
                             format_message(&message)
                         ));
                     }
+                    if matches!(message, Message::PatchedArtifacts { .. }) {
+                        self.statistics.count("manifest patches delivered");
+                    }
                     if kind == Some(MessageKind::Snapshot) {
                         self.statistics.count(SNAPSHOT_STATISTIC);
                     }

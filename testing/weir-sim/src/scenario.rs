@@ -50,6 +50,8 @@ pub enum ScenarioProfile {
     LeafDisks,
     /// Many tasks on up to seven hubs, and faults of which half hit the leader
     Landing,
+    /// Six leaves of depth 1 that follow `main`, become idle and get patches, among the faults of another profile
+    Following,
     /// Tags, check results and landings under a policy, among faults of the leader and of disks
     Ledgers,
     /// Scripted: a paused leader resumes beside a voter that was rolled back into its term
@@ -199,6 +201,25 @@ impl Scenario {
             }
             ScenarioProfile::Snapshot => return scenario.into_scripted(Script::Snapshot),
             ScenarioProfile::Upgrade => return scenario.into_scripted(Script::Upgrade),
+            ScenarioProfile::Following => {
+                use ScenarioProfile::{Landing, LeafDisks, Scoped};
+                let base_profile = choose(random, &[Landing, LeafDisks, Scoped]);
+                let scenario = Self::from_profile_seed(random.random(), base_profile);
+                let idle_milliseconds = choose(random, &[0, 500, 300_000, 300_000]);
+                return Self {
+                    seed,
+                    leaves: [vec![LeafKind::Full], vec![make_main_leaf(); 6]].concat(),
+                    task_count: 30,
+                    query_count: 60,
+                    tuning: Tuning {
+                        leaf_idle_timeout: Duration::from_millis(idle_milliseconds),
+                        min_patched_bytes: 0,
+                        max_skipped_baseline_entry_count: choose(random, &[2, 256]),
+                        ..scenario.tuning
+                    },
+                    ..scenario
+                };
+            }
             ScenarioProfile::Ledgers => {
                 use ScenarioProfile::{DataLoss, Landing, LeafDisks, Rollback};
                 let base_profile =

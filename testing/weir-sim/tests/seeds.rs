@@ -113,3 +113,14 @@ fn ledger_runs_give_their_checkers_work() {
         );
     }
 }
+
+#[test]
+fn following_runs_deliver_manifest_patches() {
+    let mut statistics = Statistics::default();
+    for seed in 0..12 {
+        let scenario = Scenario::from_profile_seed(seed, ScenarioProfile::Following);
+        statistics.merge(&run_scenario(&scenario, false).statistics);
+    }
+    let patch_count = statistics.0.get("manifest patches delivered");
+    assert!(patch_count >= Some(&10), "{statistics:#?}");
+}

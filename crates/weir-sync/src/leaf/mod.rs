@@ -4,6 +4,7 @@ mod branches;
 mod bulk_writes;
 mod failover;
 mod feed;
+mod fetch;
 mod loss_recovery;
 mod metadata;
 mod outbox;
@@ -44,6 +45,8 @@ pub struct Leaf {
     branches: branches::BranchClient,
     /// `None` for a full replica.
     scope: Option<scope::ScopedSync>,
+    /// Only a full replica uses it.
+    overdue: fetch::OverdueManifests,
     pulls: pulls::Pulls,
     feed: feed::FeedSubscription,
     loss_recovery: LossRecovery,
@@ -81,6 +84,7 @@ impl Leaf {
             replication: Replication::default(),
             scope,
             token: options.token,
+            overdue: fetch::OverdueManifests::new(now),
             pulls: pulls::Pulls::default(),
             feed: feed::FeedSubscription::default(),
             loss_recovery,
@@ -104,11 +108,19 @@ impl Leaf {
                 Event::Published(published) => {
                     if let Some(scope) = &mut self.scope {
                         scope.handle_published(&mut self.replica, &published);
+                    } else {
+                        for &id in &published.visible {
+                            self.overdue.fetcher.handle_visible(id);
+                        }
                     }
                 }
                 Event::Fetched(reply) => {
                     if let Some(scope) = &mut self.scope {
                         scope.handle_fetched(&mut self.replica, reply);
+                    } else {
+                        self.overdue
+                            .fetcher
+                            .handle_fetched(&mut self.replica, reply);
                     }
                 }
                 Event::JobFinished(Output::OutboxRead {
@@ -198,6 +210,10 @@ impl Leaf {
                 .outbox
                 .coverage
                 .handle_position(&mut self.replica, id, vector),
+            Message::Position {
+                request_id: fetch::POSITION_REQUEST_ID,
+                vector,
+            } => self.overdue.handle_position(vector),
             Message::Position { request_id, vector } => {
                 self.pulls.handle_position(request_id, vector)
             }
@@ -253,10 +269,11 @@ impl Leaf {
             (Request::Pull, None) => self.pulls.begin(request_id),
             (Request::Pull, Some(scope)) => scope.begin_pull(&mut self.replica, request_id),
             (Request::WaitUntilVisible { id }, scope) => {
-                if self.replica.wait_until_visible(request_id, id)
-                    && let Some(scope) = scope
-                {
-                    scope.fetch_manifest(self.replica.now, id);
+                if self.replica.wait_until_visible(request_id, id) {
+                    match scope {
+                        Some(scope) => scope.fetch_manifest(self.replica.now, id),
+                        None => self.overdue.add_awaited(self.replica.now, id),
+                    }
                 }
             }
             (Request::WidenScope { scope: addition }, Some(scope)) => {
@@ -305,6 +322,7 @@ impl Leaf {
         if let Some(scope) = &mut self.scope {
             scope.reset_hub();
         }
+        self.overdue.reset_hub();
         self.pulls.reset_hub();
     }
 
@@ -382,6 +400,9 @@ impl Leaf {
                 }
             }
             self.replication.missing_artifacts.is_suspended = scope.is_fetching();
+        } else {
+            self.overdue
+                .advance(&mut self.replica, connection, self.hubs.list_other_hubs());
         }
         self.branches
             .answer_waiters(&mut self.replica, connection, self.hubs.is_cut_off());

@@ -28,11 +28,11 @@ pub(crate) enum FetchPurpose {
     },
     /// Manifests from the page of another node's visible set that ends at `next_cursor`.
     Reconciliation { next_cursor: u64 },
-    /// Part of a scoped leaf's closure, under the leaf's own number.
-    Scope { number: u64 },
+    /// Part of a manifest's closure, under the leaf's own number.
+    Closure { number: u64 },
 }
 
-/// A verified reply that a scoped leaf must admit before it is stored.
+/// A verified reply that a leaf must admit before it is stored.
 #[derive(Debug)]
 pub(crate) struct FetchReply {
     pub connection: ConnectionId,

@@ -366,6 +366,11 @@ impl Replica {
         self.visibility_waiters.list_manifests()
     }
 
+    /// Whether a request is waiting for the manifest `id`.
+    pub(crate) fn is_awaited(&self, id: Id) -> bool {
+        self.visibility_waiters.contains(id)
+    }
+
     /// Answers every request that waits for the manifest `id`.
     pub(crate) fn answer_visibility_waiters(
         &mut self,

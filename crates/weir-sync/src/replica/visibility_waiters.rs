@@ -10,6 +10,10 @@ pub(crate) struct VisibilityWaiters {
 }
 
 impl VisibilityWaiters {
+    pub(super) fn contains(&self, id: Id) -> bool {
+        self.request_ids.contains_key(&id)
+    }
+
     pub(super) fn add_request(&mut self, id: Id, request_id: u64) {
         self.request_ids.entry(id).or_default().push(request_id);
     }

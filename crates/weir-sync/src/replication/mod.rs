@@ -191,7 +191,7 @@ impl Replication {
                 request_id,
                 patches,
                 records,
-            } if replica.is_scoped() && !is_client => {
+            } if !replica.is_hub() && !is_client => {
                 self.receive_artifacts(replica, id, request_id, 1, patches, records)
             }
             Message::FetchBatches(ranges) => batch_repair::serve_batch_fetch(replica, id, ranges),
@@ -310,7 +310,7 @@ impl Replication {
             }
             Err(error) => return replica.refuse(id, error.into()),
         };
-        if replica.is_scoped() {
+        if replica.is_scoped() || matches!(request.purpose, FetchPurpose::Closure { .. }) {
             let reply = FetchReply {
                 connection: id,
                 purpose: request.purpose,
@@ -328,7 +328,7 @@ impl Replication {
         }
         match request.purpose {
             FetchPurpose::Repair if has_progress => self.artifact_repair.restart(replica.now),
-            FetchPurpose::Repair | FetchPurpose::Scope { .. } => {}
+            FetchPurpose::Repair | FetchPurpose::Closure { .. } => {}
             FetchPurpose::MissingArtifacts {
                 deferred,
                 sweep_cursor,

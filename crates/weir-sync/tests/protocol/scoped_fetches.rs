@@ -248,3 +248,58 @@ fn a_full_manifest_arrives_as_a_patch_on_the_chain_that_it_replaces() {
     wait_for_manifest(&mut cluster, record.id);
     assert!(cluster.count_traffic("hub", "scoped") < record.payload.len() / 30);
 }
+
+#[test]
+fn a_full_leaf_fetches_a_commit_and_its_history_from_the_other_side_of_a_split() {
+    let (mut cluster, mut tree) = start_with_tree(4, 10);
+    cluster.start_leaf_with("full", "hub-a", |_| {});
+    assert_eq!(cluster.request("full", Request::Pull), Ok(Response::Done));
+    let wait = |cluster: &mut Cluster, id| {
+        let start_time = cluster.network.now;
+        assert_eq!(
+            cluster.request("full", Request::WaitUntilVisible { id }),
+            Ok(Response::Done)
+        );
+        assert!(cluster.network.now - start_time < seconds(0.2));
+        cluster.get_status("full").counters
+    };
+    let id = tree.push_edit(&mut cluster, "hub-d", "task", 0..3);
+    assert_eq!(wait(&mut cluster, id).requested_reference_count, 0);
+
+    for hub in ["hub-a", "hub-b"] {
+        cluster.partition(hub, &["hub-c", "hub-d"]);
+    }
+    let [_, _, id] = [(); 3].map(|()| tree.push_edit(&mut cluster, "hub-d", "task", 0..3));
+    assert_eq!(wait(&mut cluster, id).failover_count, 0);
+    let info = cluster.get_store("full").get_manifest_info(id);
+    assert!(info.unwrap().unwrap().has_complete_history);
+
+    cluster.network.blocked.clear();
+    cluster.run_for(seconds(10.0));
+    let [actual, expected] = ["full", "hub-a"].map(|node| {
+        let status = cluster.get_store(node).get_status();
+        (status.visible_digest, status.head_count)
+    });
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn the_baselines_that_a_leaf_got_earlier_are_not_sent_again() {
+    let (mut cluster, mut tree) = start_with_tree(2, 40);
+    let mut other_tree = Tree {
+        contents: tree.contents.clone(),
+        head: tree.head,
+    };
+    for _ in 0..10 {
+        tree.push_edit(&mut cluster, "hub-b", "task", 0..40);
+    }
+    wait_for_manifest(&mut cluster, tree.head.unwrap());
+    let id = other_tree.push_edit(&mut cluster, "hub-b", "other", 0..1);
+    wait_for_manifest(&mut cluster, id);
+
+    let id = tree.push_edit(&mut cluster, "hub-b", "task", 0..1);
+    cluster.network.traffic.clear();
+    wait_for_manifest(&mut cluster, id);
+    let received_bytes = cluster.count_traffic("hub", "scoped");
+    assert!(received_bytes < 400, "{received_bytes}");
+}

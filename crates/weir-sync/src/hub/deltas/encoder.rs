@@ -10,12 +10,8 @@ use weir_store::{Store, StoreError};
 use super::blobs::{BlobEncoder, skip_damage};
 use super::cache::Caches;
 use super::known::{KnownManifests, VisibleManifest};
+use crate::Tuning;
 
-/// A leaf that follows a branch fetches each of its baselines of more entries than this. So one that is
-/// older than what the leaf shows is sent only on request.
-const MAX_SKIPPED_BASELINE_ENTRY_COUNT: usize = 256;
-/// A smaller manifest costs less to send than its bases cost the leaf to read.
-const MIN_PATCHED_BYTES: usize = 16 << 10;
 /// The content that the records of one reply may decode to, which bounds the leaf's time to verify it.
 const MAX_CONTENT_BYTES: usize = 16 << 20;
 const _: () = assert!(MAX_CONTENT_BYTES <= MAX_DECODED_BATCH_BYTES);
@@ -24,6 +20,7 @@ const _: () = assert!(MAX_CONTENT_BYTES <= MAX_DECODED_BATCH_BYTES);
 pub(super) struct ReplyEncoder<'a> {
     store: &'a Store,
     caches: &'a Caches,
+    tuning: &'a Tuning,
     known: KnownManifests<'a>,
     pub records: Vec<Record>,
     pub patches: Vec<ManifestPatch>,
@@ -39,17 +36,18 @@ impl<'a> ReplyEncoder<'a> {
         store: &'a Store,
         caches: &'a Caches,
         fetch: &DeltaFetch,
-        budget_bytes: usize,
+        tuning: &'a Tuning,
     ) -> Result<Self, StoreError> {
         Ok(Self {
             store,
             caches,
+            tuning,
             known: KnownManifests::load(store, caches, fetch)?,
             records: Vec::new(),
             patches: Vec::new(),
             last_ordinal: 0,
             added: HashSet::new(),
-            remaining_bytes: budget_bytes,
+            remaining_bytes: tuning.bulk_threshold_bytes,
             remaining_content_bytes: MAX_CONTENT_BYTES,
         })
     }
@@ -91,7 +89,7 @@ impl<'a> ReplyEncoder<'a> {
 
     /// Returns `link` as a patch on the known manifests that it replaces, if that halves its size.
     fn encode_patch(&self, link: &VisibleManifest) -> Option<ManifestPatch> {
-        if link.record.payload.len() < MIN_PATCHED_BYTES {
+        if link.record.payload.len() < self.tuning.min_patched_bytes {
             return None;
         }
         // The leaf must read each base, so one that is much larger than `link` is not worth it.
@@ -144,7 +142,7 @@ impl<'a> ReplyEncoder<'a> {
         let links = self.known.load_absent_chain(id, |link| {
             link.manifest.id() == id
                 || Some(link.ordinal) > known_ordinal
-                || link.manifest.entry_count() <= MAX_SKIPPED_BASELINE_ENTRY_COUNT
+                || link.manifest.entry_count() <= self.tuning.max_skipped_baseline_entry_count
         })?;
         // Manifests come first: with them, the leaf can request all the rest at once.
         let chain = Vec::from_iter(links.into_iter().take_while(|link| self.add_link(link)));

@@ -17,8 +17,8 @@ use self::cache::Caches;
 use self::encoder::ReplyEncoder;
 use super::HubOutput;
 use super::listings::{Listings, Requester};
-use crate::Message;
 use crate::replica::Replica;
+use crate::{Message, Tuning};
 
 /// A manifest and the known manifests. The followers of a branch ask for the same few.
 type ReplyKey = (Id, Vec<Id>);
@@ -101,7 +101,7 @@ impl DeltaServer {
             self.joined.insert(key.clone(), Vec::new());
         }
         let caches = self.caches.clone();
-        let budget_bytes = replica.tuning.bulk_threshold_bytes;
+        let tuning = replica.tuning.clone();
         // Other followers join this job, and must not wait because its first requester is over its share.
         let is_shared = key.is_some() && !fetch.known.is_empty();
         replica.spawn_requested_job((!is_shared).then_some(requester.connection), move |store| {
@@ -111,9 +111,8 @@ impl DeltaServer {
             } else {
                 weir_store::Priority::Interactive
             };
-            let result = store.with_priority(priority, || {
-                encode_reply(store, &caches, &fetch, budget_bytes)
-            });
+            let result =
+                store.with_priority(priority, || encode_reply(store, &caches, &fetch, &tuning));
             if let (Some(key), Ok(reply)) = (&key, &result)
                 && reply.last_ordinal > 0
             {
@@ -152,9 +151,9 @@ fn encode_reply(
     store: &Store,
     caches: &Caches,
     fetch: &DeltaFetch,
-    budget_bytes: usize,
+    tuning: &Tuning,
 ) -> Result<Reply, StoreError> {
-    let mut encoder = ReplyEncoder::new(store, caches, fetch, budget_bytes)?;
+    let mut encoder = ReplyEncoder::new(store, caches, fetch, tuning)?;
     let mut searched_count = 0;
     match &fetch.target {
         DeltaTarget::Manifest(id) => {

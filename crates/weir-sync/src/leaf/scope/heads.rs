@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use weir_format::Id;
 use weir_store::{HeadQuery, ScopeRecord, Store, StoreError};
 
-use super::closure::write_record;
 use crate::Listing;
+use crate::leaf::fetch::{is_local_head, write_record};
 use crate::replica::Replica;
 
 /// The most heads that one query asks about.
@@ -29,14 +29,6 @@ pub(super) struct HeadTracker {
 struct Retirement {
     retired_heads: Vec<Id>,
     successors: Vec<Id>,
-}
-
-/// Whether `id` is a head on this node. A manifest that cannot be read counts as one, so that a hub is asked about it.
-pub(super) fn is_local_head(replica: &mut Replica, id: Id) -> bool {
-    replica.store.is_head(id).unwrap_or_else(|error| {
-        replica.stop_if_failed(&error);
-        true
-    })
 }
 
 /// Removes visible manifests from the end of `ids`, and returns whether none remains.

@@ -8,8 +8,8 @@ use weir_format::limits::MAX_MESSAGE_REFERENCE_COUNT;
 use weir_store::{HeadQuery, ScopeRecord, Store, StoreError};
 
 use super::ScopeOutput;
-use super::closure::{Closure, Target};
 use super::heads::are_all_visible;
+use crate::leaf::fetch::{Closure, Target};
 use crate::replica::Replica;
 use crate::{
     ConnectionId, ErrorCode, Listing, ListingQuery, Message, NodeState, Response, SyncError, Time,

@@ -1,32 +1,26 @@
 //! Scoped leaves, which hold some branches or some history and sync by manifest closure instead of by vector.
 //!
 //! A leaf shows its branches' tips and open heads. At each hub it lists the heads, and then follows
-//! their changes in the hub's timeline. [`closure`] fetches what they reference, up to the horizon.
+//! their changes in the hub's timeline. A [`Fetcher`] fetches what they reference, up to the horizon.
 
-mod closure;
 mod heads;
-mod hedging;
-mod inventory;
 mod lookups;
 mod pace;
-mod requests;
 mod rules;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use weir_format::Id;
-use weir_protocol::{BranchRecord, DeltaTarget, TipPosition, find_depth};
+use weir_protocol::{BranchRecord, TipPosition, find_depth};
 use weir_store::{Published, StoreError};
 
-use self::closure::{Closure, Target};
 use self::heads::HeadTracker;
-use self::hedging::{FetchProgress, Hedging};
-use self::inventory::Inventory;
 pub(super) use self::lookups::Lookup;
 use self::lookups::Lookups;
 use self::pace::Pace;
 use self::rules::Rules;
 use super::branches::BranchClient;
+use super::fetch::{Fetcher, Target};
 use crate::replica::{FetchReply, Replica};
 use crate::tips::TipTable;
 use crate::{
@@ -40,9 +34,8 @@ const RECENT_COMMIT_COUNT: usize = 64;
 
 pub(super) struct ScopedSync {
     rules: Rules,
-    closure: Closure,
+    fetcher: Fetcher,
     heads: HeadTracker,
-    hedging: Hedging,
     lookups: Lookups,
     pace: Pace,
     stage: Stage,
@@ -56,7 +49,6 @@ pub(super) struct ScopedSync {
     is_tip_awaited: bool,
     /// The position of the newest record of any followed branch.
     newest_tip_position: TipPosition,
-    inventory: Inventory,
     /// Pulls and widenings.
     barriers: BTreeMap<u64, Barrier>,
 }
@@ -111,11 +103,10 @@ impl ScopedSync {
         replica.role = crate::replica::NodeRole::ScopedLeaf;
         Ok(Some(Self {
             rules,
-            closure: Closure::load(replica),
+            fetcher: Fetcher::load(replica)?,
             heads: HeadTracker::default(),
-            hedging: Hedging::new(replica.now),
             lookups: Lookups::default(),
-            pace: Pace::new(replica.now),
+            pace: Pace::new(replica.now, replica.tuning.leaf_idle_timeout),
             stage: Stage::Restarting,
             query: None,
             cursor: 0,
@@ -123,7 +114,6 @@ impl ScopedSync {
             requested_tips: BTreeSet::new(),
             is_tip_awaited: false,
             newest_tip_position: TipPosition::default(),
-            inventory: Inventory::load(&replica.store)?,
             barriers: BTreeMap::new(),
         }))
     }
@@ -152,24 +142,24 @@ impl ScopedSync {
     }
 
     pub(super) fn is_fetching(&self) -> bool {
-        self.closure.is_fetching()
+        self.fetcher.closure.is_fetching()
     }
 
     /// Returns the number of artifacts that are known to be needed and have not arrived.
     pub(super) fn count_backlog(&self) -> usize {
-        self.closure.count_requested()
+        self.fetcher.closure.count_requested()
     }
 
     /// Starts again at a new hub.
     pub(super) fn reset_hub(&mut self) {
-        self.closure.requeue_requests();
+        self.fetcher.closure.requeue_requests();
         self.restart();
     }
 
     fn restart(&mut self) {
         self.stage = Stage::Restarting;
         self.query = None;
-        self.closure.remove_queued_heads();
+        self.fetcher.closure.remove_queued_heads();
         self.lookups.restart();
         for barrier in self.barriers.values_mut() {
             *barrier = Barrier::Unsent;
@@ -189,7 +179,7 @@ impl ScopedSync {
 
     fn add_revisions(&mut self) {
         for (id, depth, is_head) in self.rules.list_revisions() {
-            self.closure.add_target(
+            self.fetcher.closure.add_target(
                 id,
                 Target {
                     depth,
@@ -204,7 +194,7 @@ impl ScopedSync {
         if let Some(id) = record.get_tip() {
             let depth = find_depth(&self.rules.list_branch_rules(), &record.branch)
                 .unwrap_or_else(|| self.rules.get_first_depth());
-            self.closure.add_target(
+            self.fetcher.closure.add_target(
                 id,
                 Target {
                     depth,
@@ -245,15 +235,8 @@ impl ScopedSync {
 
     /// Fetches the manifest `id` whether or not it is in the scope, as soon as the hub has it.
     pub(super) fn fetch_manifest(&mut self, now: Time, id: Id) {
-        self.hedging.allow_round(now);
-        self.closure.add_target(
-            id,
-            Target {
-                depth: self.rules.get_first_depth(),
-                is_head: false,
-                is_required: false,
-            },
-        );
+        self.fetcher
+            .add_awaited(now, id, self.rules.get_first_depth());
     }
 
     /// Records the manifests that were just appended to the outbox.
@@ -280,17 +263,16 @@ impl ScopedSync {
     }
 
     pub(super) fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) {
-        self.hedging.record_reply(replica.now);
-        for id in self.closure.handle_fetched(replica, reply) {
+        for id in self.fetcher.handle_fetched(replica, reply) {
             if self.rules.remove_absent_revision(replica, id) {
-                self.closure.abandon_target(id);
+                self.fetcher.closure.abandon_target(id);
                 let error =
                     SyncError::new(ErrorCode::NotFound, format!("the hub has no manifest {id}"));
                 self.fail_barriers(replica, &error);
             }
             // A tip that this hub lacks must not block pulls. It is requested again while it is the newest.
             if self.requested_tips.remove(&id) {
-                self.closure.abandon_target(id);
+                self.fetcher.closure.abandon_target(id);
                 self.pace.record_tip_fetch(replica.now, &mut replica.random);
             }
         }
@@ -298,10 +280,9 @@ impl ScopedSync {
 
     pub(super) fn handle_published(&mut self, replica: &mut Replica, published: &Published) {
         for &id in &published.visible {
-            self.closure.handle_visible(id);
-            self.inventory.add_visible(id);
+            self.fetcher.handle_visible(id);
             if self.requested_tips.remove(&id) {
-                self.inventory.set_last_tip(id);
+                self.fetcher.set_last_tip(id);
             }
             self.heads.handle_visible(replica, id);
         }
@@ -317,17 +298,20 @@ impl ScopedSync {
             let depth = self.rules.get_first_depth();
             return self.lookups.handle_listing(
                 replica,
-                &mut self.closure,
+                &mut self.fetcher.closure,
                 request_id,
                 listing,
                 depth,
             );
         }
         let Some(query) = self.query.take_if(|query| query.id == query_id) else {
-            return self.closure.handle_ancestors(replica, query_id, listing);
+            return self
+                .fetcher
+                .closure
+                .handle_ancestors(replica, query_id, listing);
         };
         for &(id, depth) in &listing.entries {
-            self.closure.add_target(
+            self.fetcher.closure.add_target(
                 id,
                 Target {
                     depth,
@@ -398,7 +382,7 @@ impl ScopedSync {
             if self.is_followed(&record.branch)
                 && let Some(id) = record.get_tip()
             {
-                self.inventory.set_last_tip(id);
+                self.fetcher.set_last_tip(id);
                 self.add_tip_target(record);
             }
         }
@@ -453,44 +437,29 @@ impl ScopedSync {
         }
         // Fetching waits for the listing, so that no parent is exempted which the listing is about to name.
         if matches!(self.stage, Stage::Timeline { .. }) {
-            let progress = FetchProgress {
-                is_outstanding: self.closure.count_requested() > 0,
-                is_awaited: self.is_tip_awaited
-                    || self.has_requests()
-                    || replica.list_awaited_manifests().len() > 0,
-                is_in_flight: self.closure.has_fetch_in_flight(),
-                is_large: self.inventory.is_empty()
-                    || self.closure.count_requested() > requests::FETCH_SIZE,
-                miss_count: self.closure.get_max_miss_count(),
-            };
-            if self
-                .hedging
-                .update(replica, connections, other_hubs, &progress)
-            {
-                self.closure.requeue_fetches();
-            }
-            let sources = self.hedging.get_connections(connections);
-            self.closure
-                .advance(replica, connection, sources, |target| {
-                    let is_tip = matches!(target, DeltaTarget::Manifest(id) if self.requested_tips.contains(&id));
-                    self.inventory.build_fetch(target, is_tip)
-                });
-            if !self.closure.is_planning() && self.has_barrier(&Barrier::Listed) {
-                let required = self.closure.list_required().collect();
+            let is_awaited = self.is_tip_awaited || self.has_requests();
+            let is_tip = |id| self.requested_tips.contains(&id);
+            self.fetcher
+                .advance(replica, connections, other_hubs, is_awaited, is_tip);
+            if !self.fetcher.closure.is_planning() && self.has_barrier(&Barrier::Listed) {
+                let required = self.fetcher.closure.list_required().collect();
                 self.advance_barriers(&Barrier::Listed, &Barrier::Fetching(required));
             }
         }
-        if !self.closure.has_unexamined_targets() {
+        if !self.fetcher.closure.has_unexamined_targets() {
             self.heads.retire_heads(replica);
         }
         self.send_query(replica, connection);
         self.lookups
-            .advance(replica, connection, &self.closure, &mut outputs);
+            .advance(replica, connection, &self.fetcher.closure, &mut outputs);
         self.barriers.retain(|&request_id, barrier| {
             let Barrier::Fetching(ids) = barrier else {
                 return true;
             };
-            while ids.pop_if(|id| !self.closure.is_required(*id)).is_some() {}
+            while ids
+                .pop_if(|id| !self.fetcher.closure.is_required(*id))
+                .is_some()
+            {}
             if ids.is_empty() {
                 outputs.push(ScopeOutput::Pulled { request_id });
             }
@@ -520,7 +489,7 @@ impl ScopedSync {
         let rules = self.rules.list_branch_rules();
         let query = match self.stage {
             Stage::Heads { after } => ListingQuery::Heads { rules, after },
-            Stage::Timeline { .. } if !self.closure.is_planning() => {
+            Stage::Timeline { .. } if !self.fetcher.closure.is_planning() => {
                 let unchecked_heads = self.heads.take_unchecked();
                 if !self.heads.has_unchecked() {
                     self.advance_barriers(&Barrier::Unsent, &Barrier::Sent);

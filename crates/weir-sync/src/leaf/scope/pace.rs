@@ -8,13 +8,14 @@ use crate::Time;
 
 /// The mean interval between the requests of a leaf in use, where no message of its hub sets their pace.
 const ACTIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// How long after its last request a leaf is idle.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
-/// The mean time that an idle leaf waits. With its jitter it stays well within P5's 60 s.
-const IDLE_INTERVAL: Duration = Duration::from_secs(20);
+/// The mean interval between the queries of an idle leaf. It needs one after a jump, to retire its old head.
+const IDLE_LISTING_INTERVAL: Duration = Duration::from_secs(4);
+/// The mean time from the last new tip until an idle leaf jumps. With their jitter, both stay within P5's 60 s.
+const IDLE_JUMP_DELAY: Duration = Duration::from_secs(16);
 
 /// Schedules background work. A leaf that is in use follows its hub's updates, which come once a second.
 pub(super) struct Pace {
+    idle_timeout: Duration,
     last_request_time: Time,
     next_listing_time: Time,
     next_tip_time: Time,
@@ -27,8 +28,9 @@ fn add_jitter(interval: Duration, random: &mut impl Rng) -> Duration {
 }
 
 impl Pace {
-    pub(super) fn new(now: Time) -> Self {
+    pub(super) fn new(now: Time, idle_timeout: Duration) -> Self {
         Self {
+            idle_timeout,
             last_request_time: now,
             next_listing_time: now,
             next_tip_time: now,
@@ -37,7 +39,7 @@ impl Pace {
     }
 
     fn is_idle(&self, now: Time) -> bool {
-        now >= self.last_request_time + IDLE_TIMEOUT
+        now >= self.last_request_time + self.idle_timeout
     }
 
     pub(super) fn record_request(&mut self, now: Time) {
@@ -49,7 +51,7 @@ impl Pace {
 
     pub(super) fn record_listing(&mut self, now: Time, random: &mut impl Rng) {
         let interval = if self.is_idle(now) {
-            IDLE_INTERVAL
+            IDLE_LISTING_INTERVAL
         } else {
             ACTIVE_INTERVAL
         };
@@ -58,7 +60,7 @@ impl Pace {
 
     pub(super) fn record_new_tip(&mut self, now: Time, random: &mut impl Rng) {
         self.next_tip_time = now;
-        self.tips_stopped_time = now + add_jitter(IDLE_INTERVAL, random);
+        self.tips_stopped_time = now + add_jitter(IDLE_JUMP_DELAY, random);
     }
 
     pub(super) fn record_tip_fetch(&mut self, now: Time, random: &mut impl Rng) {
@@ -94,8 +96,9 @@ mod tests {
     #[test]
     fn an_idle_leaf_fetches_only_after_the_tips_stop_or_a_request_arrives() {
         let mut random = ChaCha8Rng::seed_from_u64(1);
-        let mut pace = Pace::new(Time::ZERO);
-        let mut now = IDLE_TIMEOUT;
+        let idle_timeout = crate::Tuning::default().leaf_idle_timeout;
+        let mut pace = Pace::new(Time::ZERO, idle_timeout);
+        let mut now = idle_timeout;
         for _ in 0..1000 {
             now += Duration::from_secs(5);
             pace.record_new_tip(now, &mut random);

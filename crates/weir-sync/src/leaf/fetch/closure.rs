@@ -1,16 +1,13 @@
 //! Fetching the closure of manifests, up to a horizon.
-//!
-//! Each manifest is admitted as it arrives: permanent log records, written before it, exempt its parents past the
-//! horizon and keep it from being taken for a head. Its blobs and its baseline are never exempt, so P2 holds in full.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
-use weir_format::{Artifact, Id, Kind, Lane, Manifest, Reference};
+use weir_format::{Artifact, Id, Kind, Lane, Reference};
 use weir_protocol::{DeltaFetch, DeltaTarget};
 use weir_store::{ScopeRecord, UnresolvedEntries, VerifiedRecords};
 
-use super::heads::is_local_head;
+use super::admission::{admit_manifest, is_local_head, write_record};
 use super::requests::{FETCH_SIZE, Requests};
 use crate::replica::{FetchPurpose, FetchReply, Replica, compute_backoff};
 use crate::{BranchRule, ConnectionId, Listing, ListingQuery, Message, Time};
@@ -28,7 +25,7 @@ const ABSENCE_ATTEMPT_COUNT: u32 = 8;
 
 /// Why and how far a manifest is needed.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Target {
+pub(crate) struct Target {
     /// The generations to hold, the manifest itself included.
     pub depth: u32,
     /// Whether it is a head unless the leaf holds a child. Otherwise it is held only as history or as a baseline.
@@ -45,7 +42,7 @@ impl Target {
         is_required: false,
     };
 
-    fn get_parent_target(self) -> Option<Self> {
+    pub(super) fn get_parent_target(self) -> Option<Self> {
         BranchRule::get_parent_depth(self.depth).map(|depth| Self {
             depth,
             is_head: false,
@@ -55,7 +52,7 @@ impl Target {
 }
 
 #[derive(Default)]
-pub(super) struct Closure {
+pub(crate) struct Closure {
     /// The targets that have not been examined.
     queue: VecDeque<(Id, Target)>,
     /// The targets whose stored manifest could not be read, each with the time of the next attempt.
@@ -78,19 +75,17 @@ pub(super) struct Closure {
     ancestor_limit: u32,
 }
 
-pub(super) fn write_record(replica: &mut Replica, record: ScopeRecord) -> bool {
-    replica
-        .write_entry(|writer| writer.append_scope_record(record))
-        .is_ok()
-}
-
 impl Closure {
-    /// Resumes the fetches that the previous process left incomplete.
-    pub(crate) fn load(replica: &Replica) -> Self {
-        let mut closure = Self {
+    pub(crate) fn new() -> Self {
+        Self {
             ancestor_limit: MIN_ANCESTOR_COUNT,
             ..Self::default()
-        };
+        }
+    }
+
+    /// Resumes the fetches that the previous process left incomplete.
+    pub(crate) fn load(replica: &Replica) -> Self {
+        let mut closure = Self::new();
         for deferred in replica.store.list_deferred(0, usize::MAX) {
             if deferred.reference.kind == Kind::Manifest {
                 closure.incomplete.insert(deferred.reference.id, false);
@@ -385,10 +380,7 @@ impl Closure {
             }
         }
         for reference @ Reference { id, kind } in due {
-            let is_awaited = self.is_required(id)
-                || replica
-                    .list_awaited_manifests()
-                    .any(|awaited| awaited == id);
+            let is_awaited = self.is_required(id) || replica.is_awaited(id);
             if !replica.needs_artifact(reference) {
                 self.handle_stored(reference);
             } else if kind == Kind::Manifest && !is_awaited {
@@ -404,7 +396,7 @@ impl Closure {
     pub(crate) fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) -> Vec<Id> {
         let (mut searched_count, mut is_admitted) = (reply.searched_count, false);
         match reply.records {
-            Some(records) if matches!(reply.purpose, FetchPurpose::Scope { .. }) => {
+            Some(records) if matches!(reply.purpose, FetchPurpose::Closure { .. }) => {
                 let records = self.set_aside_baselines(replica, reply.connection, records);
                 is_admitted = self.store_records(replica, reply.connection, records);
             }
@@ -414,7 +406,7 @@ impl Closure {
                 searched_count = 0;
             }
         }
-        let FetchPurpose::Scope { number } = reply.purpose else {
+        let FetchPurpose::Closure { number } = reply.purpose else {
             return Vec::new();
         };
         let mut absent_ids = Vec::new();
@@ -490,7 +482,15 @@ impl Closure {
         let mut artifacts = records.artifacts().to_vec();
         artifacts.retain(|artifact| replica.needs_artifact(artifact.reference()));
         let is_admitted = artifacts.iter().all(|artifact| match artifact {
-            Artifact::Manifest(manifest) => self.admit_manifest(replica, manifest, &artifacts),
+            Artifact::Manifest(manifest) if replica.is_scoped() => {
+                let target = self
+                    .absent
+                    .get(&manifest.id())
+                    .unwrap_or(&Target::REFERENCED);
+                admit_manifest(replica, manifest, *target, &artifacts, |id| {
+                    self.is_required(id)
+                })
+            }
             _ => true,
         });
         let unresolved = records.unresolved_entries().clone();
@@ -500,46 +500,6 @@ impl Closure {
             }
         }
         is_admitted
-    }
-
-    /// Writes the scope records of a manifest that is about to be appended, together with `siblings`.
-    fn admit_manifest(
-        &self,
-        replica: &mut Replica,
-        manifest: &Manifest,
-        siblings: &[Artifact],
-    ) -> bool {
-        let (id, header) = (manifest.id(), manifest.header());
-        let target = self.absent.get(&id).copied().unwrap_or(Target::REFERENCED);
-        // A child ends its parent's time as a head, so it must take over even if the hub has newer ones.
-        let succeeds_head = |&parent: &Id| {
-            matches!(replica.store.get_manifest_info(parent), Ok(Some(info)) if info.branch == header.branch)
-                && is_local_head(replica, parent)
-        };
-        let is_head = target.is_head || header.parents.iter().any(succeeds_head);
-        let mut records = vec![if is_head {
-            ScopeRecord::RestoreHead(id)
-        } else {
-            ScopeRecord::SuppressHead(id)
-        }];
-        let is_past_horizon = |&&parent: &&Id| {
-            let reference = Reference::manifest(parent);
-            target.get_parent_target().is_none()
-                && Some(parent) != header.baseline
-                && !self.is_required(parent)
-                && replica.needs_artifact(reference)
-                && !siblings
-                    .iter()
-                    .any(|sibling| sibling.reference() == reference)
-        };
-        let exempt_parents = header.parents.iter().filter(is_past_horizon);
-        records.extend(exempt_parents.map(|&parent| ScopeRecord::ExemptParent {
-            manifest: id,
-            parent,
-        }));
-        records
-            .into_iter()
-            .all(|record| write_record(replica, record))
     }
 
     /// Requests what an artifact that was just appended references.

@@ -1,4 +1,4 @@
-//! The artifacts that a scoped leaf is requesting, and the form of each fetch.
+//! The artifacts that a leaf is requesting, and the form of each fetch.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
@@ -112,7 +112,7 @@ impl Requests {
                 return;
             };
             let number = replica.allocate_number();
-            let purpose = FetchPurpose::Scope { number };
+            let purpose = FetchPurpose::Closure { number };
             let is_sent = if replica.now < self.delta_resume_time {
                 replica.fetch(id, references.clone(), purpose)
             } else {

@@ -1,4 +1,4 @@
-//! What a scoped leaf tells a hub that it has, so that the hub sends only what differs.
+//! What a leaf tells a hub that it has, so that the hub sends only what differs.
 
 use std::collections::VecDeque;
 

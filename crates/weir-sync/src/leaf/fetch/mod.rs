@@ -1,0 +1,109 @@
+//! Fetching manifests with all that they reference, from the leaf's hub or from others.
+//!
+//! A scoped leaf gets everything in this way, and a full leaf what its feed does not bring.
+
+mod admission;
+mod closure;
+mod hedging;
+mod inventory;
+mod overdue;
+mod requests;
+
+use weir_format::{Id, PerLane};
+use weir_protocol::DeltaTarget;
+use weir_store::StoreError;
+
+pub(super) use self::admission::{is_local_head, write_record};
+pub(super) use self::closure::{Closure, Target};
+use self::hedging::{FetchProgress, Hedging};
+use self::inventory::Inventory;
+pub(super) use self::overdue::{OverdueManifests, POSITION_REQUEST_ID};
+use crate::replica::{FetchReply, Replica};
+use crate::{ConnectionId, HubAddress, Time};
+
+pub(super) struct Fetcher {
+    pub closure: Closure,
+    hedging: Hedging,
+    inventory: Inventory,
+}
+
+impl Fetcher {
+    /// Starts with nothing to fetch.
+    pub(super) fn new(now: Time) -> Self {
+        Self {
+            closure: Closure::new(),
+            hedging: Hedging::new(now),
+            inventory: Inventory::default(),
+        }
+    }
+
+    /// Resumes the fetches of a scoped leaf's previous process.
+    pub(super) fn load(replica: &Replica) -> Result<Self, StoreError> {
+        Ok(Self {
+            closure: Closure::load(replica),
+            hedging: Hedging::new(replica.now),
+            inventory: Inventory::load(&replica.store)?,
+        })
+    }
+
+    /// Fetches the manifest `id` to `depth`, for as long as a request waits for it.
+    pub(super) fn add_awaited(&mut self, now: Time, id: Id, depth: u32) {
+        self.hedging.allow_round(now);
+        let target = Target {
+            depth,
+            is_head: false,
+            is_required: false,
+        };
+        self.closure.add_target(id, target);
+    }
+
+    /// Stores a reply, and returns the manifests that many requests have not found.
+    pub(super) fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) -> Vec<Id> {
+        self.hedging.record_reply(replica.now);
+        self.closure.handle_fetched(replica, reply)
+    }
+
+    pub(super) fn handle_visible(&mut self, id: Id) {
+        self.closure.handle_visible(id);
+        self.inventory.add_visible(id);
+    }
+
+    /// Makes the visible manifest `id` the base of the next fetch of a tip.
+    pub(super) fn set_last_tip(&mut self, id: Id) {
+        self.inventory.set_last_tip(id);
+    }
+
+    /// Sends the requests that are due, on `connections` to the leaf's hub or to `other_hubs`.
+    pub(super) fn advance(
+        &mut self,
+        replica: &mut Replica,
+        connections: PerLane<Option<ConnectionId>>,
+        other_hubs: impl Iterator<Item = HubAddress>,
+        is_awaited: bool,
+        is_tip: impl Fn(Id) -> bool,
+    ) {
+        let [Some(connection), _] = connections else {
+            return;
+        };
+        let progress = FetchProgress {
+            is_outstanding: self.closure.count_requested() > 0,
+            is_awaited: is_awaited || replica.list_awaited_manifests().len() > 0,
+            is_in_flight: self.closure.has_fetch_in_flight(),
+            is_large: self.inventory.is_empty()
+                || self.closure.count_requested() > requests::FETCH_SIZE,
+            miss_count: self.closure.get_max_miss_count(),
+        };
+        if self
+            .hedging
+            .update(replica, connections, other_hubs, &progress)
+        {
+            self.closure.requeue_fetches();
+        }
+        let sources = self.hedging.get_connections(connections);
+        self.closure
+            .advance(replica, connection, sources, |target| {
+                let is_tip = matches!(target, DeltaTarget::Manifest(id) if is_tip(id));
+                self.inventory.build_fetch(target, is_tip)
+            });
+    }
+}

@@ -1,0 +1,76 @@
+//! How scoped leaves follow a tip that keeps moving.
+
+use weir_sync::{Request, Response, Scope};
+
+use crate::support::{Cluster, seconds};
+
+fn start_follower(cluster: &mut Cluster, name: &str, hub: &str) {
+    cluster.start_leaf_with(name, hub, |options| {
+        options.scope = Some(Scope {
+            branches: vec!["main".to_owned()],
+            depth: Some(1),
+            revisions: Vec::new(),
+        });
+    });
+    assert_eq!(cluster.request(name, Request::Pull), Ok(Response::Done));
+}
+
+#[test]
+fn followers_fetch_once_a_second_and_a_pull_brings_the_rest_at_once() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let followers = Vec::from_iter((0..10).map(|index| format!("leaf-{index}")));
+    for name in &followers {
+        start_follower(&mut cluster, name, "hub-c");
+    }
+    let count_requests =
+        |cluster: &Cluster, name: &str| cluster.get_status(name).counters.requested_reference_count;
+    let start_count = count_requests(&cluster, &followers[0]);
+    let start_time = cluster.network.now;
+    let mut tips = vec![root];
+    for _ in 0..40 {
+        let source = cluster.push_task("hub-a", root);
+        tips.push(cluster.land("hub-a", source).0);
+        cluster.run_for(seconds(0.1));
+        let recent_tips = &tips[tips.len().saturating_sub(11)..];
+        for name in &followers {
+            assert!(recent_tips.contains(&cluster.get_shown_tip(name).unwrap()));
+        }
+    }
+    let max_count = start_count + (cluster.network.now - start_time).as_secs() + 2;
+    for name in &followers {
+        assert!(count_requests(&cluster, name) <= max_count);
+        let start_time = cluster.network.now;
+        assert_eq!(cluster.request(name, Request::Pull), Ok(Response::Done));
+        assert!(cluster.network.now - start_time < seconds(0.02));
+        assert_eq!(cluster.get_shown_tip(name), tips.last().copied());
+    }
+}
+
+#[test]
+fn a_follower_leaves_a_paused_hub_quickly_if_it_waits_and_otherwise_within_two_seconds() {
+    let (mut cluster, _) = Cluster::start_with_root(3);
+    for name in ["waiting", "other"] {
+        start_follower(&mut cluster, name, "hub-c");
+    }
+    cluster.run_for(seconds(1.1));
+    cluster.network.get_node("hub-c").is_paused = true;
+    let start_time = cluster.network.now;
+    assert_eq!(
+        cluster.request("waiting", Request::Pull),
+        Ok(Response::Done)
+    );
+    assert!(cluster.network.now - start_time < seconds(0.3));
+    cluster.run_for(seconds(1.7));
+    assert_eq!(cluster.get_status("other").counters.failover_count, 1);
+}
+
+#[test]
+fn a_long_wait_does_not_make_a_follower_leave_a_hub_that_has_nothing_to_send() {
+    let (mut cluster, _) = Cluster::start_with_root(3);
+    start_follower(&mut cluster, "leaf", "hub-c");
+    cluster.run_for(seconds(5.9));
+    let id = weir_format::Id([7; 32]);
+    cluster.begin_request("leaf", Request::WaitUntilVisible { id });
+    cluster.run_for(seconds(10.0));
+    assert_eq!(cluster.get_status("leaf").counters.failover_count, 0);
+}
