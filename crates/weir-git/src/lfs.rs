@@ -7,17 +7,19 @@ use std::io::{self, Read, Write};
 use std::path::PathBuf;
 
 use bstr::ByteSlice;
+use bytes::Bytes;
 use sha2::{Digest, Sha256};
 use weir_format::{ManifestHeader, Reference};
 use weir_history::{History, RecordSink};
 use weir_os::files::allow_absence;
 
-use crate::Result;
 use crate::process::GitRepository;
+use crate::{GitError, Result};
 
 /// The [`LfsChanges`] of an imported commit: for each, `+` or `-`, the path and a NUL byte.
 const LFS_EXTENSION: &str = "git-lfs";
 const POINTER_PREFIX: &str = "version https://git-lfs.github.com/spec/v1\n";
+const CHUNK_BYTES: u64 = 1 << 20;
 /// The limit of the pointer format.
 const MAX_POINTER_BYTES: usize = 1024;
 
@@ -55,12 +57,18 @@ pub(crate) fn is_pointer(content: &[u8]) -> bool {
 
 /// A pointer in the one form that follows from the content.
 #[derive(PartialEq, Eq)]
-pub(crate) struct Pointer {
+pub struct Pointer {
     hash: [u8; 32],
     length: u64,
 }
 
 impl Pointer {
+    /// Returns the pointer to `length` bytes with the hexadecimal SHA-256 `hash`.
+    pub fn new(hash: &str, length: u64) -> Option<Self> {
+        let hash = hex::FromHex::from_hex(hash).ok()?;
+        Some(Self { hash, length })
+    }
+
     pub(crate) fn parse(content: &[u8]) -> Option<Self> {
         let fields = content
             .to_str()
@@ -68,10 +76,7 @@ impl Pointer {
             .strip_prefix(POINTER_PREFIX)?
             .strip_prefix("oid sha256:")?;
         let (hash, length) = fields.trim_end().split_once("\nsize ")?;
-        let pointer = Self {
-            hash: hex::FromHex::from_hex(hash).ok()?,
-            length: length.parse().ok()?,
-        };
+        let pointer = Self::new(hash, length.parse().ok()?)?;
         (pointer.to_string().as_bytes() == content).then_some(pointer)
     }
 }
@@ -88,7 +93,7 @@ impl fmt::Display for Pointer {
 }
 
 /// The LFS objects of a git repository.
-pub(crate) struct LfsStore {
+pub struct LfsStore {
     directory: PathBuf,
 }
 
@@ -133,12 +138,34 @@ impl LfsStore {
 
     /// Stores `content` as an object, and returns its pointer.
     pub(crate) fn export_object(&self, content: Reference, history: &History) -> Result<Pointer> {
+        self.write_object(history.read_chunks(content)?)
+    }
+
+    /// Stores the content of `file`, and fails unless that is the object of `pointer`.
+    pub fn add_object(&self, pointer: &Pointer, file: File) -> Result<()> {
+        let read_chunk = || {
+            let mut chunk = Vec::new();
+            (&file).take(CHUNK_BYTES).read_to_end(&mut chunk)?;
+            Ok((!chunk.is_empty()).then(|| chunk.into()))
+        };
+        if self.write_object(std::iter::from_fn(|| read_chunk().transpose()))? != *pointer {
+            return Err(GitError::Request(
+                "the Git LFS object's hash or size is not its pointer's".to_owned(),
+            ));
+        }
+        Ok(())
+    }
+
+    fn write_object(
+        &self,
+        chunks: impl Iterator<Item = weir_history::Result<Bytes>>,
+    ) -> Result<Pointer> {
         let temporary_directory = self.directory.join("tmp");
         fs::create_dir_all(&temporary_directory)?;
         let mut file =
             tempfile::Builder::new().make_in(temporary_directory, |path| File::create_new(path))?;
         let mut hasher = PointerHasher::default();
-        for chunk in history.read_chunks(content)? {
+        for chunk in chunks {
             let chunk = chunk?;
             hasher.update(&chunk);
             file.write_all(&chunk)?;
@@ -151,7 +178,8 @@ impl LfsStore {
         Ok(pointer)
     }
 
-    fn get_object_path(&self, pointer: &Pointer) -> PathBuf {
+    /// Returns the file of the object of `pointer`, which need not exist.
+    pub fn get_object_path(&self, pointer: &Pointer) -> PathBuf {
         let name = hex::encode(pointer.hash);
         self.directory
             .join(format!("objects/{}/{}/{name}", &name[..2], &name[2..4]))

@@ -26,6 +26,7 @@ pub use self::commit::{encode_commit, list_git_parents, skip_ref_manifests};
 pub use self::error::{GitError, Result};
 pub use self::export::{ExportReport, ExportedRef};
 pub use self::import::{ImportOptions, ImportReport, ImportedBranch, ImportedTag};
+pub use self::lfs::{LfsStore, Pointer as LfsPointer};
 pub use self::mirror::{
     FetchRequest, ImportedPush, Mirror, PushRequest, RefChange, RefOutcome, RefUpdate, Service,
 };

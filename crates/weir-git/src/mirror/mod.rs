@@ -155,6 +155,11 @@ impl Mirror {
         self.build_service_command(service, &["upload-pack", "--stateless-rpc", "."], body)
     }
 
+    /// The content of the files that git holds as Git LFS pointers.
+    pub fn lfs_store(&self) -> &LfsStore {
+        &self.lfs_store
+    }
+
     /// Returns a file without a name, for the body of a push.
     pub fn create_spool_file(&self) -> Result<File> {
         Ok(tempfile::tempfile_in(&self.push_directory)?)
@@ -264,7 +269,18 @@ impl Mirror {
         let ids = Vec::from_iter(tags.list_refs().iter().map(|exported| exported.id));
         let git_ids = self.export_commits(bridge, &ids)?;
         let repository = self.get_repository();
-        let existing_names = state.refs.iterate_names(TAG_PREFIX).cloned().collect();
+        let is_written = |name: &&String| {
+            state
+                .refs
+                .get_git_id(name)
+                .is_some_and(|git_id| !git_id.is_empty())
+        };
+        let existing_names = state
+            .refs
+            .iterate_names(TAG_PREFIX)
+            .filter(is_written)
+            .cloned()
+            .collect();
         let object_ids = tags.write_new_objects(&repository, &existing_names, &git_ids)?;
         let changes = object_ids
             .into_iter()

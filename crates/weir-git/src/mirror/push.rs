@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::symlink;
 
 use bstr::ByteSlice;
 use tempfile::TempDir;
@@ -85,6 +86,10 @@ impl Mirror {
         fs::write(
             directory.path().join("objects/info/alternates"),
             object_directory.as_os_str().as_bytes(),
+        )?;
+        symlink(
+            object_directory.with_file_name("lfs"),
+            directory.path().join("lfs"),
         )?;
         Ok(directory)
     }

@@ -1,6 +1,8 @@
 //! The HTTPS server of `git serve`. docs/git-server.md describes it.
 
+mod bodies;
 mod hub_session;
+mod lfs;
 mod push;
 mod routes;
 

@@ -1,32 +1,21 @@
 //! The requests of git's smart HTTP protocol.
 
-use std::io::{self, Read};
 use std::process::Stdio;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, header, request};
 use axum::response::{IntoResponse, Response};
-use futures_util::stream;
-use http_body_util::BodyExt;
-use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use weir_format::FormatError;
 use weir_git::{FetchRequest, Service};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 
-use super::GitServer;
+use super::bodies::{decompress_request, read_body, spool_body, stream_output};
 use super::push::receive_push;
+use super::{GitServer, lfs};
 use crate::server::{BASIC_CHALLENGE, find_token};
-
-const MAX_FETCH_REQUEST_BYTES: usize = 16 << 20;
-const MAX_PUSH_BYTES: usize = 8 << 30;
-/// The longest pause within a request body.
-const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
-const PIECE_BYTES: usize = 64 << 10;
 
 /// Bound the git processes, threads and spool files. Further requests wait.
 static FETCH_PERMITS: Semaphore = Semaphore::const_new(64);
@@ -43,19 +32,18 @@ pub(super) fn create_router(server: Arc<GitServer>) -> Router {
 
 async fn answer_request(server: &Arc<GitServer>, request: Request) -> ApiResult<Response> {
     let (parts, body) = request.into_parts();
-    let service = find_service(&parts)?;
     let token = find_token(&parts.headers).ok_or_else(|| {
         ApiError::new(
             ErrorCode::Unauthenticated,
             "give a weir token as the password",
         )
     })?;
-    let checked_token = token.clone();
-    let check_token = move |server: &GitServer| match server.open_session(checked_token)? {
-        session if service == Service::ReceivePack => session.check_write_access(),
-        _ => Ok(()),
-    };
-    server.run_blocking(check_token).await?;
+    if let Some((_, name)) = parts.uri.path().split_once(lfs::OBJECTS_PATH) {
+        check_token(server, token, parts.method == Method::PUT).await?;
+        return lfs::answer_request(server, name, &parts, body).await;
+    }
+    let service = find_service(&parts)?;
+    check_token(server, token.clone(), service == Service::ReceivePack).await?;
 
     let (suffix, body) = if parts.method == Method::GET {
         let advertise = move |server: &GitServer| {
@@ -80,6 +68,18 @@ async fn answer_request(server: &Arc<GitServer>, request: Request) -> ApiResult<
         (header::CACHE_CONTROL, "no-store"),
     ];
     Ok((headers, body).into_response())
+}
+
+async fn check_token(
+    server: &Arc<GitServer>,
+    token: String,
+    needs_write_access: bool,
+) -> ApiResult<()> {
+    let check = move |server: &GitServer| match server.open_session(token)? {
+        session if needs_write_access => session.check_write_access(),
+        _ => Ok(()),
+    };
+    server.run_blocking(check).await
 }
 
 /// The cluster has one repository, so the start of the path is free. It names the directory of a clone.
@@ -115,10 +115,7 @@ fn find_service(parts: &request::Parts) -> ApiResult<Service> {
 
 async fn answer_push(server: &Arc<GitServer>, token: String, body: Body) -> ApiResult<Body> {
     let permit = acquire_permit(&PUSH_PERMITS).await;
-    let mut file = tokio::fs::File::from_std(server.mirror.create_spool_file()?);
-    copy_body(body, &mut file, MAX_PUSH_BYTES).await?;
-    file.rewind().await?;
-    let file = file.into_std().await;
+    let file = spool_body(server, body).await?;
     let receive = move |server: &GitServer| {
         let _permit = permit;
         receive_push(server, &server.open_session(token)?, file)
@@ -133,8 +130,7 @@ async fn answer_fetch(
     body: Body,
 ) -> ApiResult<Body> {
     let permit = acquire_permit(&FETCH_PERMITS).await;
-    let mut content = Vec::new();
-    copy_body(body, &mut content, MAX_FETCH_REQUEST_BYTES).await?;
+    let mut content = read_body(body).await?;
     if parts.headers.contains_key(header::CONTENT_ENCODING) {
         content = server
             .run_blocking(move |_| decompress_request(&content))
@@ -161,15 +157,7 @@ async fn answer_fetch(
         .spawn()?;
     let output = child.stdout.take().expect("stdout is piped");
     // git sends its errors to the client in this stream, and the client notices if it ends early.
-    let pieces = stream::try_unfold(
-        (output, child, permit),
-        async |(mut output, child, permit)| {
-            let mut piece = Vec::with_capacity(PIECE_BYTES);
-            let byte_count = output.read_buf(&mut piece).await?;
-            io::Result::Ok((byte_count > 0).then_some((piece, (output, child, permit))))
-        },
-    );
-    Ok(Body::from_stream(pieces))
+    Ok(stream_output(output, (child, permit)))
 }
 
 async fn acquire_permit(permits: &'static Semaphore) -> SemaphorePermit<'static> {
@@ -177,45 +165,6 @@ async fn acquire_permit(permits: &'static Semaphore) -> SemaphorePermit<'static>
         .acquire()
         .await
         .expect("the semaphore is never closed")
-}
-
-async fn copy_body(
-    mut body: Body,
-    output: &mut (impl AsyncWrite + Unpin),
-    max_bytes: usize,
-) -> ApiResult<()> {
-    let mut byte_count = 0;
-    while let Some(frame) = tokio::time::timeout(BODY_IDLE_TIMEOUT, body.frame())
-        .await
-        .map_err(io::Error::from)?
-    {
-        let piece = frame
-            .map_err(io::Error::other)?
-            .into_data()
-            .unwrap_or_default();
-        byte_count += piece.len() as u64;
-        FormatError::check_limit("request size", byte_count, max_bytes)?;
-        output.write_all(&piece).await?;
-    }
-    Ok(output.flush().await?)
-}
-
-fn decompress_request(content: &[u8]) -> ApiResult<Vec<u8>> {
-    let mut request = Vec::new();
-    let mut decoder =
-        flate2::read::GzDecoder::new(content).take(MAX_FETCH_REQUEST_BYTES as u64 + 1);
-    decoder.read_to_end(&mut request).map_err(|error| {
-        ApiError::new(
-            ErrorCode::InvalidInput,
-            format!("the request is not valid gzip: {error}"),
-        )
-    })?;
-    FormatError::check_limit(
-        "request size",
-        request.len() as u64,
-        MAX_FETCH_REQUEST_BYTES,
-    )?;
-    Ok(request)
 }
 
 /// git prints a body of plain text, and asks for credentials after a challenge.

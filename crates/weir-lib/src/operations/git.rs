@@ -5,11 +5,13 @@ use std::io::{BufReader, BufWriter};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use weir_git::{Bridge, Catalog, ExportReport, GitError, ImportOptions, ImportReport};
+use weir_git::{
+    Bridge, Catalog, ExportReport, GitError, ImportOptions, ImportReport, ImportedBranch,
+};
 use weir_history::{History, RecordSink};
 
 use super::branch::refresh_tips;
-use super::push::{LandingReport, push_and_land};
+use super::push::{PushResult, push_and_land};
 use super::unlanded::UnlandedSet;
 use super::{Access, Operation};
 use crate::json_content::JsonContent;
@@ -49,7 +51,7 @@ pub struct GitImportOptions {
 }
 
 /// Imports a git repository or a fast-import stream. Commits that are already here are skipped.
-/// Pass the report to a [`FinishImportRequest`].
+/// Pass its branches to a [`FinishImportRequest`].
 pub fn import_history(
     options: &GitImportOptions,
     store: LeafStore<'_>,
@@ -77,54 +79,36 @@ pub fn import_history(
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FinishImportRequest {
-    /// The result of [`import_history`].
-    pub report: ImportReport,
+    /// Branches that [`import_history`] has returned.
+    pub branches: Vec<ImportedBranch>,
     /// Whether to push now.
     pub push: bool,
 }
 
-/// The result of a [`FinishImportRequest`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GitImportResult {
-    /// What was imported.
-    #[serde(flatten)]
-    pub report: ImportReport,
-    /// The hubs that hold the import, if it was pushed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub acknowledged_by: Option<Vec<String>>,
-    /// The landings, if the import was pushed to protected branches.
-    #[serde(flatten)]
-    pub landing: Option<LandingReport>,
-}
-
 impl Operation for FinishImportRequest {
     const NAME: &str = "finish_import";
-    type Output = GitImportResult;
+    type Output = PushResult;
 
     fn get_access(&self) -> Access {
         Access::Network
     }
 
-    fn run(&self, session: &Session, context: &Context) -> ApiResult<GitImportResult> {
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<Self::Output> {
         let unlanded = UnlandedSet::of_imports(session);
-        for head in &self.report.branches {
+        for head in &self.branches {
             if session.leaf.is_protected(&head.branch, context)? {
                 unlanded.insert(head.id, &head.branch)?;
                 unlanded.remove_superseded(&head.branch, head.id, session)?;
                 unlanded.sync()?;
             }
         }
-        let mut result = GitImportResult {
-            report: self.report.clone(),
-            acknowledged_by: None,
-            landing: None,
-        };
         if self.push {
-            let pushed = push_and_land(&[unlanded], session, context)?;
-            result.acknowledged_by = Some(pushed.acknowledged_by);
-            result.landing = pushed.landing;
+            return push_and_land(&[unlanded], session, context);
         }
-        Ok(result)
+        Ok(PushResult {
+            acknowledged_by: Vec::new(),
+            landing: None,
+        })
     }
 }
 

@@ -4,13 +4,14 @@ use std::fmt::Write;
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
-use weir_git::Warning;
+use serde::Serialize;
+use weir_git::{ImportReport, Warning};
 use weir_lib::ApiResult;
 use weir_lib::operations::git::{
-    ExportStreamRequest, FinishImportRequest, GitImportOptions, GitImportResult, export_repository,
-    import_history,
+    ExportStreamRequest, FinishImportRequest, GitImportOptions, export_repository, import_history,
 };
 use weir_lib::operations::imported_tags::encode_tags;
+use weir_lib::operations::push::PushResult;
 use weir_lib::operations::store::StoreRequest;
 use weir_lib::text::{escape_text, format_count};
 use weir_protocol::{BranchRequest, split_tag_requests};
@@ -20,6 +21,9 @@ use super::push::format_landings;
 use crate::client::LeafClient;
 use crate::context::Context;
 use crate::output::format_variant;
+
+/// The most branches in one request to the daemon.
+const MAX_REQUEST_BRANCH_COUNT: usize = 4096;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum GitCommand {
@@ -54,6 +58,14 @@ pub(crate) struct ExportArguments {
     branches: Vec<String>,
 }
 
+#[derive(Serialize)]
+struct GitImportResult {
+    #[serde(flatten)]
+    report: ImportReport,
+    #[serde(flatten)]
+    push: Option<PushResult>,
+}
+
 /// Runs `git`.
 pub(crate) fn run_git(
     arguments: GitCommand,
@@ -78,8 +90,15 @@ fn run_import(arguments: ImportArguments, client: &LeafClient, context: &Context
             client.run(&StoreRequest::QueueTags(encode_tags(&tags)))?;
         }
     }
-    let push = arguments.push;
-    let result = client.run(&FinishImportRequest { report, push })?;
+    let finish_import = |branches, push| client.run(&FinishImportRequest { branches, push });
+    for branches in report.branches.chunks(MAX_REQUEST_BRANCH_COUNT) {
+        finish_import(branches.to_vec(), false)?;
+    }
+    let push = arguments
+        .push
+        .then(|| finish_import(Vec::new(), true))
+        .transpose()?;
+    let result = GitImportResult { report, push };
     print_warnings(&result.report.warnings, context);
     context.print_output(&result, format_import)
 }
@@ -95,17 +114,18 @@ fn format_import(result: &GitImportResult) -> String {
         let _ = writeln!(text, "{:.12} {}", branch.id, escape_text(&branch.branch));
     }
     if !report.tags.is_empty() {
-        let remark = if result.acknowledged_by.is_some() {
+        let remark = if result.push.is_some() {
             ""
         } else {
             "; `weir push` creates the new ones"
         };
         let _ = writeln!(text, "{}{remark}", format_count(report.tags.len(), "tag"));
     }
-    if let Some(hub_names) = &result.acknowledged_by {
-        let _ = writeln!(text, "acknowledged by {}", hub_names.join(", "));
+    if let Some(push) = &result.push {
+        let _ = writeln!(text, "acknowledged by {}", push.acknowledged_by.join(", "));
+        text += &format_landings(push.landing.as_ref());
     }
-    text + &format_landings(result.landing.as_ref())
+    text
 }
 
 fn run_export(arguments: ExportArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {

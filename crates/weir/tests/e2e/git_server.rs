@@ -388,3 +388,55 @@ fn a_push_succeeds_only_on_two_hubs_and_needs_no_state_of_the_server() {
     });
     assert!(fs::read(agent.directory.join("large")).unwrap() == content);
 }
+
+#[test]
+fn a_team_moves_in_by_a_push_and_a_check_counts_on_a_branch_that_only_points_at_its_commit() {
+    let cluster = Cluster::start(2);
+    let server = Server::start(&cluster, "server");
+    let person = Person::clone_from(&cluster, &server, "person", [&[], &[]]);
+    person.commit_file("file", "first");
+    person.run_git(&["push", "origin", "main"]);
+    cluster
+        .run_admin_command(&["branch", "protect", "main", "--require-check", "unit"])
+        .expect_json();
+
+    person.commit_file("file", "second");
+    person.expect_failure(&["push", "origin", "main"], "unit");
+    person.run_git(&["push", "origin", "main:review"]);
+    let runner = cluster.clone_with_token("runner", &["--check", "unit"]);
+    let head = get_string(&runner.run_json(&["checkout", "review"]), "id");
+    runner.run_json(&["check", "set", &head, "unit", "passed"]);
+    person.run_git(&["push", "origin", "main"]);
+    assert_eq!(read_file(&runner, "main", "file"), "second");
+}
+
+#[test]
+#[ignore = "needs git-lfs on PATH"]
+fn external_tools_git_lfs_uploads_and_downloads_content() {
+    let (cluster, agent, _server, person) = start_repository(2);
+    person.run_git(&["lfs", "install", "--local"]);
+    person.commit_file(".gitattributes", "*.bin filter=lfs\n");
+    let git_id = person.commit_file("person.bin", "from git");
+    person.run_git(&["push"]);
+    assert_eq!(read_file(&agent, "main", "person.bin"), "from git");
+    agent.run_json(&["checkout", "main"]);
+    agent.write_file("agent.bin", "from weir");
+    agent.commit_and_push("Add a file");
+
+    let other_server = Server::start(&cluster, "other-server");
+    let reader = Person::clone_from(&cluster, &other_server, "reader", [&["--read-only"], &[]]);
+    assert_eq!(reader.run_git(&["rev-parse", "main^"]), git_id);
+    assert!(
+        reader
+            .run_git(&["show", "main:agent.bin"])
+            .contains("oid sha256:")
+    );
+    reader.run_git(&["lfs", "install", "--local"]);
+    reader.run_git(&["lfs", "pull"]);
+    for (path, expected) in [("person.bin", "from git"), ("agent.bin", "from weir")] {
+        assert_eq!(
+            fs::read_to_string(reader.directory.join(path)).unwrap(),
+            expected
+        );
+    }
+}
