@@ -79,3 +79,68 @@ pub(super) async fn report_index_rebuild(
         }));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use weir_format::Lane;
+    use weir_sync::HubAddress;
+
+    use super::*;
+    use crate::WireClient;
+    use crate::provision::{generate_cluster, generate_hub_config};
+    use crate::tls::{build_client_config, build_server_config, connect_to_hub};
+
+    #[tokio::test]
+    async fn wire_and_http_clients_are_refused_with_the_progress() {
+        let address = std::net::TcpListener::bind("127.0.0.1:0")
+            .unwrap()
+            .local_addr()
+            .unwrap();
+        let hubs =
+            [("a", address.to_string()), ("b", "127.0.0.1:1".to_owned())].map(|(name, address)| {
+                HubAddress {
+                    name: name.to_owned(),
+                    address,
+                }
+            });
+        let (admin, client) = generate_cluster(hubs.to_vec()).unwrap();
+        let config = generate_hub_config(&admin, "a").unwrap();
+        let tls_config =
+            build_server_config(&config.ca_certificate, &config.get_certified_key()).unwrap();
+        let (sender, progress) = watch::channel(TransferProgress::default());
+        sender.send_replace(TransferProgress {
+            done_bytes: 100_000_000,
+            remaining_bytes: 300_000_000,
+            bytes_per_second: 5_000_000,
+            remaining_seconds: Some(60),
+        });
+        let expected =
+            "a is recovering: it is rebuilding its index (100 of 400 MB at 5 MB/s, 60 s left)";
+        let check_refusals = async {
+            let result = WireClient::connect(&client, &hubs[0], "agent", Lane::Small).await;
+            assert!(
+                matches!(result, Err(NodeError::Refused(error)) if error.message == expected && error.code.is_retryable())
+            );
+            let http_config =
+                build_client_config(&client.ca_certificate, b"http/1.1", None).unwrap();
+            let mut response = String::new();
+            connect_to_hub(http_config, &hubs[0])
+                .await
+                .unwrap()
+                .read_to_string(&mut response)
+                .await
+                .unwrap();
+            assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+            assert!(
+                response.contains(&format!(r#""code":"recovering","message":"{expected}""#)),
+                "{response}"
+            );
+        };
+        tokio::select! {
+            biased;
+            Err(error) = report_index_rebuild("a", address, tls_config, progress) => panic!("{error}"),
+            () = check_refusals => {}
+        }
+    }
+}
