@@ -1,8 +1,11 @@
-//! Noticing that this hub is slow, so that its leaves can go to another.
+//! Noticing that this hub is slow or cut off from the voters, so that its leaves can go to another.
 //!
 //! Heartbeats cannot show it: on a congested link they arrive late but regularly. So the hub asks each
 //! peer for its small streams' vector, and times how long it takes until it holds that durably. That
 //! covers a slow link, a slow disk and a busy processor alike.
+//!
+//! In a split of the hubs, the side without a majority of the voters sends its leaves away too. They would
+//! otherwise push children of commits that only the other side has (journal/failover.md).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,9 +23,12 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(350);
 const LATE_PROBE_AGE: Duration = Duration::from_millis(700);
 /// What a peer has only staged may be lost with it, so a probe of this age is abandoned.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(22_400);
+/// How long a hub reaches no majority of the voters before it tells its leaves.
+const MINORITY_TIMEOUT: Duration = Duration::from_millis(350);
 
 #[derive(Default)]
 pub(super) struct LagMonitor {
+    minority_start_time: Option<Time>,
     by_peer: BTreeMap<Arc<str>, PeerLag>,
 }
 
@@ -76,6 +82,29 @@ impl LagMonitor {
         }
     }
 
+    /// Says why the hub is lagging, if it is.
+    pub(crate) fn describe_lag(&self) -> &'static str {
+        match self.minority_start_time {
+            Some(_) => "reaches no majority of the voters",
+            None => "gets most of its peers' batches late",
+        }
+    }
+
+    /// Notes whether the hub reaches a majority of `voters`, of which there are none until the group has formed.
+    pub(crate) fn check_voters(&mut self, replica: &Replica, peers: &Peers, voters: &[String]) {
+        let is_reachable = |name: &&String| {
+            ***name == *replica.name
+                || peers
+                    .get(name)
+                    .is_some_and(|peer| peer.is_responsive(replica))
+        };
+        if voters.is_empty() || 2 * voters.iter().filter(is_reachable).count() > voters.len() {
+            self.minority_start_time = None;
+        } else {
+            self.minority_start_time.get_or_insert(replica.now);
+        }
+    }
+
     pub(crate) fn tick(&mut self, replica: &mut Replica, peers: &Peers) {
         self.by_peer.retain(|name, _| peers.get(name).is_some());
         let (mut peer_count, mut late_count, mut has_better_peer) = (0, 0, false);
@@ -109,7 +138,12 @@ impl LagMonitor {
             late_count += usize::from(lag.is_late);
             has_better_peer |= peer.state == Some(NodeState::Serving) && !peer.is_lagging;
         }
-        replica.set_lag(if 2 * late_count <= peer_count {
+        let is_in_minority = self
+            .minority_start_time
+            .is_some_and(|time| replica.get_age(time) >= MINORITY_TIMEOUT);
+        replica.set_lag(if is_in_minority {
+            Lag::BehindPeers
+        } else if 2 * late_count <= peer_count {
             Lag::None
         } else if has_better_peer {
             Lag::BehindPeers

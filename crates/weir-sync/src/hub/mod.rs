@@ -503,6 +503,8 @@ impl Hub {
                 .log_warning(self.describe_state().unwrap_or_default());
         }
         let Self { replica, peers, .. } = self;
+        let voters = self.branches.get_status().voters;
+        self.lag_monitor.check_voters(replica, peers, &voters);
         self.lag_monitor.tick(replica, peers);
         self.recovery.tick(replica, peers, &mut self.lost_batches);
         self.lost_batches
@@ -577,8 +579,9 @@ impl StateMachine for Hub {
         }
         if status.detail.is_none() && replica.get_lag() != Lag::None {
             status.detail = Some(format!(
-                "{} gets most of its peers' batches late",
-                replica.name
+                "{} {}",
+                replica.name,
+                self.lag_monitor.describe_lag()
             ));
         }
         status

@@ -33,6 +33,8 @@ const MAX_RETURN_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
 /// How many heartbeats a hub may miss while something is waiting for it.
 const MAX_MISSED_HEARTBEAT_COUNT: u32 = 2;
+/// How long the leaf accepts lagging hubs after it has found no other, as when most voters are down.
+const LAG_TOLERANCE_DURATION: Duration = Duration::from_secs(30);
 
 /// What the rest of the leaf is waiting for at the current hub.
 pub(super) struct HubUsage<'a> {
@@ -59,6 +61,9 @@ pub(super) struct HubLinks {
     failure_count: usize,
     /// The hubs that refused the leaf for a reason that is not retryable, since one last accepted it.
     refusing_hubs: BTreeSet<String>,
+    /// The hubs that the current search has passed over because they are lagging.
+    lagging_hubs: BTreeSet<String>,
+    lag_tolerance_end_time: Time,
     last_error: Option<String>,
     /// Recent moves away from a hub that was slow to answer. Each doubles the time that an answer may take, so
     /// overload or a slow link does not make the leaf move forever.
@@ -120,6 +125,8 @@ impl HubLinks {
             next_dial_time: replica.now,
             failure_count: 0,
             refusing_hubs: BTreeSet::new(),
+            lagging_hubs: BTreeSet::new(),
+            lag_tolerance_end_time: Time::ZERO,
             last_error: None,
             timeout_backoff_exponent: 0,
             next_return_time: replica.now,
@@ -230,6 +237,7 @@ impl HubLinks {
 
     /// Looks for another hub while the current one is suspect. Returns whether the leaf has moved.
     pub(super) fn update(&mut self, replica: &mut Replica, usage: &HubUsage<'_>) -> bool {
+        self.update_lag_tolerance(replica);
         let is_slow = self.is_hub_slow(replica, usage);
         let is_suspect = is_slow
             || !self.is_hub_healthy(replica, usage)
@@ -240,9 +248,10 @@ impl HubLinks {
             .extract_if(.., |link| link.state.is_some())
             .collect::<Vec<_>>()
         {
-            let is_serving = candidate.state == Some(NodeState::Serving) && !candidate.is_lagging;
+            let is_serving = self.is_acceptable(replica, &candidate);
             // Moving sends the unacknowledged writes again, so a return waits until there are none.
             let is_return = self.order.first() == Some(&candidate.hub)
+                && !candidate.is_lagging
                 && usage.outbox.count_unacknowledged() == 0;
             let is_reachable = self.get_connections()[0]
                 .is_some_and(|id| !self.is_feed_silent(replica, usage, id));
@@ -266,6 +275,7 @@ impl HubLinks {
         let now = replica.now;
         if !is_suspect {
             self.failure_count = 0;
+            self.lagging_hubs.clear();
             self.next_dial_time = now;
             if now >= self.next_return_time {
                 let interval =
@@ -293,14 +303,29 @@ impl HubLinks {
         false
     }
 
+    /// Starts to accept lagging hubs once a search has come to one for the second time.
+    fn update_lag_tolerance(&mut self, replica: &mut Replica) {
+        for link in self.candidates.iter().filter(|link| link.is_lagging) {
+            if !self.lagging_hubs.insert(link.hub.name.clone()) {
+                let duration =
+                    LAG_TOLERANCE_DURATION.mul_f64(replica.random.random_range(0.5..1.5));
+                self.lag_tolerance_end_time = replica.now + duration;
+            }
+        }
+    }
+
+    fn is_acceptable(&self, replica: &Replica, link: &Link) -> bool {
+        link.state == Some(NodeState::Serving)
+            && (!link.is_lagging || replica.now < self.lag_tolerance_end_time)
+    }
+
     fn is_feed_silent(&self, replica: &Replica, usage: &HubUsage<'_>, id: ConnectionId) -> bool {
         usage.feed_connection == Some(id) && !replica.is_responsive(id)
     }
 
     fn is_hub_healthy(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
         self.current.as_ref().is_some_and(|link| {
-            link.state == Some(NodeState::Serving)
-                && !link.is_lagging
+            self.is_acceptable(replica, link)
                 && self.order.contains(&link.hub)
                 && link
                     .get_small_connection()

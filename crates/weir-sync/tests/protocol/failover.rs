@@ -77,6 +77,50 @@ fn a_leaf_leaves_a_hub_that_falls_behind_its_peers() {
     assert!(cluster.wait_until_visible("reader", manifest.id) < seconds(2.0));
 }
 
+/// Returns five hubs, all of them voters, with `leaf_count` leaves on hub-a.
+fn start_busy_hub(leaf_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(5);
+    for index in 0..leaf_count {
+        cluster.start_leaf(&format!("leaf-{index}"), "hub-a");
+    }
+    cluster.run_for(seconds(3.0));
+    cluster
+}
+
+#[test]
+fn the_leaves_of_a_minority_spread_over_the_majority_until_the_split_heals() {
+    const MAJORITY: [&str; 3] = ["hub-c", "hub-d", "hub-e"];
+    let mut cluster = start_busy_hub(30);
+    cluster.partition("hub-a", &MAJORITY);
+    cluster.partition("hub-b", &MAJORITY);
+    for duration in [1.0, 20.0] {
+        cluster.run_for(seconds(duration));
+        let hubs = Vec::from_iter(
+            (0..30).map(|index| cluster.get_status(&format!("leaf-{index}")).hub.unwrap()),
+        );
+        let counts = MAJORITY.map(|name| hubs.iter().filter(|&hub| hub == name).count());
+        assert_eq!(counts.iter().sum::<usize>(), 30);
+        assert!(counts.iter().all(|&count| count <= 18), "{counts:?}");
+    }
+    cluster.network.blocked.clear();
+    cluster.wait_until(|cluster| cluster.get_status("hub-a").client_count == 30);
+}
+
+#[test]
+fn without_any_majority_a_leaf_pushes_and_stops_searching() {
+    let mut cluster = start_busy_hub(1);
+    for hub in ["hub-c", "hub-d", "hub-e"] {
+        cluster.network.kill(hub);
+    }
+    cluster.run_for(seconds(5.0));
+    let traffic_count = cluster.count_traffic("leaf-0", "hub-b");
+    cluster.commit("leaf-0", "task", &[]);
+    cluster.push("leaf-0");
+    cluster.run_for(seconds(8.0));
+    assert_eq!(cluster.get_status("leaf-0").hub.unwrap(), "hub-a");
+    assert_eq!(cluster.count_traffic("leaf-0", "hub-b"), traffic_count);
+}
+
 #[test]
 fn a_slow_link_to_every_hub_still_completes_a_push() {
     let mut cluster = Cluster::start(3);
