@@ -38,7 +38,7 @@ pub(super) fn measure_convergence(leaves: &Leaves, clock: Clock) -> MachineRecor
     recorder.finish()
 }
 
-/// Returns when the leaf's visible set last changed before `end_time`. Fails if a pull then adds to it.
+/// Returns when the leaf's visible set last changed before `end_time`. Fails unless it then shows the confirmed tips.
 /// Unlike a query that names a branch, `status` fetches nothing.
 fn find_last_change(client: &mut SocketClient, end_time: Instant) -> Result<Instant> {
     let mut digest = Value::Null;
@@ -51,11 +51,15 @@ fn find_last_change(client: &mut SocketClient, end_time: Instant) -> Result<Inst
         }
         thread::sleep(POLL_INTERVAL);
     }
-    let result = client.run("pull", json!({}))?;
+    let tips = client.run("list_branches", json!({}))?;
     ensure!(
-        result["tips_confirmed"] == true && result["visible_digest"] == digest,
-        "{} did not converge: it showed {digest}, and a pull gave {result}",
-        client.root.display()
+        client.run("status", json!({}))?["visible_digest"] == digest,
+        "a leaf had not fetched the tips that it knew of: {tips}"
+    );
+    ensure!(
+        client.run("pull", json!({}))?["tips_confirmed"] == true
+            && client.run("list_branches", json!({}))? == tips,
+        "a pull did not confirm the tips that a leaf showed: {tips}"
     );
     Ok(change_time)
 }
