@@ -1,6 +1,7 @@
 //! Finding a working tree and its leaf on disk, and the lock that makes one process the leaf's owner.
 
 use std::fs::{self, File, Metadata, TryLockError};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -100,6 +101,8 @@ pub fn is_trusted_user(uid: u32) -> bool {
 /// Exclusive ownership of a leaf's store and working trees. The kernel releases it when the process ends.
 pub struct LeafLock {
     _file: File,
+    /// Why this process may not write the leaf.
+    write_denial: Option<io::Error>,
     identity: FileIdentity,
     path: PathBuf,
 }
@@ -117,21 +120,28 @@ impl LeafLock {
                 "move it back, or run `weir clone CLIENT_TOML DIR` and copy your files there",
             ));
         }
-        let file = File::options()
-            .create(true)
-            .append(true)
-            .open(&path)
-            .with_path(&path)?;
+        let (file, write_denial) = match File::options().create(true).append(true).open(&path) {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem
+                ) =>
+            {
+                (File::open(&path).with_path(&path)?, Some(error))
+            }
+            result => (result.with_path(&path)?, None),
+        };
         match file.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Ok(None),
             Err(TryLockError::Error(error)) => return Err(error).with_path(&path),
         }
         let metadata = file.metadata().with_path(&path)?;
-        let is_shared = metadata.nlink() > 1;
+        let is_shared = metadata.nlink() > 1 && write_denial.is_none();
         let lock = LeafLock {
             identity: metadata.into(),
             _file: file,
+            write_denial,
             path,
         };
         if lock.is_orphaned() {
@@ -145,6 +155,19 @@ impl LeafLock {
             return Self::try_acquire(leaf_directory);
         }
         Ok(Some(lock))
+    }
+
+    /// Fails if this process may only read the leaf.
+    pub fn check_is_writable(&self) -> ApiResult<()> {
+        let Some(error) = &self.write_denial else {
+            return Ok(());
+        };
+        let message = format!(
+            "cannot write {}: {error}",
+            self.get_leaf_directory().display()
+        );
+        Err(ApiError::new(ErrorCode::Io, message)
+            .with_hint("only queries such as `status`, `diff` and `log` work on a read-only leaf"))
     }
 
     /// Returns whether the leaf has been deleted, moved or replaced since the lock was taken.

@@ -21,7 +21,7 @@ use crate::driver::{
 use crate::error::{IoContext, NodeError};
 use crate::feed_socket::{bind_feed_socket, serve_feed};
 use crate::files::create_private_directory;
-use crate::storage::open_store;
+use crate::storage::{open_read_only_store, open_store};
 use crate::tls::{WIRE_PROTOCOL, build_client_config};
 
 /// The name of a leaf's directory inside its first working tree.
@@ -74,16 +74,36 @@ impl LeafHandle {
         connectivity: Connectivity,
         token_override: Option<&str>,
     ) -> Result<Self, NodeError> {
+        Self::start(directory, connectivity, token_override, false)
+    }
+
+    /// Opens a leaf that this process may not write, offline. The caller must refuse writes, since none would last.
+    pub fn open_read_only(
+        directory: &Path,
+        token_override: Option<&str>,
+    ) -> Result<Self, NodeError> {
+        Self::start(directory, Connectivity::Offline, token_override, true)
+    }
+
+    fn start(
+        directory: &Path,
+        connectivity: Connectivity,
+        token_override: Option<&str>,
+        is_read_only: bool,
+    ) -> Result<Self, NodeError> {
         let mut config = ClientConfig::load(&directory.join(LEAF_CONFIG_FILE))?;
         if let Some(token) = token_override {
             token.trim().clone_into(&mut config.token);
         }
-        let (writer, _) = open_store(
-            &directory.join(LEAF_STORE_DIRECTORY),
-            &config.repository,
+        let (store_directory, options) = (
+            directory.join(LEAF_STORE_DIRECTORY),
             StoreOptions::for_leaf(),
-            |_, _| {},
-        )?;
+        );
+        let (writer, _) = if is_read_only {
+            open_read_only_store(&store_directory, &config.repository, options)?
+        } else {
+            open_store(&store_directory, &config.repository, options, |_, _| {})?
+        };
         let options = build_options(directory, &config, connectivity);
         config.hubs = load_membership(writer.store(), &config.hubs).list_hubs();
         let machine = Leaf::new(Duration::ZERO, options, writer)?;

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use weir_store::disk::FileDisk;
+use weir_store::disk::{Disk, FileDisk, OverlayDisk};
 use weir_store::{RecoveryReport, StoreOptions, StoreWriter};
 use weir_sync::{ErrorCode, SyncError};
 
@@ -53,11 +53,31 @@ pub(crate) fn open_store(
     directory: &Path,
     repository: &str,
     options: StoreOptions,
+    report_progress: impl FnMut(u64, u64),
+) -> Result<(StoreWriter, RecoveryReport), NodeError> {
+    let disk = FileDisk::open(directory);
+    recover_store(disk, directory, repository, options, report_progress)
+}
+
+/// As [`open_store`], but every write stays in memory.
+pub(crate) fn open_read_only_store(
+    directory: &Path,
+    repository: &str,
+    options: StoreOptions,
+) -> Result<(StoreWriter, RecoveryReport), NodeError> {
+    let disk = FileDisk::open_read_only(directory).and_then(|disk| OverlayDisk::open(&disk));
+    recover_store(disk, directory, repository, options, |_, _| {})
+}
+
+fn recover_store(
+    disk: std::io::Result<impl Disk + 'static>,
+    directory: &Path,
+    repository: &str,
+    options: StoreOptions,
     mut report_progress: impl FnMut(u64, u64),
 ) -> Result<(StoreWriter, RecoveryReport), NodeError> {
     let start_time = Instant::now();
-    let disk =
-        FileDisk::open(directory).with_operation(|| format!("open {}", directory.display()))?;
+    let disk = disk.with_operation(|| format!("open {}", directory.display()))?;
     let (mut writer, report) = StoreWriter::open_with_progress(
         Arc::new(disk),
         randomize_thresholds(options),

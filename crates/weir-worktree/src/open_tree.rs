@@ -10,14 +10,14 @@ use crate::disk::{Disk, FileSystem, Fingerprint};
 use crate::flush::UnsyncedFiles;
 use crate::git::{protect_metadata_directory, read_global_excludes};
 use crate::index::StatCache;
-use crate::journal::{Journal, Readiness, TreeState};
+use crate::journal::{Journal, Phase, Readiness, TreeState};
 use crate::mount::{MountedFiles, is_mounted_tree};
 use crate::scan::{ChangeDetector, IgnoreExceptions, Scanner, create_change_detector};
 use crate::state_directory::StateDirectory;
 use crate::system::System;
 use crate::tree_kind::{PlainFiles, TreeKind};
 use crate::update::remove_abandoned_staging_directory;
-use crate::{Context, Options, Result};
+use crate::{Context, Error, Options, Result};
 
 pub(crate) struct OpenTree {
     options: Options,
@@ -47,8 +47,9 @@ impl OpenTree {
         options: Options,
         system: &'static dyn System,
     ) -> Result<Self> {
-        let state_directory = StateDirectory::open(root_path, system)?;
-        let journal = Journal::open(&state_directory.path, system)?;
+        let mut state_directory = StateDirectory::open(root_path, system)?;
+        state_directory.is_read_only = options.is_read_only;
+        let journal = Journal::open(&state_directory.path, options.is_read_only, system)?;
         let is_mounted = is_mounted_tree(root_path)?;
         let (kind, detector): (Arc<dyn TreeKind>, _) = if is_mounted {
             let files = MountedFiles::connect(root_path)?;
@@ -66,10 +67,14 @@ impl OpenTree {
             disk.file_system = FileSystem::MountedTree;
         }
         disk.examine_upper_layer(journal.as_fd());
-        remove_abandoned_staging_directory(root_path);
-        if let Err(error) = protect_metadata_directory(root_path) {
-            tracing::warn!(%error, "`git clean` may delete .weir");
+        if !options.is_read_only {
+            remove_abandoned_staging_directory(root_path);
+            if let Err(error) = protect_metadata_directory(root_path) {
+                tracing::warn!(%error, "`git clean` may delete .weir");
+            }
         }
+        let mut exceptions = IgnoreExceptions::load(&state_directory.path)?;
+        exceptions.is_read_only = options.is_read_only;
         Ok(Self {
             options,
             kind,
@@ -77,7 +82,7 @@ impl OpenTree {
             journal,
             cache: StatCache::load(&state_directory.path),
             detector,
-            exceptions: IgnoreExceptions::load(&state_directory.path)?,
+            exceptions,
             global_excludes: String::new(),
             has_recovered_abort: false,
             unsynced_files: UnsyncedFiles::default(),
@@ -94,7 +99,18 @@ impl OpenTree {
         {
             *self = Self::open(&self.disk.root_path, self.options, self.disk.system)?;
         }
-        if self.journal.readiness() != Readiness::Ready {
+        if self.journal.readiness() != Readiness::Ready && self.options.is_read_only {
+            if *self.journal.phase() != Phase::Finished {
+                let cause = Error::from_io(
+                    "finish the update of",
+                    b".",
+                    std::io::ErrorKind::ReadOnlyFilesystem,
+                );
+                return Err(Error::UpdateIncomplete(Box::new(cause)));
+            }
+            self.catch_up_index(context.history)?;
+            self.journal.skip_recovery(self.journal.cache_identity());
+        } else if self.journal.readiness() != Readiness::Ready {
             Arc::clone(&self.kind).recover(self, context)?;
         }
         Ok(())

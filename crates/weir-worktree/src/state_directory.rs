@@ -54,6 +54,7 @@ impl UpdateTag {
 
 pub(crate) struct StateDirectory {
     pub(crate) path: PathBuf,
+    pub(crate) is_read_only: bool,
     file: File,
     system: &'static dyn System,
 }
@@ -85,7 +86,12 @@ impl StateDirectory {
     pub(crate) fn open(root_path: &Path, system: &'static dyn System) -> Result<Self> {
         let path = root_path.join(STATE_DIRECTORY);
         match allow_absence(File::open(&path)).at_path("open", &path)? {
-            Some(file) => Ok(Self { path, file, system }),
+            Some(file) => Ok(Self {
+                path,
+                is_read_only: false,
+                file,
+                system,
+            }),
             None => Err(Error::NotAWorkingTree(root_path.to_owned())),
         }
     }
@@ -133,6 +139,10 @@ impl StateDirectory {
 
     /// Reads the clock that the file system stamps files with, which on a network file system is the server's.
     pub(crate) fn read_clock(&self) -> Result<Timestamp> {
+        // With this time, no file is old enough for its fingerprint to be cached.
+        if self.is_read_only {
+            return Ok(0);
+        }
         rustix::fs::futimens(&self.file, &BOTH_NOW)
             .and_then(|()| self.system.stat(self.file.as_fd()))
             .map(|stat| stat.changed)

@@ -31,6 +31,8 @@ pub struct Options {
     /// thread that syncs files some seconds after a command. Otherwise each command scans, and files are synced
     /// when the handle is dropped.
     pub background: bool,
+    /// Whether changes to the tree's state stay in memory. The caller must run no command that writes files.
+    pub is_read_only: bool,
 }
 
 /// A directory with a checked-out manifest. Its state is in `.weir/worktree`.
@@ -94,6 +96,7 @@ impl WorkingTree {
             schedule: Mutex::default(),
             schedule_changed: Condvar::new(),
         });
+        shared.schedule.lock().is_discarded = options.is_read_only;
         let mut maintenance_thread = None;
         if options.background {
             let shared = Arc::clone(&shared);

@@ -174,7 +174,10 @@ impl<'a> LeafClient<'a> {
 
     fn open_leaf(&self, lock: LeafLock, connectivity: Connectivity) -> ApiResult<LocalLeaf> {
         Ok(LocalLeaf {
-            leaf: Leaf::open(&lock, connectivity, &self.context)?,
+            leaf: match connectivity {
+                Connectivity::Offline => Leaf::open_offline(&lock, &self.context)?,
+                _ => Leaf::open(&lock, connectivity, &self.context)?,
+            },
             _lock: lock,
             spool: SpoolGuard::new(&self.location.leaf_directory),
         })

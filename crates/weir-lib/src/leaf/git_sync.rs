@@ -73,6 +73,7 @@ pub(super) fn run_synchronized<T>(
         // The positions differ if a release that knows no `.git` has changed the tree.
         if access != TreeAccess::Read
             || !directory.is_pending()
+                && session.leaf.write_access.is_ok()
                 && directory.get_position() != Some(&build_position(&tree.get_state(tree_context)?))
         {
             let result = tree_context.measure("git", || directory.invalidate(entry.should_lease));
@@ -124,7 +125,8 @@ fn follow_git(
     for &id in &new.parents {
         session.leaf.wait_until_visible(id, context)?;
     }
-    if new.branch != old.branch {
+    let is_writable = session.leaf.write_access.is_ok();
+    if new.branch != old.branch && is_writable {
         check_branch_choice(&new.branch, new.parents.first().copied(), session, context).map_err(
             |error| {
                 let error = error.with_context("cannot follow git to its branch");
@@ -141,6 +143,10 @@ fn follow_git(
     } else if new.branch != old.branch {
         tree.set_branch(tree_context, &new.branch)?;
     }
+    // The new state of a read-only tree ends with this process, so the next command must follow git again.
+    if !is_writable {
+        return Ok(());
+    }
     change.position = build_position(&tree.get_state(tree_context)?);
     directory.confirm_head_change(change).map_err(convert_error)
 }
@@ -148,6 +154,9 @@ fn follow_git(
 /// Ends a command: notes new tags and tips if it `may_write`, and runs the updates that cannot be deferred.
 pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Context) {
     let leaf = session.leaf;
+    if leaf.write_access.is_err() {
+        return;
+    }
     let invalidate_refs = || -> ApiResult<()> {
         let entry = leaf.git_directories.get_entry(session.tree_root);
         // A command such as `pull` must not wait for one that is writing files.

@@ -45,12 +45,24 @@ pub struct Leaf {
     pub queries: LocalQueries,
     /// The store and the connection to the cluster.
     pub node: LeafHandle,
+    /// The error of every operation but a query, if this process may only read the leaf.
+    pub(crate) write_access: ApiResult<()>,
     is_stopping: AtomicBool,
 }
 
 impl Leaf {
     /// Recovers the leaf that `lock` guards. Keep the lock until after [`Leaf::close`].
-    pub fn open(
+    pub fn open(lock: &LeafLock, connectivity: Connectivity, context: &Context) -> ApiResult<Self> {
+        lock.check_is_writable()?;
+        Self::recover(lock, connectivity, context)
+    }
+
+    /// As [`Leaf::open`], offline. If this process may not write the leaf, it runs only queries.
+    pub fn open_offline(lock: &LeafLock, context: &Context) -> ApiResult<Self> {
+        Self::recover(lock, Connectivity::Offline, context)
+    }
+
+    fn recover(
         lock: &LeafLock,
         mut connectivity: Connectivity,
         context: &Context,
@@ -79,11 +91,16 @@ impl Leaf {
                 .with_hint("unset WEIR_TOKEN, or run the command as that user"));
         }
         let token = context.environment.token.as_deref();
-        let mut node = LeafHandle::open(&directory, connectivity, token)?;
+        let write_access = lock.check_is_writable();
+        let mut node = match write_access {
+            Ok(()) => LeafHandle::open(&directory, connectivity, token)?,
+            Err(_) => LeafHandle::open_read_only(&directory, token)?,
+        };
         if connectivity == Connectivity::Offline
             && node.shared().get_state() == NodeState::Recovering
         {
             // Only a hub can supply what the log has lost.
+            lock.check_is_writable()?;
             node.begin_request(Request::Flush)
                 .wait(context.get_timeout())?;
             node.shutdown();
@@ -94,6 +111,7 @@ impl Leaf {
         migrate_unlanded_commits(&directory, node.store())?;
         let options = weir_worktree::Options {
             background: connectivity == Connectivity::Daemon,
+            is_read_only: write_access.is_err(),
         };
         let trees = TreeCache::new(options, &directory, history.clone())?;
         let git_directories = GitDirectories::new(connectivity == Connectivity::Daemon);
@@ -102,6 +120,7 @@ impl Leaf {
         }
         Ok(Leaf {
             git_directories,
+            write_access,
             directory,
             connectivity,
             trees,

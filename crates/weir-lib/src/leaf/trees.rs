@@ -62,7 +62,7 @@ impl TreeCache {
             history,
             content_service: Mutex::default(),
         };
-        if ContentService::is_expected(leaf_directory)? {
+        if !options.is_read_only && ContentService::is_expected(leaf_directory)? {
             cache.start_content_service()?;
         }
         Ok(cache)

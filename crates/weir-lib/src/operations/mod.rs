@@ -121,6 +121,7 @@ fn run_with_repairs<R: Operation>(
         session.leaf.wait_until_recovered(context)?;
     }
     if request.get_access() != Access::Query {
+        session.leaf.write_access.clone()?;
         session.leaf.wait_for_disk_space(context);
     }
     let deadline = Instant::now() + context.get_timeout();

@@ -47,6 +47,7 @@ register_operations! {
     files::FilesRequest,
     git::ExportStreamRequest,
     git::FinishImportRequest,
+    worktree::InitializeGitRequest,
     heads::HeadsRequest,
     land::LandRequest,
     log::LogRequest,

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
+use weir_gitdir::GitDirectory;
 use weir_os::files::allow_absence;
 use weir_worktree::mount::{check_mounting_is_permitted, unmount_tree};
 use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed, remove_tree};
@@ -63,6 +64,43 @@ impl Operation for AddWorktreeRequest {
             session,
             context,
         )
+    }
+}
+
+/// Gives the working tree a `.git`, as `clone` does. It fails if the tree has one that weir did not make.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InitializeGitRequest {}
+
+/// The result of an [`InitializeGitRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InitializeGitResult {
+    /// The path of `.git`.
+    pub git_directory: LocalPath,
+}
+
+impl Operation for InitializeGitRequest {
+    const NAME: &str = "initialize_git";
+    type Output = InitializeGitResult;
+
+    fn get_access(&self) -> Access {
+        Access::Network
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<InitializeGitResult> {
+        context.get_caller().check_tree_access(session.tree_root)?;
+        create_git_directory(session, context)?;
+        let path = session.tree_root.join(".git");
+        if !GitDirectory::exists(&weir_worktree::find_git_directory(session.tree_root)?)
+            .with_path(&path)?
+        {
+            let message = format!("{} exists, and weir did not make it", path.display());
+            return Err(ApiError::new(ErrorCode::AlreadyExists, message)
+                .with_hint("move or delete it first"));
+        }
+        Ok(InitializeGitResult {
+            git_directory: path.into(),
+        })
     }
 }
 

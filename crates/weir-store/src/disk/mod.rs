@@ -6,6 +6,7 @@
 mod file;
 mod memory;
 mod memory_file;
+mod overlay;
 mod pacer;
 pub(crate) mod read_policy;
 mod residency;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 
 pub use file::FileDisk;
 pub use memory::{DiskOperation, MemoryDisk};
+pub use overlay::OverlayDisk;
 
 /// One directory of files, without subdirectories.
 ///

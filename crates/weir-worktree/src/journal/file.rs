@@ -45,9 +45,15 @@ impl JournalFile {
     /// Returns the newest valid journal in `directory`, or `None` if there is none.
     pub(crate) fn open(
         directory: &Path,
+        is_read_only: bool,
         system: &'static dyn System,
     ) -> io::Result<Option<(Self, JournalRecord)>> {
-        let [first, second] = FILE_NAMES.map(|name| open_file(&directory.join(name)));
+        let open = if is_read_only {
+            copy_into_memory
+        } else {
+            open_file
+        };
+        let [first, second] = FILE_NAMES.map(|name| open(&directory.join(name)));
         let files = [first?, second?];
         let mut journals = Vec::new();
         for (file_index, file) in files.iter().enumerate() {
@@ -141,6 +147,15 @@ impl JournalFile {
 
 fn open_file(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).open(path)
+}
+
+fn copy_into_memory(path: &Path) -> io::Result<File> {
+    let copy = File::from(rustix::fs::memfd_create(
+        "journal",
+        rustix::fs::MemfdFlags::CLOEXEC,
+    )?);
+    copy.write_all_at(&std::fs::read(path)?, 0)?;
+    Ok(copy)
 }
 
 fn read_file(file: &File) -> io::Result<Vec<u8>> {

@@ -62,8 +62,12 @@ impl Journal {
         JournalFile::create(directory, &record)
     }
 
-    pub(crate) fn open(directory: &Path, system: &'static dyn System) -> Result<Self> {
-        let (file, record) = JournalFile::open(directory, system)
+    pub(crate) fn open(
+        directory: &Path,
+        is_read_only: bool,
+        system: &'static dyn System,
+    ) -> Result<Self> {
+        let (file, record) = JournalFile::open(directory, is_read_only, system)
             .at_path("read the journal in", directory)?
             .ok_or_else(|| Error::DamagedState(directory.to_owned()))?;
         Ok(Self {

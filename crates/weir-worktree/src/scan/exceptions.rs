@@ -27,6 +27,8 @@ pub(crate) enum Exception {
 /// Every change is durable when its method returns.
 pub(crate) struct IgnoreExceptions {
     directory: PathBuf,
+    /// Whether changes stay in memory.
+    pub(crate) is_read_only: bool,
     by_path: BTreeMap<Vec<u8>, Exception>,
 }
 
@@ -38,6 +40,7 @@ impl IgnoreExceptions {
             None => BTreeMap::new(),
         };
         Ok(Self {
+            is_read_only: false,
             directory: state_directory.to_owned(),
             by_path,
         })
@@ -79,6 +82,10 @@ impl IgnoreExceptions {
     }
 
     fn save(&mut self, by_path: BTreeMap<Vec<u8>, Exception>) -> Result<()> {
+        if self.is_read_only {
+            self.by_path = by_path;
+            return Ok(());
+        }
         let mut body = Vec::new();
         for (path, &exception) in &by_path {
             write_bytes(&mut body, path);

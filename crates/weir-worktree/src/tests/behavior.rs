@@ -121,7 +121,10 @@ fn any_name_mode_and_size_survives_a_handoff_between_background_trees() {
 
     let (repository, history) = MemoryRepository::create_with_history();
     let context = Context::new(&history, &*repository);
-    let options = Options { background: true };
+    let options = Options {
+        background: true,
+        ..Options::default()
+    };
     let request = CommitRequest::new(DESCRIPTION);
     let id = WorkingTree::open(&source.root, options)
         .unwrap()

@@ -74,6 +74,7 @@ impl Fixture {
         OpenTree::create(&root, "main").unwrap();
         let (repository, history) = MemoryRepository::create_with_history();
         let options = Options {
+            is_read_only: false,
             background: should_watch,
         };
         let mount = TestMount::start(&root, &history);

@@ -13,6 +13,7 @@ use weir_lib::operations::git::{
 use weir_lib::operations::imported_tags::encode_tags;
 use weir_lib::operations::push::PushResult;
 use weir_lib::operations::store::StoreRequest;
+use weir_lib::operations::worktree::InitializeGitRequest;
 use weir_lib::text::{escape_text, format_count};
 use weir_protocol::{BranchRequest, split_tag_requests};
 
@@ -31,6 +32,8 @@ pub(crate) enum GitCommand {
     Import(ImportArguments),
     /// Write a fast-import stream to stdout, or export into a git repository
     Export(ExportArguments),
+    /// Give this working tree a .git that weir keeps current, as `clone` does
+    Init,
     /// Serve this leaf to git clients over HTTPS, with weir tokens as passwords
     Serve(ServeArguments),
 }
@@ -75,6 +78,10 @@ pub(crate) fn run_git(
     match arguments {
         GitCommand::Import(arguments) => run_import(arguments, client, context),
         GitCommand::Export(arguments) => run_export(arguments, client, context),
+        GitCommand::Init => context
+            .print_output(&client.run(&InitializeGitRequest {})?, |result| {
+                format!("weir keeps {} current.", result.git_directory.display())
+            }),
         GitCommand::Serve(arguments) => run_serve(&arguments, context),
     }
 }

@@ -1,7 +1,6 @@
 //! The client's end of a connection to the daemon. It needs no runtime, TLS or store.
 
 use std::io::{self, BufReader, Write};
-use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
 use rustix::process::Pid;
@@ -11,7 +10,6 @@ use weir_format::Id;
 use weir_lib::location::{LeafLock, Location, is_trusted_user};
 use weir_lib::operations::Operation;
 use weir_lib::{ApiError, ApiResult, Context, ErrorCode, LocalPath, PathContext};
-use weir_os::unix_socket::connect_unix_socket;
 
 use super::callbacks::CallbackHandler;
 use super::peer::PeerCredentials;
@@ -19,6 +17,7 @@ use super::protocol::{
     CallbackResult, HEARTBEAT_INTERVAL, Reply, Request, VERSION, encode_message, hash_token,
     read_message, read_payload,
 };
+use super::transport::{Transport, connect_to_daemon, is_denied};
 
 /// The least silence after which a daemon counts as paused, however small `--timeout` is.
 const MIN_SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(4);
@@ -40,7 +39,7 @@ pub(crate) enum Dispatch<T> {
 pub(crate) struct DaemonClient {
     location: Location,
     context: Context,
-    connection: Option<BufReader<UnixStream>>,
+    connection: Option<BufReader<Box<dyn Transport>>>,
     daemon: Option<PeerCredentials>,
 }
 
@@ -180,13 +179,16 @@ impl DaemonClient {
         let socket_path = self.location.get_socket_path();
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
-            None => match connect_unix_socket(&socket_path) {
-                Ok(stream) => {
-                    self.daemon = Some(PeerCredentials::read(&stream)?);
+            None => match connect_to_daemon(&self.location, self.get_silence_timeout()) {
+                Ok((stream, daemon)) => {
+                    self.daemon = Some(daemon);
                     BufReader::new(stream)
                 }
                 Err(error) if is_daemon_absent(&error) => return Ok(Delivery::NotStarted),
                 Err(error) if is_denied(&error) => return Ok(Delivery::Denied(error)),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    return Err(self.describe_failure(error));
+                }
                 Err(error) => return Err(error).with_path(&socket_path),
             },
         };
@@ -212,14 +214,14 @@ impl DaemonClient {
     /// Returns the request's outcome, or `None` if the daemon is stopping and has not started it.
     fn exchange_messages<T: DeserializeOwned>(
         &self,
-        connection: &mut BufReader<UnixStream>,
+        connection: &mut BufReader<Box<dyn Transport>>,
         request: &Request,
         mut callbacks: CallbackHandler,
         state: &mut RequestState,
     ) -> io::Result<Option<ApiResult<T>>> {
-        let silence_timeout = Some(self.context.get_timeout().max(MIN_SILENCE_TIMEOUT));
-        connection.get_ref().set_write_timeout(silence_timeout)?;
-        connection.get_ref().set_read_timeout(silence_timeout)?;
+        connection
+            .get_mut()
+            .set_timeout(self.get_silence_timeout())?;
         match connection
             .get_mut()
             .write_all(&self.encode_request(request))
@@ -256,6 +258,10 @@ impl DaemonClient {
         }
     }
 
+    fn get_silence_timeout(&self) -> Duration {
+        self.context.get_timeout().max(MIN_SILENCE_TIMEOUT)
+    }
+
     /// Keeps the token from a daemon of another user.
     fn encode_request(&self, request: &Request) -> Vec<u8> {
         if self
@@ -290,17 +296,9 @@ impl DaemonClient {
         let socket_path = self.location.get_socket_path();
         let message = format!("cannot connect to {}: {error}", socket_path.display());
         ApiError::new(ErrorCode::Forbidden, message).with_hint(
-            "let the sandbox connect to that socket, or run `weir daemon stop` outside it",
+            "let the sandbox connect to that socket or write its directory, or run `weir daemon stop` outside it",
         )
     }
-}
-
-/// Returns whether `error` is how a sandbox refuses `socket` or `connect`.
-fn is_denied(error: &io::Error) -> bool {
-    matches!(
-        error.raw_os_error(),
-        Some(libc::EPERM | libc::EACCES | libc::ENOSYS | libc::EAFNOSUPPORT)
-    )
 }
 
 fn is_daemon_absent(error: &io::Error) -> bool {

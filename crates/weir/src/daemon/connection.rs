@@ -26,6 +26,8 @@ pub(crate) struct Connection {
     state: Mutex<ConnectionState>,
     /// Whether the client had the daemon's mount namespace and root directory at its first request.
     pub has_own_view: OnceLock<bool>,
+    /// Whether the other end of `stream` is this process's relay to a pair of FIFOs.
+    is_relayed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,7 +48,16 @@ impl Connection {
             stream,
             write_lock: Mutex::default(),
             has_own_view: OnceLock::new(),
+            is_relayed: false,
             state: Mutex::new(ConnectionState::Idle),
+        }
+    }
+
+    /// Wraps the socket of a client that uses the FIFOs.
+    pub(crate) fn from_relay(stream: UnixStream) -> Self {
+        Connection {
+            is_relayed: true,
+            ..Self::new(stream)
         }
     }
 
@@ -141,7 +152,11 @@ impl Connection {
 
     /// Returns the client's process and user.
     pub(crate) fn read_peer(&self) -> io::Result<PeerCredentials> {
-        PeerCredentials::read(&self.stream)
+        let mut peer = PeerCredentials::read(&self.stream)?;
+        if self.is_relayed {
+            peer.pid = None;
+        }
+        Ok(peer)
     }
 
     /// Returns whether the client has closed the connection.

@@ -10,10 +10,12 @@ mod handler;
 mod mounts;
 mod ownership;
 mod peer;
+mod pipes;
 pub(crate) mod protocol;
 mod remote_caller;
 pub(crate) mod remote_store;
 mod server;
+mod transport;
 
 use std::time::{Duration, Instant};
 

@@ -16,6 +16,7 @@ use super::connection::Connection;
 use super::git_readers::GitReaders;
 use super::handler::RequestHandler;
 use super::ownership::LeafOwnership;
+use super::pipes::PipeListener;
 use super::protocol::HEARTBEAT_INTERVAL;
 use crate::context::Context;
 use crate::memory::HeapTrimmer;
@@ -42,12 +43,18 @@ pub(crate) fn run_daemon(location: &Location, lock: LeafLock, context: &Context)
     let socket_path = location.get_socket_path();
     let pid_path = location.get_pid_path();
     fs::write(&pid_path, format!("{}\n", std::process::id())).with_path(&pid_path)?;
+    let pipe_listener = PipeListener::create(&location.leaf_directory)
+        .inspect_err(
+            |error| tracing::warn!(%error, "cannot create the FIFOs for sandboxed clients"),
+        )
+        .ok();
     let listener = bind_unix_socket(&socket_path).with_path(&socket_path)?;
     listener.set_nonblocking(true)?;
     let ownership = Arc::new(LeafOwnership::new(lock, &socket_path)?);
     let mut server = Server {
         stop_receiver,
         git_readers,
+        pipe_listener,
         connections: Vec::new(),
         heap_trimmer,
     };
@@ -66,6 +73,9 @@ pub(crate) fn run_daemon(location: &Location, lock: LeafLock, context: &Context)
         match cause {
             StopCause::Requested => {
                 drop(listener);
+                if let Some(pipe_listener) = server.pipe_listener.take() {
+                    pipe_listener.delete();
+                }
                 let _ = fs::remove_file(&socket_path);
                 let _ = fs::remove_file(&pid_path);
                 if !server.close_leaf(&handler) {
@@ -100,6 +110,7 @@ enum StopCause {
 struct Server {
     stop_receiver: UnixStream,
     git_readers: GitReaders,
+    pipe_listener: Option<PipeListener>,
     connections: Vec<Weak<Connection>>,
     heap_trimmer: HeapTrimmer,
 }
@@ -114,15 +125,25 @@ impl Server {
         let start_time = Instant::now();
         let mut last_heartbeat_time = start_time;
         loop {
-            let mut descriptors = [
+            let mut descriptors = vec![
                 PollFd::new(listener, PollFlags::IN),
                 PollFd::new(&self.stop_receiver, PollFlags::IN),
                 PollFd::new(&self.git_readers.signal_receiver, PollFlags::IN),
             ];
+            let pipes = self.pipe_listener.as_ref();
+            descriptors.extend(pipes.map(|pipes| PollFd::new(&pipes.requests, PollFlags::IN)));
             // A signal interrupts the call, and the next one sees the pipe.
             let _ = poll(&mut descriptors, Some(&poll_timeout));
-            let [is_client_waiting, is_stop_requested, is_lease_broken] =
-                descriptors.map(|entry| !entry.revents().is_empty());
+            let [
+                is_client_waiting,
+                is_stop_requested,
+                is_lease_broken,
+                is_pipe_open,
+            ] = std::array::from_fn(|index| {
+                descriptors
+                    .get(index)
+                    .is_some_and(|entry| !entry.revents().is_empty())
+            });
             let must_reopen = match handler.leaf.try_read().as_deref() {
                 None => false,
                 Some(Ok(leaf)) => leaf.node.get_stop_reason().is_some(),
@@ -137,7 +158,18 @@ impl Server {
             if is_lease_broken {
                 self.git_readers.start_updates(handler);
             }
-            if is_client_waiting && let Err(error) = self.accept_client(listener, handler) {
+            let connection = match self.pipe_listener.take_if(|_| is_pipe_open) {
+                Some(pipes) => Some(
+                    pipes
+                        .accept(&mut self.pipe_listener)
+                        .map(Connection::from_relay),
+                ),
+                None => is_client_waiting.then(|| Ok(Connection::new(listener.accept()?.0))),
+            };
+            if let Some(connection) = connection
+                && let Err(error) =
+                    connection.and_then(|connection| self.serve_client(connection, handler))
+            {
                 tracing::warn!(%error, "cannot accept a client");
                 std::thread::sleep(DRAIN_POLL_INTERVAL);
             }
@@ -150,12 +182,12 @@ impl Server {
         }
     }
 
-    fn accept_client(
+    fn serve_client(
         &mut self,
-        listener: &UnixListener,
+        connection: Connection,
         handler: &Arc<RequestHandler>,
     ) -> io::Result<()> {
-        let connection = Arc::new(Connection::new(listener.accept()?.0));
+        let connection = Arc::new(connection);
         self.connections.push(Arc::downgrade(&connection));
         let result = std::thread::Builder::new().name("command".into()).spawn({
             let handler = handler.clone();

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::process::CommandExt as _;
 use std::process::Command;
 
 use crate::support::{Agent, Cluster, CommandExt, Outcome, build_command, collect_field};
@@ -98,6 +99,117 @@ fn sandbox_commits_its_own_tree_and_stores_its_own_file() {
     assert_eq!(collect_field(&files, "path"), [".gitignore", "second"]);
     let stored = shared.run_sandboxed(setup, "-C second blob put ../first/first");
     assert_eq!(stored.expect_json()["ids"][0], files[1]["id"]);
+}
+
+#[test]
+fn queries_work_on_a_read_only_leaf_whose_daemon_was_killed() {
+    let Some(shared) = SharedLeaf::create() else {
+        return;
+    };
+    shared.leaf.write_file("leaf", "committed");
+    shared
+        .leaf
+        .run_json(&["commit", "-m", "Last", "--branch", "task"]);
+    shared.leaf.write_file("leaf", "leaf");
+    shared.leaf.kill_daemon();
+    let setup = "mount --bind leaf leaf && mount -o remount,bind,ro leaf";
+    for tree in ["leaf", "first"] {
+        let run = |arguments| shared.run_sandboxed(setup, &format!("-C {tree} {arguments}"));
+        assert_eq!(
+            collect_field(&run("status").expect_json()["changes"], "path"),
+            [tree]
+        );
+        assert!(run("diff").expect_success().contains(&format!("+{tree}")));
+        assert_eq!(
+            run("log task").expect_json()["manifests"][0]["message"],
+            "Last"
+        );
+        assert_eq!(run("cat task leaf").expect_json()["content"], "committed");
+        for arguments in ["commit -m Lost", "checkout task", "pull", "daemon run"] {
+            run(arguments).expect_error(1, "io");
+        }
+    }
+}
+
+/// Runs `weir --json ARGUMENTS` under a seccomp filter that fails each socket call with `EPERM`.
+fn run_without_sockets(agent: &Agent, arguments: &[&str]) -> Outcome {
+    let build_instruction = |code: u32, jf, k| libc::sock_filter {
+        code: code as u16,
+        jt: 0,
+        jf,
+        k,
+    };
+    let mut filter = vec![build_instruction(
+        libc::BPF_LD | libc::BPF_W | libc::BPF_ABS,
+        0,
+        0,
+    )];
+    for call in [
+        libc::SYS_connect,
+        libc::SYS_bind,
+        libc::SYS_sendto,
+        libc::SYS_getsockopt,
+        libc::SYS_setsockopt,
+    ] {
+        filter.push(build_instruction(
+            libc::BPF_JMP | libc::BPF_JEQ,
+            1,
+            call as u32,
+        ));
+        filter.push(build_instruction(
+            libc::BPF_RET,
+            0,
+            libc::SECCOMP_RET_ERRNO | libc::EPERM as u32,
+        ));
+    }
+    filter.push(build_instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW));
+    let mut command = agent.build_command(&["--json"]);
+    // SAFETY: between fork and exec, the closure makes two system calls and allocates nothing.
+    unsafe {
+        command.pre_exec(move || {
+            let program = libc::sock_fprog {
+                len: filter.len() as u16,
+                filter: filter.as_mut_ptr(),
+            };
+            if libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0
+                || libc::prctl(
+                    libc::PR_SET_SECCOMP,
+                    libc::SECCOMP_MODE_FILTER,
+                    &raw const program,
+                ) != 0
+            {
+                return Err(std::io::Error::last_os_error());
+            }
+            Ok(())
+        });
+    }
+    command.args(arguments).run()
+}
+
+#[test]
+fn commands_reach_the_daemon_where_seccomp_denies_sockets() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let content = "more than a pipe holds\n".repeat(20_000);
+    agent.write_file("file", &content);
+    let commit = run_without_sockets(&agent, &["commit", "-m", "Add", "--push"]).expect_json();
+    assert_eq!(commit["landed"], true);
+    let blob_id = agent.run_json(&["files", "main"])["files"][0]["id"].take();
+    let read_file =
+        || run_without_sockets(&agent, &["cat", "main", "file"]).expect_json()["content"].take();
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                assert_eq!(read_file(), content);
+                assert_eq!(
+                    run_without_sockets(&agent, &["blob", "put", "file"]).expect_json()["ids"][0],
+                    blob_id
+                );
+            });
+        }
+    });
+    agent.kill_daemon();
+    assert_eq!(read_file(), content);
 }
 
 #[test]

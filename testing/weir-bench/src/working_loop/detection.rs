@@ -55,7 +55,10 @@ pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> R
             let open_tree = || {
                 Ok(WorkingTree::open(
                     directory,
-                    weir_worktree::Options { background },
+                    weir_worktree::Options {
+                        background,
+                        ..Default::default()
+                    },
                 )?)
             };
             let tree = report.measure("open", open_tree)?;

@@ -146,6 +146,12 @@ fn git_directory_that_weir_did_not_make_is_never_changed() {
         land_task(agent, branch, &["library.txt"]);
         assert_eq!(read_files(), expected);
         assert_eq!(agent.run_git("log --all --format=%s"), "Own");
+        agent
+            .try_json(&["git", "init"])
+            .expect_error(1, "already_exists");
+        fs::remove_dir_all(agent.directory.join(".git")).unwrap();
+        agent.run_json(&["git", "init"]);
+        assert_eq!(agent.run_git("show HEAD:library.txt"), branch);
     }
 }
 
