@@ -71,9 +71,15 @@ impl Context {
         let context = self.clone();
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
+            let queries = &context.0.queries;
+            let job = || {
+                queries
+                    .store()
+                    .with_priority(weir_store::Priority::Interactive, || work(queries))
+            };
             match job_permit {
-                Some(job_permit) => job_permit.run_job(|| work(&context.0.queries)),
-                None => work(&context.0.queries),
+                Some(job_permit) => job_permit.run_job(job),
+                None => job(),
             }
         });
         task.await.map_err(convert_join_error)?

@@ -101,9 +101,13 @@ impl Maintenance {
     /// Makes a checkpoint due if a replay on a cold disk would take long. It is called on a timer, so it adds few
     /// checkpoints at high write rates.
     pub(super) fn limit_cold_replay(&mut self, store: &Store) {
-        let max_entry_count = store.shared.options.checkpoint_entry_count / LARGE_SCAN_DIVISOR;
-        self.is_checkpoint_requested |= store.shared.options.read_thread_count > 1
-            && store.shared.state.read().memtable.get_write_count() > max_entry_count;
+        let (options, state) = (&store.shared.options, store.shared.state.read());
+        let deferred_count =
+            state.checkpoint_state.manifest_count - state.checkpoint_state.visible.count;
+        let max_entry_count =
+            (options.checkpoint_entry_count / LARGE_SCAN_DIVISOR).max(deferred_count as usize / 2);
+        self.is_checkpoint_requested |=
+            options.read_thread_count > 1 && state.memtable.get_write_count() > max_entry_count;
     }
 
     pub(super) fn has_scan_result(&self) -> bool {
