@@ -126,9 +126,14 @@ impl Inbound {
     /// Verifies consecutive frames of one connection. Their batches are verified together, so that one may hold the
     /// delta bases of the next, and so that they can share several threads.
     pub fn verify_frames(store: &Store, frames: Vec<ParsedFrame>) -> Vec<Self> {
-        store.with_priority(Priority::Interactive, || {
-            Self::convert_frames(store, frames)
-        })
+        // A peer's later pushes wait behind its batch.
+        let is_urgent = |frame: &ParsedFrame| matches!(&frame.message, Ok(Message::Batch(batch)) if batch.origin.lane() == weir_format::Lane::Small);
+        let priority = if frames.iter().any(is_urgent) {
+            Priority::Urgent
+        } else {
+            Priority::Interactive
+        };
+        store.with_priority(priority, || Self::convert_frames(store, frames))
     }
 
     /// Like [`Inbound::verify_frames`], but gives the frames back if a hub would have to wait for its disk (I13).

@@ -305,7 +305,7 @@ impl DiskFile for OpenFile {
         self.residency.is_cached(&self.file, range)
     }
 
-    fn load(&self, range: Range<u64>, priority: Option<Priority>) {
+    fn load(&self, range: Range<u64>, priority: Priority) {
         let step_bytes = if self.pacer.is_idle() {
             IDLE_READ_BYTES
         } else {
@@ -336,7 +336,7 @@ impl DiskFile for OpenFile {
     fn write_in_background(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)?;
         self.pacer
-            .run_operation(Some(Priority::Background), bytes.len() as u64, || {
+            .run_operation(Priority::Background, bytes.len() as u64, || {
                 self.file.sync_data()
             })
     }

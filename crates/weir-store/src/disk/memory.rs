@@ -441,7 +441,7 @@ impl DiskFile for MemoryFile {
         self.content.lock().is_cached(range)
     }
 
-    fn load(&self, range: std::ops::Range<u64>, _priority: Option<super::Priority>) {
+    fn load(&self, range: std::ops::Range<u64>, _priority: super::Priority) {
         self.content.lock().mark_cached(range);
     }
 

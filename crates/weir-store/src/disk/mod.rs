@@ -67,9 +67,11 @@ pub enum Access {
     Sequential,
 }
 
-/// Which work gets the I/O that pushes leave.
+/// The order in which work gets the device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
+    /// Other pushes wait for it, so it is never delayed.
+    Urgent,
     /// A handoff may be waiting for it: a fetch, or the scan of a large manifest.
     Interactive,
     /// A clone, a catch-up, a backup, a merge or the scrub.
@@ -121,8 +123,8 @@ pub trait DiskFile: Debug + Send + Sync {
     /// Returns whether a read of `range` would not wait for the device. It starts no read.
     fn is_cached(&self, range: Range<u64>) -> bool;
 
-    /// Reads `range` into the page cache: at once, or in the turn of `priority`. The next read meets any error.
-    fn load(&self, range: Range<u64>, priority: Option<Priority>);
+    /// Reads `range` into the page cache in the turn of `priority`. The next read meets any error.
+    fn load(&self, range: Range<u64>, priority: Priority);
 
     /// Writes and syncs `bytes` in the turn of [`Priority::Background`].
     fn write_in_background(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

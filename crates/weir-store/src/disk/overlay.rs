@@ -186,7 +186,7 @@ impl DiskFile for OverlayFile {
         true
     }
 
-    fn load(&self, _range: Range<u64>, _priority: Option<Priority>) {}
+    fn load(&self, _range: Range<u64>, _priority: Priority) {}
 }
 
 #[cfg(test)]

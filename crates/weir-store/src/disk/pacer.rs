@@ -49,11 +49,10 @@ impl Pacer {
         self.0.lock().idle_time <= Instant::now()
     }
 
-    /// Runs `operation`, which transfers `byte_count` bytes, in its turn. Without a `priority` it runs at once, and
-    /// delays the others.
+    /// Runs `operation`, which transfers `byte_count` bytes, in its turn.
     pub(super) fn run_operation<T>(
         &self,
-        priority: Option<Priority>,
+        priority: Priority,
         byte_count: u64,
         operation: impl FnOnce() -> T,
     ) -> T {
@@ -108,12 +107,7 @@ impl Schedule {
     }
 
     /// Returns how long the operation must wait.
-    fn reserve_turn(
-        &mut self,
-        now: Instant,
-        priority: Option<Priority>,
-        byte_count: u64,
-    ) -> Duration {
+    fn reserve_turn(&mut self, now: Instant, priority: Priority, byte_count: u64) -> Duration {
         if now >= self.idle_time {
             return Duration::ZERO;
         }
@@ -131,16 +125,16 @@ impl Schedule {
             }
         };
         match priority {
-            None => {
+            Priority::Urgent => {
                 postpone(&mut self.next_interactive_time);
                 postpone(&mut self.next_background_time);
                 Duration::ZERO
             }
-            Some(Priority::Interactive) => {
+            Priority::Interactive => {
                 postpone(&mut self.next_background_time);
                 take_turn(&mut self.next_interactive_time)
             }
-            Some(Priority::Background) => take_turn(&mut self.next_background_time),
+            Priority::Background => take_turn(&mut self.next_background_time),
         }
     }
 
@@ -194,7 +188,7 @@ mod tests {
             while let Some((start, end)) = running.pop_front_if(|read| read.1 <= now) {
                 schedule.record_latency(end, end - start, 4096);
             }
-            now += schedule.reserve_turn(now, Some(Priority::Background), 4096);
+            now += schedule.reserve_turn(now, Priority::Background, 4096);
             if now >= start_time + Duration::from_secs(30) {
                 read_count += 1;
                 total_delay += free_time.saturating_duration_since(now);
@@ -224,17 +218,17 @@ mod tests {
         for _ in 0..100 {
             assert!(
                 schedule
-                    .reserve_turn(now, Some(Priority::Background), 1 << 20)
+                    .reserve_turn(now, Priority::Background, 1 << 20)
                     .is_zero()
             );
         }
         schedule.idle_time = now + IDLE_TIMEOUT;
         let turn = schedule.get_turn_duration(4096);
         let mut reserve_turn = |priority| schedule.reserve_turn(now, priority, 4096);
-        assert_eq!(reserve_turn(Some(Priority::Background)), Duration::ZERO);
-        assert_eq!(reserve_turn(Some(Priority::Interactive)), Duration::ZERO);
-        assert_eq!(reserve_turn(None), Duration::ZERO);
-        assert_eq!(reserve_turn(Some(Priority::Interactive)), 2 * turn);
-        assert_eq!(reserve_turn(Some(Priority::Background)), 4 * turn);
+        assert_eq!(reserve_turn(Priority::Background), Duration::ZERO);
+        assert_eq!(reserve_turn(Priority::Interactive), Duration::ZERO);
+        assert_eq!(reserve_turn(Priority::Urgent), Duration::ZERO);
+        assert_eq!(reserve_turn(Priority::Interactive), 2 * turn);
+        assert_eq!(reserve_turn(Priority::Background), 4 * turn);
     }
 }

@@ -75,7 +75,7 @@ pub(crate) fn prepare_read(file: &dyn DiskFile, range: Range<u64>) -> io::Result
         return Ok(());
     }
     check_may_wait()?;
-    let mut pacing = None;
+    let mut pacing = Priority::Urgent;
     match policy {
         ReadPolicy::Count { miss_count } => POLICY.set(ReadPolicy::Count {
             miss_count: miss_count + 1,
@@ -83,7 +83,7 @@ pub(crate) fn prepare_read(file: &dyn DiskFile, range: Range<u64>) -> io::Result
         ReadPolicy::Pace {
             priority,
             unpaced_count: 0,
-        } => pacing = Some(priority),
+        } => pacing = priority,
         ReadPolicy::Pace {
             priority,
             unpaced_count,

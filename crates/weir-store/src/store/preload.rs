@@ -27,7 +27,7 @@ impl Store {
         }
         let unpaced_count = match priority {
             Priority::Interactive => UNPACED_READ_COUNT,
-            Priority::Background => 0,
+            Priority::Urgent | Priority::Background => 0,
         };
         ReadPolicy::Pace {
             priority,

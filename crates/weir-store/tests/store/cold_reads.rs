@@ -70,7 +70,7 @@ impl DiskFile for Slow<Arc<dyn DiskFile>> {
     fn is_cached(&self, range: std::ops::Range<u64>) -> bool {
         self.0.is_cached(range)
     }
-    fn load(&self, range: std::ops::Range<u64>, priority: Option<weir_store::Priority>) {
+    fn load(&self, range: std::ops::Range<u64>, priority: weir_store::Priority) {
         self.0.load(range, priority);
     }
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
