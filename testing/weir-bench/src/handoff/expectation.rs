@@ -111,7 +111,9 @@ impl Expectation {
             .min_depth(1)
             .into_iter()
             .filter_entry(|entry| {
-                entry.file_name() != ".weir" && (entry.depth() != 1 || entry.file_name() != ".git")
+                entry.file_name() != ".weir"
+                    && entry.file_name() != ".git"
+                    && (entry.depth() != 1 || entry.file_name() != ".git")
             })
         {
             let entry = entry?;
