@@ -98,7 +98,7 @@ impl RecordFeed {
                 continue;
             }
             group.next_send_time = if index < SLOT_COUNT {
-                get_next_slot_time(index, replica.now)
+                get_next_slot_time(index, replica)
             } else {
                 replica.now + replica.tuning.heartbeat_interval
             };

@@ -93,7 +93,7 @@ impl WaitingQueries {
             else {
                 continue;
             };
-            client.next_answer_time = get_next_slot_time(get_slot_index(connection), replica.now);
+            client.next_answer_time = get_next_slot_time(get_slot_index(connection), replica);
             let requester = Requester {
                 connection,
                 request_id,
