@@ -8,8 +8,10 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_GROWTH_PAGE_COUNT: u64 = 256;
 /// Worker threads and pending syncs release their memory some seconds after the work, so one trim is not enough.
 const TRIM_COUNT: u32 = 4;
+/// A trim delays the threads that allocate meanwhile, and a hub is never idle, so it trims only after this much growth.
+const MIN_HUB_GROWTH_PAGE_COUNT: u64 = 65_536;
 
-/// Makes a hub, which is never idle enough to trim, return large buffers as it frees them.
+/// Makes a hub return large buffers as it frees them.
 /// journal/deferred-set.md has the figures.
 pub(crate) fn configure_hub_allocator() {
     // SAFETY: `mallopt` has no preconditions.
@@ -19,6 +21,28 @@ pub(crate) fn configure_hub_allocator() {
         libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
         // Fast bins are merged all at once, which stalls a thread for over 100 ms after a large promotion.
         libc::mallopt(libc::M_MXFAST, 0);
+    }
+}
+
+/// Returns what a burst has left free in the heaps of a hub's many threads (journal/soak.md). It never ends.
+pub(crate) async fn trim_hub_heap() {
+    let mut least_page_count = u64::MAX;
+    while let Some(page_count) = read_anonymous_page_count() {
+        least_page_count = least_page_count.min(page_count);
+        // The burst usually ends meanwhile.
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        if page_count - least_page_count > MIN_HUB_GROWTH_PAGE_COUNT {
+            let _ = tokio::task::spawn_blocking(trim_heap).await;
+            least_page_count = u64::MAX;
+        }
+    }
+}
+
+fn trim_heap() {
+    // SAFETY: `malloc_trim` has no preconditions, and releases only memory that is free.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
     }
 }
 
@@ -62,11 +86,7 @@ impl HeapTrimmer {
             self.remaining_trim_count = TRIM_COUNT;
         }
         if self.remaining_trim_count > 0 {
-            // SAFETY: `malloc_trim` has no preconditions, and releases only memory that is free.
-            #[cfg(target_env = "gnu")]
-            unsafe {
-                libc::malloc_trim(0);
-            }
+            trim_heap();
             self.remaining_trim_count -= 1;
             self.trimmed_page_count = read_anonymous_page_count().unwrap_or(0);
         }

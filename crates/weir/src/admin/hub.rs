@@ -51,6 +51,7 @@ pub(super) fn run_hub_command(arguments: HubArguments, context: &Context) -> Api
         .thread_name("weir-hub")
         .enable_all()
         .build()?;
+    runtime.spawn(crate::memory::trim_hub_heap());
     let result = runtime.block_on(run_until_signal(&config, context.json));
     runtime.shutdown_background();
     result?;
