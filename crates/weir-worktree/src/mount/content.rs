@@ -9,7 +9,7 @@ use weir_history::{History, HistoryError};
 
 use super::CONTENT_SOCKET;
 use super::listener::Listener;
-use super::protocol::{Channel, ContentError, ContentRequest};
+use super::protocol::{Channel, ContentError, ContentRequest, MAX_SMALL_BLOB_BYTES};
 use crate::Result;
 use crate::error::IoContext;
 
@@ -45,6 +45,14 @@ fn answer_request(channel: &mut Channel, history: &History) -> io::Result<()> {
         ContentRequest::ReadLengths(ids) => {
             let lengths = ids.into_iter().map(|id| repository.read_blob_length(id));
             send_result(channel, lengths.collect::<Result<Vec<_>, _>>())
+        }
+        ContentRequest::ReadSmallBlobs(ids) => {
+            let blobs = ids.into_iter().map(|id| {
+                let length = repository.read_blob_length(id)? as u64;
+                let blob = (length <= MAX_SMALL_BLOB_BYTES).then(|| history.read_blob(id).ok());
+                Ok((length, blob.flatten()))
+            });
+            send_result(channel, blobs.collect::<Result<Vec<_>, _>>())
         }
         ContentRequest::ReadArtifact(reference) => {
             let artifact = repository.read_artifact(reference);

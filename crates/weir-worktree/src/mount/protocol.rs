@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id, Mode, Reference};
 
+pub(super) const MAX_SMALL_BLOB_BYTES: u64 = 128 << 10;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// Identifies the last update or commit that a mount has applied.
@@ -88,6 +89,8 @@ pub(super) enum ContentRequest {
     ReadLengths(Vec<Id>),
     /// Is answered with the hash-checked bytes of a blob or a chunk list.
     ReadArtifact(Reference),
+    /// Is answered with the length of each of these blobs, and with its bytes if it is small and intact.
+    ReadSmallBlobs(Vec<Id>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -346,6 +346,9 @@ impl Filesystem for RequestHandler {
         reply: ReplyData,
     ) {
         self.run_job(request, move |shared, requester| {
+            if offset == 0 {
+                shared.read_ahead.handle_read(shared, requester, id.0);
+            }
             reply_with_data(
                 reply,
                 shared
@@ -519,6 +522,7 @@ fn list_directory(
         })
         .unwrap_or_else(|_| volume.state.lock());
     state.unsettled_directories.record_answer(requester, id);
+    state.table.get_mut(id)?.was_listed = true;
     for (entry_offset, name, id) in [(1, ".", id), (2, "..", state.table.get(id)?.parent)] {
         if entry_offset > offset
             && reply.add_without_attr(INodeNo(id), entry_offset, fuser::FileType::Directory, name)

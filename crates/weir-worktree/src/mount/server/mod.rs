@@ -17,6 +17,7 @@ mod log;
 mod mounting;
 mod native;
 mod nodes;
+mod read_ahead;
 mod requester;
 mod state;
 mod store_client;
@@ -44,6 +45,7 @@ use self::mounting::{StagedMount, open_path, read_mount_id, run_isolated};
 pub use self::mounting::{check_mounting_is_permitted, find_dead_mount};
 use self::native::NativeDirectories;
 use self::nodes::{Content, METADATA_NODE, Operation, ROOT};
+use self::read_ahead::ReadAhead;
 use self::state::State;
 use self::store_client::StoreClient;
 use self::volume::Volume;
@@ -63,6 +65,7 @@ const MAX_LOCK_ATTEMPT_COUNT: usize = 6000;
 struct Shared {
     volume: Volume,
     native_directories: NativeDirectories,
+    read_ahead: ReadAhead,
     writebacks: Writebacks,
     notifier: OnceLock<Notifier>,
     /// Is held while a request reads or changes the marker.
@@ -118,6 +121,7 @@ impl MountServer {
         let shared = Arc::new(Shared {
             volume: Volume::new(state, files, StoreClient::new(leaf_directory, start_daemon)),
             native_directories: NativeDirectories::default(),
+            read_ahead: ReadAhead::start().at_path("start a thread for", root)?,
             writebacks: Writebacks::default(),
             notifier: OnceLock::new(),
             update_lock: Default::default(),

@@ -29,6 +29,7 @@ const DAEMON_START_DELAY: Duration = Duration::from_millis(100);
 const DAEMON_START_INTERVAL: Duration = Duration::from_secs(1);
 /// The kernel reads a large blob in several requests.
 const CACHED_BLOB_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+const PREFETCHED_BLOB_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 const CACHED_LAYOUT_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 const MAX_LENGTHS_PER_REQUEST: usize = 256;
 
@@ -41,6 +42,7 @@ pub(super) struct StoreClient {
     last_daemon_start_time: Mutex<Option<Instant>>,
     idle_channels: Mutex<Vec<Channel>>,
     blobs: Mutex<LruCache<Id, Bytes>>,
+    prefetched_blobs: Mutex<LruCache<Id, Bytes>>,
     layouts: Mutex<LruCache<Id, Layout>>,
 }
 
@@ -53,6 +55,7 @@ impl StoreClient {
             last_daemon_start_time: Mutex::default(),
             idle_channels: Mutex::default(),
             blobs: Mutex::new(LruCache::new(CACHED_BLOB_COUNT)),
+            prefetched_blobs: Mutex::new(LruCache::new(PREFETCHED_BLOB_COUNT)),
             layouts: Mutex::new(LruCache::new(CACHED_LAYOUT_COUNT)),
         }
     }
@@ -63,6 +66,16 @@ impl StoreClient {
         requester: Requester,
         contents: &[Reference],
     ) -> io::Result<Vec<u64>> {
+        // A file that is looked up on its own is usually read next.
+        if let [
+            Reference {
+                id,
+                kind: Kind::Blob,
+            },
+        ] = contents
+        {
+            return self.prefetch_blobs(requester, &[*id]);
+        }
         let blobs = contents.iter().filter(|content| content.kind == Kind::Blob);
         let ids: Vec<Id> = blobs.map(|content| content.id).collect();
         let mut lengths = Vec::new();
@@ -104,7 +117,7 @@ impl StoreClient {
         let start = layout[..index].last().map_or(0, |&(_, end)| end);
         let &(id, end) = layout.get(index).ok_or(Errno::IO)?;
         let cached_blob = self.blobs.lock().get(&id).cloned();
-        let blob: Bytes = match cached_blob {
+        let blob: Bytes = match cached_blob.or_else(|| self.prefetched_blobs.lock().pop(&id)) {
             Some(blob) => blob,
             None => self.send_request(
                 requester,
@@ -120,6 +133,20 @@ impl StoreClient {
         }
         self.blobs.lock().put(id, blob.clone());
         Ok(blob.slice((offset - start) as usize..))
+    }
+
+    /// Returns the lengths of the blobs `ids`, and keeps the small ones for their next read.
+    pub(super) fn prefetch_blobs(&self, requester: Requester, ids: &[Id]) -> io::Result<Vec<u64>> {
+        let request = ContentRequest::ReadSmallBlobs(ids.to_vec());
+        let replies: Vec<(u64, Option<Bytes>)> = self.send_request(requester, &request)?;
+        let mut lengths = Vec::new();
+        for (&id, (length, blob)) in ids.iter().zip(replies) {
+            lengths.push(length);
+            if let Some(blob) = blob {
+                self.prefetched_blobs.lock().put(id, blob);
+            }
+        }
+        Ok(lengths)
     }
 
     fn read_layout(&self, requester: Requester, content: Reference) -> io::Result<Layout> {

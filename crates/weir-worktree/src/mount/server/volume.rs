@@ -26,7 +26,7 @@ pub(super) struct Volume {
     /// It is never held during a read of the store, which may wait for a daemon that needs the mount to start.
     pub state: Mutex<State>,
     pub files: BackingFiles,
-    store: StoreClient,
+    pub store: StoreClient,
     /// Is held during each sync of the log.
     sync_lock: Mutex<()>,
 }
