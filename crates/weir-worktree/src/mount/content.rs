@@ -42,11 +42,11 @@ fn answer_request(channel: &mut Channel, history: &History) -> io::Result<()> {
     channel.stream().set_write_timeout(Some(WRITE_TIMEOUT))?;
     let repository = history.repository();
     match channel.receive_message()? {
-        ContentRequest::ReadLengths(ids) => {
+        ContentRequest::Lengths(ids) => {
             let lengths = ids.into_iter().map(|id| repository.read_blob_length(id));
             send_result(channel, lengths.collect::<Result<Vec<_>, _>>())
         }
-        ContentRequest::ReadSmallBlobs(ids) => {
+        ContentRequest::SmallBlobs(ids) => {
             let blobs = ids.into_iter().map(|id| {
                 let length = repository.read_blob_length(id)? as u64;
                 let blob = (length <= MAX_SMALL_BLOB_BYTES).then(|| history.read_blob(id).ok());
@@ -54,7 +54,7 @@ fn answer_request(channel: &mut Channel, history: &History) -> io::Result<()> {
             });
             send_result(channel, blobs.collect::<Result<Vec<_>, _>>())
         }
-        ContentRequest::ReadArtifact(reference) => {
+        ContentRequest::Artifact(reference) => {
             let artifact = repository.read_artifact(reference);
             send_result(channel, artifact.map(|artifact| artifact.content().clone()))
         }

@@ -86,11 +86,11 @@ pub(super) type ControlReply<T> = Result<T, i32>;
 #[derive(Serialize, Deserialize)]
 pub(super) enum ContentRequest {
     /// Is answered with the length of each of these blobs.
-    ReadLengths(Vec<Id>),
+    Lengths(Vec<Id>),
     /// Is answered with the hash-checked bytes of a blob or a chunk list.
-    ReadArtifact(Reference),
+    Artifact(Reference),
     /// Is answered with the length of each of these blobs, and with its bytes if it is small and intact.
-    ReadSmallBlobs(Vec<Id>),
+    SmallBlobs(Vec<Id>),
 }
 
 #[derive(Serialize, Deserialize)]

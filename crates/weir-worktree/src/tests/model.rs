@@ -432,8 +432,12 @@ fn check_command(fixture: &mut Fixture, command: &Command, description: &str) ->
 
 #[test]
 pub(super) fn random_commands_match_the_model() {
+    check_random_commands(get_seed_count(150));
+}
+
+pub(super) fn check_random_commands(seed_count: u64) {
     let mut outcome_counts: BTreeMap<&str, usize> = BTreeMap::new();
-    for seed in 0..get_seed_count(150) {
+    for seed in 0..seed_count {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut fixture = Fixture::new(seed % 3 != 0);
         FAULTS.with_borrow_mut(|faults| {

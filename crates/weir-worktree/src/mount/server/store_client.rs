@@ -80,7 +80,7 @@ impl StoreClient {
         let ids: Vec<Id> = blobs.map(|content| content.id).collect();
         let mut lengths = Vec::new();
         for ids in ids.chunks(MAX_LENGTHS_PER_REQUEST) {
-            let request = ContentRequest::ReadLengths(ids.to_vec());
+            let request = ContentRequest::Lengths(ids.to_vec());
             lengths.extend(self.send_request::<Vec<u64>>(requester, &request)?);
         }
         let mut lengths = lengths.into_iter();
@@ -119,10 +119,7 @@ impl StoreClient {
         let cached_blob = self.blobs.lock().get(&id).cloned();
         let blob: Bytes = match cached_blob.or_else(|| self.prefetched_blobs.lock().pop(&id)) {
             Some(blob) => blob,
-            None => self.send_request(
-                requester,
-                &ContentRequest::ReadArtifact(Reference::blob(id)),
-            )?,
+            None => self.send_request(requester, &ContentRequest::Artifact(Reference::blob(id)))?,
         };
         // Unlike its bytes, the length of a blob has not been checked against its hash.
         if blob.len() as u64 != end - start {
@@ -137,7 +134,7 @@ impl StoreClient {
 
     /// Returns the lengths of the blobs `ids`, and keeps the small ones for their next read.
     pub(super) fn prefetch_blobs(&self, requester: Requester, ids: &[Id]) -> io::Result<Vec<u64>> {
-        let request = ContentRequest::ReadSmallBlobs(ids.to_vec());
+        let request = ContentRequest::SmallBlobs(ids.to_vec());
         let replies: Vec<(u64, Option<Bytes>)> = self.send_request(requester, &request)?;
         let mut lengths = Vec::new();
         for (&id, (length, blob)) in ids.iter().zip(replies) {
@@ -153,7 +150,7 @@ impl StoreClient {
         if let Some(layout) = self.layouts.lock().get(&content.id) {
             return Ok(Arc::clone(layout));
         }
-        let bytes = self.send_request(requester, &ContentRequest::ReadArtifact(content))?;
+        let bytes = self.send_request(requester, &ContentRequest::Artifact(content))?;
         let chunk_list = ChunkList::parse(bytes).map_err(io::Error::other)?;
         let chunks: Vec<_> = chunk_list.chunk_ids().map(Reference::blob).collect();
         let mut layout = Vec::new();

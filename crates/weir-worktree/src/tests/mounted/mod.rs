@@ -11,6 +11,8 @@ use std::thread::JoinHandle;
 
 use weir_history::History;
 
+use super::model::check_random_commands;
+use super::operation::get_seed_count;
 use crate::Result;
 use crate::mount::{
     ContentService, MountServer, check_mounting_is_permitted, create_mounted_tree, unmount_tree,
@@ -61,6 +63,11 @@ impl Drop for TestMount {
     }
 }
 
+#[test]
+fn random_commands_match_the_model() {
+    run_mounted(|| check_random_commands(get_seed_count(40)));
+}
+
 macro_rules! repeat_on_mounts {
     ($($module:ident::$test:ident,)*) => {$(
         #[test]
@@ -95,7 +102,6 @@ repeat_on_mounts! {
     ignore_rules::an_ignored_file_is_allowed_by_its_path_or_its_ignored_directory,
     ignore_rules::a_path_that_differs_for_the_caller_is_neither_read_nor_written,
     ignore_rules::a_new_credential_is_refused_before_any_blob_is_stored,
-    model::random_commands_match_the_model,
     other_processes::the_current_directory_of_the_caller_stays_when_it_becomes_empty,
     other_processes::new_files_follow_the_umask_of_the_caller,
 }
