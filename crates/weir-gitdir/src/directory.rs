@@ -12,7 +12,7 @@ use crate::files::{Files, PRIVATE_DIRECTORY};
 use crate::graph::CommitGraph;
 use crate::pack::{PACK_DIRECTORY, Pack};
 use crate::record::{RECORD_FILE, Record};
-use crate::refs::{GitHead, Refs};
+use crate::refs::{BRANCH_PREFIX, GitHead, Refs};
 use crate::update::{build_head, prepare_update};
 use crate::{Error, HASH_KIND, Position, RefVersion, Result, Target};
 
@@ -213,6 +213,20 @@ impl GitDirectory {
             }
         }
         Ok(Some(HeadChange { position, head }))
+    }
+
+    /// Returns the name of a branch or stash whose commit exists only in this directory.
+    pub fn find_private_ref(&self) -> Result<Option<String>> {
+        let packed_refs_path = match &self.barrier {
+            Some(barrier) => barrier.locate_previous(GuardedFile::PackedRefs)?,
+            None => self.files.join(GuardedFile::PackedRefs.get_name()),
+        };
+        let commits = self.record.index_commits();
+        let mut targets = Refs::open(&self.files, &packed_refs_path)?.list_targets()?;
+        targets.retain(|name, id| {
+            (name.starts_with(BRANCH_PREFIX) || name == "refs/stash") && !commits.contains_key(id)
+        });
+        Ok(targets.into_keys().next())
     }
 
     /// Records that the working tree has taken the position of `change`.

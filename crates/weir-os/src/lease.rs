@@ -4,8 +4,10 @@
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
-/// From `<fcntl.h>`. The `libc` crate lacks it.
+/// From `<fcntl.h>`. The `libc` crate lacks them.
 const F_SETSIG: libc::c_int = 10;
+const DN_ACCESS: libc::c_int = 1;
+const DN_MULTISHOT: libc::c_int = libc::c_int::MIN;
 
 /// The signal that an `open` sends to the holder of a conflicting lease. The default, SIGIO, ends a process, and this
 /// one is ignored unless it has a handler.
@@ -37,6 +39,14 @@ pub fn try_take_write_lease_for_process(file: BorrowedFd<'_>) -> io::Result<bool
 /// Returns whether an `open` has conflicted with the write lease on `file`.
 pub fn is_write_lease_broken(file: BorrowedFd<'_>) -> io::Result<bool> {
     Ok(run_fcntl(file, libc::F_GETLEASE, 0)? != libc::F_WRLCK)
+}
+
+/// Makes each read of a file in `directory` send this process [`LEASE_BREAK_SIGNAL`] too. Unlike inotify, this has no
+/// limit for each user.
+pub fn request_signal_on_read(directory: BorrowedFd<'_>) -> io::Result<()> {
+    run_fcntl(directory, libc::F_SETOWN, std::process::id() as libc::c_int)?;
+    run_fcntl(directory, F_SETSIG, LEASE_BREAK_SIGNAL)?;
+    run_fcntl(directory, libc::F_NOTIFY, DN_ACCESS | DN_MULTISHOT).map(drop)
 }
 
 /// Ends the lease on `file`, even if a child process has inherited the descriptor.

@@ -11,7 +11,7 @@ use weir_worktree::{WorkingTree, protect_metadata_directory};
 use super::Session;
 use super::git_update::{build_position, convert_git_error, read_ref_version};
 use crate::operations::branch::check_branch_choice;
-use crate::{ApiResult, Context, ErrorCode, PathContext};
+use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 
 /// What a command does to a working tree.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -149,6 +149,25 @@ fn follow_git(
     }
     change.position = build_position(&tree.get_state(tree_context)?);
     directory.confirm_head_change(change).map_err(convert_error)
+}
+
+/// Fails if deleting the session's tree would lose a stash or a private branch.
+pub(crate) fn require_no_private_commits(session: &Session) -> ApiResult<()> {
+    let entry = session.leaf.git_directories.get_entry(session.tree_root);
+    let mut guard = entry.directory.lock();
+    entry.refresh_handle(&mut guard)?;
+    match guard.as_ref().map(GitDirectory::find_private_ref) {
+        None | Some(Ok(None)) => Ok(()),
+        Some(Ok(Some(name))) => {
+            let message = format!(
+                "git has private commits on {name:?} in {}",
+                session.tree_root.display()
+            );
+            Err(ApiError::new(ErrorCode::UncommittedChanges, message)
+                .with_hint("commit their changes with weir, or pass `--force` to discard them"))
+        }
+        Some(Err(error)) => Err(convert_git_error(error, session.tree_root)),
+    }
 }
 
 /// Ends a command: notes new tags and tips if it `may_write`, and runs the updates that cannot be deferred.

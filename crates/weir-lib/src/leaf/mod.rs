@@ -21,7 +21,9 @@ use weir_protocol::{BranchRecord, BranchRule, find_depth};
 use weir_sync::{NodeState, Request};
 
 use self::git_directories::GitDirectories;
-pub(crate) use self::git_sync::{TreeAccess, create_git_directory, finish_command};
+pub(crate) use self::git_sync::{
+    TreeAccess, create_git_directory, finish_command, require_no_private_commits,
+};
 pub use self::session::Session;
 use self::sink::OutboxSink;
 use self::trees::TreeCache;

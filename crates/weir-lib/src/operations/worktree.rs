@@ -18,7 +18,7 @@ use super::status::require_clean_tree;
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
 use crate::error::PathContext;
-use crate::leaf::{Leaf, Session, create_git_directory};
+use crate::leaf::{Leaf, Session, create_git_directory, require_no_private_commits};
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
 
 /// Creates another working tree on this leaf's store.
@@ -297,6 +297,7 @@ fn remove_worktree(
     }
     check_nested_content(&root, &registry, may_discard)?;
     if !may_discard {
+        require_no_private_commits(&session)?;
         require_clean_tree(
             &session,
             "commit them, or pass `--force` to discard them",

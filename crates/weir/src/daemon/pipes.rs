@@ -1,25 +1,33 @@
 //! The daemon's protocol over two FIFOs, for a client whose sandbox denies `connect`.
 //!
-//! A client opens both FIFOs and writes a space. The daemon replaces them with a new pair for the next client, and
-//! answers with a space. Clients hold a lock until then, so each pair has one.
+//! 1. The client locks a file and reads it, which signals the daemon. Neither needs a writable mount.
+//! 2. The daemon creates a pair of FIFOs. The client opens both, and writes a space.
+//! 3. The daemon deletes their names and answers with a space. The client releases the lock.
+//!
+//! So a FIFO has a name only for a moment. A lasting one would block `grep -R` in the working tree forever.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{CWD, FileType, OFlags, fcntl_setfl, mknodat};
 use rustix::io::{Errno, retry_on_intr};
-use weir_lib::location::Location;
 use weir_os::files::allow_absence;
+use weir_os::lease::request_signal_on_read;
 
-const REQUEST_PIPE: &str = "daemon.requests";
-const REPLY_PIPE: &str = "daemon.replies";
+/// In the leaf's directory. The daemon locks it for as long as it accepts clients.
+const PIPE_DIRECTORY: &str = "daemon.pipes";
+const CLIENT_LOCK_FILE: &str = "client.lock";
+const REQUEST_PIPE: &str = "requests";
+const REPLY_PIPE: &str = "replies";
+const POLL_INTERVAL: Duration = Duration::from_micros(200);
 /// JSON ignores it, so that of a client that was killed before its turn does no harm.
 const GREETING: [u8; 1] = *b" ";
 const PIPE_MODE: u32 = 0o600;
@@ -45,43 +53,81 @@ fn open_writer(path: &Path) -> io::Result<File> {
     }
 }
 
-/// The pair of FIFOs that the next client takes.
+fn is_locked_by_other(file: &File) -> io::Result<bool> {
+    match file.try_lock_shared() {
+        Ok(()) => file.unlock().map(|()| false),
+        Err(TryLockError::WouldBlock) => Ok(true),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+/// Gives each waiting client a pair of FIFOs.
 pub(super) struct PipeListener {
     directory: PathBuf,
-    /// Becomes readable when a client has arrived.
-    pub requests: File,
+    _locked_directory: File,
+    client_lock: File,
+    /// The daemon's end of the pair that has names. It becomes readable when the client has opened both.
+    pub requests: Option<File>,
 }
 
 impl PipeListener {
-    /// Creates a new pair in the leaf's `directory`.
-    pub(super) fn create(directory: &Path) -> io::Result<Self> {
-        let temporary_path = directory.join("daemon.new-pipe");
-        let create_pipe = || -> io::Result<()> {
-            allow_absence(fs::remove_file(&temporary_path))?;
-            Ok(mknodat(
-                CWD,
-                &temporary_path,
-                FileType::Fifo,
-                PIPE_MODE.into(),
-                0,
-            )?)
-        };
-        create_pipe()?;
-        fs::rename(&temporary_path, directory.join(REPLY_PIPE))?;
-        create_pipe()?;
-        let requests = open_reader(&temporary_path)?;
-        fs::rename(&temporary_path, directory.join(REQUEST_PIPE))?;
+    /// The caller must call [`Self::update_pair`] after each [`weir_os::lease::LEASE_BREAK_SIGNAL`], and periodically.
+    pub(super) fn create(leaf_directory: &Path) -> io::Result<Self> {
+        let directory = leaf_directory.join(PIPE_DIRECTORY);
+        allow_absence(fs::remove_dir_all(&directory))?;
+        fs::create_dir(&directory)?;
+        fs::write(directory.join(CLIENT_LOCK_FILE), "\n")?;
+        let locked_directory = File::open(&directory)?;
+        locked_directory.lock()?;
+        if let Err(error) = request_signal_on_read(locked_directory.as_fd()) {
+            tracing::info!(%error, "clients that cannot use the socket wait for a heartbeat");
+        }
         Ok(Self {
-            directory: directory.to_owned(),
-            requests,
+            client_lock: File::open(directory.join(CLIENT_LOCK_FILE))?,
+            _locked_directory: locked_directory,
+            directory,
+            requests: None,
         })
     }
 
-    /// Returns a socket that is relayed to the waiting client, and puts the next listener, if any, in `slot`.
-    pub(super) fn accept(self, slot: &mut Option<Self>) -> io::Result<UnixStream> {
+    /// Creates a pair if a client waits for one, and deletes that of a client that has gone.
+    pub(super) fn update_pair(&mut self) -> io::Result<()> {
+        match (is_locked_by_other(&self.client_lock)?, &self.requests) {
+            (true, None) => {
+                self.delete_names()?;
+                for name in [REPLY_PIPE, REQUEST_PIPE] {
+                    mknodat(
+                        CWD,
+                        self.directory.join(name),
+                        FileType::Fifo,
+                        PIPE_MODE.into(),
+                        0,
+                    )?;
+                }
+                self.requests = Some(open_reader(&self.directory.join(REQUEST_PIPE))?);
+            }
+            (false, Some(_)) => {
+                self.requests = None;
+                self.delete_names()?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn delete_names(&self) -> io::Result<()> {
+        for name in [REQUEST_PIPE, REPLY_PIPE] {
+            allow_absence(fs::remove_file(self.directory.join(name)))?;
+        }
+        Ok(())
+    }
+
+    /// Returns a socket that is relayed to the client of [`Self::requests`].
+    pub(super) fn accept(&mut self) -> io::Result<UnixStream> {
+        let requests = self.requests.take().ok_or(ErrorKind::NotConnected)?;
         let replies = open_writer(&self.directory.join(REPLY_PIPE));
-        *slot = Some(Self::create(&self.directory)?);
-        let (requests, mut replies) = (self.requests, replies?);
+        self.delete_names()?;
+        let mut replies = replies?;
         for pipe in [&requests, &replies] {
             // A FIFO has no peer credentials, so only its mode keeps other users out.
             let metadata = pipe.metadata()?;
@@ -92,7 +138,7 @@ impl PipeListener {
                 )
             {
                 return Err(io::Error::other(format!(
-                    "{REQUEST_PIPE} or {REPLY_PIPE} has been changed or replaced"
+                    "a FIFO in {PIPE_DIRECTORY} has been changed or replaced"
                 )));
             }
             fcntl_setfl(pipe, OFlags::empty())?;
@@ -106,12 +152,12 @@ impl PipeListener {
         start_relay(relay_end, move |socket| copy_stream(socket, replies))?;
         Ok(daemon_end)
     }
+}
 
-    /// Deletes the pair, so that no further client waits for it.
-    pub(super) fn delete(self) {
-        for name in [REQUEST_PIPE, REPLY_PIPE] {
-            let _ = fs::remove_file(self.directory.join(name));
-        }
+impl Drop for PipeListener {
+    fn drop(&mut self) {
+        // The next daemon deletes what remains.
+        let _ = self.delete_names();
     }
 }
 
@@ -149,13 +195,31 @@ pub(super) struct PipeStream {
 }
 
 impl PipeStream {
-    /// Takes the daemon's next pair.
-    pub(super) fn connect(location: &Location, timeout: Duration) -> io::Result<Self> {
-        let lock = File::open(location.get_pid_path())?;
-        lock.lock()?;
+    /// Asks the daemon for a pair.
+    pub(super) fn connect(leaf_directory: &Path, timeout: Duration) -> io::Result<Self> {
+        let start_time = Instant::now();
+        let directory = leaf_directory.join(PIPE_DIRECTORY);
+        let daemon_lock = File::open(&directory)?;
+        let client_lock = File::open(directory.join(CLIENT_LOCK_FILE))?;
+        client_lock.lock()?;
+        client_lock.read_exact_at(&mut [0], 0)?;
+        let requests = loop {
+            match open_writer(&directory.join(REQUEST_PIPE)) {
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::NotFound | ErrorKind::ConnectionRefused
+                    ) && is_locked_by_other(&daemon_lock)? => {}
+                result => break result?,
+            }
+            if start_time.elapsed() >= timeout {
+                return Err(ErrorKind::WouldBlock.into());
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        };
         let mut stream = Self {
-            replies: open_reader(&location.leaf_directory.join(REPLY_PIPE))?,
-            requests: open_writer(&location.leaf_directory.join(REQUEST_PIPE))?,
+            replies: open_reader(&directory.join(REPLY_PIPE))?,
+            requests,
             timeout,
         };
         stream.write_all(&GREETING)?;

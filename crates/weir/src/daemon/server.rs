@@ -73,9 +73,7 @@ pub(crate) fn run_daemon(location: &Location, lock: LeafLock, context: &Context)
         match cause {
             StopCause::Requested => {
                 drop(listener);
-                if let Some(pipe_listener) = server.pipe_listener.take() {
-                    pipe_listener.delete();
-                }
+                server.pipe_listener = None;
                 let _ = fs::remove_file(&socket_path);
                 let _ = fs::remove_file(&pid_path);
                 if !server.close_leaf(&handler) {
@@ -130,14 +128,17 @@ impl Server {
                 PollFd::new(&self.stop_receiver, PollFlags::IN),
                 PollFd::new(&self.git_readers.signal_receiver, PollFlags::IN),
             ];
-            let pipes = self.pipe_listener.as_ref();
-            descriptors.extend(pipes.map(|pipes| PollFd::new(&pipes.requests, PollFlags::IN)));
+            let pipe = self
+                .pipe_listener
+                .as_ref()
+                .and_then(|pipes| pipes.requests.as_ref());
+            descriptors.extend(pipe.map(|pipe| PollFd::new(pipe, PollFlags::IN)));
             // A signal interrupts the call, and the next one sees the pipe.
             let _ = poll(&mut descriptors, Some(&poll_timeout));
             let [
                 is_client_waiting,
                 is_stop_requested,
-                is_lease_broken,
+                has_file_signal,
                 is_pipe_open,
             ] = std::array::from_fn(|index| {
                 descriptors
@@ -155,16 +156,12 @@ impl Server {
             } else if must_reopen {
                 return StopCause::NodeFailed;
             }
-            if is_lease_broken {
-                self.git_readers.start_updates(handler);
+            if has_file_signal {
+                self.handle_file_signal(handler);
             }
-            let connection = match self.pipe_listener.take_if(|_| is_pipe_open) {
-                Some(pipes) => Some(
-                    pipes
-                        .accept(&mut self.pipe_listener)
-                        .map(Connection::from_relay),
-                ),
-                None => is_client_waiting.then(|| Ok(Connection::new(listener.accept()?.0))),
+            let connection = match &mut self.pipe_listener {
+                Some(pipes) if is_pipe_open => Some(pipes.accept().map(Connection::from_relay)),
+                _ => is_client_waiting.then(|| Ok(Connection::new(listener.accept()?.0))),
             };
             if let Some(connection) = connection
                 && let Err(error) =
@@ -175,10 +172,18 @@ impl Server {
             }
             if last_heartbeat_time.elapsed() >= HEARTBEAT_INTERVAL {
                 last_heartbeat_time = Instant::now();
-                self.git_readers.start_updates(handler);
+                self.handle_file_signal(handler);
                 self.send_heartbeats();
                 self.maintain_leaf(handler);
             }
+        }
+    }
+
+    /// Serves the processes that wait for a `.git` or for FIFOs.
+    fn handle_file_signal(&mut self, handler: &Arc<RequestHandler>) {
+        self.git_readers.start_updates(handler);
+        if let Some(Err(error)) = self.pipe_listener.as_mut().map(PipeListener::update_pair) {
+            tracing::warn!(%error, "cannot create the FIFOs for a sandboxed client");
         }
     }
 

@@ -40,7 +40,7 @@ pub(super) fn connect_to_daemon(
             Ok((Box::new(stream), daemon))
         }
         Err(error) if is_denied(&error) => {
-            let stream = PipeStream::connect(location, timeout)?;
+            let stream = PipeStream::connect(&location.leaf_directory, timeout)?;
             let daemon = PeerCredentials {
                 pid: None,
                 uid: stream.read_owner()?,

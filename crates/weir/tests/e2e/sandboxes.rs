@@ -6,7 +6,9 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::process::CommandExt as _;
 use std::process::Command;
 
-use crate::support::{Agent, Cluster, CommandExt, Outcome, build_command, collect_field};
+use crate::support::{
+    Agent, Cluster, CommandExt, Outcome, build_command, collect_field, wait_until,
+};
 
 /// A leaf with the further working trees `first` and `second`, each with a new file of its name.
 struct SharedLeaf {
@@ -207,6 +209,14 @@ fn commands_reach_the_daemon_where_seccomp_denies_sockets() {
                 );
             });
         }
+    });
+    wait_until("no FIFO is left to block a search of the tree", || {
+        Command::new("find")
+            .arg(&agent.directory)
+            .args(["-type", "p"])
+            .run()
+            .get_text()
+            .is_empty()
     });
     agent.kill_daemon();
     assert_eq!(read_file(), content);

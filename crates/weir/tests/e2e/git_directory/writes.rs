@@ -1,7 +1,7 @@
 //! What weir commits after git has changed the tree.
 
 use super::{GitUser, land_task, list_changed_paths, read_from_main, start_project, start_task};
-use crate::support::{Agent, Cluster};
+use crate::support::{Agent, Cluster, can_mount_trees};
 
 #[test]
 fn private_commits_and_stashes_stay_local_until_weir_commits_the_files() {
@@ -166,6 +166,28 @@ fn merge_in_git_becomes_a_merge_in_weir() {
     alice.commit_and_push("Merge");
     assert_eq!(alice.run_git("log --format=%s main..HEAD"), "Merge Task");
     assert_eq!(alice.run_git("diff --name-only main...HEAD"), "task.txt");
+}
+
+#[test]
+fn added_tree_with_a_stash_is_not_removed_whether_plain_or_mounted() {
+    let (cluster, alice) = start_project();
+    for options in [&[][..], &["--mount"]]
+        .into_iter()
+        .take(1 + usize::from(can_mount_trees()))
+    {
+        alice.run_json(&[&["worktree", "add", "../bob"], options].concat());
+        let bob = Agent::new(cluster.get_root().join("bob"), "bob");
+        bob.write_file("source/main.txt", "stashed");
+        bob.run_git("stash --all");
+        land_task(&bob, &format!("task-{}", options.len()), &["library.txt"]);
+        alice
+            .try_json(&["worktree", "remove", "../bob"])
+            .expect_error(1, "uncommitted_changes");
+        bob.run_git("stash pop");
+        assert_eq!(bob.run_git("status --short"), "M source/main.txt");
+        bob.run_git("restore .");
+        alice.run_json(&["worktree", "remove", "../bob"]);
+    }
 }
 
 #[test]
