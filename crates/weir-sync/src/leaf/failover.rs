@@ -13,6 +13,7 @@ use weir_store::Store;
 
 use super::metadata::{decode_hub_changes, encode_hub_changes};
 use super::outbox::Outbox;
+use super::push_hedge::PushHedge;
 use crate::replica::{Replica, compute_backoff};
 use crate::{
     Action, AdminChange, ConnectionId, Endpoint, ErrorCode, HubAddress, LeafOptions, Membership,
@@ -68,6 +69,7 @@ pub(super) struct HubLinks {
     /// Recent moves away from a hub that was slow to answer. Each doubles the time that an answer may take, so
     /// overload or a slow link does not make the leaf move forever.
     pub timeout_backoff_exponent: u32,
+    push_hedge: PushHedge,
     next_return_time: Time,
     return_count: u32,
 }
@@ -129,6 +131,7 @@ impl HubLinks {
             lag_tolerance_end_time: Time::ZERO,
             last_error: None,
             timeout_backoff_exponent: 0,
+            push_hedge: PushHedge::default(),
             next_return_time: replica.now,
             return_count: 0,
         };
@@ -239,7 +242,11 @@ impl HubLinks {
     pub(super) fn update(&mut self, replica: &mut Replica, usage: &HubUsage<'_>) -> bool {
         self.update_lag_tolerance(replica);
         let is_slow = self.is_hub_slow(replica, usage);
+        let is_hedge_due = self
+            .get_hedge_deadline(usage.outbox)
+            .is_some_and(|deadline| deadline <= replica.now);
         let is_suspect = is_slow
+            || is_hedge_due
             || !self.is_hub_healthy(replica, usage)
             || self.is_awaited_hub_silent(replica, usage)
             || usage.lacks_majority;
@@ -259,6 +266,9 @@ impl HubLinks {
                 || (!is_reachable && candidate.state != Some(NodeState::Recovering))
             {
                 self.timeout_backoff_exponent += u32::from(is_slow);
+                if is_hedge_due {
+                    self.push_hedge.record_move();
+                }
                 self.switch_to_hub(replica, candidate);
                 replica.wake_at(replica.now);
                 return true;
@@ -350,6 +360,11 @@ impl HubLinks {
                 || (usage.feed_connection == id && usage.is_feed_awaited))
     }
 
+    /// Returns when the pushes in flight will have taken much longer than usual.
+    pub(super) fn get_hedge_deadline(&self, outbox: &Outbox) -> Option<Time> {
+        outbox.get_hedge_deadline(self.push_hedge.get_timeout()?)
+    }
+
     /// Whether the current hub has left a push or a pull unanswered for too long.
     fn is_hub_slow(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
         let tuning = &replica.tuning;
@@ -366,6 +381,7 @@ impl HubLinks {
 
     /// Shortens the time that an answer may take again, after one that took only `latency`.
     pub(super) fn record_answer_latency(&mut self, replica: &Replica, latency: Duration) {
+        self.push_hedge.record_answer(latency);
         let timeout = compute_backoff(
             replica.tuning.failover_timeout,
             self.timeout_backoff_exponent,

@@ -13,6 +13,7 @@ mod outbox_coverage;
 mod outbox_damage;
 mod outbox_waiters;
 mod pulls;
+mod push_hedge;
 mod pushes_in_flight;
 mod relay;
 mod scope;
@@ -485,6 +486,11 @@ impl StateMachine for Leaf {
         if self.hubs.is_serving() {
             self.outbox
                 .send(&mut self.replica, self.hubs.get_connections());
+            if let Some(deadline) = self.hubs.get_hedge_deadline(&self.outbox)
+                && deadline > now
+            {
+                self.replica.wake_at(deadline);
+            }
         }
         self.advance_pulls();
         self.advance_branches();

@@ -231,6 +231,16 @@ impl Outbox {
         small.in_flight.is_overdue(now, timeout) || bulk.in_flight.is_overdue(now, timeout * 8)
     }
 
+    /// Returns when the small pushes in flight exceed `timeout`, if a request waits for them and no bulk data would
+    /// have to be sent again to another hub.
+    pub(super) fn get_hedge_deadline(&self, timeout: Duration) -> Option<Time> {
+        let [small, bulk] = &self.lanes;
+        if self.waiters.is_empty() || !bulk.unsent.is_empty() || !bulk.in_flight.is_empty() {
+            return None;
+        }
+        small.in_flight.get_deadline(timeout)
+    }
+
     /// Notes the answer to a push, and returns when it was sent.
     fn finish_push(&mut self, sequence: u64, now: Time) -> Option<Time> {
         let lane = &mut self.lanes[self.writes.get(&sequence)?.lane as usize];

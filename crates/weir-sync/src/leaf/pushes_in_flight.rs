@@ -44,13 +44,20 @@ impl PushesInFlight {
         std::mem::take(self).pushes.into_keys()
     }
 
-    /// Whether there has been no answer for `timeout`, plus the time that the oldest push may take to arrive.
-    pub(super) fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
-        let Some((_, &(byte_count, _))) = self.pushes.first_key_value() else {
-            return false;
-        };
+    /// Returns when there will have been no answer for `timeout`, plus the time that the oldest push may take to arrive.
+    pub(super) fn get_deadline(&self, timeout: Duration) -> Option<Time> {
+        let (_, &(byte_count, _)) = self.pushes.first_key_value()?;
         let transfer_time = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
-        now >= self.progress_time + timeout + transfer_time
+        Some(self.progress_time + timeout + transfer_time)
+    }
+
+    pub(super) fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
+        self.get_deadline(timeout)
+            .is_some_and(|deadline| now >= deadline)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.pushes.is_empty()
     }
 }
 

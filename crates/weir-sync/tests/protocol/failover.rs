@@ -135,6 +135,46 @@ fn a_slow_link_to_every_hub_still_completes_a_push() {
     cluster.push("writer");
 }
 
+fn time_push(cluster: &mut Cluster) -> std::time::Duration {
+    let start_time = cluster.network.now;
+    cluster.commit("writer", "task", &[]);
+    cluster.push("writer");
+    cluster.network.now - start_time
+}
+
+#[test]
+fn a_push_is_hedged_past_a_paused_hub() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_leaf("writer", "hub-a");
+    cluster.run_for(seconds(1.0));
+    time_push(&mut cluster);
+    cluster.network.get_node("hub-a").is_paused = true;
+    let duration = time_push(&mut cluster);
+    println!("acknowledged in {duration:?}");
+    assert!(duration < seconds(0.05));
+}
+
+#[test]
+fn a_leaf_hedges_once_if_every_hub_is_slow() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_leaf("writer", "hub-a");
+    cluster.run_for(seconds(1.0));
+    for _ in 0..10 {
+        for hung_job_kind in [Some(weir_sync::JobKind::StoreFlush), None] {
+            for hub in ["hub-a", "hub-b", "hub-c"] {
+                cluster.network.get_node(hub).hung_job_kind = hung_job_kind;
+            }
+            if hung_job_kind.is_some() {
+                cluster.commit("writer", "task", &[]);
+                cluster.begin_request("writer", Request::WaitUntilAcknowledged);
+                cluster.run_for(seconds(0.1));
+            }
+        }
+        cluster.push("writer");
+    }
+    assert_eq!(cluster.get_status("writer").counters.failover_count, 1);
+}
+
 #[test]
 fn a_paused_leaf_keeps_its_hub() {
     let mut cluster = Cluster::start(3);
