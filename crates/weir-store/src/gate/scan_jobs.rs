@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::{Artifact, Kind, Manifest};
 
-use super::resolution::find_open;
+use super::resolution::{find_open, remove_collapsed};
 
 use super::{Deferred, Lookup, References};
 use crate::Priority;
@@ -114,7 +114,10 @@ impl ScanJob {
         };
         let mut lookup_count = 0;
         if let Some(references) = &references {
-            let unscanned = deferred.list_unscanned(references, store);
+            let mut unscanned = deferred.list_unscanned(references, store);
+            if let Some(manifest) = &manifest {
+                remove_collapsed(store, manifest.header(), &mut unscanned);
+            }
             lookup_count = unscanned.len();
             let open = find_open(store, &unscanned, &references.parents);
             let is_closed = |reference| !open.contains(&reference);
