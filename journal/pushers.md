@@ -16,4 +16,11 @@ filter, so it is searched before a write only for a manifest that the store had 
 the extra batches was not measured.
 
 If two tokens push the same manifest to two hubs at once, each replica names the one whose batch it got first. A scoped leaf
-receives no batches, and so no names. The landing of an HTTP write that was deferred has none either.
+receives no batches, and so no names.
+
+## The busiest tokens
+
+A counter for each token would give Prometheus 3,000 series on each of 12 hubs, and counters for only the current top ten would restart
+whenever a token left the list. So a hub reports rates, as gauges. It counts exactly, in two windows of 30 s: only authenticated names enter the
+table, so a sketch such as Space-Saving would save no memory that matters. The list is the union of two rankings, because one import can have
+most of the bytes and almost none of the requests. These options were compared on paper.

@@ -950,7 +950,7 @@ components:
       required:
         [name, state, state_age_seconds, detail, waiting_for, peers, client_count, unacknowledged_count,
          backlog_batch_count, digest_alarm, visible_count, visible_digest, deferred_count, head_count, blob_count,
-         damaged_count, log_bytes, consensus, recent_landings]
+         damaged_count, log_bytes, consensus, recent_landings, busiest_tokens]
       properties:
         name: { type: string }
         state: { $ref: "#/components/schemas/NodeState" }
@@ -979,6 +979,19 @@ components:
         damaged_count: { type: integer }
         log_bytes: { type: integer }
         consensus: { $ref: "#/components/schemas/Consensus" }
+        busiest_tokens:
+          type: array
+          maxItems: 20
+          description: The ten tokens with the most requests to this hub in about the last minute, and the ten with the most bytes.
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, pushes_per_second, bytes_per_second, landings_per_second]
+            properties:
+              name: { type: string }
+              pushes_per_second: { type: number }
+              bytes_per_second: { type: number }
+              landings_per_second: { type: number }
         recent_landings:
           type: object
           description: The landings that this hub's clients requested in about the last minute.

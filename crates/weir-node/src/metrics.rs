@@ -12,7 +12,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use weir_consensus::Role;
 use weir_store::{Store, StoreStatus};
-use weir_sync::{NodeState, PeerStatus, Status};
+use weir_sync::{NodeState, PeerStatus, Status, TokenActivity};
 
 use crate::driver::get_unix_time;
 
@@ -131,6 +131,7 @@ impl Collector for Snapshot {
         self.encode_counters(&mut encoder)?;
         self.encode_landings(&mut encoder)?;
         self.encode_peers(&mut encoder)?;
+        self.encode_tokens(&mut encoder)?;
         self.encode_histograms(&mut encoder)
     }
 }
@@ -414,6 +415,32 @@ impl Snapshot {
             "peer_silence_seconds",
             "Time since the peer was heard",
             |peer| peer.silence_seconds,
+        )
+    }
+
+    fn encode_tokens(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let mut encode_family = |name, help, get_value: fn(&TokenActivity) -> f64| {
+            let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            for token in &self.status.busiest_tokens {
+                ConstGauge::new(get_value(token))
+                    .encode(family.encode_family(&[("token", token.name.as_str())])?)?;
+            }
+            Ok(())
+        };
+        encode_family(
+            "token_pushes_per_second",
+            "Recent pushes of each of the busiest tokens",
+            |token| token.pushes_per_second,
+        )?;
+        encode_family(
+            "token_bytes_per_second",
+            "New bytes in those pushes",
+            |token| token.bytes_per_second,
+        )?;
+        encode_family(
+            "token_landings_per_second",
+            "Recent landing requests of each of the busiest tokens",
+            |token| token.landings_per_second,
         )
     }
 

@@ -16,6 +16,7 @@ mod replication;
 mod scope_metadata;
 mod status;
 mod tips;
+mod token_activity;
 mod transfer;
 
 pub use driver::{
@@ -33,6 +34,7 @@ pub use tips::{
     find_tag, is_landing_head, list_branch_records, list_shown_records, list_tags,
     read_branch_record, read_ledger_head,
 };
+pub use token_activity::{TokenActivity, select_busiest_tokens};
 pub use transfer::{TransferMeter, TransferProgress};
 pub use weir_protocol::{
     Access, AdminChange, AdminKey, BatchHash, BatchIdentity, BranchRule, Capabilities, Condition,

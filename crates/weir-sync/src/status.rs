@@ -9,6 +9,7 @@ use weir_consensus::ConsensusStatus;
 use weir_format::Reference;
 use weir_protocol::LandingOutcome;
 
+use crate::token_activity::TokenActivity;
 use crate::{Membership, NodeState, Scope};
 
 /// The state of a hub or a leaf. The store reports its own counters.
@@ -46,6 +47,9 @@ pub struct Status {
     pub digest_alarm: bool,
     /// A hub's part in the group that orders landings.
     pub consensus: Option<ConsensusStatus>,
+    /// The tokens that have lately sent a hub the most requests or bytes.
+    #[serde(default)]
+    pub busiest_tokens: Vec<TokenActivity>,
     /// Totals since the start of the process.
     pub counters: Counters,
 }

@@ -84,3 +84,21 @@ pub(crate) fn format_variant(value: impl Serialize) -> String {
 pub(crate) fn escape_local_path(path: &Path) -> String {
     weir_format::escape_path(path.as_os_str().as_encoded_bytes()).into_owned()
 }
+
+/// Formats one line for each of the busiest `tokens`, below a heading. The result is empty if there is none.
+pub(crate) fn format_busiest_tokens(tokens: &[weir_sync::TokenActivity]) -> String {
+    let mut text = String::new();
+    if !tokens.is_empty() {
+        text += "Busiest tokens, by the minute:\n";
+    }
+    for token in tokens {
+        text += &format!(
+            "  {:7.0} pushes  {:9.1} MB  {:6.0} landings  {}\n",
+            token.pushes_per_second * 60.0,
+            token.bytes_per_second * 60.0 / 1e6,
+            token.landings_per_second * 60.0,
+            weir_lib::text::escape_text(&token.name)
+        );
+    }
+    text
+}

@@ -9,6 +9,7 @@ use weir_store::{StoreError, VerifiedRecords};
 use super::Hub;
 use super::peers::Peer;
 use super::pushes::{AdmittedPush, Caller};
+use super::quotas::get_token_name;
 use crate::inbound::{PreparedPush, WirePush};
 use crate::replica::Role;
 use crate::{Access, AdminChange, ConnectionId, ErrorCode, Hello, Message, NodeState, SyncError};
@@ -240,6 +241,11 @@ impl Hub {
     }
 
     fn admit_push(&mut self, mut admitted: AdmittedPush, prepared: PreparedPush) {
+        self.replica.token_counters.record_push(
+            self.replica.now,
+            get_token_name(&admitted.sender),
+            prepared.new_records.body().len(),
+        );
         admitted.is_administrative = prepared.is_administrative();
         match self.check_push(&admitted, &prepared.new_records) {
             Ok(()) => self.pushes.queue_push(admitted, prepared),

@@ -40,6 +40,7 @@ pub(crate) use self::fetch::{FetchPurpose, FetchReply, FetchRequest};
 pub(crate) use self::preload::preload_message;
 use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
+use crate::token_activity::TokenCounters;
 use crate::{
     Action, BatchHash, ConnectionId, Counters, Job, JobKind, LogLevel, Message, NodeState, Request,
     Response, SharedState, Status, StopCause, SyncError, Time, Tuning,
@@ -102,6 +103,7 @@ pub(crate) struct Replica {
     pub closures: ClosureLookups,
     pub shared: SharedState,
     pub counters: Counters,
+    pub token_counters: TokenCounters,
     pub connections: BTreeMap<ConnectionId, Connection>,
     pub events: VecDeque<Event>,
     pub role: NodeRole,
@@ -147,6 +149,7 @@ impl Replica {
             closures: ClosureLookups::new(writer.store().clone()),
             shared: SharedState::default(),
             counters: Counters::default(),
+            token_counters: TokenCounters::default(),
             connections: BTreeMap::new(),
             events: VecDeque::new(),
             role: NodeRole::FullLeaf,
@@ -405,6 +408,7 @@ impl Replica {
                 .count() as u64,
 
             counters: self.counters,
+            busiest_tokens: self.token_counters.list_busiest(now),
             ..Status::default()
         }
     }

@@ -9,13 +9,13 @@ use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::RecentRequests;
 use weir_os::threads::map_on_threads;
-use weir_sync::{HubAddress, NodeState};
+use weir_sync::{HubAddress, NodeState, TokenActivity, select_busiest_tokens};
 
 use super::directory::ClusterDirectory;
 use super::group_report::GroupReport;
 use super::membership::connect_as_admin;
 use super::process::{HubProcess, find_hub_process};
-use crate::output::{escape_local_path, format_variant};
+use crate::output::{escape_local_path, format_busiest_tokens, format_variant};
 
 /// How long a hub gets to report its status.
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,6 +25,8 @@ pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct ClusterStatus {
     pub hubs: Vec<HubReport>,
     pub consensus: GroupReport,
+    /// The sums of the hubs' lists.
+    pub busiest_tokens: Vec<TokenActivity>,
     /// The file to pass to `weir clone`.
     pub client_config: String,
 }
@@ -53,6 +55,8 @@ pub(crate) struct HubReport {
     pub awaited_peers: Vec<String>,
     #[serde(skip)]
     pub recent_landings: RecentRequests,
+    #[serde(skip)]
+    pub busiest_tokens: Vec<TokenActivity>,
 }
 
 /// A hub's state as seen from outside.
@@ -79,6 +83,9 @@ impl ClusterStatus {
         let hubs: Vec<_> = reports.into_iter().collect::<ApiResult<_>>()?;
         Ok(Self {
             consensus: GroupReport::new(&hubs),
+            busiest_tokens: select_busiest_tokens(
+                hubs.iter().flat_map(|hub| hub.busiest_tokens.clone()),
+            ),
             hubs,
             client_config: escape_local_path(&cluster.get_client_config_path()),
         })
@@ -166,7 +173,7 @@ impl ClusterStatus {
         if self.list_groups().next().is_some() {
             table += &self.consensus.format_line();
         }
-        table
+        table + &format_busiest_tokens(&self.busiest_tokens)
     }
 }
 
@@ -212,6 +219,7 @@ pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiRes
         consensus: None,
         awaited_peers: Vec::new(),
         recent_landings: RecentRequests::default(),
+        busiest_tokens: Vec::new(),
     };
     if is_loopback && process.is_none() {
         return Ok(report);
@@ -225,6 +233,7 @@ pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiRes
             report.consensus = status.node.consensus;
             report.awaited_peers = status.node.waiting_for;
             report.recent_landings = status.recent_landings;
+            report.busiest_tokens = status.node.busiest_tokens;
         }
         Err(error) => {
             report.state = match error.code {

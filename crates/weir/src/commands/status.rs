@@ -157,10 +157,11 @@ fn format_hub_status(status: &HubStatus) -> String {
         .iter()
         .map(|line| format!("{}\n", escape_text(line)))
         .collect();
-    text + &format_counts(
-        &status.summary,
-        node.unacknowledged_count,
-        status.damaged_count,
-        node.digest_alarm,
-    )
+    text + &crate::output::format_busiest_tokens(&node.busiest_tokens)
+        + &format_counts(
+            &status.summary,
+            node.unacknowledged_count,
+            status.damaged_count,
+            node.digest_alarm,
+        )
 }

@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
+use crate::http::Api;
 use crate::support::{Agent, Cluster, get_string, wait_until};
 
 fn wait_for_pusher(agent: &Agent, id: &str, options: &[&str]) -> Value {
@@ -51,4 +52,26 @@ fn every_replica_names_the_token_of_each_push_and_concurrent_landing() {
             assert_eq!(wait_for_pusher(&reader, &id, &["--hub", hub]), token_name);
         }
     }
+}
+
+#[test]
+fn status_and_metrics_name_the_busiest_tokens() {
+    let cluster = Cluster::start(2);
+    let name = r#"agent"\7"#;
+    let agent = cluster.clone_with_token(name, &[]);
+    for text in ["1", "2", "3"] {
+        agent.write_file("file", text);
+        agent.commit_and_push(text);
+    }
+    let status = cluster.run_cluster_command(&["status"]).expect_json();
+    let busiest = &status["busiest_tokens"][0];
+    assert_eq!(busiest["name"], name);
+    assert!(busiest["landings_per_second"].as_f64() > Some(0.0));
+    let metrics =
+        ["hub-1", "hub-2"].map(|hub| Api::connect(&cluster, hub).get("/metrics").expect_bytes());
+    let metrics = String::from_utf8(metrics.concat()).unwrap();
+    assert!(
+        metrics.contains(r#"weir_token_pushes_per_second{token="agent\"\\7"} "#),
+        "{metrics}"
+    );
 }

@@ -84,6 +84,13 @@ impl Forwarder {
         caller: Caller,
         request: BranchRequest,
     ) {
+        if let BranchRequest::Land(landing) = &request
+            && let Some(token_name) = &landing.requested_by
+        {
+            replica
+                .token_counters
+                .record_landing(replica.now, token_name);
+        }
         if self.pending_bytes >= MAX_PENDING_BYTES {
             let message = format!(
                 "{} is overloaded: {} landings and pulls are unanswered",
