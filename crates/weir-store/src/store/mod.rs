@@ -180,6 +180,17 @@ impl Store {
         key: &[u8],
         decode: impl FnOnce(&[u8]) -> T,
     ) -> Result<Option<T>, StoreError> {
+        self.get_value_from(table, key, Ok, decode)
+    }
+
+    /// Reads the memtable, and then the result of `select_layers`.
+    fn get_value_from<T>(
+        &self,
+        table: Table,
+        key: &[u8],
+        select_layers: impl FnOnce(Arc<Layers>) -> Result<Arc<Layers>, crate::index::IndexDamage>,
+        decode: impl FnOnce(&[u8]) -> T,
+    ) -> Result<Option<T>, StoreError> {
         let layers = {
             let state = self.shared.state.read();
             if let Some(value) = state.memtable.get(table, key) {
@@ -187,10 +198,9 @@ impl Store {
             }
             state.layers.clone()
         };
-        Ok(layers
-            .get(table, key)
-            .map_err(|damage| self.discard_index(damage))?
-            .map(decode))
+        select_layers(layers)
+            .and_then(|layers| Ok(layers.get(table, key)?.map(decode)))
+            .map_err(|damage| self.discard_index(damage))
     }
 
     /// Like [`Store::get_value`], for a key that is written no earlier than the manifest `id` is stored or, in
@@ -202,25 +212,15 @@ impl Store {
         key: &[u8],
         decode: impl FnOnce(&[u8]) -> T,
     ) -> Result<Option<T>, StoreError> {
-        let layers = {
-            let state = self.shared.state.read();
-            if let Some(value) = state.memtable.get(table, key) {
-                return Ok(Some(decode(value)));
-            }
-            state.layers.clone()
-        };
         let anchor_table = if table == Table::Heads {
             Table::Complete
         } else {
             Table::Artifacts
         };
-        layers
-            .select_since(
-                anchor_table,
-                &crate::schema::make_reference_key(Reference::manifest(id)),
-            )
-            .and_then(|layers| Ok(layers.get(table, key)?.map(decode)))
-            .map_err(|damage| self.discard_index(damage))
+        let anchor_key = crate::schema::make_reference_key(Reference::manifest(id));
+        let select_layers =
+            |layers: Arc<Layers>| layers.select_since(anchor_table, &anchor_key).map(Arc::new);
+        self.get_value_from(table, key, select_layers, decode)
     }
 
     pub(crate) fn contains_key(&self, table: Table, key: &[u8]) -> Result<bool, StoreError> {
