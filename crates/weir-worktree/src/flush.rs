@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 use weir_format::FileState;
@@ -21,6 +22,9 @@ const MAX_SMALL_FLUSH_PATH_COUNT: usize = 64;
 const WRITEBACK_GROUP_SIZE: usize = 16;
 /// A background flush syncs the whole file system only if that writes at most this much of other processes' data.
 const MAX_OTHER_DIRTY_BYTES: u64 = 48 << 20;
+/// How long it waits for that. Another tree's checkout is written back within this time, and a build's output is not.
+const DIRTY_DATA_TIMEOUT: Duration = Duration::from_secs(3);
+const DIRTY_DATA_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A path of a transition in the journal.
 pub(crate) struct UnsyncedFile {
@@ -231,9 +235,17 @@ fn sync_in_bulk(
             return Ok(Some(SyncOutcome::Failed(error)));
         }
     }
-    let dirty_bytes = disk.system.read_dirty_bytes();
-    let is_cheap = dirty_bytes.is_some_and(|bytes| bytes <= MAX_OTHER_DIRTY_BYTES);
-    Ok(is_cheap.then(|| sync_file_system(disk)))
+    let deadline = Instant::now() + DIRTY_DATA_TIMEOUT;
+    while let Some(dirty_bytes) = disk.system.read_dirty_bytes() {
+        if dirty_bytes <= MAX_OTHER_DIRTY_BYTES {
+            return Ok(Some(sync_file_system(disk)));
+        }
+        if Instant::now() >= deadline || get_priority() != FlushPriority::Background {
+            break;
+        }
+        std::thread::sleep(DIRTY_DATA_POLL_INTERVAL);
+    }
+    Ok(None)
 }
 
 /// Returns `None` for a removal or a symlink, which are synced with their directory.
