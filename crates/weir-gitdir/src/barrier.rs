@@ -15,11 +15,8 @@ use weir_os::lease::{is_write_lease_broken, release_lease, try_take_write_lease_
 
 use crate::files::{Files, PRIVATE_DIRECTORY, delete_file, link_or_copy_file};
 
-/// Is empty unless an update is pending, which a copy of the directory may be without having placeholders.
+/// Exists while an update is pending. A copy of the directory may have it beside files that are no placeholders.
 const PENDING_MARKER: &str = "weir/pending";
-/// `config` includes the marker, so that git quotes this invalid value instead of calling the index corrupt.
-const PENDING_CONFIG: &[u8] =
-    b"[advice]\ndetachedHead = weir has not updated this .git yet: run `weir status`\n";
 
 /// A file that a barrier replaces. No reader learns what is checked out without opening one of them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,9 +89,7 @@ impl Barrier {
                 return Ok(true);
             }
         }
-        Ok(files
-            .read_file(PENDING_MARKER)?
-            .is_some_and(|content| !content.is_empty()))
+        files.join(PENDING_MARKER).try_exists()
     }
 
     /// Saves the guarded files, and replaces them. The placeholders are new inodes, so no reader prevents a lease.
@@ -122,7 +117,7 @@ impl Barrier {
             fs::rename(temporary_path, path)?;
             leased_files.push(file);
         }
-        files.replace_without_sync(PENDING_MARKER, PENDING_CONFIG)?;
+        files.replace_without_sync(PENDING_MARKER, b"")?;
         if !should_lease {
             leased_files.clear();
         }
@@ -182,7 +177,7 @@ impl Barrier {
     pub(crate) fn publish(self, content: &GuardedContent) -> io::Result<()> {
         self.write_file(GuardedFile::Index, &content.index, content.index_time)?;
         self.write_file(GuardedFile::Head, &content.head, SystemTime::now())?;
-        self.files.replace_without_sync(PENDING_MARKER, b"")?;
+        delete_file(&self.files.join(PENDING_MARKER))?;
         self.write_file(
             GuardedFile::PackedRefs,
             &content.packed_refs,

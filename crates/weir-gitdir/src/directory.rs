@@ -30,10 +30,12 @@ const INITIAL_DIRECTORIES: [&str; 10] = [
     "weir/guard/refs",
 ];
 const INITIAL_FILES: [(&str, &str); 4] = [
+    // The condition never holds. It makes git resolve `HEAD` first, and so quote the placeholder of `packed-refs`
+    // instead of calling the index corrupt.
     (
         "config",
         "[core]\n\trepositoryformatversion = 0\n\tfilemode = true\n\tbare = false\n\tlogallrefupdates = true\n\
-         [include]\n\tpath = weir/pending\n",
+         [includeIf \"onbranch:weir:none\"]\n\tpath = weir/none\n",
     ),
     // weir stores files as they are, so git must not convert them either.
     (

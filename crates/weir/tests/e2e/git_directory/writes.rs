@@ -6,6 +6,7 @@ use crate::support::{Agent, Cluster, can_mount_trees};
 #[test]
 fn private_commits_and_stashes_stay_local_until_weir_commits_the_files() {
     let (_cluster, alice) = start_project();
+    alice.run_git("init");
     alice.run_git("checkout -b feature");
     alice.write_file("feature.txt", "feature\n");
     alice.run_git("add --all");
