@@ -347,7 +347,9 @@ impl Filesystem for RequestHandler {
     ) {
         self.run_job(request, move |shared, requester| {
             if offset == 0 {
-                shared.read_ahead.handle_read(shared, requester, id.0);
+                shared
+                    .read_ahead
+                    .handle_read(&shared.volume, requester, id.0);
             }
             reply_with_data(
                 reply,

@@ -121,7 +121,7 @@ impl MountServer {
         let shared = Arc::new(Shared {
             volume: Volume::new(state, files, StoreClient::new(leaf_directory, start_daemon)),
             native_directories: NativeDirectories::default(),
-            read_ahead: ReadAhead::start().at_path("start a thread for", root)?,
+            read_ahead: ReadAhead::default(),
             writebacks: Writebacks::default(),
             notifier: OnceLock::new(),
             update_lock: Default::default(),

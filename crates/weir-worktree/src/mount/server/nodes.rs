@@ -83,8 +83,6 @@ pub(super) struct Node {
     /// Whether the kernel may have cached that a name is absent in this directory.
     pub has_cached_absence: bool,
     pub was_listed: bool,
-    /// Whether its content is on the way to the kernel, unasked.
-    pub is_read_ahead: bool,
     /// By offset in a listing, which is a hash of the name and so survives other entries' removal.
     entries: BTreeMap<(u64, Box<[u8]>), NodeId>,
 }
@@ -206,7 +204,7 @@ impl NodeTable {
                     version: 0,
                     has_cached_absence: false,
                     was_listed: false,
-                    is_read_ahead: false,
+
                     entries: BTreeMap::new(),
                 };
                 self.nodes.insert(id, Box::new(node));
