@@ -54,21 +54,33 @@ impl ServerConnection {
 
     /// Returns the paths at which the mount has anything but the stored file that `index` lists.
     pub(super) fn list_dirty_paths(&self, index: &Index) -> Result<Scope> {
-        self.refresh_dirty_paths(index)?;
+        self.refresh_dirty_paths(index, false)?;
         Ok(self.dirty_paths.lock().clone())
     }
 
-    /// Compares the mount with `index` wherever they may differ, and returns the stored files that do.
-    pub(super) fn refresh_dirty_paths(&self, index: &Index) -> Result<Vec<FileState>> {
+    /// Returns the stored files that `index` does not list at their paths.
+    pub(super) fn list_untracked_stored_files(&self, index: &Index) -> Result<Vec<FileState>> {
+        self.refresh_dirty_paths(index, true)
+    }
+
+    /// Compares the mount with `index` wherever they may differ, and returns the stored files that it finds to.
+    /// An untracked directory is dirty as a whole, so that an ignored one costs nothing for each of its files.
+    fn refresh_dirty_paths(&self, index: &Index, enters_untracked: bool) -> Result<Vec<FileState>> {
         let mut dirty_paths = self.dirty_paths.lock();
-        let paths = dirty_paths.iterate_roots().map(Bytes::copy_from_slice);
-        let listing: Listing = self.send_request(&ControlRequest::ListFiles(paths.collect()))?;
+        let paths = Vec::from_iter(dirty_paths.iterate_roots().map(Bytes::copy_from_slice));
+        let is_opaque =
+            |path: &&Bytes| !enters_untracked && !path.is_empty() && !index.is_tracked(path);
+        let opaque_paths = paths.iter().filter(is_opaque).cloned().collect();
+        let listing: Listing = self.send_request(&ControlRequest::ListFiles {
+            paths,
+            opaque_paths,
+        })?;
 
         *dirty_paths = Scope::default();
         let mut stored_files = Vec::new();
         for (path, file) in &listing.files {
             if file.is_none() || *file != index.get_file(path) {
-                dirty_paths.insert(path);
+                dirty_paths.insert(index.find_untracked_ancestor(path).unwrap_or(path));
                 stored_files.extend(file);
             }
         }

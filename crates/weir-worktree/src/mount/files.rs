@@ -33,7 +33,9 @@ impl TreeKind for MountedFiles {
     }
 
     fn list_referenced_contents(&self, tree: &OpenTree) -> Result<Vec<Reference>> {
-        let files = self.connection.refresh_dirty_paths(tree.cache.index())?;
+        let files = self
+            .connection
+            .list_untracked_stored_files(tree.cache.index())?;
         Ok(files.into_iter().map(|file| file.content).collect())
     }
 

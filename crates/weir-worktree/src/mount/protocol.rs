@@ -3,6 +3,7 @@
 //! A server outlives upgrades of the daemon, so a later release may add variants at the end of these enums, and must
 //! change nothing else.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
 
@@ -29,8 +30,12 @@ pub(super) enum Marker {
 pub(super) enum ControlRequest {
     /// Makes everything so far durable, and is answered with the [`Marker`].
     SyncMarker,
-    /// Is answered with the [`Listing`] of these paths and of those that have changed since the last such request.
-    ListFiles(Vec<Bytes>),
+    /// Is answered with the [`Listing`] of `paths` and of those that have changed since the last such request.
+    /// It does not enter the directories among `opaque_paths`.
+    ListFiles {
+        paths: Vec<Bytes>,
+        opaque_paths: BTreeSet<Bytes>,
+    },
     /// Is answered with the first path that is not as expected, if there is one. Nothing has changed then.
     Update(UpdateRequest),
     /// Serves each of these edited files from the store, if it has that content. Is answered with the other paths.

@@ -12,7 +12,7 @@ use weir_os::threads::run_concurrently;
 
 use super::Shared;
 use super::invalidation::StaleCaches;
-use super::nodes::{Content, Operation};
+use super::nodes::{Content, Operation, compute_offset};
 use super::update::{UpdateError, apply_changes, write_inline_files};
 use super::volume::{Volume, to_file_mode};
 use crate::mount::protocol::{
@@ -31,7 +31,10 @@ pub(super) fn answer_request(shared: &Shared, channel: &mut Channel) -> io::Resu
                 volume.sync_log().map(|()| volume.state.lock().table.marker),
             )
         }
-        ControlRequest::ListFiles(paths) => send_result(channel, list_files(shared, &paths)),
+        ControlRequest::ListFiles {
+            paths,
+            opaque_paths,
+        } => send_result(channel, list_files(shared, &paths, &opaque_paths)),
         ControlRequest::Update(request) => {
             let _guard = shared.update_lock.lock();
             // The recovery that follows a killed daemon may have found this update missing already.
@@ -60,7 +63,11 @@ fn send_result(channel: &Channel, result: io::Result<impl Serialize>) -> io::Res
     channel.send_message(&reply)
 }
 
-fn list_files(shared: &Shared, paths: &[Bytes]) -> io::Result<Listing> {
+fn list_files(
+    shared: &Shared,
+    paths: &[Bytes],
+    opaque_paths: &BTreeSet<Bytes>,
+) -> io::Result<Listing> {
     shared
         .writebacks
         .collect_dirty_pages(&shared.find_root()?)?;
@@ -97,7 +104,7 @@ fn list_files(shared: &Shared, paths: &[Bytes]) -> io::Result<Listing> {
         let node = state.table.get(id)?;
         if let Content::Stored(file, _) = node.content {
             listing.files.push((path, Some(file)));
-        } else if node.count_entries() == 0 || is_metadata(&path) {
+        } else if node.count_entries() == 0 || is_metadata(&path) || opaque_paths.contains(&path) {
             listing.files.push((path, None));
         } else {
             let prefix = to_prefix(&path);
@@ -185,7 +192,7 @@ fn release_edits(
                 || file.mode == to_file_mode(stat.attributes.permissions);
             if node.version == version && node.link_count == 1 && has_mode {
                 // The node may have had a later name in another directory.
-                node.parent = parent;
+                (node.parent, node.offset) = (parent, compute_offset(name));
                 transaction.set_content(id, Content::Stored(file, stat.attributes))?;
                 transaction.table.get_mut(id)?.size = Some(stat.size);
                 kept_paths.remove(&path);

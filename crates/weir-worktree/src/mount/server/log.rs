@@ -11,10 +11,11 @@ use std::sync::Arc;
 
 use rustix::fs::FallocateFlags;
 use weir_format::codec::Reader;
-use weir_os::files::{replace_file, sync_directory};
+use weir_os::files::{replace_file, sync_directory, unshare_files};
 
 use super::nodes::Operation;
 use crate::frame::{encode_frame, read_frame};
+use crate::mount::CONTROL_SOCKET;
 
 const FILE_NAME: &str = "nodes";
 /// It doubles as the format version: another version fails the checksum.
@@ -75,6 +76,10 @@ impl NodeLog {
         directory: &Path,
         mut apply: impl FnMut(&[Operation]) -> io::Result<()>,
     ) -> io::Result<Self> {
+        // Trees that `cp -al` made must not share a write.
+        if directory.join(FILE_NAME).metadata()?.nlink() > 1 {
+            unshare_files(directory, &directory.join(CONTROL_SOCKET))?;
+        }
         let mut file = File::options()
             .read(true)
             .write(true)

@@ -71,8 +71,9 @@ pub(super) enum Operation {
 
 pub(super) struct Node {
     pub content: Content,
-    /// The directory of its latest entry.
+    /// The directory of its latest entry, and that entry's offset.
     pub parent: NodeId,
+    pub offset: u64,
     pub link_count: u32,
     /// How many references the kernel holds.
     pub lookup_count: u64,
@@ -121,7 +122,7 @@ pub(super) struct Entry<'a> {
     pub node: NodeId,
 }
 
-fn compute_offset(name: &[u8]) -> u64 {
+pub(super) fn compute_offset(name: &[u8]) -> u64 {
     (xxh3_64(name) >> 1).max(FIRST_ENTRY_OFFSET)
 }
 
@@ -177,8 +178,8 @@ impl NodeTable {
     pub(super) fn find_path(&self, mut id: NodeId) -> Option<Vec<u8>> {
         let mut names = Vec::new();
         while id != ROOT {
-            let parent = self.nodes.get(&id)?.parent;
-            let mut entries = self.nodes.get(&parent)?.iterate_entries();
+            let Node { parent, offset, .. } = **self.nodes.get(&id)?;
+            let mut entries = self.nodes.get(&parent)?.iterate_entries_after(offset - 1);
             names.push(entries.find(|entry| entry.node == id)?.name);
             id = parent;
         }
@@ -198,6 +199,7 @@ impl NodeTable {
                 let node = Node {
                     content,
                     parent: ROOT,
+                    offset: FIRST_ENTRY_OFFSET,
                     link_count: (id == ROOT).into(),
                     lookup_count: (id == ROOT).into(),
                     size: None,
@@ -221,7 +223,7 @@ impl NodeTable {
                 let old_node = if let Some(id) = node {
                     let child = self.get_mut(id)?;
                     child.link_count += 1;
-                    child.parent = parent;
+                    (child.parent, child.offset) = (parent, key.0);
                     self.get_mut(parent)?.entries.insert(key, id)
                 } else {
                     self.get_mut(parent)?.entries.remove(&key)

@@ -43,9 +43,7 @@ impl ReadAhead {
             return None;
         }
         let mut blob_ids = Vec::new();
-        let entries = directory
-            .iterate_entries()
-            .skip_while(|entry| entry.node != id);
+        let entries = directory.iterate_entries_after(node.offset - 1);
         for entry in entries.take(MAX_FILES_PER_BATCH) {
             // The kernel is likely to have cached an older file in the last search.
             if let Content::Stored(file, attributes) = table.get(entry.node).ok()?.content

@@ -146,6 +146,10 @@ impl StoreClient {
         Ok(lengths)
     }
 
+    pub(super) fn is_prefetched(&self, id: Id) -> bool {
+        self.prefetched_blobs.lock().contains(&id)
+    }
+
     fn read_layout(&self, requester: Requester, content: Reference) -> io::Result<Layout> {
         if let Some(layout) = self.layouts.lock().get(&content.id) {
             return Ok(Arc::clone(layout));

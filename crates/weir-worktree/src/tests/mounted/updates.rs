@@ -13,7 +13,7 @@ use weir_format::{Id, Kind, Mode, Reference};
 use super::run_mounted;
 use crate::Error;
 use crate::tests::faults::{FAULTS, Fault};
-use crate::tests::fixture::{Files, Fixture, assert_same_files, make_files};
+use crate::tests::fixture::{Files, Fixture, assert_same_files, make_files, read_directory};
 use crate::tests::operation::get_seed_count;
 use crate::tests::silent_writes::map_file;
 
@@ -226,5 +226,29 @@ fn a_missing_blob_fails_only_the_reads_of_its_file() {
                 .raw_os_error(),
             Some(libc::EIO)
         );
+    });
+}
+
+#[test]
+fn a_mount_does_not_change_a_copy_made_with_hard_links() {
+    run_mounted(|| {
+        let mut fixture = Fixture::new(false);
+        fixture.write("a", "old");
+        fixture.mount = None;
+        let copy = fixture.directory.path().join("copy");
+        let mut command = std::process::Command::new("cp");
+        assert!(
+            command
+                .arg("-al")
+                .args([&fixture.get_path(".weir/mount"), &copy])
+                .status()
+                .unwrap()
+                .success()
+        );
+        let before = read_directory(&copy);
+        fixture.reopen();
+        fixture.write("a", "new");
+        fixture.write("b", "new");
+        assert_eq!(read_directory(&copy), before);
     });
 }
