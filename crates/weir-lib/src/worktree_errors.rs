@@ -1,5 +1,7 @@
 //! The code and the hint of each working tree error, and the text of each warning.
 
+use std::io::ErrorKind;
+
 use weir_format::escape_path;
 use weir_history::Conflict;
 use weir_worktree::{Error, Warning, WarningKind, list_paths};
@@ -110,6 +112,8 @@ impl From<Error> for ApiError {
                 "move them out of the directory, and run the command again",
             ),
             Error::Interrupted => ApiError::new(ErrorCode::Internal, message),
+            // These are the errors of a mount whose server has been killed.
+            Error::Io { source, .. } if matches!(source.kind(), ErrorKind::NotConnected | ErrorKind::ConnectionAborted) => create_error(ErrorCode::Unavailable, "run the command again"),
             Error::Io { source, .. } => inherit_cause(source.into()),
             Error::Format(cause) => cause.into(),
             Error::History(cause) => cause.into(),
