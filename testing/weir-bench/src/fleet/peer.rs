@@ -1,5 +1,6 @@
 //! The connections on which load generators tell each other of handoffs.
 
+use std::collections::VecDeque;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
@@ -41,7 +42,8 @@ pub(super) fn receive_message<T: DeserializeOwned>(mut stream: &TcpStream) -> Re
 /// has finished.
 pub(super) struct Peer {
     address: String,
-    idle_streams: Mutex<Vec<TcpStream>>,
+    /// They are used in turn, so that none is idle for `READ_TIMEOUT`.
+    idle_streams: Mutex<VecDeque<TcpStream>>,
 }
 
 impl Peer {
@@ -53,7 +55,7 @@ impl Peer {
                 Ok(stream) => {
                     return Ok(Self {
                         address: address.to_owned(),
-                        idle_streams: vec![configure_stream(stream)?].into(),
+                        idle_streams: Mutex::new([configure_stream(stream)?].into()),
                     });
                 }
                 Err(_) if Instant::now() < deadline => {
@@ -71,11 +73,11 @@ impl Peer {
         &self,
         exchange: impl FnOnce(&TcpStream) -> Result<T>,
     ) -> Result<T> {
-        let idle_stream = self.idle_streams.lock().pop();
+        let idle_stream = self.idle_streams.lock().pop_front();
         let stream =
             idle_stream.map_or_else(|| configure_stream(TcpStream::connect(&self.address)?), Ok)?;
         let result = exchange(&stream)?;
-        self.idle_streams.lock().push(stream);
+        self.idle_streams.lock().push_back(stream);
         Ok(result)
     }
 }
