@@ -14,6 +14,7 @@ use crate::bound::Blocker;
 use crate::log::Log;
 use crate::message::{Consent, LogSummary, Report};
 use crate::reports::Reports;
+use crate::sites::choose_voter;
 use crate::state::{Command, Configuration, LogPosition, RaftId, ReplicatedState};
 use crate::{MAX_VOTER_COUNT, MIN_VOTER_COUNT, Membership};
 
@@ -74,18 +75,19 @@ pub(crate) fn plan_group(
             reports.get(member)?
         };
         let consent = report.consent.as_ref()?;
-        if plan.configuration.voters.len() < MAX_VOTER_COUNT {
-            plan.configuration
-                .voters
-                .insert(report.raft_id, member.clone());
-        } else {
-            plan.configuration
-                .learners
-                .insert(report.raft_id, member.clone());
-        }
+        plan.configuration
+            .learners
+            .insert(report.raft_id, member.clone());
         plan.known_epoch = plan.known_epoch.max(consent.abandoned_epoch);
         plan.add_records(&consent.records, member);
         consents.push((consent, member));
+    }
+    let Configuration { voters, learners } = &mut plan.configuration;
+    while voters.len() < MAX_VOTER_COUNT
+        && let Some((id, name)) = choose_voter(voters, learners.iter())
+    {
+        learners.remove(&id);
+        voters.insert(id, name);
     }
     // The newest log may end with acknowledged entries, unless a commit that another hub stored contradicts them.
     let (newest, holder) = consents

@@ -16,6 +16,7 @@ mod message;
 mod options;
 mod replica;
 mod reports;
+mod sites;
 mod state;
 mod status;
 

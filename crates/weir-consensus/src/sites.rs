@@ -1,0 +1,26 @@
+//! Spreads the voters over the sites, so that a majority outlives any one of three sites.
+
+use crate::state::{Nodes, RaftId};
+
+/// Returns the site of the hub `name`: the part before its last hyphen.
+fn get_site(name: &str) -> &str {
+    name.rsplit_once('-').map_or("", |(site, _)| site)
+}
+
+/// Returns how many of `voters` are in the site of the hub `name`.
+pub(crate) fn count_site_voters(voters: &Nodes, name: &str) -> usize {
+    let names = voters.values();
+    names
+        .filter(|other| get_site(other) == get_site(name))
+        .count()
+}
+
+/// Returns the candidate to promote next: the first by name in the sites with the fewest `voters`.
+pub(crate) fn choose_voter<'a>(
+    voters: &Nodes,
+    candidates: impl Iterator<Item = (&'a RaftId, &'a String)>,
+) -> Option<(RaftId, String)> {
+    let (&id, name) =
+        candidates.min_by_key(|&(_, name)| (count_site_voters(voters, name), name))?;
+    Some((id, name.clone()))
+}
