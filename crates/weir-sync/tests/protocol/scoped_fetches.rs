@@ -303,3 +303,27 @@ fn the_baselines_that_a_leaf_got_earlier_are_not_sent_again() {
     let received_bytes = cluster.count_traffic("hub", "scoped");
     assert!(received_bytes < 400, "{received_bytes}");
 }
+
+#[test]
+fn another_hub_is_asked_for_the_merge_base_of_a_head_that_the_leafs_own_lacks() {
+    let (mut cluster, mut tree) = start_with_tree(6, 10);
+    let mut other_tree = Tree {
+        contents: tree.contents.clone(),
+        head: tree.head,
+    };
+    let expected = Response::MergeBases(Vec::from_iter(tree.head));
+    let other_head = other_tree.push_edit(&mut cluster, "hub-a", "trunk", 0..1);
+    for hub in ["hub-a", "hub-b", "hub-c", "hub-d"] {
+        cluster.partition(hub, &["hub-e", "hub-f"]);
+    }
+    let heads = [
+        tree.push_edit(&mut cluster, "hub-e", "task", 1..2),
+        other_head,
+    ];
+    let start_time = cluster.network.now;
+    assert_eq!(
+        cluster.request("scoped", Request::FindMergeBases { heads }),
+        Ok(expected)
+    );
+    assert!(cluster.network.now - start_time < seconds(0.15));
+}

@@ -21,6 +21,15 @@ pub(super) use self::overdue::{OverdueManifests, POSITION_REQUEST_ID};
 use crate::replica::{FetchReply, Replica};
 use crate::{ConnectionId, HubAddress, Time};
 
+/// What the owner of a [`Fetcher`] is waiting for.
+#[derive(Default)]
+pub(super) struct Demand {
+    /// Whether a request waits for more than a manifest by its id.
+    pub is_awaited: bool,
+    /// How often the source has lacked the answer to a query, if one is outstanding that any hub may answer.
+    pub query_miss_count: Option<u32>,
+}
+
 pub(super) struct Fetcher {
     pub closure: Closure,
     hedging: Hedging,
@@ -73,25 +82,33 @@ impl Fetcher {
         self.inventory.set_last_tip(id);
     }
 
+    /// Returns the connection that gets small fetches now, given the one to the leaf's hub.
+    pub(super) fn get_source(&self, own: ConnectionId) -> ConnectionId {
+        self.hedging.get_connections([None; 2])[0].unwrap_or(own)
+    }
+
     /// Sends the requests that are due, on `connections` to the leaf's hub or to `other_hubs`.
     pub(super) fn advance(
         &mut self,
         replica: &mut Replica,
         connections: PerLane<Option<ConnectionId>>,
         other_hubs: impl Iterator<Item = HubAddress>,
-        is_awaited: bool,
+        demand: &Demand,
         is_tip: impl Fn(Id) -> bool,
     ) {
         let [Some(connection), _] = connections else {
             return;
         };
         let progress = FetchProgress {
-            is_outstanding: self.closure.count_requested() > 0,
-            is_awaited: is_awaited || replica.list_awaited_manifests().len() > 0,
+            is_outstanding: self.closure.count_requested() > 0 || demand.query_miss_count.is_some(),
+            is_awaited: demand.is_awaited || replica.list_awaited_manifests().len() > 0,
             is_in_flight: self.closure.has_fetch_in_flight(),
             is_large: self.inventory.is_empty()
                 || self.closure.count_requested() > requests::FETCH_SIZE,
-            miss_count: self.closure.get_max_miss_count(),
+            miss_count: self
+                .closure
+                .get_max_miss_count()
+                .max(demand.query_miss_count.unwrap_or(0)),
         };
         if self
             .hedging

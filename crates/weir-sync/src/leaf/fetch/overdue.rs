@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use weir_format::{Id, VersionVector};
 
-use super::Fetcher;
 use super::inventory::Inventory;
+use super::{Demand, Fetcher};
 use crate::replica::Replica;
 use crate::{BranchRule, ConnectionId, HubAddress, Message, Time};
 
@@ -81,8 +81,13 @@ impl OverdueManifests {
         }
         // A large commit may be arriving through the feed.
         if !replica.has_recent_bulk_data(BULK_IDLE_TIMEOUT) {
-            self.fetcher
-                .advance(replica, [Some(connection); 2], other_hubs, false, |_| false);
+            self.fetcher.advance(
+                replica,
+                [Some(connection); 2],
+                other_hubs,
+                &Demand::default(),
+                |_| false,
+            );
         }
     }
 

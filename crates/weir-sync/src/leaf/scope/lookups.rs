@@ -9,7 +9,7 @@ use weir_store::{HeadQuery, ScopeRecord, Store, StoreError};
 
 use super::ScopeOutput;
 use super::heads::are_all_visible;
-use crate::leaf::fetch::{Closure, Target};
+use crate::leaf::fetch::{Closure, Fetcher, Target};
 use crate::replica::Replica;
 use crate::{
     ConnectionId, ErrorCode, Listing, ListingQuery, Message, NodeState, Response, SyncError, Time,
@@ -38,9 +38,15 @@ enum Stage {
     },
 }
 
-/// The unanswered lookups, by request id.
 #[derive(Default)]
-pub(super) struct Lookups(BTreeMap<u64, (Lookup, Stage)>);
+pub(super) struct Lookups {
+    /// The unanswered lookups, by request id.
+    pending: BTreeMap<u64, (Lookup, Stage)>,
+    /// The hub that is asked for merge bases, which are the same on all that have both heads.
+    source: Option<ConnectionId>,
+    /// How often in a row it has lacked a head.
+    miss_count: u32,
+}
 
 impl Lookup {
     fn build_query(&self, store: &Store) -> Result<ListingQuery, StoreError> {
@@ -64,7 +70,7 @@ impl Lookup {
 
 impl Lookups {
     pub(super) fn begin(&mut self, request_id: u64, lookup: Lookup) {
-        self.0.insert(
+        self.pending.insert(
             request_id,
             (
                 lookup,
@@ -76,21 +82,29 @@ impl Lookups {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.pending.is_empty()
+    }
+
+    /// Returns how often the source has lacked a head, if merge bases are outstanding.
+    pub(super) fn get_miss_count(&self) -> Option<u32> {
+        let mut lookups = self.pending.values();
+        lookups
+            .any(|(lookup, _)| matches!(lookup, Lookup::MergeBases(_)))
+            .then_some(self.miss_count)
     }
 
     pub(super) fn cancel(&mut self, request_id: u64) {
-        self.0.remove(&request_id);
+        self.pending.remove(&request_id);
     }
 
     pub(super) fn fail_all(&mut self, replica: &mut Replica, error: &SyncError) {
-        for request_id in std::mem::take(&mut self.0).into_keys() {
+        for request_id in std::mem::take(&mut self.pending).into_keys() {
             replica.reply(request_id, Err(error.clone()));
         }
     }
 
     pub(super) fn restart(&mut self) {
-        for (_, stage) in self.0.values_mut() {
+        for (_, stage) in self.pending.values_mut() {
             *stage = Stage::Unsent {
                 due_time: Time::ZERO,
             };
@@ -99,7 +113,7 @@ impl Lookups {
 
     /// Returns the request that waits for the query `expected_query_id`.
     pub(super) fn find_request_id(&self, expected_query_id: u64) -> Option<u64> {
-        let (&request_id, _) = self.0.iter().find(|(_, (_, stage))| matches!(stage, Stage::Sent { query_id } if *query_id == expected_query_id))?;
+        let (&request_id, _) = self.pending.iter().find(|(_, (_, stage))| matches!(stage, Stage::Sent { query_id } if *query_id == expected_query_id))?;
         Some(request_id)
     }
 
@@ -112,7 +126,10 @@ impl Lookups {
         listing: Listing,
         depth: u32,
     ) {
-        let (lookup, stage) = self.0.get_mut(&request_id).expect("the lookup is pending");
+        let (lookup, stage) = self
+            .pending
+            .get_mut(&request_id)
+            .expect("the lookup is pending");
         let ids: Vec<Id> = listing.entries.iter().map(|&(id, _)| id).collect();
         match lookup {
             Lookup::Branch(_) => {
@@ -131,16 +148,17 @@ impl Lookups {
                     retired_heads: listing.retired_heads,
                 };
             }
-            // The head is on its way to a hub that is serving.
+            // The head is on its way to a hub that is serving, or another hub has it.
             Lookup::MergeBases(_)
                 if listing.last_id.is_some() && replica.get_state() == NodeState::Serving =>
             {
+                self.miss_count += 1;
                 *stage = Stage::Unsent {
                     due_time: replica.now + RETRY_DELAY,
                 };
             }
             Lookup::MergeBases(_) => {
-                self.0.remove(&request_id);
+                self.pending.remove(&request_id);
                 let result = match listing.last_id {
                     Some(id) => Err(SyncError::new(
                         ErrorCode::NotFound,
@@ -158,11 +176,26 @@ impl Lookups {
         &mut self,
         replica: &mut Replica,
         connection: ConnectionId,
-        closure: &Closure,
+        fetcher: &Fetcher,
         outputs: &mut Vec<ScopeOutput>,
     ) {
-        self.0.retain(|&request_id, (lookup, stage)| {
-            match advance_lookup(replica, connection, closure, lookup, stage) {
+        let source = fetcher.get_source(connection);
+        let is_new_source = self.source.replace(source) != Some(source);
+        if is_new_source || self.get_miss_count().is_none() {
+            self.miss_count = 0;
+        }
+        self.pending.retain(|&request_id, (lookup, stage)| {
+            let connection = match lookup {
+                Lookup::Branch(_) => connection,
+                Lookup::MergeBases(_) if is_new_source => {
+                    *stage = Stage::Unsent {
+                        due_time: Time::ZERO,
+                    };
+                    source
+                }
+                Lookup::MergeBases(_) => source,
+            };
+            match advance_lookup(replica, connection, &fetcher.closure, lookup, stage) {
                 Ok(false) => true,
                 Ok(true) => {
                     if let Lookup::Branch(branch) = lookup {

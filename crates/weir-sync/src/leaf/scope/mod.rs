@@ -20,7 +20,7 @@ use self::lookups::Lookups;
 use self::pace::Pace;
 use self::rules::Rules;
 use super::branches::BranchClient;
-use super::fetch::{Fetcher, Target};
+use super::fetch::{Demand, Fetcher, Target};
 use crate::replica::{FetchReply, Replica};
 use crate::tips::TipTable;
 use crate::{
@@ -437,10 +437,13 @@ impl ScopedSync {
         }
         // Fetching waits for the listing, so that no parent is exempted which the listing is about to name.
         if matches!(self.stage, Stage::Timeline { .. }) {
-            let is_awaited = self.is_tip_awaited || self.has_requests();
+            let demand = Demand {
+                is_awaited: self.is_tip_awaited || self.has_requests(),
+                query_miss_count: self.lookups.get_miss_count(),
+            };
             let is_tip = |id| self.requested_tips.contains(&id);
             self.fetcher
-                .advance(replica, connections, other_hubs, is_awaited, is_tip);
+                .advance(replica, connections, other_hubs, &demand, is_tip);
             if !self.fetcher.closure.is_planning() && self.has_barrier(&Barrier::Listed) {
                 let required = self.fetcher.closure.list_required().collect();
                 self.advance_barriers(&Barrier::Listed, &Barrier::Fetching(required));
@@ -451,7 +454,7 @@ impl ScopedSync {
         }
         self.send_query(replica, connection);
         self.lookups
-            .advance(replica, connection, &self.fetcher.closure, &mut outputs);
+            .advance(replica, connection, &self.fetcher, &mut outputs);
         self.barriers.retain(|&request_id, barrier| {
             let Barrier::Fetching(ids) = barrier else {
                 return true;
