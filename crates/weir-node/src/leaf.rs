@@ -74,7 +74,18 @@ impl LeafHandle {
         connectivity: Connectivity,
         token_override: Option<&str>,
     ) -> Result<Self, NodeError> {
-        Self::start(directory, connectivity, token_override, false)
+        Self::start(
+            directory,
+            connectivity,
+            token_override,
+            false,
+            Tuning::default(),
+        )
+    }
+
+    /// Like [`Self::open`] as a client, with `tuning` for everything but the scrub.
+    pub fn open_with_tuning(directory: &Path, tuning: Tuning) -> Result<Self, NodeError> {
+        Self::start(directory, Connectivity::Client, None, false, tuning)
     }
 
     /// Opens a leaf that this process may not write, offline. The caller must refuse writes, since none would last.
@@ -82,7 +93,13 @@ impl LeafHandle {
         directory: &Path,
         token_override: Option<&str>,
     ) -> Result<Self, NodeError> {
-        Self::start(directory, Connectivity::Offline, token_override, true)
+        Self::start(
+            directory,
+            Connectivity::Offline,
+            token_override,
+            true,
+            Tuning::default(),
+        )
     }
 
     fn start(
@@ -90,6 +107,7 @@ impl LeafHandle {
         connectivity: Connectivity,
         token_override: Option<&str>,
         is_read_only: bool,
+        tuning: Tuning,
     ) -> Result<Self, NodeError> {
         let mut config = ClientConfig::load(&directory.join(LEAF_CONFIG_FILE))?;
         if let Some(token) = token_override {
@@ -104,7 +122,7 @@ impl LeafHandle {
         } else {
             open_store(&store_directory, &config.repository, options, |_, _| {})?
         };
-        let options = build_options(directory, &config, connectivity);
+        let options = build_options(directory, &config, connectivity, tuning);
         config.hubs = load_membership(writer.store(), &config.hubs).list_hubs();
         let machine = Leaf::new(Duration::ZERO, options, writer)?;
         let dialer = Dialer {
@@ -257,6 +275,7 @@ fn build_options(
     directory: &Path,
     config: &ClientConfig,
     connectivity: Connectivity,
+    tuning: Tuning,
 ) -> weir_sync::LeafOptions {
     let is_online = connectivity != Connectivity::Offline;
     weir_sync::LeafOptions {
@@ -275,7 +294,7 @@ fn build_options(
         unix_time: get_unix_time(),
         tuning: Tuning {
             scrub_interval: SCRUB_INTERVAL.mul_f64(rand::random_range(0.5..1.5)),
-            ..Tuning::default()
+            ..tuning
         },
     }
 }

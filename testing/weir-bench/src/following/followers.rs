@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use weir_format::Id;
 use weir_history::Tree;
-use weir_node::{ClientConfig, Connectivity, LEAF_STORE_DIRECTORY, LeafHandle, ScopeConfig};
+use weir_node::{ClientConfig, LEAF_STORE_DIRECTORY, LeafHandle, ScopeConfig};
 use weir_protocol::BranchRequest;
-use weir_sync::{Request, read_branch_record};
+use weir_sync::{Request, Tuning, read_branch_record};
 
 use super::Arguments;
 use crate::statistics::to_milliseconds;
@@ -31,7 +31,11 @@ pub(super) struct Followers {
 }
 
 /// Clones the tip of `main` from the last hub into `directory`.
-pub(super) fn clone_leaf(config: &ClientConfig, directory: &Path) -> Result<LeafHandle> {
+pub(super) fn clone_leaf(
+    config: &ClientConfig,
+    directory: &Path,
+    tuning: Tuning,
+) -> Result<LeafHandle> {
     let config = ClientConfig {
         preferred_hub: config.hubs.last().map(|hub| hub.name.clone()),
         scope: ScopeConfig {
@@ -42,7 +46,7 @@ pub(super) fn clone_leaf(config: &ClientConfig, directory: &Path) -> Result<Leaf
         ..config.clone()
     };
     LeafHandle::create(directory, &config)?;
-    let leaf = LeafHandle::open(directory, Connectivity::Client, None)?;
+    let leaf = LeafHandle::open_with_tuning(directory, tuning)?;
     pull_confirmed_tip(&leaf)?;
     Ok(leaf)
 }
@@ -61,11 +65,15 @@ impl Followers {
         directory: &Path,
         arguments: &Arguments,
     ) -> Result<Self> {
+        let mut tuning = Tuning::default();
+        if arguments.on_demand {
+            tuning.leaf_idle_timeout = Duration::ZERO;
+        }
         let leaves = (0..arguments.followers + arguments.idle_followers)
             .into_par_iter()
             .map(|index| {
                 let directory = directory.join(format!("leaf-{index}"));
-                Ok((clone_leaf(config, &directory)?, directory))
+                Ok((clone_leaf(config, &directory, tuning.clone())?, directory))
             });
         Ok(Self {
             leaves: leaves.collect::<Result<_>>()?,

@@ -16,6 +16,7 @@ use clap::Args;
 use parking_lot::RwLock;
 use serde::Serialize;
 use weir_node::ClientConfig;
+use weir_sync::Tuning;
 
 use self::followers::{Followers, clone_leaf};
 use self::load::Load;
@@ -49,6 +50,9 @@ pub(crate) struct Arguments {
     /// Further leaves that get no request, and so are idle after five minutes
     #[arg(long, default_value_t = 0)]
     idle_followers: usize,
+    /// Let the leaves fetch only what a pull or a handoff needs
+    #[arg(long)]
+    on_demand: bool,
     /// The agents that share the pulls and handoffs; each follower is one of them
     #[arg(long, default_value_t = 3000)]
     agents: usize,
@@ -204,8 +208,13 @@ fn report_clones(clone_count: usize, hubs: &Hubs, directory: &Path) -> Result<()
     for _ in 0..clone_count {
         let leaf_directory = tempfile::tempdir_in(directory)?;
         let start_time = Instant::now();
-        let (_leaf, cpu_times) =
-            hubs.measure_cpu(|| clone_leaf(&hubs.config, &leaf_directory.path().join("leaf")))?;
+        let (_leaf, cpu_times) = hubs.measure_cpu(|| {
+            clone_leaf(
+                &hubs.config,
+                &leaf_directory.path().join("leaf"),
+                Tuning::default(),
+            )
+        })?;
         let report = CloneReport {
             clone_ms: to_milliseconds(start_time.elapsed()).round(),
             hub_cpu_ms: cpu_times.last().copied().map(to_milliseconds),
