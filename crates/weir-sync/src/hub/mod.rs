@@ -36,9 +36,8 @@ use crate::replica::{Event, Lag, Replica, Role};
 use crate::replication::Replication;
 use crate::replication::absence::answer_find_absent;
 use crate::{
-    Action, BatchHash, ConnectionId, ErrorCode, HubOptions, Input, Listing, ListingQuery,
-    Membership, Message, NodeState, PeerState, Request, SharedState, StateMachine, Status,
-    SyncError, Time,
+    Action, BatchHash, ConnectionId, ErrorCode, HubOptions, Input, Listing, Membership, Message,
+    NodeState, PeerState, Request, SharedState, StateMachine, Status, SyncError, Time,
 };
 
 /// How often token expiry and quotas are applied.
@@ -220,16 +219,7 @@ impl Hub {
                 replica.send(id, &Message::Position { request_id, vector });
             }
             Message::List { request_id, query } => {
-                // A pull waits for the tips that the hub has announced.
-                if matches!(
-                    query,
-                    ListingQuery::Timeline {
-                        should_wait: false,
-                        ..
-                    }
-                ) {
-                    self.branches.send_unsent_records(replica, id);
-                }
+                self.branches.send_queried_records(replica, id, &query);
                 self.listings.handle_query(replica, id, request_id, query)
             }
             Message::FetchDeltas { request_id, fetch } => {

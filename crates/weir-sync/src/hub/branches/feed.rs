@@ -7,7 +7,7 @@ use weir_protocol::{BranchMessage, BranchRecord};
 use crate::hub::slots::{SLOT_COUNT, get_next_slot_time, get_slot_index};
 use crate::replica::Replica;
 use crate::tips::TipTable;
-use crate::{ConnectionId, Message, NodeState, Time};
+use crate::{ConnectionId, ListingQuery, Message, NodeState, Time};
 
 #[derive(Default)]
 pub(super) struct RecordFeed {
@@ -61,9 +61,22 @@ impl RecordFeed {
         self.early_clients.retain(|&other| other != id);
     }
 
-    pub(super) fn send_unsent_records(&self, replica: &mut Replica, id: ConnectionId) {
+    /// A pull and a lookup of a name wait for the records that the hub has sent before its answer.
+    pub(super) fn send_queried_records(
+        &self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        query: &ListingQuery,
+    ) {
         for group in &self.groups {
-            if !group.changes.is_empty() && group.subscribers.contains(&id) {
+            let is_queried = match query {
+                ListingQuery::Timeline { should_wait, .. } => {
+                    !should_wait && !group.changes.is_empty()
+                }
+                ListingQuery::Branch { branch, .. } => group.changes.contains_key(branch),
+                _ => false,
+            };
+            if is_queried && group.subscribers.contains(&id) {
                 let records = group.changes.values().cloned().collect();
                 replica.send(id, &Message::Branch(BranchMessage::Records(records)));
             }

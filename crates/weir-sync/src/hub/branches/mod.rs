@@ -35,7 +35,8 @@ use self::sources::SourceWatches;
 use crate::job::Output;
 use crate::replica::{Replica, Role};
 use crate::{
-    Action, AdminChange, ConnectionId, Job, JobKind, Membership, NodeState, Removal, Time,
+    Action, AdminChange, ConnectionId, Job, JobKind, ListingQuery, Membership, NodeState, Removal,
+    Time,
 };
 
 /// A leader whose store's flush takes longer hands over its leadership.
@@ -137,9 +138,14 @@ impl Branches {
         }
     }
 
-    /// Tells a client now of the records that it would get with its next update.
-    pub(super) fn send_unsent_records(&self, replica: &mut Replica, id: ConnectionId) {
-        self.feed.send_unsent_records(replica, id);
+    /// Tells a client now of the records that bear on its `query`, instead of with its next update.
+    pub(super) fn send_queried_records(
+        &self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        query: &ListingQuery,
+    ) {
+        self.feed.send_queried_records(replica, id, query);
     }
 
     pub(super) fn handle_closed(&mut self, replica: &Replica, id: ConnectionId) {
