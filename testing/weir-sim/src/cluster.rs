@@ -7,27 +7,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use weir_consensus::{ConsensusStatus, MessageKind, get_message_kind};
+use weir_consensus::{ConsensusStatus, MessageKind};
 use weir_format::{Batch, Id, Reference};
-use weir_protocol::OrderingMessage;
 use weir_store::disk::DiskOperation;
 use weir_store::{StoreError, StoreWriter};
 use weir_sync::{
-    Access, Action, Endpoint, Hub, HubOptions, Inbound, Input, Leaf, LeafOptions, Message,
-    NodeState, ParsedFrame, Request, Response, StateMachine, SyncError, Time, Token, hash_token,
+    Action, Endpoint, Inbound, Input, Message, NodeState, ParsedFrame, Request, Response,
+    StateMachine, SyncError,
 };
 
+use crate::machine::start_machine;
+use crate::messages::{find_consensus_kind, format_message};
 use crate::model::Model;
 use crate::network::{Delivery, Direction, Network, Packet};
 use crate::node::{DurablePosition, Node, NodeIndex, Process, Role};
-use crate::operator::{ADMIN_KEY, make_hub_address};
+use crate::operator::make_hub_address;
 use crate::report::{CheckResult, require};
-use crate::scenario::{LeafKind, choose};
+use crate::scenario::choose;
 use crate::scheduler::{Event, ProcessEvent, Scheduler};
 use crate::{Scenario, Statistics};
 
-const REPOSITORY: &str = "simulation";
-const TOKEN: &str = "secret";
 const START_UNIX_TIME: u64 = 1_800_000_000;
 /// The longest time between an input and the poll that takes it, with any that follow.
 const MAX_POLL_DELAY: Duration = Duration::from_micros(500);
@@ -241,55 +240,8 @@ impl Cluster {
             node.name,
             writer.store().get_vector()
         ));
-        let (repository, name) = (REPOSITORY.to_owned(), node.name.clone());
-        let (hubs, tuning) = (node.configured_hubs.clone(), self.scenario.tuning.clone());
-        let machine: Box<dyn StateMachine> = match &node.role {
-            Role::Hub => {
-                let hash = hash_token(TOKEN);
-                let options = HubOptions {
-                    repository,
-                    name,
-                    hubs,
-                    tokens: vec![Token {
-                        name: "agents".into(),
-                        hash,
-                        access: Access::Write,
-                        expiry_time: None,
-                        checks: vec!["unit".into()],
-                    }],
-                    admin_public_key: ADMIN_KEY.get_public_key(),
-                    recorded_position: node
-                        .recorded_position
-                        .as_ref()
-                        .map(|(bytes, _)| bytes.clone()),
-                    seed,
-                    unix_time,
-                    tuning,
-                };
-                // The tip log shares the store's disk, so that each fault hits both.
-                let disk = Arc::new(node.disk.clone());
-                Box::new(Hub::new(Time::ZERO, options, writer, &recovery, disk)?)
-            }
-            Role::Leaf(kind) => {
-                let options = LeafOptions {
-                    repository,
-                    name,
-                    token: TOKEN.to_owned(),
-                    hubs,
-                    preferred_hub: None,
-                    use_relay: *kind == LeafKind::Relayed,
-                    scope: if let LeafKind::Scoped(scope) = kind {
-                        Some(scope.clone())
-                    } else {
-                        None
-                    },
-                    seed,
-                    unix_time,
-                    tuning,
-                };
-                Box::new(Leaf::new(Time::ZERO, options, writer)?)
-            }
-        };
+        let tuning = self.scenario.tuning.clone();
+        let machine = start_machine(node, writer, &recovery, tuning, seed, unix_time)?;
         // Every process starts with a cold page cache.
         node.disk.evict_cache();
         self.nodes[node_index].disk_faults.has_evicted_cache = false;
@@ -657,34 +609,4 @@ impl Cluster {
         ));
         self.queue_input(receiver, input);
     }
-}
-
-fn find_consensus_kind(message: &Message) -> Option<MessageKind> {
-    let Message::Ordering(body) = message else {
-        return None;
-    };
-    let Ok(OrderingMessage::Consensus(payload)) = OrderingMessage::decode(body) else {
-        return None;
-    };
-    get_message_kind(&payload).ok()
-}
-
-/// Describes `message` for a trace, with summaries in place of its encoded parts.
-fn format_message(message: &Message) -> String {
-    if let Message::Ordering(body) = message {
-        return match find_consensus_kind(message) {
-            Some(kind) => format!("Consensus({kind:?}, {} bytes)", body.len()),
-            None => format!("Ordering({:?})", OrderingMessage::decode(body)),
-        };
-    }
-    let text = format!("{message:?}");
-    let Some(bytes) = message.get_records() else {
-        return text;
-    };
-    let records = weir_format::parse_records(bytes.clone()).unwrap_or_default();
-    let summary: Vec<_> = records
-        .iter()
-        .map(|record| (record.kind, record.id, record.base()))
-        .collect();
-    text.replace(&format!("{bytes:?}"), &format!("{summary:?}"))
 }

@@ -9,6 +9,8 @@ mod checkers;
 mod cluster;
 mod faults;
 mod group;
+mod machine;
+mod messages;
 mod model;
 mod network;
 mod node;

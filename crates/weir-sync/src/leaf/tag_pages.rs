@@ -8,6 +8,7 @@ use weir_protocol::{BranchMessage, BranchRecord};
 use weir_store::StoreError;
 
 use crate::replica::Replica;
+use crate::replication::store_fetched;
 use crate::tips::TipTable;
 use crate::{ConnectionId, Message, Time};
 
@@ -87,7 +88,7 @@ impl TagPageFetcher {
             Some(Artifact::LedgerPage(page)) => Some(page.to_head()),
             _ => None,
         };
-        replica.store_fetched(connection, records);
+        store_fetched(replica, connection, records);
         match last_head {
             Some(head) if !replica.needs_artifact(head.reference()) => {
                 self.received_head = last_head

@@ -513,54 +513,6 @@ impl Replica {
         )
     }
 
-    /// Appends the fetched records that are still needed, and returns whether there were any.
-    ///
-    /// A hub appends new artifacts to its own stream, or they could outlive every stream that holds them. A repair
-    /// stays local, because its artifact is already in a stream.
-    pub(crate) fn store_fetched(&mut self, id: ConnectionId, records: VerifiedRecords) -> bool {
-        let sender = self
-            .connections
-            .get(&id)
-            .map_or_else(Arc::default, |connection| connection.name.clone());
-        let lane = if records.body().len() > self.tuning.bulk_threshold_bytes {
-            Lane::Bulk
-        } else {
-            Lane::Small
-        };
-        let new_origin = match self.role {
-            NodeRole::Hub(origins) => origins[lane],
-            NodeRole::FullLeaf | NodeRole::ScopedLeaf => Origin::LOCAL,
-        };
-        let mut has_progress = false;
-        let presences: Vec<_> = records
-            .records()
-            .iter()
-            .map(|record| self.store.get_presence(record.reference()).ok())
-            .collect();
-        for (presence, origin) in [
-            (Presence::Damaged, Origin::LOCAL),
-            (Presence::Absent, new_origin),
-        ] {
-            if !presences.contains(&Some(presence)) {
-                continue;
-            }
-            let (mut records, mut presences) = (records.clone(), presences.iter());
-            records.retain(|_| presences.next() == Some(&Some(presence)));
-            let record_count = records.records().len() as u64;
-            if self.append(origin, records, sender.clone()).is_ok() {
-                self.counters.fetched_artifact_count += record_count;
-                if presence == Presence::Damaged {
-                    self.counters.repaired_artifact_count += record_count;
-                    self.log_info(format!(
-                        "repaired {record_count} damaged artifacts with copies from {sender:?}"
-                    ));
-                }
-                has_progress = true;
-            }
-        }
-        has_progress
-    }
-
     /// Replies to `request_id` once everything staged is durable.
     pub(crate) fn request_flush(&mut self, request_id: u64) {
         self.storage.add_flush_waiter(request_id);

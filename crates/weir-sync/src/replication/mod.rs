@@ -6,6 +6,7 @@ pub(crate) mod absence;
 mod artifact_repair;
 mod batch_repair;
 mod digest;
+mod fetched_records;
 mod fetcher;
 mod missing_artifacts;
 mod receiver;
@@ -20,6 +21,7 @@ use weir_store::{StoreError, VerifiedRecords};
 use self::artifact_repair::ArtifactRepair;
 pub(crate) use self::batch_repair::BatchRepair;
 use self::digest::DigestChecker;
+pub(crate) use self::fetched_records::store_fetched;
 use self::missing_artifacts::MissingArtifactFetcher;
 pub(crate) use self::missing_artifacts::{AbsentReferences, FetchTarget};
 pub(crate) use self::receiver::{Receiver, find_absent_bases, has_base};
@@ -319,7 +321,7 @@ impl Replication {
             };
             return replica.events.push_back(Event::Fetched(reply));
         }
-        let has_progress = records.is_some_and(|records| replica.store_fetched(id, records));
+        let has_progress = records.is_some_and(|records| store_fetched(replica, id, records));
         let mut remaining = request.references.split_off(searched_count);
         remaining.retain(|&reference| replica.needs_artifact(reference));
         if has_progress && !remaining.is_empty() {

@@ -10,6 +10,7 @@ use weir_store::{ScopeRecord, UnresolvedEntries, VerifiedRecords};
 use super::admission::{admit_manifest, is_local_head, write_record};
 use super::requests::{FETCH_SIZE, Requests};
 use crate::replica::{FetchPurpose, FetchReply, Replica, compute_backoff};
+use crate::replication::store_fetched;
 use crate::{BranchRule, ConnectionId, Listing, ListingQuery, Message, Time};
 
 /// The delay before an artifact that was not found is requested again, which then doubles.
@@ -494,7 +495,7 @@ impl Closure {
             _ => true,
         });
         let unresolved = records.unresolved_entries().clone();
-        if is_admitted && replica.store_fetched(connection, records) {
+        if is_admitted && store_fetched(replica, connection, records) {
             for artifact in &artifacts {
                 self.expand_artifact(replica, artifact, &unresolved);
             }
