@@ -127,14 +127,6 @@ impl WorkingTree {
         self.run_command(context, |tree| commands::get_status(tree, context))
     }
 
-    /// As [`Self::get_status`], on behalf of a program that is no weir command. It schedules no background work, which
-    /// would write the journal just as that program, perhaps one that restores a copy of the tree, goes on.
-    pub fn inspect_status(&self, context: Context<'_>) -> Result<Status> {
-        let mut guard = CommandGuard(self.shared.tree.lock());
-        guard.0.prepare(context)?;
-        commands::get_status(&mut guard.0, context)
-    }
-
     /// Returns the changes in `paths`, or in the whole tree if there are none, with the ids that a commit would
     /// give them. The new content is not stored: [`Self::open_file`] reads it.
     pub fn list_changes(&self, context: Context<'_>, paths: &[Vec<u8>]) -> Result<Vec<Change>> {

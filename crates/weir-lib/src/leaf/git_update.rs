@@ -63,7 +63,7 @@ pub(super) fn update_git_directory(
     let status = leaf
         .trees
         .open_tree(tree_root)?
-        .inspect_status(weir_worktree::Context::new(history, &sink))?;
+        .get_status(weir_worktree::Context::new(history, &sink))?;
     let merges = status.state.merge.iter();
     let ref_version = read_ref_version(&status.state.branch, leaf)?;
     let tags = list_visible_tags(Instant::now() + FETCH_TIMEOUT, leaf)?;

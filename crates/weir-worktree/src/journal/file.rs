@@ -20,6 +20,8 @@ const FILE_NAMES: [&str; 2] = ["journal-0", "journal-1"];
 /// It doubles as the format version: another version fails the checksum.
 const CHECKSUM_SEED: u64 = u64::from_le_bytes(*b"WEIRJNL1");
 const BLOCK_BYTES: usize = 4096;
+/// The start of a file, which includes its generation.
+type Prefix = [u8; 64];
 
 pub(crate) struct JournalFile {
     system: &'static dyn System,
@@ -28,6 +30,8 @@ pub(crate) struct JournalFile {
     generation: u64,
     /// The file that writes leave alone.
     retained_index: usize,
+    /// What this process last read or wrote in each file.
+    prefixes: [Prefix; 2],
     /// False after opening: the previous process may have written the retained file without an fsync.
     is_retained_synced: bool,
 }
@@ -56,8 +60,10 @@ impl JournalFile {
         let [first, second] = FILE_NAMES.map(|name| open(&directory.join(name)));
         let files = [first?, second?];
         let mut journals = Vec::new();
+        let mut prefixes = [[0; _]; 2];
         for (file_index, file) in files.iter().enumerate() {
             let bytes = read_file(file)?;
+            prefixes[file_index] = bytes.first_chunk().copied().unwrap_or([0; _]);
             journals.extend(
                 decode_journal(&bytes)
                     .map(|(generation, journal)| (generation, file_index, journal)),
@@ -74,6 +80,7 @@ impl JournalFile {
                     files,
                     generation,
                     retained_index,
+                    prefixes,
                     is_retained_synced: false,
                 },
                 journal,
@@ -92,10 +99,20 @@ impl JournalFile {
 
     /// Writes `journal` so that it survives the end of this process, but not necessarily a power loss.
     pub(crate) fn write(&mut self, journal: &JournalRecord) -> io::Result<()> {
+        // A copy may have been restored over the tree, in place. A higher generation would replace its journal.
+        let mut prefix: Prefix = [0; _];
+        self.files[self.retained_index].read_exact_at(&mut prefix, 0)?;
+        if prefix != self.prefixes[self.retained_index] {
+            return Err(io::Error::other(
+                "another program has overwritten the journal",
+            ));
+        }
         self.sync_retained()?;
         self.unshare_file(1 - self.retained_index)?;
         self.generation += 1;
         let bytes = encode_journal(journal, self.generation);
+        self.prefixes[1 - self.retained_index] =
+            *bytes.first_chunk().expect("a journal fills a block");
         self.system
             .write_journal(&self.files[1 - self.retained_index], &bytes)
     }
@@ -180,4 +197,34 @@ fn decode_journal(bytes: &[u8]) -> Option<(u64, JournalRecord)> {
         reader.read_varint("generation").ok()?,
         JournalRecord::read_from(&mut reader).ok()?,
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::system::Linux;
+
+    #[test]
+    fn journal_that_was_restored_in_place_is_not_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut record = JournalRecord::default();
+        record.state.branch = "main".to_owned();
+        JournalFile::create(directory.path(), &record).unwrap();
+        let paths = FILE_NAMES.map(|name| directory.path().join(name));
+        let snapshot = fs::read(&paths[0]).unwrap();
+        let (mut file, _) = JournalFile::open(directory.path(), false, &Linux)
+            .unwrap()
+            .unwrap();
+        file.write(&record).unwrap();
+        file.sync_written().unwrap();
+        for path in &paths {
+            fs::write(path, &snapshot).unwrap();
+        }
+        file.write(&record).unwrap_err();
+        for path in &paths {
+            assert_eq!(fs::read(path).unwrap(), snapshot);
+        }
+    }
 }
