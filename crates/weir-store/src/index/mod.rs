@@ -163,7 +163,8 @@ impl Layers {
                 .any(|memtable| memtable.get(table, key).is_some())
         };
         let mut results: Vec<bool> = keys.iter().map(is_frozen).collect();
-        for run in &self.runs {
+        // In the order of `get`, so that this reads only the pages that were preloaded.
+        for run in self.runs.iter().rev() {
             for (keys, results) in keys
                 .chunks(PREFETCH_KEY_COUNT)
                 .zip(results.chunks_mut(PREFETCH_KEY_COUNT))

@@ -128,3 +128,17 @@ fn a_source_whose_reads_hang_only_delays_a_rebuild() {
     cluster.network.get_node("hub-b").hung_job_kind = Some(weir_sync::JobKind::Background);
     assert!(cluster.wait_until_visible("hub-c", last_id) < seconds(25.0));
 }
+
+#[test]
+fn streams_finish_a_rebuild_whose_slices_were_abandoned_and_arrive_late() {
+    let (mut cluster, last_id) = begin_rebuild();
+    wait_until_half_copied(&mut cluster);
+    for source in ["hub-b", "hub-a"] {
+        cluster.network.get_node(source).hung_job_kind = Some(weir_sync::JobKind::Background);
+        cluster.run_for(seconds(1.0));
+    }
+    cluster.run_for(seconds(10.0));
+    cluster.network.get_node("hub-a").hung_job_kind = None;
+    assert!(!cluster.is_visible("hub-c", last_id));
+    assert!(cluster.wait_until_visible("hub-c", last_id) < seconds(25.0));
+}
