@@ -33,6 +33,8 @@ pub struct Log {
     is_truncated: bool,
     trace: WalkTrace,
     trace_limit: usize,
+    /// Whether a full manifest was visited after the last change of `paths`. Only such logs gain from summaries.
+    has_crossed_full_manifest: bool,
 }
 
 /// Which ancestors a [`Log`] lists.
@@ -133,6 +135,7 @@ impl History {
             is_truncated: false,
             trace: WalkTrace::default(),
             trace_limit: MIN_TRACE_LIMIT,
+            has_crossed_full_manifest: false,
         };
         for &head in heads {
             self.get_visible_node(head)?;
@@ -316,6 +319,7 @@ impl Log {
             && (span.is_mainline || !self.filter.first_parent)
             && self.skip_to(span.start, rank, |path| span.may_touch(path))?
         {
+            self.has_crossed_full_manifest = true;
             return Ok(None);
         }
         let manifest = self.history.read_manifest(id)?;
@@ -329,14 +333,19 @@ impl Log {
         {
             return Ok(None);
         }
-        if span.is_none() && manifest.header().baseline.is_none() && !self.paths.is_empty() {
-            self.history.spans.add_span(&self.history, &manifest)?;
-        }
         let is_changed = if self.filter.first_parent {
             self.follow_first_parent(&manifest, rank)?
         } else {
             self.follow_paths(&manifest, rank)?
         };
+        if is_changed {
+            self.has_crossed_full_manifest = false;
+        } else if manifest.header().baseline.is_none() {
+            if self.has_crossed_full_manifest && span.is_none() {
+                self.history.spans.add_span(&self.history, &manifest)?;
+            }
+            self.has_crossed_full_manifest = true;
+        }
         Ok(is_changed.then_some(id))
     }
 

@@ -106,9 +106,15 @@ fn build_span(history: &History, end: &Manifest) -> Result<Option<Span>> {
         .iter()
         .flat_map(|delta| delta.entries().map(|entry| entry.path));
     let mut keys = foldhash::HashSet::default();
+    let mut previous_path = &[][..];
     for path in delta_paths.chain(changes.iter().map(|change| &change.path[..])) {
         keys.insert(hash_file(path));
-        keys.extend(iterate_ancestors(path).map(hash_directory));
+        for directory in iterate_ancestors(path) {
+            if !previous_path.starts_with(&path[..=directory.len()]) {
+                keys.insert(hash_directory(directory));
+            }
+        }
+        previous_path = path;
     }
     let mut keys = Box::from_iter(keys);
     keys.sort_unstable();

@@ -138,8 +138,9 @@ fn the_log_of_an_unchanged_path_jumps_from_one_full_manifest_to_the_next() {
         repository.take_read_count()
     };
     let first_count = count_reads("absent", false);
-    assert!(first_count > 10 * full_count, "{first_count}");
-    let limit = history.load_tree(tips[4000]).unwrap().layers().len() + full_count + 5;
+    // The two newest chains have no summary.
+    let limit = 2 * weir_format::limits::MAX_BASELINE_CHAIN_LENGTH + full_count;
+    assert!(first_count > 3 * limit, "{first_count}");
     for first_parent in [false, true] {
         let read_count = count_reads("constant", first_parent);
         assert!(
