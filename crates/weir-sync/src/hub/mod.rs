@@ -544,6 +544,7 @@ impl StateMachine for Hub {
         replica.begin_output(true);
         self.pushes.confirmations.send_messages(replica, peers);
         peers.send_announcements(replica);
+        self.deltas.poll(replica);
         self.listings.poll(replica);
         replica.take_actions(actions);
     }

@@ -327,3 +327,21 @@ fn another_hub_is_asked_for_the_merge_base_of_a_head_that_the_leafs_own_lacks() 
     );
     assert!(cluster.network.now - start_time < seconds(0.15));
 }
+
+#[test]
+fn a_fetch_that_overtakes_its_hubs_fsync_is_answered_after_it_or_by_another_hub() {
+    for flush_seconds in [0.015, 0.1] {
+        let (mut cluster, mut tree) = start_with_tree(3, 10);
+        cluster.network.get_node("hub-a").hung_job_kind = Some(weir_sync::JobKind::StoreFlush);
+        let id = tree.push_edit(&mut cluster, "hub-b", "task", 0..3);
+        let requested_count = count_requested(&cluster);
+        let request_id = cluster.begin_request("scoped", Request::WaitUntilVisible { id });
+        cluster.run_for(seconds(flush_seconds));
+        if flush_seconds < 0.02 {
+            cluster.network.get_node("hub-a").hung_job_kind = None;
+            cluster.wait_until(|cluster| cluster.has_reply("scoped", request_id));
+            assert_eq!(count_requested(&cluster), requested_count + 1);
+        }
+        assert!(cluster.has_reply("scoped", request_id));
+    }
+}

@@ -7,18 +7,22 @@ mod known;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::{Id, encode_records};
+use weir_format::{Id, Reference, encode_records};
 use weir_protocol::{DeltaFetch, DeltaTarget, ManifestPatch};
-use weir_store::{Store, StoreError};
+use weir_store::{Presence, Store, StoreError};
 
 use self::cache::Caches;
 use self::encoder::ReplyEncoder;
 use super::HubOutput;
 use super::listings::{Listings, Requester};
 use crate::replica::Replica;
-use crate::{Message, Tuning};
+use crate::{Message, Time, Tuning};
+
+/// How long a fetch waits for a manifest that is stored here and not visible yet. A handoff can overtake this hub's fsync.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// A manifest and the known manifests. The followers of a branch ask for the same few.
 type ReplyKey = (Id, Vec<Id>);
@@ -30,6 +34,16 @@ pub(super) struct DeltaServer {
     repaired_count: u64,
     /// For each reply that a job is encoding, the leaves that have asked for it since.
     joined: BTreeMap<ReplyKey, Vec<Requester>>,
+    early_fetches: Vec<EarlyFetch>,
+}
+
+/// A fetch of a manifest that was stored and not among the first `visible_count` visible ones.
+#[derive(Debug)]
+struct EarlyFetch {
+    requester: Requester,
+    fetch: DeltaFetch,
+    visible_count: u64,
+    deadline: Time,
 }
 
 #[derive(Clone, Debug)]
@@ -46,6 +60,8 @@ pub(crate) struct EncodedReply {
     requester: Requester,
     key: Option<ReplyKey>,
     result: Result<Reply, StoreError>,
+    /// If set, the result is discarded.
+    early_fetch: Option<Box<EarlyFetch>>,
 }
 
 impl Reply {
@@ -100,6 +116,33 @@ impl DeltaServer {
             }
             self.joined.insert(key.clone(), Vec::new());
         }
+        let deadline = key.is_none().then_some(replica.now + ARRIVAL_TIMEOUT);
+        self.spawn_job(replica, requester, fetch, key, deadline);
+    }
+
+    /// Tries the early fetches again after the timeline has grown, and for the last time at their deadlines.
+    pub(super) fn poll(&mut self, replica: &mut Replica) {
+        for early in std::mem::take(&mut self.early_fetches) {
+            let deadline = Some(early.deadline).filter(|&deadline| deadline > replica.now);
+            if deadline.is_some() && early.visible_count == replica.store.get_visible_count() {
+                replica.wake_at(early.deadline);
+                self.early_fetches.push(early);
+            } else {
+                self.spawn_job(replica, early.requester, early.fetch, None, deadline);
+            }
+        }
+    }
+
+    /// With a `deadline`, the fetch may turn out to be early.
+    fn spawn_job(
+        &self,
+        replica: &mut Replica,
+        requester: Requester,
+        fetch: DeltaFetch,
+        key: Option<ReplyKey>,
+        deadline: Option<Time>,
+    ) {
+        let visible_count = replica.store.get_visible_count();
         let caches = self.caches.clone();
         let tuning = replica.tuning.clone();
         // Other followers join this job, and must not wait because its first requester is over its share.
@@ -122,7 +165,21 @@ impl DeltaServer {
                     .replies
                     .insert(key.clone(), reply.clone(), size_bytes);
             }
+            let mut early_fetch = None;
+            if let (Some(deadline), &DeltaTarget::Manifest(id)) = (deadline, &fetch.target)
+                && result.as_ref().is_ok_and(|reply| reply.last_ordinal == 0)
+                && let Ok(Presence::Staged | Presence::Durable) =
+                    store.get_presence(Reference::manifest(id))
+            {
+                early_fetch = Some(Box::new(EarlyFetch {
+                    requester,
+                    fetch,
+                    visible_count,
+                    deadline,
+                }));
+            }
             HubOutput::DeltasEncoded(EncodedReply {
+                early_fetch,
                 requester,
                 key,
                 result,
@@ -137,6 +194,9 @@ impl DeltaServer {
         listings: &mut Listings,
         encoded: EncodedReply,
     ) {
+        if let Some(early_fetch) = encoded.early_fetch {
+            return self.early_fetches.push(*early_fetch);
+        }
         let joined = encoded.key.and_then(|key| self.joined.remove(&key));
         for requester in std::iter::once(encoded.requester).chain(joined.unwrap_or_default()) {
             match &encoded.result {
