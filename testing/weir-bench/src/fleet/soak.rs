@@ -221,12 +221,18 @@ fn run_agents(
         max_task_file_count: options.max_task_files,
         new_landings: Mutex::default(),
     });
-    let tasks = runtime.spawn(agents.clone().run_tasks(
+    let tasks = agents.clone().run_tasks(
         connections,
         pushes_per_second,
         load.clock.duration,
         !load.seed,
-    ));
+    );
+    // The result is returned only at the end of the real agents' run.
+    let tasks = runtime.spawn(async {
+        tasks
+            .await
+            .inspect_err(|error| eprintln!("the wire clients have stopped: {error:#}"))
+    });
     let mut records = std::thread::scope(|scope| {
         let hubs = scope.spawn(|| sample_hubs(pid_files, load.clock));
         let machine = scope.spawn(|| run_machine(leaves, &load, &[]));

@@ -65,13 +65,13 @@ impl WireAgents {
         for (index, offset) in arrivals.into_iter().enumerate() {
             let time = self.recorder.start_time + offset;
             sleep_until(time.into()).await;
-            let connection = connections[index % connections.len()].clone();
+            let mut random = make_random(seed, index as u64);
+            let connection = connections[random.random_range(0..connections.len())].clone();
             let agents = self.clone();
             tasks.spawn(timeout(REQUEST_TIMEOUT, async move {
                 let should_land = index.is_multiple_of(TASKS_PER_LANDING);
-                let random = &mut make_random(seed, index as u64);
                 agents
-                    .run_task(&connection, should_land, time, random)
+                    .run_task(&connection, should_land, time, &mut random)
                     .await
             }));
             while let Some(result) = tasks.try_join_next() {
