@@ -2,6 +2,7 @@
 
 mod cache;
 mod hooks;
+mod model;
 mod reads;
 mod writes;
 
