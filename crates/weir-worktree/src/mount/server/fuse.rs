@@ -9,44 +9,27 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fuser::{
-    Errno, FallocateFlags, FileAttr, FileHandle, Filesystem, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
-    SecurityContext, SetAttr, TimeOrNow, WriteFlags,
+    Errno, FallocateFlags, FileHandle, Filesystem, INodeNo, InitFlags, KernelConfig, LockOwner,
+    Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData, ReplyDirectoryPlus, ReplyEmpty,
+    ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, TimeOrNow,
+    WriteFlags,
 };
 use rustix::fs::FileType;
 
 use super::Shared;
 use super::entries::{self, NewNode, NewNodeKind, check_name_length};
-use super::mounting::is_isolated_thread;
+use super::lookup::{list_directory, look_up_entry, select_time_to_live};
 use super::native::{is_entry_cacheable, promote_directory};
-use super::nodes::{Attributes, Content, NodeId, NodeTable};
+use super::replies::{
+    TIME_TO_LIVE, reply_with_attributes, reply_with_data, reply_with_entry, reply_with_status,
+    to_errno, to_nanoseconds,
+};
 use super::requester::Requester;
-use super::volume::{AttributeChange, NodeStat};
+use super::volume::AttributeChange;
 
 pub(super) const THREAD_COUNT: usize = 4;
-const TIME_TO_LIVE: Duration = Duration::from_secs(365 * 86_400);
-const BLOCK_BYTES: u32 = 4096;
-/// The size of `struct fuse_direntplus` with a short name.
-const MIN_LISTED_ENTRY_BYTES: usize = 160;
-/// The answer to a lookup that lets the kernel cache the name's absence.
-const ABSENT_NODE: NodeStat = NodeStat {
-    id: 0,
-    file_type: FileType::RegularFile,
-    size: 0,
-    link_count: 0,
-    attributes: Attributes {
-        permissions: 0,
-        user_id: 0,
-        group_id: 0,
-        modified: 0,
-        changed: 0,
-    },
-};
-
 pub(super) struct RequestHandler {
     shared: Arc<Shared>,
     /// How many of the threads that read requests are in [`Self::run_job`].
@@ -462,113 +445,6 @@ impl Filesystem for RequestHandler {
     }
 }
 
-fn look_up_entry(
-    shared: &Shared,
-    requester: Requester,
-    parent: NodeId,
-    name: &[u8],
-) -> io::Result<(NodeStat, Duration)> {
-    let Shared {
-        volume,
-        native_directories,
-        ..
-    } = shared;
-    check_name_length(name)?;
-    native_directories.demote_directory(shared, parent)?;
-    let mut state = volume.lock_with_sizes(requester, |table| table.find_child(parent, name))?;
-    // The server's own threads have finished with each answer before an update goes on.
-    let is_own_request = is_isolated_thread(requester);
-    if !is_own_request {
-        state.unsettled_directories.record_answer(requester, parent);
-    }
-    let Some(id) = state.table.find_child(parent, name) else {
-        state.table.get_mut(parent)?.has_cached_absence = true;
-        return Ok((ABSENT_NODE, TIME_TO_LIVE));
-    };
-    let stat = volume.reference_node(&mut state.table, id)?;
-    if matches!(state.table.get(id)?.content, Content::Native(_)) && !is_own_request {
-        drop(state);
-        return Ok((
-            stat,
-            native_directories.handle_lookup(shared, requester, id, name),
-        ));
-    }
-    Ok((stat, select_time_to_live(&state.table, name, id)))
-}
-
-fn list_directory(
-    shared: &Shared,
-    requester: Requester,
-    id: NodeId,
-    offset: u64,
-    reply: &mut ReplyDirectoryPlus,
-) -> io::Result<()> {
-    let volume = &shared.volume;
-    shared.native_directories.demote_directory(shared, id)?;
-    let max_count = reply.remaining_capacity() / MIN_LISTED_ENTRY_BYTES;
-    let list_entries = |table: &NodeTable| {
-        let entries = table
-            .get(id)
-            .into_iter()
-            .flat_map(|node| node.iterate_entries_after(offset));
-        Vec::from_iter(
-            entries
-                .take(max_count)
-                .map(|entry| (entry.offset, entry.name.to_vec(), entry.node)),
-        )
-    };
-    // One damaged file must not hide the others, so an entry may lack its attributes.
-    let mut state = volume
-        .lock_with_sizes(requester, |table| {
-            list_entries(table).into_iter().map(|(_, _, id)| id)
-        })
-        .unwrap_or_else(|_| volume.state.lock());
-    state.unsettled_directories.record_answer(requester, id);
-    state.table.get_mut(id)?.was_listed = true;
-    for (entry_offset, name, id) in [(1, ".", id), (2, "..", state.table.get(id)?.parent)] {
-        if entry_offset > offset
-            && reply.add_without_attr(INodeNo(id), entry_offset, fuser::FileType::Directory, name)
-        {
-            return Ok(());
-        }
-    }
-    for (offset, name, id) in list_entries(&state.table) {
-        let time_to_live = select_time_to_live(&state.table, &name, id);
-        let name = OsStr::from_bytes(&name);
-        let Ok(stat) = volume.stat_node(&state.table, id) else {
-            let is_symlink = matches!(state.table.get(id)?.content, Content::Stored(file, _) if file.mode == weir_format::Mode::Symlink);
-            let kind = if is_symlink {
-                fuser::FileType::Symlink
-            } else {
-                fuser::FileType::RegularFile
-            };
-            if reply.add_without_attr(INodeNo(id), offset, kind, name) {
-                break;
-            }
-            continue;
-        };
-        if reply.add(
-            offset,
-            name,
-            &time_to_live,
-            &to_file_attributes(stat),
-            Generation(0),
-        ) {
-            break;
-        }
-        state.table.get_mut(id)?.lookup_count += 1;
-    }
-    Ok(())
-}
-
-fn select_time_to_live(table: &NodeTable, name: &[u8], id: NodeId) -> Duration {
-    if is_entry_cacheable(table, name, id) {
-        TIME_TO_LIVE
-    } else {
-        Duration::ZERO
-    }
-}
-
 fn describe_node(kind: NewNodeKind, mode: Mode, owner: Owner) -> NewNode {
     NewNode {
         kind,
@@ -576,93 +452,4 @@ fn describe_node(kind: NewNodeKind, mode: Mode, owner: Owner) -> NewNode {
         user_id: owner.uid,
         group_id: owner.gid,
     }
-}
-
-fn to_errno(error: io::Error) -> Errno {
-    if error.raw_os_error().is_none() {
-        tracing::warn!(%error, "a request of the mount failed");
-    }
-    Errno::from_i32(error.raw_os_error().unwrap_or(libc::EIO))
-}
-
-fn reply_with_status(reply: ReplyEmpty, result: io::Result<()>) {
-    match result {
-        Ok(()) => reply.ok(),
-        Err(error) => reply.error(to_errno(error)),
-    }
-}
-
-fn reply_with_entry(reply: ReplyEntry, result: io::Result<(NodeStat, Duration)>) {
-    match result {
-        Ok((stat, time_to_live)) => {
-            reply.entry(&time_to_live, &to_file_attributes(stat), Generation(0))
-        }
-        Err(error) => reply.error(to_errno(error)),
-    }
-}
-
-fn reply_with_attributes(reply: ReplyAttr, result: io::Result<NodeStat>) {
-    match result {
-        Ok(stat) => reply.attr(&TIME_TO_LIVE, &to_file_attributes(stat)),
-        Err(error) => reply.error(to_errno(error)),
-    }
-}
-
-fn reply_with_data(reply: ReplyData, result: io::Result<bytes::Bytes>) {
-    match result {
-        Ok(bytes) => reply.data(&bytes),
-        Err(error) => reply.error(to_errno(error)),
-    }
-}
-
-fn to_file_attributes(stat: NodeStat) -> FileAttr {
-    let Attributes {
-        permissions,
-        user_id,
-        group_id,
-        modified,
-        changed,
-    } = stat.attributes;
-    FileAttr {
-        ino: INodeNo(stat.id),
-        size: stat.size,
-        blocks: stat.size.div_ceil(512),
-        atime: to_system_time(modified),
-        mtime: to_system_time(modified),
-        ctime: to_system_time(changed),
-        crtime: UNIX_EPOCH,
-        kind: match stat.file_type {
-            FileType::Directory => fuser::FileType::Directory,
-            FileType::Symlink => fuser::FileType::Symlink,
-            FileType::Fifo => fuser::FileType::NamedPipe,
-            FileType::Socket => fuser::FileType::Socket,
-            _ => fuser::FileType::RegularFile,
-        },
-        perm: permissions,
-        nlink: stat.link_count,
-        uid: user_id,
-        gid: group_id,
-        rdev: 0,
-        blksize: BLOCK_BYTES,
-        flags: 0,
-    }
-}
-
-fn to_system_time(nanoseconds: i64) -> SystemTime {
-    let distance = Duration::from_nanos(nanoseconds.unsigned_abs());
-    if nanoseconds < 0 {
-        UNIX_EPOCH - distance
-    } else {
-        UNIX_EPOCH + distance
-    }
-}
-
-fn to_nanoseconds(time: TimeOrNow) -> i64 {
-    let time = match time {
-        TimeOrNow::SpecificTime(time) => time,
-        TimeOrNow::Now => SystemTime::now(),
-    };
-    let saturate = |distance: Duration| i64::try_from(distance.as_nanos()).unwrap_or(i64::MAX);
-    time.duration_since(UNIX_EPOCH)
-        .map_or_else(|error| -saturate(error.duration()), saturate)
 }
