@@ -142,9 +142,16 @@ impl MountedFiles {
         planned: &PlannedUpdate<'_>,
     ) -> Result<()> {
         let PlannedUpdate { update, plan, .. } = planned;
+        let absent_files = plan
+            .actions
+            .iter()
+            .filter(|action| action.new.is_none() && !action.is_needed());
         let request = UpdateRequest {
             marker: Marker::Update(planned.tag.0),
             changes: list_file_changes(tree, planned)?,
+            absent_paths: absent_files
+                .map(|action| Bytes::copy_from_slice(&action.path))
+                .collect(),
             ..create_update_request(tree, context)
         };
         let request = ControlRequest::Update(request);
@@ -268,6 +275,7 @@ fn create_update_request(tree: &OpenTree, context: Context<'_>) -> UpdateRequest
             .and_then(|(device, inode)| (device == tree.disk.device).then_some(inode)),
         skips_conflicts: false,
         changes: Vec::new(),
+        absent_paths: Vec::new(),
     }
 }
 

@@ -60,6 +60,8 @@ pub(super) struct UpdateRequest {
     /// Whether a path that is not as expected is left alone, instead of failing the update.
     pub skips_conflicts: bool,
     pub changes: Vec<FileChange>,
+    /// The files to delete that are absent already. Their empty directories are removed too.
+    pub absent_paths: Vec<Bytes>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -13,13 +13,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use fuser::{
     Errno, FallocateFlags, FileHandle, Filesystem, INodeNo, InitFlags, KernelConfig, LockOwner,
     Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData, ReplyDirectoryPlus, ReplyEmpty,
-    ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, TimeOrNow,
-    WriteFlags,
+    ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
 };
 use rustix::fs::FileType;
 
 use super::Shared;
-use super::entries::{self, NewNode, NewNodeKind, check_name_length};
+use super::entries::{self, NewNode, NewNodeKind};
 use super::lookup::{list_directory, look_up_entry, select_time_to_live};
 use super::native::{is_entry_cacheable, promote_directory};
 use super::replies::{

@@ -50,7 +50,7 @@ impl UnsettledDirectories {
 /// What the kernel may have cached from before a transaction.
 pub(super) struct StaleCaches {
     entries: Vec<(NodeId, Box<[u8]>)>,
-    directories: BTreeSet<NodeId>,
+    inodes: BTreeSet<NodeId>,
 }
 
 impl StaleCaches {
@@ -64,13 +64,17 @@ impl StaleCaches {
         };
         let mut caches = Self {
             entries: Vec::new(),
-            directories: BTreeSet::new(),
+            inodes: BTreeSet::new(),
         };
         for inverse in transaction.inverses() {
             if let Operation::SetEntry { parent, name, node } = inverse
                 && let Some(directory) = find_cached_node(*parent)
             {
-                caches.directories.insert(*parent);
+                caches.inodes.insert(*parent);
+                // A file's other names show its link count.
+                caches.inodes.extend(
+                    node.filter(|&id| find_cached_node(id).is_some_and(|node| node.link_count > 0)),
+                );
                 if node.map_or(directory.has_cached_absence, |id| {
                     find_cached_node(id).is_some()
                 }) {
@@ -88,11 +92,11 @@ impl StaleCaches {
             of_unknown_threads,
         } = &mut state.unsettled_directories;
         let mut ids: BTreeSet<NodeId> = of_unknown_threads
-            .extract_if(.., |id| self.directories.contains(id))
+            .extract_if(.., |id| self.inodes.contains(id))
             .collect();
         ids.extend(
             by_thread
-                .extract_if(|_, id| self.directories.contains(id))
+                .extract_if(|_, id| self.inodes.contains(id))
                 .map(|(_, id)| id),
         );
         ids.into_iter()
@@ -121,12 +125,12 @@ impl StaleCaches {
         let notifier = shared.notifier.wait();
         let thread_count = get_core_count()
             .min(MAX_THREAD_COUNT)
-            .min((self.entries.len() + self.directories.len()) / NOTIFICATIONS_PER_THREAD);
+            .min((self.entries.len() + self.inodes.len()) / NOTIFICATIONS_PER_THREAD);
         // Unlike an invalidation, this leaves it to the next lookup to free the old file's pages.
         map_on_threads(&self.entries, thread_count, |(parent, name)| {
             notifier.expire_entry(INodeNo(*parent), OsStr::from_bytes(name))
         })?;
-        map_on_threads(&Vec::from_iter(&self.directories), thread_count, |&&id| {
+        map_on_threads(&Vec::from_iter(&self.inodes), thread_count, |&&id| {
             notifier.inval_inode(INodeNo(id), 0, 0)
         })?;
         Ok(())

@@ -97,8 +97,11 @@ pub(super) fn apply_changes(
             result => result?,
         }
     }
-    for change in deletions {
-        updater.remove_empty_ancestors(&change.path)?;
+    for path in deletions
+        .map(|change| &change.path)
+        .chain(&request.absent_paths)
+    {
+        updater.remove_empty_ancestors(path)?;
     }
     Ok(transaction.apply_operation(Operation::SetMarker(request.marker))?)
 }
@@ -219,7 +222,7 @@ impl<'a> Updater<'a, '_> {
     fn remove_empty_ancestors(&mut self, path: &[u8]) -> Result<(), UpdateError> {
         for ancestor in iterate_ancestors(path).rev() {
             let (id, true) = self.transaction.table.resolve_path(ancestor) else {
-                break;
+                continue;
             };
             let node = self.transaction.table.get(id)?;
             let is_empty =

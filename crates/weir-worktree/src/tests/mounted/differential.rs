@@ -201,6 +201,8 @@ fn random_system_calls_give_the_results_of_a_plain_directory() {
                     let result = side
                         .run_operation(operation)
                         .map_err(|error| error.to_string());
+                    // A plain tree questions a hole that an edit leaves in one of its unsynced files.
+                    side.fixture.flush();
                     (result, describe_directory(&side.fixture.root))
                 });
                 assert_eq!(
