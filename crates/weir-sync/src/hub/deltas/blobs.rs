@@ -54,7 +54,7 @@ impl BlobEncoder<'_> {
         {
             return Ok(vec![delta]);
         }
-        if let Some(records) = self.find_cached_with_root(id) {
+        if let Some(records) = self.caches.cloned_blobs.find_with_root(id) {
             return Ok(records);
         }
         let Some(mut chain) = skip_damage(self.load_stored_chain(id, None))? else {
@@ -70,18 +70,9 @@ impl BlobEncoder<'_> {
         }
         chain.reverse();
         for record in &chain {
-            (self.caches.cloned_blobs).insert(record.id, record.clone(), record.payload.len());
+            self.caches.cloned_blobs.insert(record.clone());
         }
         Ok(chain)
-    }
-
-    fn find_cached_with_root(&self, id: Id) -> Option<Vec<Record>> {
-        let record = self.caches.cloned_blobs.peek(&id)?;
-        let Some(root_id) = record.base() else {
-            return Some(vec![record]);
-        };
-        let root = self.caches.cloned_blobs.peek(&root_id)?;
-        root.base().is_none().then(|| vec![root, record])
     }
 
     /// Returns the stored records from `id` to a whole one, or to a delta on `end_id`.

@@ -2,8 +2,9 @@
 
 use std::hash::Hash;
 
+use foldhash::HashMap;
 use lru::LruCache;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use weir_format::{Id, Record};
 use weir_protocol::ManifestPatch;
 
@@ -18,8 +19,7 @@ pub(super) struct Caches {
     pub manifests: SharedCache<Id, VisibleManifest>,
     /// By blob and base.
     pub deltas: SharedCache<(Id, Id), Record>,
-    /// The blobs that were sent without a base, each whole or as a delta on a whole one.
-    pub cloned_blobs: SharedCache<Id, Record>,
+    pub cloned_blobs: CloneCache,
     /// By manifest and bases.
     pub patches: SharedCache<(Id, Vec<Id>), ManifestPatch>,
     pub replies: SharedCache<ReplyKey, Reply>,
@@ -30,10 +30,53 @@ impl Default for Caches {
         Self {
             manifests: SharedCache::new(64 << 20),
             deltas: SharedCache::new(32 << 20),
-            cloned_blobs: SharedCache::new(384 << 20),
+            cloned_blobs: CloneCache::new(384 << 20),
             patches: SharedCache::new(8 << 20),
             replies: SharedCache::new(16 << 20),
         }
+    }
+}
+
+/// The blobs that were sent without a base, each whole or as a delta on a whole one.
+///
+/// A clone's 12 jobs read every entry once, so an order of use would only make them contend (journal/scoped-clones.md).
+/// A full cache is emptied instead, which costs one clone's reads.
+pub(super) struct CloneCache {
+    capacity_bytes: usize,
+    /// The records, and their size.
+    contents: RwLock<(HashMap<Id, Record>, usize)>,
+}
+
+impl CloneCache {
+    fn new(capacity_bytes: usize) -> Self {
+        Self {
+            capacity_bytes,
+            contents: RwLock::default(),
+        }
+    }
+
+    /// Returns the record of the blob `id`, after that of its root if it is a delta.
+    pub(super) fn find_with_root(&self, id: Id) -> Option<Vec<Record>> {
+        let (records, _) = &*self.contents.read();
+        let record = records.get(&id)?;
+        let Some(root_id) = record.base() else {
+            return Some(vec![record.clone()]);
+        };
+        let root = records.get(&root_id).filter(|root| root.base().is_none())?;
+        Some(vec![root.clone(), record.clone()])
+    }
+
+    pub(super) fn insert(&self, record: Record) {
+        let size_bytes = record.payload.len() + ENTRY_OVERHEAD_BYTES;
+        let (records, total_bytes) = &mut *self.contents.write();
+        if *total_bytes + size_bytes > self.capacity_bytes {
+            records.clear();
+            *total_bytes = 0;
+        }
+        records.entry(record.id).or_insert_with(|| {
+            *total_bytes += size_bytes;
+            record
+        });
     }
 }
 
@@ -67,12 +110,6 @@ impl<K: Hash + Eq, V: Clone> SharedCache<K, V> {
             .map(|(value, _)| value.clone())
     }
 
-    /// Like [`Self::get`], but the entry does not count as used, which saves writes to its neighbours.
-    pub(super) fn peek(&self, key: &K) -> Option<V> {
-        let contents = self.contents.lock();
-        contents.entries.peek(key).map(|(value, _)| value.clone())
-    }
-
     pub(super) fn insert(&self, key: K, value: V, content_bytes: usize) {
         let Contents {
             entries,
@@ -94,6 +131,29 @@ impl<K: Hash + Eq, V: Clone> SharedCache<K, V> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_delta_is_found_only_with_its_root_and_a_full_clone_cache_starts_again() {
+        let root = Record::from_content(weir_format::Kind::Blob, "").unwrap();
+        let [first, second] = [1, 2].map(|byte| Record {
+            id: Id([byte; 32]),
+            encoding: weir_format::Encoding::Delta { base: root.id },
+            ..root.clone()
+        });
+        let cache = CloneCache::new(2 * ENTRY_OVERHEAD_BYTES);
+        for record in [&root, &root, &first] {
+            cache.insert(record.clone());
+        }
+        assert_eq!(
+            cache.find_with_root(first.id),
+            Some(vec![root.clone(), first])
+        );
+        cache.insert(second.clone());
+        assert_eq!(
+            [root.id, second.id].map(|id| cache.find_with_root(id)),
+            [None, None]
+        );
+    }
 
     #[test]
     fn the_least_recently_used_entry_is_evicted_and_a_replaced_one_counts_once() {

@@ -1,7 +1,6 @@
 //! Choosing the records of a reply, given what the leaf has.
 
-use std::collections::HashSet;
-
+use foldhash::HashSet;
 use weir_format::limits::MAX_DECODED_BATCH_BYTES;
 use weir_format::{Id, Kind, Manifest, Record, Reference};
 use weir_protocol::{DeltaFetch, ManifestPatch};
@@ -46,7 +45,7 @@ impl<'a> ReplyEncoder<'a> {
             records: Vec::new(),
             patches: Vec::new(),
             last_ordinal: 0,
-            added: HashSet::new(),
+            added: HashSet::default(),
             remaining_bytes: tuning.bulk_threshold_bytes,
             remaining_content_bytes: MAX_CONTENT_BYTES,
         })
