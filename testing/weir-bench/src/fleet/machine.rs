@@ -23,6 +23,8 @@ use crate::workload::{generate_arrivals, make_random};
 
 /// A machine hands off to those whose indexes are greater by these.
 const PEER_OFFSETS: [usize; 4] = [1, 2, 7, 29];
+/// The share of the pushes that merge main into their task.
+const MERGE_SHARE: f64 = 0.1;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
 /// Shapes the load. Every machine must use the same values.
@@ -42,9 +44,9 @@ pub(crate) struct LoadOptions {
     /// The seconds of the run in which they receive none
     #[arg(long, default_value_t = 3600.0)]
     idle_seconds: f64,
-    /// Make every push a landing, so that one machine moves main as fast as a whole fleet does
-    #[arg(long)]
-    landings_only: bool,
+    /// The share of the pushes that land their task. With 1, a single machine can move main as fast as a fleet does
+    #[arg(long, default_value_t = 0.1)]
+    landing_share: f64,
     /// A shell command, such as a search or a build, that each receiver runs in its tree as part of the handoff
     #[arg(long)]
     receiver_command: Option<String>,
@@ -199,10 +201,9 @@ impl Machine<'_> {
     }
 
     fn run_push(&self, peers: &[(usize, Peer)], mut time: Instant, random: &mut impl Rng) {
-        let kind = match random.random_range(0..10) {
-            _ if self.load.landings_only => PushKind::Land,
-            0 => PushKind::Land,
-            1 => PushKind::MergeMain,
+        let kind = match random.random::<f64>() {
+            draw if draw < self.load.landing_share => PushKind::Land,
+            draw if draw < self.load.landing_share + MERGE_SHARE => PushKind::MergeMain,
             _ => PushKind::Commit,
         };
         let handoff = self.pool.use_agent(
