@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use lru::LruCache;
 use parking_lot::Mutex;
 use weir_format::{Artifact, Id, Manifest, Record, Reference};
 
 use crate::graph::SpanCache;
 use crate::local_blobs::LocalBlobRepository;
+use crate::merge::landing_cache::LandingCache;
+use crate::weighted_cache::WeightedCache;
 use crate::{Change, GraphNode, HistoryError, KnownMergeBases, Layer, Repository, Result, Tree};
 
 /// The cache holds this many times its largest manifest, which is the chains of a few trees, within the limits below.
@@ -24,24 +25,21 @@ const INDEX_BYTES_PER_ENTRY: usize = 32;
 #[derive(Clone)]
 pub struct History {
     repository: Arc<dyn Repository>,
-    cache: Arc<Mutex<ManifestCache>>,
+    cache: Arc<Mutex<WeightedCache<Id, Layer>>>,
     known_merge_bases: Arc<KnownMergeBases>,
     pub(crate) spans: Arc<SpanCache>,
+    pub(crate) landing_cache: Option<Arc<LandingCache>>,
 }
 
 impl History {
     /// Reads through `repository`, with an empty cache.
     pub fn new(repository: Arc<dyn Repository>) -> Self {
-        let cache = ManifestCache {
-            manifests: LruCache::unbounded(),
-            used_bytes: 0,
-            capacity_bytes: MIN_CACHE_BYTES,
-        };
         Self {
             repository,
-            cache: Arc::new(Mutex::new(cache)),
+            cache: Arc::new(Mutex::new(WeightedCache::new(MIN_CACHE_BYTES))),
             known_merge_bases: Arc::new(KnownMergeBases::new()),
             spans: Arc::default(),
+            landing_cache: None,
         }
     }
 
@@ -66,6 +64,15 @@ impl History {
             cache: self.cache.clone(),
             known_merge_bases: self.known_merge_bases.clone(),
             spans: self.spans.clone(),
+            landing_cache: self.landing_cache.clone(),
+        }
+    }
+
+    /// Returns a view whose merges share the work of their searches for renames, in up to 32 MiB.
+    pub fn with_landing_cache(&self) -> Self {
+        Self {
+            landing_cache: Some(Arc::new(LandingCache::new())),
+            ..self.clone()
         }
     }
 
@@ -86,7 +93,7 @@ impl History {
 
     fn read_layer(&self, id: Id) -> Result<Layer> {
         // Only visible manifests are cached, and a visible manifest stays visible (P3).
-        if let Some(manifest) = self.cache.lock().manifests.get(&id) {
+        if let Some(manifest) = self.cache.lock().get(&id) {
             return Ok(manifest.clone());
         }
         self.get_visible_node(id)?;
@@ -96,7 +103,12 @@ impl History {
             return Err(HistoryError::Missing(Reference::manifest(id)));
         };
         let layer = Layer::from(manifest);
-        self.cache.lock().insert(layer.clone());
+        let mut cache = self.cache.lock();
+        // Threads that read it at once share one layer, whose indexes are then built once.
+        if let Some(cached) = cache.get(&id) {
+            return Ok(cached.clone());
+        }
+        insert_layer(&mut cache, layer.clone());
         Ok(layer)
     }
 
@@ -110,7 +122,7 @@ impl History {
             layers.push(layer);
             // Most of a chain is cached, and many threads load trees at once.
             let mut cache = self.cache.lock();
-            while let Some(layer) = next_id.and_then(|id| cache.manifests.get(&id)) {
+            while let Some(layer) = next_id.and_then(|id| cache.get(&id)) {
                 next_id = layer.header().baseline;
                 layers.push(layer.clone());
             }
@@ -130,29 +142,10 @@ impl History {
     }
 }
 
-struct ManifestCache {
-    manifests: LruCache<Id, Layer>,
-    used_bytes: usize,
-    capacity_bytes: usize,
-}
-
-impl ManifestCache {
-    fn insert(&mut self, manifest: Layer) {
-        let get_weight = |manifest: &Manifest| {
-            manifest.bytes().len()
-                + manifest.entry_count() * INDEX_BYTES_PER_ENTRY
-                + CACHE_ENTRY_BYTES
-        };
-        let weight = get_weight(&manifest);
-        if self.manifests.put(manifest.id(), manifest).is_none() {
-            self.used_bytes += weight;
-        }
-        self.capacity_bytes =
-            (weight * CACHED_FULL_MANIFEST_COUNT).clamp(self.capacity_bytes, MAX_CACHE_BYTES);
-        while self.used_bytes > self.capacity_bytes
-            && let Some((_, evicted)) = self.manifests.pop_lru()
-        {
-            self.used_bytes -= get_weight(&evicted);
-        }
-    }
+fn insert_layer(cache: &mut WeightedCache<Id, Layer>, layer: Layer) {
+    let weight =
+        layer.bytes().len() + layer.entry_count() * INDEX_BYTES_PER_ENTRY + CACHE_ENTRY_BYTES;
+    cache.capacity_bytes =
+        (weight * CACHED_FULL_MANIFEST_COUNT).clamp(cache.capacity_bytes, MAX_CACHE_BYTES);
+    cache.insert(layer.id(), layer, weight);
 }

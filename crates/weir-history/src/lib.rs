@@ -37,6 +37,7 @@ mod splitter;
 mod store;
 mod text;
 mod tree;
+mod weighted_cache;
 
 pub use blame::BlamedLine;
 pub use content::{ContentChunks, hash_file};

@@ -47,7 +47,7 @@ impl Leader {
     ) -> Self {
         let context = Context {
             store,
-            history,
+            history: history.with_landing_cache(),
             term,
         };
         let mut leader = Self {

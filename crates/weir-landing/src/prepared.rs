@@ -63,8 +63,8 @@ impl PreparedMerge {
     }
 
     /// Whether the result also holds with the later `tip`, given the renames that it found.
-    pub(crate) fn holds_with(&self, tip: &Tree) -> bool {
-        let later_changes = self.tip.diff(tip);
+    pub(crate) fn holds_with(&self, history: &History, tip: &Tree) -> bool {
+        let later_changes = history.list_structural_changes(&self.tip, tip);
         if later_changes
             .iter()
             .any(|change| split_path(&change.path).1 == b".gitattributes")
@@ -73,7 +73,7 @@ impl PreparedMerge {
         }
         let result = &self.merge.tree;
         let is_structural = |change: &&Change| change.old.is_none() || change.new.is_none();
-        for later in later_changes.iter().filter(is_structural) {
+        for later in &later_changes {
             let mut own_changes = result.changes.iter().filter(is_structural);
             if self.merge.source_paths.binary_search(&later.path).is_ok()
                 || own_changes.any(|own| {

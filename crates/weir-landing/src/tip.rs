@@ -172,6 +172,7 @@ impl Tip {
             .artifacts
             .manifests
             .push((manifest.clone(), landing.token_name.clone()));
+        history.record_landing(&self.tree, &tree, &changes);
         Ok(self.advance(tree, &[manifest.id()], commits))
     }
 
@@ -247,7 +248,7 @@ impl Tip {
         if source.needs_rename_search(&self.tree) {
             if let Some(prepared) = &landing.prepared_merge
                 && prepared.bases == bases
-                && prepared.holds_with(&self.tree)
+                && prepared.holds_with(&context.history, &self.tree)
             {
                 return Ok(Some((source.manifest, prepared.merge.clone())));
             }

@@ -68,7 +68,7 @@ pub(super) enum ContentAccess {
 }
 
 pub(super) struct ContentMerger<'a> {
-    history: &'a History,
+    pub history: &'a History,
     cache: &'a mut MergeCache,
     access: ContentAccess,
     /// The content that line merges have added to the cache since [`ContentMerger::keep_new_contents`].
@@ -153,9 +153,18 @@ impl<'a> ContentMerger<'a> {
         if let Some(signature) = self.cache.signatures.get(&content) {
             return Ok(signature.clone());
         }
-        let signature = Arc::new(Signature::new(
-            &self.read_content(content)?.unwrap_or_default(),
-        ));
+        let shared_cache = self.history.landing_cache.as_ref();
+        let signature = match shared_cache.and_then(|cache| cache.find_signature(content)) {
+            Some(signature) => signature,
+            None => {
+                let bytes = self.read_content(content)?.unwrap_or_default();
+                let signature = Arc::new(Signature::new(&bytes));
+                if let Some(cache) = shared_cache {
+                    cache.insert_signature(content, signature.clone());
+                }
+                signature
+            }
+        };
         self.cache.signatures.insert(content, signature.clone());
         Ok(signature)
     }

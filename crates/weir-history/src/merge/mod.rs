@@ -6,6 +6,7 @@ mod conflict;
 mod content;
 mod file;
 mod heads;
+pub(crate) mod landing_cache;
 mod manifest;
 mod output;
 mod paths;

@@ -82,7 +82,11 @@ impl ThreeWayMerger<'_> {
                 continue;
             }
             let diff = if side == 0 {
-                &base.diff(&ours)
+                let changes = self
+                    .contents
+                    .history
+                    .list_structural_changes(&base.tree, &ours.tree);
+                &base.complete_diff(&ours, changes)
             } else {
                 their_diff
             };

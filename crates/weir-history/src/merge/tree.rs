@@ -6,7 +6,7 @@ use weir_format::path::to_prefix;
 
 use super::Rename;
 use super::file::MergedEntry;
-use crate::Tree;
+use crate::{Change, Tree};
 
 pub(super) type Path = Vec<u8>;
 /// The old and the new entry of each path on which two trees differ.
@@ -73,8 +73,13 @@ impl MergedTree {
     }
 
     pub(super) fn diff(&self, new: &Self) -> TreeDiff {
-        let changes = self.tree.diff(&new.tree).into_iter();
+        self.complete_diff(new, self.tree.diff(&new.tree))
+    }
+
+    /// Applies the overrides of both trees to `changes`, which are between their manifests' trees.
+    pub(super) fn complete_diff(&self, new: &Self, changes: Vec<Change>) -> TreeDiff {
         let mut diff: TreeDiff = changes
+            .into_iter()
             .map(|change| (change.path, [change.old.into(), change.new.into()]))
             .collect();
         for path in self.overrides.keys().chain(new.overrides.keys()) {

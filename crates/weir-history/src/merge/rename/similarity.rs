@@ -83,6 +83,10 @@ impl Signature {
         Self::from_spans(words.map(|word| (hash_span(word), 1)).collect())
     }
 
+    pub(in crate::merge) fn get_size_bytes(&self) -> usize {
+        self.spans.capacity() * size_of::<(u64, usize)>()
+    }
+
     fn from_spans(mut spans: Vec<(u64, usize)>) -> Self {
         spans.sort_unstable();
         Self {
