@@ -73,6 +73,6 @@ pub(crate) struct Run {
     pub(crate) unix_time: u64,
     /// The heads that were committed when the job started.
     pub(crate) ledgers: LedgerHeads,
-    /// Whether the batch has one task, so that a content merge delays no other.
+    /// Whether the queue has no other work, so that reading a source and merging its content delays nothing.
     pub(crate) is_idle: bool,
 }

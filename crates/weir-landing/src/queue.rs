@@ -321,11 +321,12 @@ impl Queue {
             )),
         };
         let task_count = self.tasks.len().min(MAX_BATCH_TASK_COUNT);
+        let is_idle = task_count == 1 && self.slow_job_count == 0 && self.count_steps() == 0;
         let tasks = self.tasks.drain(..task_count).collect();
         let unix_time = host.get_unix_time();
         let view = self.view.clone();
         host.run_job(Job::for_queue(&self.branch, move || {
-            let batch = sequencer.run_tasks(tasks, view, unix_time, ledgers);
+            let batch = sequencer.run_tasks(tasks, view, unix_time, ledgers, is_idle);
             QueueOutput::Sequenced(sequencer, batch)
         }));
     }

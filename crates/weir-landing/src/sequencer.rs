@@ -49,13 +49,14 @@ impl Sequencer {
         view: Arc<ProposalView>,
         unix_time: u64,
         ledgers: LedgerHeads,
+        is_idle: bool,
     ) -> Batch {
         let mut run = Run {
             batch: Batch::default(),
             view,
             unix_time,
             ledgers,
-            is_idle: tasks.len() == 1,
+            is_idle,
         };
         for task in tasks {
             if self.needs_stored_tip() && !run.batch.steps.is_empty() {
