@@ -47,6 +47,19 @@ impl Message {
         frame.into()
     }
 
+    /// Returns the frame in parts, without copying its records.
+    pub fn encode_parts(&self) -> Vec<Bytes> {
+        let mut header = Vec::new();
+        self.write_header(&mut header);
+        let mut parts = vec![header.into()];
+        parts.extend(
+            self.get_records()
+                .filter(|records| !records.is_empty())
+                .cloned(),
+        );
+        parts
+    }
+
     /// Appends the whole frame to `output`.
     pub fn write_frame(&self, output: &mut Vec<u8>) {
         self.write_header(output);

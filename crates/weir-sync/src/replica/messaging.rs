@@ -134,7 +134,7 @@ impl Replica {
             Message::Push { .. } | Message::Artifacts { .. }
                 if self.is_background_connection(id) =>
             {
-                self.queue_bulk_frame(id, vec![message.encode()]);
+                self.queue_bulk_frame(id, message.encode_parts());
             }
             _ => self.send_frames(id, message.encode()),
         }

@@ -54,9 +54,6 @@ impl BlobEncoder<'_> {
         {
             return Ok(vec![delta]);
         }
-        if let Some(records) = self.caches.cloned_blobs.find_with_root(id) {
-            return Ok(records);
-        }
         let Some(mut chain) = skip_damage(self.load_stored_chain(id, None))? else {
             return Ok(Vec::from_iter(skip_damage(
                 self.store.read_whole_record(Reference::blob(id)),

@@ -55,15 +55,23 @@ impl CloneCache {
         }
     }
 
-    /// Returns the record of the blob `id`, after that of its root if it is a delta.
-    pub(super) fn find_with_root(&self, id: Id) -> Option<Vec<Record>> {
+    /// Calls `use_records` with the records of `ids`, each after its root if it is a delta, up to the first
+    /// that is not cached. Lookups in a row overlap their memory accesses.
+    pub(super) fn read_with_roots<T>(
+        &self,
+        ids: impl Iterator<Item = Id>,
+        use_records: impl FnOnce(Vec<[Option<&Record>; 2]>) -> T,
+    ) -> T {
         let (records, _) = &*self.contents.read();
-        let record = records.get(&id)?;
-        let Some(root_id) = record.base() else {
-            return Some(vec![record.clone()]);
-        };
-        let root = records.get(&root_id).filter(|root| root.base().is_none())?;
-        Some(vec![root.clone(), record.clone()])
+        let found = Vec::from_iter(ids.map_while(|id| records.get(&id)));
+        let with_roots = found.into_iter().map_while(|record| {
+            let root = match record.base() {
+                Some(id) => Some(records.get(&id).filter(|root| root.base().is_none())?),
+                None => None,
+            };
+            Some([root, Some(record)])
+        });
+        use_records(with_roots.collect())
     }
 
     pub(super) fn insert(&self, record: Record) {
@@ -144,15 +152,20 @@ mod tests {
         for record in [&root, &root, &first] {
             cache.insert(record.clone());
         }
-        assert_eq!(
-            cache.find_with_root(first.id),
-            Some(vec![root.clone(), first])
-        );
+        let list_ids = |id| {
+            cache.read_with_roots([id].into_iter(), |found| {
+                Vec::from_iter(
+                    found
+                        .into_iter()
+                        .flatten()
+                        .flatten()
+                        .map(|record| record.id),
+                )
+            })
+        };
+        assert_eq!(list_ids(first.id), [root.id, first.id]);
         cache.insert(second.clone());
-        assert_eq!(
-            [root.id, second.id].map(|id| cache.find_with_root(id)),
-            [None, None]
-        );
+        assert_eq!([root.id, second.id].map(list_ids), [[], []]);
     }
 
     #[test]

@@ -21,7 +21,8 @@ pub(super) struct ReplyEncoder<'a> {
     caches: &'a Caches,
     tuning: &'a Tuning,
     known: KnownManifests<'a>,
-    pub records: Vec<Record>,
+    /// The concatenated records.
+    pub records: Vec<u8>,
     pub patches: Vec<ManifestPatch>,
     /// The greatest ordinal of the manifests in the reply.
     pub last_ordinal: u64,
@@ -66,24 +67,24 @@ impl<'a> ReplyEncoder<'a> {
     }
 
     /// Adds `records` unless the reply is full, and returns whether it did.
-    fn add_records(&mut self, mut records: Vec<Record>) -> bool {
-        records.retain(|record| !self.added.contains(&record.reference()));
-        let encoded_bytes: usize = records.iter().map(Record::get_encoded_length).sum();
-        let content_bytes: usize = records
-            .iter()
-            .map(|record| record.content_length as usize)
-            .sum();
-        if !self.reserve_space(encoded_bytes, content_bytes) {
+    fn add_records<'b>(&mut self, records: impl IntoIterator<Item = &'b Record>) -> bool {
+        let is_new = |record: &&Record| !self.added.contains(&record.reference());
+        let records = Vec::from_iter(records.into_iter().filter(is_new));
+        let encoded_bytes = records.iter().map(|record| record.get_encoded_length());
+        let content_bytes = records.iter().map(|record| record.content_length as usize);
+        if !self.reserve_space(encoded_bytes.sum(), content_bytes.sum()) {
             return false;
         }
-        self.added.extend(records.iter().map(Record::reference));
-        self.records.extend(records);
+        for record in records {
+            self.added.insert(record.reference());
+            record.write_to(&mut self.records);
+        }
         true
     }
 
     fn add_manifest_record(&mut self, link: &VisibleManifest) -> bool {
         self.last_ordinal = self.last_ordinal.max(link.ordinal);
-        self.add_records(vec![link.record.clone()])
+        self.add_records([&link.record])
     }
 
     /// Returns `link` as a patch on the known manifests that it replaces, if that halves its size.
@@ -157,12 +158,46 @@ impl<'a> ReplyEncoder<'a> {
         Ok(())
     }
 
-    /// Adds the artifact if it is found. Returns false if the reply is full.
-    pub(super) fn add_file(
+    /// Adds those of `files` that are found until the reply is full, and returns how many were searched for.
+    pub(super) fn add_files(
         &mut self,
-        reference: Reference,
-        path: &[u8],
-    ) -> Result<bool, StoreError> {
+        files: &[(Reference, Vec<u8>)],
+    ) -> Result<usize, StoreError> {
+        let mut count = 0;
+        loop {
+            if self.known.get_nearest_links().is_empty() {
+                count += self.add_cloned_blobs(&files[count..]);
+            }
+            match files.get(count) {
+                Some((reference, path)) if self.add_file(*reference, path)? => count += 1,
+                _ => return Ok(count),
+            }
+        }
+    }
+
+    /// Adds the first of `files` for as long as they are blobs that an earlier clone got, and returns their count.
+    fn add_cloned_blobs(&mut self, files: &[(Reference, Vec<u8>)]) -> usize {
+        let ids = files
+            .iter()
+            .map_while(|(file, _)| (file.kind == Kind::Blob).then_some(file.id));
+        self.caches.cloned_blobs.read_with_roots(ids, |found| {
+            let lengths = found
+                .iter()
+                .flatten()
+                .flatten()
+                .map(|record| record.get_encoded_length());
+            self.records
+                .reserve(self.remaining_bytes.min(lengths.sum()));
+            self.added.reserve(2 * found.len());
+            let added = found
+                .into_iter()
+                .take_while(|records| self.add_records(records.iter().copied().flatten()));
+            added.count()
+        })
+    }
+
+    /// Adds the artifact if it is found. Returns false if the reply is full.
+    fn add_file(&mut self, reference: Reference, path: &[u8]) -> Result<bool, StoreError> {
         let records = match reference.kind {
             _ if self.added.contains(&reference) => return Ok(true),
             Kind::Manifest => {
@@ -180,6 +215,6 @@ impl<'a> ReplyEncoder<'a> {
             }
             _ => Vec::from_iter(skip_damage(self.store.read_whole_record(reference))?),
         };
-        Ok(self.add_records(records))
+        Ok(self.add_records(&records))
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::{Id, Reference, encode_records};
+use weir_format::{Id, Reference};
 use weir_protocol::{DeltaFetch, DeltaTarget, ManifestPatch};
 use weir_store::{Presence, Store, StoreError};
 
@@ -214,23 +214,12 @@ fn encode_reply(
     tuning: &Tuning,
 ) -> Result<Reply, StoreError> {
     let mut encoder = ReplyEncoder::new(store, caches, fetch, tuning)?;
-    let mut searched_count = 0;
-    match &fetch.target {
-        DeltaTarget::Manifest(id) => {
-            encoder.add_closure(*id)?;
-            searched_count = 1;
-        }
-        DeltaTarget::Files(files) => {
-            for (reference, path) in files {
-                if !encoder.add_file(*reference, path)? {
-                    break;
-                }
-                searched_count += 1;
-            }
-        }
-    }
+    let searched_count = match &fetch.target {
+        DeltaTarget::Manifest(id) => encoder.add_closure(*id).map(|()| 1)?,
+        DeltaTarget::Files(files) => encoder.add_files(files)? as u64,
+    };
     Ok(Reply {
-        records: encode_records(&encoder.records),
+        records: encoder.records.into(),
         patches: encoder.patches,
         searched_count,
         last_ordinal: encoder.last_ordinal,
