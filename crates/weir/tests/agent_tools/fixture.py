@@ -57,6 +57,10 @@ class HandoffTest(unittest.TestCase):
         for tree in self.sender, self.receiver:
             options = f"--branch main --depth 1 {os.environ.get('CLONE_OPTIONS', '')}"
             self.run_command(f"weir clone cluster/client.toml {tree.name} {options}", self.root)
+            if "--mount" in options:
+                self.addCleanup(
+                    self.run_command, f"weir -C {tree.name} worktree unmount", self.root
+                )
             self.addCleanup(self.run_command, f"weir -C {tree.name} daemon stop", self.root)
 
     def run_command(

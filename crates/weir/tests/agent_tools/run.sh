@@ -19,4 +19,4 @@ fi
 
 # In a network namespace with only loopback, no tool can reach another host.
 cd "$(dirname "$0")"
-exec unshare --map-root-user --net bash -c 'ip link set lo up && exec python3 -B -m unittest "$@"' - "$@"
+exec unshare --map-root-user --mount --net bash -c 'ip link set lo up && exec python3 -B -m unittest "$@"' - "$@"

@@ -18,6 +18,7 @@ const ACTIONS: &[&str] = &[
     "git checkout -b NEW",
     "git branch --force kept",
     "git checkout kept",
+    "git branch --force kept; other; weir checkout main --new-branch NEW --force; git checkout kept",
     "git checkout main",
     "git checkout -",
     "git checkout HEAD~1",
@@ -88,6 +89,17 @@ fn run_sequence(seed: u64) {
                 agent.run_json(&["pull"]);
             }
             log.push(format!("{command}: {exit_status:?}"));
+        }
+        // `status` follows git, so it must not run between all pairs of git commands.
+        if step % 3 == 0 {
+            let status = agent.run_json(&["status"]);
+            for change in status["changes"].as_array().unwrap() {
+                let is_foreign = change["path"].as_str().unwrap().starts_with("other");
+                assert!(
+                    !is_foreign || change["kind"] != "deleted",
+                    "seed {seed}: {log:#?} {change}"
+                );
+            }
         }
         if action.contains("land") || action.contains("--push") {
             let newest = format!("{}\n", other_branches.last().unwrap());
