@@ -5,7 +5,6 @@
 
 mod batch_hashes;
 mod batches;
-mod bulk_admission;
 mod bulk_rate;
 mod bulk_sender;
 mod closure_lookups;

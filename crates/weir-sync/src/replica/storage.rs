@@ -11,7 +11,6 @@ use weir_store::{
     StoreWriter, VerifiedRecords,
 };
 
-use super::bulk_admission::BulkAdmission;
 use crate::job::Output;
 use crate::{ConnectionId, ErrorCode, Job, JobKind, NodeState, Response, SyncError, Time, Tuning};
 
@@ -28,7 +27,8 @@ pub(crate) struct Storage {
     pub durable_since_start: VersionVector,
     staged_position: LogPosition,
     durable_position: LogPosition,
-    bulk_admission: BulkAdmission,
+    /// The bulk bytes that wait for the next flush.
+    staged_bulk_bytes: usize,
     last_flush_time: Option<Time>,
     /// A frame that is published one poll late, so that the disk writes the next one meanwhile.
     unpublished_frame: Option<DurableFrame>,
@@ -58,7 +58,7 @@ impl Storage {
             writer,
             staged_position: 0,
             durable_position: 0,
-            bulk_admission: BulkAdmission::default(),
+            staged_bulk_bytes: 0,
             last_flush_time: None,
             unpublished_frame: None,
             is_publication_due: false,
@@ -147,7 +147,7 @@ impl Storage {
     pub(super) fn can_append(&self, lane: Lane, state: NodeState, tuning: &Tuning) -> bool {
         let has_room = match state {
             NodeState::Recovering => self.get_staged_bytes() < 2 * tuning.get_slice_bytes(),
-            _ => lane == Lane::Small || self.bulk_admission.has_room(tuning.bulk_threshold_bytes),
+            _ => lane == Lane::Small || self.staged_bulk_bytes < tuning.bulk_threshold_bytes,
         };
         has_room && self.get_fault().is_none()
     }
@@ -188,7 +188,9 @@ impl Storage {
         let position =
             self.write_entry(|writer| writer.append(origin, sequence, records, arrival))?;
         self.has_new_artifacts = true;
-        self.bulk_admission.record_batch(origin.lane(), byte_count);
+        if origin.lane() == Lane::Bulk {
+            self.staged_bulk_bytes += byte_count;
+        }
         if origin.is_replicated() {
             assert_eq!(
                 self.staged.get(origin) + 1,
@@ -240,7 +242,7 @@ impl Storage {
     ) -> (Option<FlushJob>, Time) {
         let is_urgent = is_urgent
             || !self.flush_waiters.is_empty()
-            || self.bulk_admission.has_staged_bulk()
+            || self.staged_bulk_bytes > 0
             || self.get_staged_bytes() >= tuning.window_bytes[Lane::Small] / 8;
         let due_time = match (self.disk_full_retry_time, self.last_flush_time) {
             (Some(retry_time), _) => retry_time,
@@ -261,9 +263,7 @@ impl Storage {
             return (None, Time::MAX);
         };
         self.last_flush_time = Some(now);
-        let has_bulk = self.bulk_admission.has_staged_bulk();
-        self.bulk_admission.begin_flush();
-        if !has_bulk {
+        if std::mem::take(&mut self.staged_bulk_bytes) == 0 {
             return (Some(job), Time::MAX);
         }
         // The next flush has room for the bulk batches that are waiting.
@@ -282,8 +282,6 @@ impl Storage {
             "frames are published in order"
         );
         self.may_have_jobs = true;
-        self.bulk_admission.finish_flush();
-        self.has_new_artifacts = true;
         let result = self.writer.complete_flush(result);
         if matches!(result, Err(StoreError::DiskFull)) {
             self.disk_full_retry_time = Some(now + DISK_FULL_RETRY_INTERVAL);
