@@ -67,6 +67,26 @@ arrived. A shorter time needs faster heartbeats, which are up to 125 ms apart. A
 The real runs are one each, of 20 s at 5,000 pushes a minute, in which each hub was paused once for 1.5 s. A hub that is cut off only from its
 peers still answers, and still costs 364 ms. We left that alone: its own timeout for its peers decides, and a false alarm there moves all its leaves.
 
+## Hedging a push
+
+A hub that stalls for 100 ms now and then holds a twelfth of all pushes, and so decides their p99, but no timeout above noticed it. The options:
+
+- **Send the push to a second hub, and stay with the first.** Not built. The leaf later asks its own hub for a version vector that covers its acknowledged
+  writes, and that hub might not have appended a write which another acknowledged. The landing that follows would also go to the stalled hub.
+- **Start the usual move sooner.** Chosen: after four times the usual latency, and at least 30 ms. The leaf moves only if the push is still unanswered when
+  the other hub's welcome arrives, so a false alarm costs a handshake. It moves once for each answer, and never while it has bulk data to send.
+
+Four hubs on real machines, of which one was paused for 1 s in every 4, with about 970 pushes a run:
+
+| Alternated | p50, ms | p99 | Slowest |
+|---|---|---|---|
+| Before | 8.4, 8.1, 8.8 | 19, 22, 20 | 223, 224, 225 |
+| Hedged | 8.4, 8.1, 9.2 | 23, 17, 23 | 54, 53, 53 |
+
+The p99 did not change, because only a leaf's first push meets each pause. The two builds also differ by unrelated commits. When every hub's flush takes 100 ms, a leaf moves once in ten pushes, since its average then adapts.
+
+## Resets and relays
+
 Three more cases are now tests in virtual time, and needed no change. When the connections of 3,000 leaves are reset at once, with pushes waiting on both
 sides, every leaf has everything within 150 ms, after one failover; that charges nothing for TLS handshakes. A killed or paused relay costs each of its leaves
 one failover, and a fault of the relay's hub none. A leaf that stops reading is sent one credit window, and its neighbour gets the rest of the link.

@@ -151,10 +151,27 @@ write with a manifest now counts towards a burst of its own, and a commit whose 
 older writes. Shortest first was the alternative, but a long import would then starve a large file. In virtual time on 20 MB/s links, with 80 MiB
 queued (4.2 s), a commit of 300 KB is on every hub within 0.2 s and one of 3 MiB is acknowledged within 1.05 s.
 
+## A flush of their own for small pushes
+
+Four hubs of 4 cores, capped at 1 Gbit/s each way. One scoped leaf pushed 1 GB of random bytes, while eight leaves on another machine made 40 commits a second.
+Their time is that of the whole `commit --push` through the socket API, and was 8 to 10 ms at p50 and 17 to 23 at p99 without the large push.
+
+A small push waits for the bulk flush in progress, and its own flush then holds the next megabyte too. With the hubs' data on tmpfs, its p50 stayed at 10 ms,
+in one run in which the large push reached only 45 MB/s. So we guessed that the second wait was half of the loss, and let bulk data join only a flush that starts at once, and not
+the one after another bulk flush. It is the commit "Give small pushes a flush of their own after one with bulk data".
+
+| Alternated | The large push, s | Others' p50, ms | Others' p99, ms |
+|---|---|---|---|
+| Shared flushes | 14.4, 11.8, 17.3 | 13.4, 13.6, 13.3 | 33, 30, 43 |
+| Separate flushes | 12.1, 11.4, 12.8 | 14.4, 15.5, 13.7 | 40, 40, 59 |
+
+The guess was wrong: the others were slower in every pair, and the large push faster. The tmpfs run may have gained from its lower rate, and not from its disk.
+The others matter more, so we reverted it. A second log for bulk data would remove the first wait too. It changes the stored format, and was not built.
+
 ## What remains
 
 - The acknowledgement's target of 20 ms is still missed while hubs receive the push. An acknowledgement then waits on two hubs for an fsync of 3 to 7 ms that is in progress (12 to
-  20 at p99), and for its own, which holds bulk data too. Giving small pushes an fsync of their own was not tried.
+  20 at p99), and for its own, which holds bulk data too.
 - A hub uses the first answer of three peers, so it does not see a queue in front of one slow receiver. Uncapped, the slowest hub's own
   acknowledgements took 15 / 49 ms while the ring filled its link, and the others' 6 to 8 / 20 to 41.
 - Other leaves get bulk batches in log order, so the 3 MiB commit reaches them after what their hub already has of the gigabyte.

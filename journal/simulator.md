@@ -175,3 +175,6 @@ The result still accepted runs that the original checks refuse, so the originals
 
 Seed 80358812 failed P5 too. A leader sent a record to its leaves and died for good, and the other two hubs restarted before they had stored it.
 They had no leader, so the leaves showed a newer tip than the hubs. All three have one cause and [one fix](showing-tips.md).
+
+The next 55,000 seeds had one failure, 110302001 of `data-loss`. Two young voters lost power before either had flushed a commit index, and one was then rolled back.
+Both took the group for one that had never committed and discarded their logs, though a store held its records. A stored record now counts as evidence of a commit.

@@ -317,4 +317,27 @@ each body that remain on this thread, in `VerifiedRecords::concatenate` and `Enc
 | p99 at 16,000 a second, ms | 152, 16, 21 | 18, 21, 25 |
 | Acknowledged a second, of 32,000 offered | 15,920, 26,957, 25,218 | 26,288, 27,122, 23,520 |
 
-Throughput is the same within the noise. A lone push is about 0.13 ms slower, and the ranges do not overlap. The cause has not been isolated.
+Throughput is the same within the noise. A lone push is about 0.13 ms slower, and the ranges do not overlap.
+
+### Finding the 0.13 ms
+
+I guessed that polling the consensus group in every step was the cause. `perf` put all consensus, landing and tip code at 9% of the state machine's thread.
+That thread used 30% more CPU in all, spread over dozens of functions that run with cold caches, so there was nothing single to remove.
+
+A lone push passes about 13 thread switches, and three of them only hand a message to its connection's task. The driver now writes a short message itself
+while no event is waiting. The task and the driver poll the same future, so a partial write needs no second code path.
+
+| p50 at 83 pushes a second, ms | 0.3.0 | With direct writes |
+|---|---|---|
+| Both at once on one machine of 8 cores, 20 s each | 1.84, 1.95, 2.49, 2.85 | 1.75, 1.88, 2.49, 2.63 |
+| Alternated on that machine, 4 s each | 1.80, 1.82, 2.13, 1.67 | 2.20, 1.75, 1.91, 1.71 |
+| Alternated on 32 cores, as above | 1.71, 1.57, 1.46 | 1.86, 1.51, 1.50 |
+| There, acknowledged a second of 32,000 offered | 16,486, 28,935, 29,463 | 26,643, 27,570, 27,483 |
+
+At saturation the hubs' 12 cores are all busy, so the limit is their total CPU, which `perf` put 6% above 0.3.0's. The additions are the index entry for each
+manifest's pusher, batch hashes, and the lookups that keep cold index pages off the state machine's thread.
+
+| Tried | The hubs' CPU, in simultaneous runs | Kept |
+|---|---|---|
+| One index lock and one gate lock for 64 records | 0 and 2% less | Yes |
+| Those cold-page lookups as one prefetched pass over the filters | No change | No |
