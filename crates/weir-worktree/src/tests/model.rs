@@ -12,7 +12,7 @@ use super::faults::FAULTS;
 use super::fixture::{Files, Fixture, assert_same_files, list_different_paths, remove_overlapping};
 use super::operation::{Command, Edit, IGNORE_RULE, get_seed_count, store_random_commit};
 use crate::scan::Exception;
-use crate::{Error, TreeState};
+use crate::{Error, PendingMerge, TreeState};
 
 /// The tree before a command.
 struct Model {
@@ -151,16 +151,21 @@ impl Model {
         moved_files
     }
 
-    /// The conflicts whose files still have markers, or are as the merge left them.
-    fn list_unresolved_paths(&self, fixture: &Fixture) -> Vec<Vec<u8>> {
-        let Some(merge) = &self.state.merge else {
-            return Vec::new();
-        };
+    fn read_merged_files(&self, fixture: &Fixture, merge: &PendingMerge) -> Files {
         let mut merged_files = self.tracked.clone();
         for (path, file) in merge.paths.iter().zip(merge.files.as_ref().unwrap()) {
             merged_files.remove(path);
             merged_files.extend(file.map(|file| (path.clone(), fixture.read_content(file))));
         }
+        merged_files
+    }
+
+    /// The conflicts whose files still have markers, or are as the merge left them.
+    fn list_unresolved_paths(&self, fixture: &Fixture) -> Vec<Vec<u8>> {
+        let Some(merge) = &self.state.merge else {
+            return Vec::new();
+        };
+        let merged_files = self.read_merged_files(fixture, merge);
         let is_unedited = |path: &[u8]| self.disk.get(path) == merged_files.get(path);
         let unresolved = merge.conflicts.iter().filter(|conflict| {
             let path = &conflict.path;
@@ -174,6 +179,27 @@ impl Model {
                 }
         });
         unresolved.map(|conflict| conflict.path.clone()).collect()
+    }
+
+    /// Whether a file with unresolved markers is gone, and a file that the agent has added has markers.
+    fn has_moved_conflict(&self) -> bool {
+        let Some(merge) = &self.state.merge else {
+            return false;
+        };
+        let is_any_absent = merge.conflicts.iter().any(|conflict| {
+            conflict.kind.has_markers()
+                && !merge.resolved_paths.contains(&conflict.path)
+                && !self.disk.contains_key(&conflict.path)
+        });
+        is_any_absent
+            && self
+                .get_committable_files()
+                .iter()
+                .any(|(path, (_, content))| {
+                    !self.tracked.contains_key(path)
+                        && !merge.paths.contains(path)
+                        && content.contains(&b'>')
+                })
     }
 
     /// A command exposes no ignored file that it leaves alone, and excludes only such files.
@@ -275,6 +301,27 @@ impl Model {
         self.update_to(&target)
     }
 
+    /// Whether restoring `paths` from `source` would replace what the pending merge left without a conflict at a
+    /// path that is not named. The restore leaves a file alone that neither the agent nor `source` has changed.
+    fn discards_merged_change(&self, fixture: &Fixture, paths: &[Vec<u8>], source: &Files) -> bool {
+        let Some(merge) = &self.state.merge else {
+            return false;
+        };
+        list_different_paths(&self.read_merged_files(fixture, merge), source)
+            .iter()
+            .any(|path| {
+                paths.iter().any(|named| is_within(path, named))
+                    && !paths.contains(path)
+                    && !merge
+                        .conflicts
+                        .iter()
+                        .any(|conflict| is_within(path, &conflict.path))
+                    && [&self.disk, source]
+                        .iter()
+                        .any(|files| files.get(path) != self.tracked.get(path))
+            })
+    }
+
     /// Returns the disk after `command`, or `None` if it must be refused.
     fn predict_disk(&self, fixture: &Fixture, command: &Command) -> Option<Files> {
         let is_versioned = |path: &Vec<u8>| {
@@ -282,6 +329,7 @@ impl Model {
         };
         match command {
             Command::Commit { .. } if !self.list_unresolved_paths(fixture).is_empty() => None,
+            Command::Commit { .. } if self.has_moved_conflict() => None,
             Command::Commit { paths } => self.predict_commit(paths).map(|_| self.disk.clone()),
             Command::Checkout { id, force: true } => {
                 let mut disk = self.disk.clone();
@@ -293,6 +341,17 @@ impl Model {
                 Some(disk)
             }
             Command::AbortMerge => self.update(&self.tracked, self.get_merged_paths(), |_| true),
+            Command::Restore {
+                paths,
+                source: source @ Some(_),
+            } if self.discards_merged_change(
+                fixture,
+                paths,
+                &fixture.read_manifest_files(*source),
+            ) =>
+            {
+                None
+            }
             Command::Restore { paths, source } => {
                 let merge = if source.is_none() {
                     self.state.merge.as_ref()
