@@ -110,6 +110,48 @@ The first and the last row come from one pair of builds, and neither change can 
 - **Grouped fsyncs** were to share a journal commit. But by the time of the flush that commit has long happened, and ext4 sends a cache flush for every fsync regardless. One fsync for a whole group would rely on the order of ext4's journal,
   which a file system without one lacks. So the flush still costs one device flush for each file.
 
-**The goal is not shown to be met.** The checkout takes 370 ms of CPU where the roofline took 234 in the same run: 1.6 times, from 2.0. What remains is flat. In a profile from before the last change, `ftruncate` was 7%,
+After these changes the checkout took 370 ms of CPU where the roofline took 234 in the same run: 1.6 times, from 2.0. What remains is flat. In a profile from before the last change, `ftruncate` was 7%,
 `futimens` 4%, creating and deleting the 10% of files that need it about 6%, the leases 2%, and comparing and allocating paths about 10%; opening a file, which fires its watch, was 10%.
 The diff takes 9 to 13 ms, and the stat cache 10 to 12, on one core. Overlapping the fetch with the plan was not built.
+
+## On the fleet's machines
+
+With 13 agents on a two-core virtual machine, a checkout of over 1,500 files took 72 to 83 µs a file to write and 12 to 18 to plan, where the same code writes cached files in 50.
+I had assumed that 13 trees exceed the page cache. The larger cause is that these guests page out whatever has been idle for 60 s (a DAMON scheme). A receiver in the tail has been idle for minutes, so its files,
+its inode table's blocks and its log are all cold. A trace of block requests showed the checkout waiting for directory blocks in `lstat`, for inode blocks in `pwrite`, which updates the mtime, and for blobs.
+
+A C program that only overwrites 4,500 of a tree's files from memory gives the floor. In µs a file, two or three runs each:
+
+| Calls | Cache | Threads | Wall | CPU |
+|---|---|---|---|---|
+| `open`, `pwrite`, `ftruncate`, `close` | Warm | 2 | 10 to 14 | 19 to 26 |
+| The same | Cold | 2 | 26 to 33 | 37 to 40 |
+| The same | Cold | 6 | **20 to 21** | 38 to 41 |
+| With the lease, two `fstat` and `futimens` | Cold | 2 | 27 to 35 | 41 to 52 |
+| With fanotify marks too | Cold | 2 | 35 to 40 | 53 to 64 |
+| The same | Cold | 6 | 25 to 37 | 47 to 67 |
+
+Reading, decompressing and hashing a blob adds about 13 µs of both cores, so the roofline is about 34 µs a file, and 180 ms at the workload's p99 of 5,300 files.
+
+Machines differ too much to compare builds across them, so an experimental daemon drew its thread count anew for each checkout. Medians and p90 of 73 to 97 checkouts each, in µs a file:
+
+| Threads | Wall | The daemon's CPU |
+|---|---|---|
+| 2 | 80 / 114 | 110 |
+| 4 | 73 / 114 | 106 |
+| 8 | 70 / 96 | 115 |
+| 16 | 74 / 112 | 118 |
+
+I had expected cold reads to dominate, and many threads to halve the time. But a checkout waits only once for every nine files, and is bound by its CPU. It now uses up to six threads on two cores, for a gain of about a tenth.
+Watching through fanotify ([finding-changes.md](finding-changes.md)) left the writes as they were, and the plan fell from 12 to 18 µs a file to 6 or 7. That run also had restarted daemons, whose scan had loaded every name.
+
+The CPU's profile is flat: `pwrite` 17%, `pread` 8%, `ftruncate` 7%, `openat` 6%, zstd 5%, BLAKE3 4%, page faults 4%, `futimens` 4%, `close` 3%, opening directories 3%. No single call is worth its guarantee.
+
+| Idea | Why it was not built |
+|---|---|
+| Stage `main`'s new files as they arrive, and exchange them at checkout | A rename costs more than an overwrite from memory, and reads a cold directory block besides |
+| Keep the files that `main` has changed in the page cache | It would fight the host's reclaim, for every idle agent |
+| A second tree that follows `main`, exchanged whole | Breaks working directories and untracked files, and doubles the disk |
+
+Alternating the builds on cached files, a checkout of 4,500 went from 298, 291 and 357 ms to 239, 263 and 253, while the roofline took 148 to 163 beside the first and 115 to 140 beside the second. So part of that gain may be the machine's.
+**The goal of 170 ms is missed.** The writes are at 1.2 to 1.6 times the roofline, and the plan, the diff and the stat cache add 50 ms. A [mounted tree](mounted-trees.md) avoids the writes.

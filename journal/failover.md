@@ -85,6 +85,24 @@ Four hubs on real machines, of which one was paused for 1 s in every 4, with abo
 
 The p99 did not change, because only a leaf's first push meets each pause. The two builds also differ by unrelated commits. When every hub's flush takes 100 ms, a leaf moves once in ten pushes, since its average then adapts.
 
+## A split of the hubs
+
+With the 12 hubs split in halves that all leaves reached, a receiver fetched its commit from the other half at once. Its next push was the problem: its own hub lacked the parent and the delta bases, and got them from the
+leaf one healing round at a time. A `pull` moved a leaf to the side with the leader, and the return to its first hub soon moved it back.
+
+| Option | Verdict |
+|---|---|
+| Heal faster from the sender | Not built. Every second handoff would still carry `main`'s progress through a leaf |
+| Move to the hub that had the fetched commit | Not built. Leaves would cross at every second handoff, and a merge of `main` needs both sides |
+| **A hub that reaches no majority of the voters sets its lagging flag** | Chosen. The leaves gather on one side within a second, and nothing new is written on the other |
+
+| 130 agents, 1,200 pushes a minute, a split of 40 s | Acknowledgement p99 of each 10 s, ms | Handoff p99, ms |
+|---|---|---|
+| Before | 1,188; 2,589; 5,391; 2,506 | A failure; 2,694; 5,466; 2,566 |
+| After | 217; 44; 114; 34 | 338; 321; 175; 260 |
+
+If most voters are dead, every hub sets the flag, and 3,000 leaves would dial forever, and refuse to leave a broken hub for a working one. So a search that meets a lagging hub twice ignores the flag for about 30 s.
+
 ## Resets and relays
 
 Three more cases are now tests in virtual time, and needed no change. When the connections of 3,000 leaves are reset at once, with pushes waiting on both

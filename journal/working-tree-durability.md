@@ -98,7 +98,7 @@ on three or four machines each, with 13 agents at the fleet's rate, on ext4 with
 The second group's hosts took 7% of its CPU time, and the others' 1%, so its latencies overstate the method's cost. The flushes that remain are mostly the leaves' logs.
 
 `syncfs` had lost because it writes everyone's data in one burst. After the paced writeback only metadata is left, provided that the other trees do not hold 140 to 280 MB of dirty pages, which is why a large flush
-now starts early. A build can still hold them, so the flush reads `Dirty` in `/proc/meminfo`, and above 48 MiB it syncs each file as before. The short delay costs 18% more written bytes.
+now starts early. A build can still hold them, so the flush reads `Dirty` in `/proc/meminfo`, and above 48 MiB it syncs each file as before. That test alone left 225 flushes a second, since another tree had often just been checked out, so the flush now waits up to 3 s for the figure to fall. The short delay costs 18% more written bytes.
 The handoff's latency did not change measurably.
 
 ## What the tests found
