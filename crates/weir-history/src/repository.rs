@@ -58,6 +58,11 @@ pub trait RecordSink: Sync {
     /// Queues `record`, and blocks while the queue is full. A delta's base is stored or was written earlier.
     fn write_record(&self, record: Record) -> Result<()>;
 
+    /// Starts the work of the next [`RecordSink::flush`], so that the caller can do its own I/O meanwhile.
+    fn begin_flush(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns when every record written so far is durable and readable, and every closed manifest is visible.
     fn flush(&self) -> Result<()>;
 

@@ -25,6 +25,7 @@ pub struct OutboxSink<'a> {
     leaf: &'a Leaf,
     grouper: Mutex<RecordGrouper>,
     pending_writes: Mutex<VecDeque<PendingRequest>>,
+    flush_start_time: Mutex<Option<Instant>>,
     flush_duration: Mutex<Duration>,
     last_manifest_id: Mutex<Option<Id>>,
 }
@@ -38,12 +39,13 @@ impl<'a> OutboxSink<'a> {
                 MAX_WRITE_PAYLOAD_BYTES,
             )),
             pending_writes: Mutex::default(),
+            flush_start_time: Mutex::default(),
             flush_duration: Mutex::default(),
             last_manifest_id: Mutex::default(),
         }
     }
 
-    /// Returns the total time spent in [`RecordSink::flush`].
+    /// Returns the total time of the flushes, each from its beginning.
     pub fn get_flush_duration(&self) -> Duration {
         *self.flush_duration.lock()
     }
@@ -79,8 +81,19 @@ impl RecordSink for OutboxSink<'_> {
             .map_err(|error| HistoryError::Storage(error.into()))
     }
 
+    fn begin_flush(&self) -> Result<(), HistoryError> {
+        *self.flush_start_time.lock() = Some(Instant::now());
+        let records = self.grouper.lock().take_group().unwrap_or_default();
+        self.submit(&records, MAX_PENDING_WRITE_COUNT)
+            .map_err(|error| HistoryError::Storage(error.into()))
+    }
+
     fn flush(&self) -> Result<(), HistoryError> {
-        let start_time = Instant::now();
+        let start_time = self
+            .flush_start_time
+            .lock()
+            .take()
+            .unwrap_or_else(Instant::now);
         let records = self.grouper.lock().take_group().unwrap_or_default();
         let result = self.submit(&records, 0);
         *self.flush_duration.lock() += start_time.elapsed();

@@ -2,9 +2,7 @@
 
 use weir_format::path::{iterate_ancestors, split_path};
 use weir_history::Change;
-use weir_os::threads::run_concurrently;
 
-use super::store_manifest;
 use crate::flush::UnsyncedFile;
 use crate::journal::{Phase, ReplacedPaths, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
@@ -87,11 +85,10 @@ pub(crate) fn store_commit(
             .write_transition(state, transition, |previous| Phase::Committing { previous })?;
         // The journal is written first, so a kill cannot separate the two. A power loss can keep only the manifest. The
         // tree is then as it was, and the command has not reported success.
-        let (synced, stored) = run_concurrently(
-            || tree.journal.sync_saved(),
-            || store_manifest(context, manifest),
-        );
-        synced.and(stored)
+        context.sink.write_manifest(manifest)?;
+        context.sink.begin_flush()?;
+        let synced = tree.journal.sync_saved();
+        synced.and(context.sink.flush().map_err(Into::into))
     })?;
     tree.move_index(id, changes.iter().zip(fingerprints.iter().copied()));
     Ok(())
