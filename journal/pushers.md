@@ -11,7 +11,7 @@ first hub's log had the sender, where no query could find it. The rejected optio
 | **Beside the batch, in the log, and indexed by manifest** | Chosen. It travels with the batch, also from disk to a hub that has lost its own |
 
 A batch has one name, so the leader starts a new batch wherever consecutive landings have different requesters. The index
-entry shares the table of scope facts, because a new table would change the format of the index's runs. That table has no Bloom
+entry shares the table of scope facts. That table has no Bloom
 filter, so it is searched before a write only for a manifest that the store had already. The cost of the extra entry and of
 the extra batches was not measured.
 
