@@ -1,6 +1,9 @@
 //! Keeps a working tree and its `.git` in agreement around each command.
 
 use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::symlink;
+use std::path::Path;
 
 use weir_gitdir::GitDirectory;
 use weir_node::LEAF_DIRECTORY;
@@ -43,13 +46,26 @@ pub(crate) fn create_git_directory(session: &Session, context: &Context) -> ApiR
             .with_path(&path)?;
         // Leases need a real file system, which in a mounted tree only `.weir` is.
         if is_mounted_tree(root)? {
-            fs::write(&path, format!("gitdir: {LEAF_DIRECTORY}/git\n")).with_path(&path)?;
+            link_git_directory(&staged_path, &path).with_path(&path)?;
         } else {
             fs::rename(&staged_path, &path).with_path(&path)?;
         }
     }
     protect_metadata_directory(root)?;
     invalidate_git_directory(session, context)
+}
+
+/// Makes `link_path` a symlink to `git_directory`, which is `.weir/git`. Go would ignore a `gitdir:` file.
+fn link_git_directory(git_directory: &Path, link_path: &Path) -> io::Result<()> {
+    // libgit2 needs `core.worktree` then. It and git resolve the links in that path, and gitoxide does not. `anchor`
+    // is two levels below the root either way, so the path can be relative, and the tree can be moved.
+    fs::create_dir_all(git_directory.with_file_name("git-anchor"))?;
+    symlink("../git-anchor", git_directory.join("anchor"))?;
+    let mut config = fs::File::options()
+        .append(true)
+        .open(git_directory.join("config"))?;
+    config.write_all(b"[core]\n\tworktree = anchor/../..\n")?;
+    symlink(format!("{LEAF_DIRECTORY}/git"), link_path)
 }
 
 /// Runs `operation` on `tree`, after following git's changes to it. git cannot be read from before the first change
