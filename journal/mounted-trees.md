@@ -81,7 +81,7 @@ A bind mount has native speed, but the kernel refuses to remove or rename a moun
 | FUSE passthrough | Metadata stays slow: 5.1 s against 1.2 s in the first prototype |
 | A symlink | `cd build && cmake ..` breaks, and `build/` no longer matches it |
 | Unmount when inotify shows the directory empty | Loses the race with `rmdir` |
-| **Never cache its entry, and decide at each lookup by the caller's system call** | Chosen. The caller waits meanwhile, so there is no race. After 1,024 rapid lookups the entry is cached for one tick, which leaves a small one |
+| **Never cache its entry, and decide at each lookup by the caller's system call** | Chosen. The caller waits meanwhile, so there is no race. After 1,024 rapid lookups the entry is cached for one tick, which leaves a small one. A name such as `dist.tmp` is never cached |
 
 cargo fills a temporary directory and renames it to `target`, so that case is handled too.
 

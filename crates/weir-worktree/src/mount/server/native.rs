@@ -128,7 +128,9 @@ impl NativeDirectories {
                 .burst_lookup_count
                 .saturating_sub(DELETION_LOOKUP_COUNT),
         };
-        if mount.burst_lookup_count == BURST_LOOKUP_COUNT {
+        // A tool may rename a directory such as `dist.tmp` as soon as it has filled it.
+        let has_final_name = BUILD_DIRECTORY_NAMES.map(str::as_bytes).contains(&name);
+        if has_final_name && mount.burst_lookup_count == BURST_LOOKUP_COUNT {
             BURST_TIME_TO_LIVE
         } else {
             Duration::ZERO

@@ -98,3 +98,15 @@ fn a_file_in_a_native_directory_is_committed_and_updated() {
         assert_eq!(fixture.get_status_lines(), [""; 0]);
     });
 }
+
+#[test]
+fn a_temporary_directory_is_renamed_right_after_many_writes() {
+    run_mounted(|| {
+        let fixture = Fixture::with_files(false, &[IGNORE_FILE]);
+        for index in 0..1500 {
+            fixture.write(&format!("build.tmp/{index}"), "");
+        }
+        fs::rename(fixture.get_path("build.tmp"), fixture.get_path("build")).unwrap();
+        assert!(is_native(&fixture, "build/1499"));
+    });
+}
