@@ -3,6 +3,7 @@
 //! Only exports write to it, so it is a function of the leaf, and any two mirrors give a commit the same id. A push is
 //! imported from a repository of its own. No object is ever pruned, so the id map alone says which commits it has.
 
+mod packs;
 mod protocol;
 mod push;
 mod refs;
@@ -36,8 +37,6 @@ const PUSH_DIRECTORY: &str = "pushes";
 /// Exists in the git directory once [`Mirror::compress_first_export`] has finished.
 const COMPRESSED_MARKER: &str = "weir-compressed";
 const BRANCH_PREFIX: &str = "refs/heads/";
-/// With more packs than this, [`Mirror::repack`] merges the small ones.
-const MAX_PACK_COUNT: usize = 48;
 
 const SETTINGS: [[&str; 2]; 12] = [
     // An object must be durable before the id map lists it.
@@ -184,17 +183,7 @@ impl Mirror {
 
     /// Merges packs if there are many, so that their number stays logarithmic. It blocks no other method.
     pub fn repack(&self) -> Result<()> {
-        let mut pack_count = 0;
-        for entry in fs::read_dir(self.git_directory.join("objects/pack"))? {
-            pack_count += usize::from(entry?.path().extension() == Some("pack".as_ref()));
-        }
-        if pack_count > MAX_PACK_COUNT {
-            self.get_repository().run(
-                &["repack", "--quiet", "-d", "--geometric=2", "--threads=2"],
-                b"",
-            )?;
-        }
-        Ok(())
+        packs::merge_packs(&self.get_repository())
     }
 
     fn get_repository(&self) -> GitRepository<'_> {

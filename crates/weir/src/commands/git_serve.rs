@@ -56,7 +56,10 @@ pub(crate) fn run_serve(arguments: &ServeArguments, context: &Context) -> ApiRes
     let (certificate_path, key) = load_certificate(arguments, &host, &directory, context)?;
     crate::process::unblock_signals();
     crate::logging::initialize_logging(context.json)?;
+    // As a hub, this process fills its caches from many threads, and is never idle.
+    crate::memory::configure_hub_allocator();
     let runtime = tokio::runtime::Runtime::new()?;
+    runtime.spawn(crate::memory::trim_hub_heap());
     let listener = runtime.block_on(HttpsListener::bind(&arguments.listen, &key))?;
     let url = format!(
         "https://{host}:{}/repository.git",

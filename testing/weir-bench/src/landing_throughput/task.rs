@@ -175,6 +175,7 @@ pub(crate) fn commit<'a>(
         parents: Vec::from_iter(parent.id()),
         branch: branch.to_owned(),
         author: "agent".to_owned(),
+        time_microseconds: std::time::UNIX_EPOCH.elapsed()?.as_micros().try_into()?,
         message,
         ..ManifestHeader::default()
     };

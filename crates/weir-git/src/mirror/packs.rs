@@ -1,0 +1,105 @@
+//! Merging the packs of a mirror, which gets one for each export.
+
+use std::fs;
+use std::path::Path;
+
+use bstr::ByteSlice;
+use weir_os::files::allow_absence;
+
+use crate::Result;
+use crate::process::{GitRepository, join_lines};
+
+/// With more packs than this, they are merged.
+const MAX_PACK_COUNT: usize = 48;
+/// The deltas of a pack up to this size are computed again when it is merged.
+const MAX_SMALL_PACK_BYTES: u64 = 8 << 20;
+
+/// Keeps the number of packs logarithmic. It prunes no object.
+pub(super) fn merge_packs(repository: &GitRepository<'_>) -> Result<()> {
+    let directory = repository.0.join("objects/pack");
+    let mut packs = list_packs(&directory)?;
+    if packs.len() <= MAX_PACK_COUNT {
+        return Ok(());
+    }
+    // fast-import stores each version of a file whole, and `git repack` tries no delta within one pack.
+    packs.retain(|&(_, byte_count)| byte_count <= MAX_SMALL_PACK_BYTES);
+    let arguments = [
+        "pack-objects",
+        "--quiet",
+        "--stdin-packs",
+        "--no-reuse-delta",
+        "--delta-base-offset",
+        "--non-empty",
+        "--threads=2",
+        "objects/pack/pack",
+    ];
+    let hashes = repository.run(&arguments, &join_lines(packs.iter().map(|(name, _)| name)))?;
+    for (name, _) in packs {
+        if !hashes
+            .lines()
+            .any(|hash| name.as_bytes().contains_str(hash))
+        {
+            for extension in ["idx", "pack", "rev", "bitmap"] {
+                allow_absence(fs::remove_file(
+                    directory.join(&name).with_extension(extension),
+                ))?;
+            }
+        }
+    }
+    repository.run(
+        &["repack", "--quiet", "-d", "--geometric=2", "--threads=2"],
+        b"",
+    )?;
+    Ok(())
+}
+
+/// Returns the file name and the size of each complete pack.
+fn list_packs(directory: &Path) -> Result<Vec<(String, u64)>> {
+    let mut packs = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with("pack-")
+            && name.ends_with(".pack")
+            && entry.path().with_extension("idx").try_exists()?
+        {
+            packs.push((name, entry.metadata()?.len()));
+        }
+    }
+    Ok(packs)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_packs_keep_objects_that_no_ref_reaches() {
+        let directory = tempfile::tempdir().unwrap();
+        let repository = GitRepository(directory.path());
+        repository.run(&["init", "--quiet", "--bare"], b"").unwrap();
+        for index in 0..=MAX_PACK_COUNT {
+            let stream = format!("blob\ndata 4\n{index:04}\n");
+            repository
+                .run(
+                    &["-c", "fastimport.unpackLimit=0", "fast-import"],
+                    stream.as_bytes(),
+                )
+                .unwrap();
+        }
+        let list_objects = || {
+            repository
+                .run(&["cat-file", "--batch", "--batch-all-objects"], b"")
+                .unwrap()
+        };
+        let expected = list_objects();
+        merge_packs(&repository).unwrap();
+        assert_eq!(
+            list_packs(&directory.path().join("objects/pack"))
+                .unwrap()
+                .len(),
+            1
+        );
+        assert_eq!(list_objects(), expected);
+    }
+}
