@@ -79,4 +79,23 @@ its text, and took 11 to 29 s: 10,000 generated commits had the same text, which
 
 Each export still listed the destination's whole history, to learn which commits it had. It now assumes that every commit with a git id is there, has git confirm the few at the boundary, and lists everything only if
 that fails. One commit on 100,000, in a debug build on an overloaded machine, three alternating runs: 1.62 to 1.82 s before, and 0.16 to 0.25 s after. The id map also marks commits without submodules, so that their
-children need no walk to the last import; I did not measure that part. The map is still read whole. An import still reads every commit object: 10 s for no new commit, in the same setting.
+children need no walk to the last import; I did not measure that part. The map was still read whole, and an import still read every commit object: 10 s for no new commit, in the same setting.
+
+## Costs that follow the new commits
+
+| Was linear | Now | Rejected |
+|---|---|---|
+| Finding an imported commit | An entry in the store's index, for imported manifests only. It also makes a git id a `REV` | A file on the leaf, which no hub would have |
+| Reading every commit | `rev-list --max-count` in growing rounds, until each line reaches a known commit. Only a shallow import that is being extended, or an unknown ancestor of a known commit, reads everything | Excluding the known tags, which walks back to the last release |
+| Matching by content | A scan of the timeline from the parent's ordinal, since a manifest follows its parents | An index by time, which every push on every hub would pay for |
+| The id map | redb, in both directions | Reading the file backwards, which is linear for each new commit |
+
+On 300,000 commits an import of one went from 12 s to 60 ms, and an export from 2.3 s to 41 ms, against 0.3.0. I did not time the four separately. The price is that `existing_count` no longer counts the history.
+
+Requiring two servers to agree showed an older fault. A child of a commit with an irregular tree inherited that tree if its parent was already in the destination, and otherwise did not, so it had two ids.
+
+## Through the daemon
+
+Git must run with the caller's permissions, so the bridge moved into the caller's process, with three round trips to the daemon for each commit. Flask's stream then took 1.2 to 1.5 s against 0.3 to 0.5. A stream needs
+none of the caller's files, so the daemon writes it again, as fast as before. An export to a repository is still about 15% slower than in 0.3.0. I guessed that the 64 KiB pipe kept git and weir from
+overlapping, but one of 1 MiB changed nothing: 15.2 to 16.9 s against 15.2 to 16.7.
