@@ -51,8 +51,12 @@ impl Inventory {
         self.last_tip = Some(id);
     }
 
-    /// Returns the request for `target`. If that `is_tip`, it names only the last tip, so that followers share one reply.
-    pub(super) fn build_fetch(&self, mut target: DeltaTarget, is_tip: bool) -> DeltaFetch {
+    /// Returns the request for `target`. That for a tip names only the `previous_tip` of its branch, so that followers share one reply.
+    pub(super) fn build_fetch(
+        &self,
+        mut target: DeltaTarget,
+        previous_tip: Option<Id>,
+    ) -> DeltaFetch {
         // A clone has no base at any path.
         if self.is_empty()
             && let DeltaTarget::Files(files) = &mut target
@@ -62,11 +66,11 @@ impl Inventory {
             }
         }
         let mut fetch = DeltaFetch {
-            known: Vec::from_iter(self.last_tip),
+            known: Vec::from_iter(previous_tip.or(self.last_tip)),
             recent_prefixes: Vec::new(),
             target,
         };
-        if is_tip && self.last_tip.is_some() {
+        if previous_tip.is_some() {
             return fetch;
         }
         if self.last_visible != self.last_tip {

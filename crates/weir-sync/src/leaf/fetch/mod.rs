@@ -77,7 +77,7 @@ impl Fetcher {
         self.inventory.add_visible(id);
     }
 
-    /// Makes the visible manifest `id` the base of the next fetch of a tip.
+    /// Makes later fetches name the visible tip `id`.
     pub(super) fn set_last_tip(&mut self, id: Id) {
         self.inventory.set_last_tip(id);
     }
@@ -94,7 +94,7 @@ impl Fetcher {
         connections: PerLane<Option<ConnectionId>>,
         other_hubs: impl Iterator<Item = HubAddress>,
         demand: &Demand,
-        is_tip: impl Fn(Id) -> bool,
+        get_previous_tip: impl Fn(Id) -> Option<Id>,
     ) {
         let [Some(connection), _] = connections else {
             return;
@@ -119,8 +119,11 @@ impl Fetcher {
         let sources = self.hedging.get_connections(connections);
         self.closure
             .advance(replica, connection, sources, |target| {
-                let is_tip = matches!(target, DeltaTarget::Manifest(id) if is_tip(id));
-                self.inventory.build_fetch(target, is_tip)
+                let previous_tip = match target {
+                    DeltaTarget::Manifest(id) => get_previous_tip(id),
+                    DeltaTarget::Files(_) => None,
+                };
+                self.inventory.build_fetch(target, previous_tip)
             });
     }
 }

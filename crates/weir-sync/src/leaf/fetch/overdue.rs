@@ -86,7 +86,7 @@ impl OverdueManifests {
                 [Some(connection); 2],
                 other_hubs,
                 &Demand::default(),
-                |_| false,
+                |_| None,
             );
         }
     }

@@ -8,7 +8,7 @@ mod lookups;
 mod pace;
 mod rules;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use weir_format::Id;
 use weir_protocol::{BranchRecord, TipPosition, find_depth};
@@ -43,8 +43,8 @@ pub(super) struct ScopedSync {
     /// The hub's ordinal up to which its manifests are accounted for.
     cursor: u64,
     recent_commits: VecDeque<Id>,
-    /// The tips that are being fetched.
-    requested_tips: BTreeSet<Id>,
+    /// The tips that are being fetched, each with the tip that the leaf showed for its branch.
+    requested_tips: BTreeMap<Id, Option<Id>>,
     /// Whether a request is waiting for a tip.
     is_tip_awaited: bool,
     /// The position of the newest record of any followed branch.
@@ -111,7 +111,7 @@ impl ScopedSync {
             query: None,
             cursor: 0,
             recent_commits: VecDeque::new(),
-            requested_tips: BTreeSet::new(),
+            requested_tips: BTreeMap::new(),
             is_tip_awaited: false,
             newest_tip_position: TipPosition::default(),
             barriers: BTreeMap::new(),
@@ -271,7 +271,7 @@ impl ScopedSync {
                 self.fail_barriers(replica, &error);
             }
             // A tip that this hub lacks must not block pulls. It is requested again while it is the newest.
-            if self.requested_tips.remove(&id) {
+            if self.requested_tips.remove(&id).is_some() {
                 self.fetcher.closure.abandon_target(id);
                 self.pace.record_tip_fetch(replica.now, &mut replica.random);
             }
@@ -281,7 +281,7 @@ impl ScopedSync {
     pub(super) fn handle_published(&mut self, replica: &mut Replica, published: &Published) {
         for &id in &published.visible {
             self.fetcher.handle_visible(id);
-            if self.requested_tips.remove(&id) {
+            if self.requested_tips.remove(&id).is_some() {
                 self.fetcher.set_last_tip(id);
             }
             self.heads.handle_visible(replica, id);
@@ -408,10 +408,12 @@ impl ScopedSync {
         }
         for record in due {
             if let Some(id) = record.get_tip()
-                && !self.requested_tips.contains(&id)
+                && !self.requested_tips.contains_key(&id)
                 && replica.store.is_visible(id) == Ok(false)
             {
-                self.requested_tips.insert(id);
+                let shown = branches.tips().get_durable(&record.branch);
+                self.requested_tips
+                    .insert(id, shown.and_then(BranchRecord::get_tip));
                 self.add_tip_target(record);
             }
         }
@@ -441,9 +443,9 @@ impl ScopedSync {
                 is_awaited: self.is_tip_awaited || self.has_requests(),
                 query_miss_count: self.lookups.get_miss_count(),
             };
-            let is_tip = |id| self.requested_tips.contains(&id);
+            let get_previous_tip = |id| *self.requested_tips.get(&id)?;
             self.fetcher
-                .advance(replica, connections, other_hubs, &demand, is_tip);
+                .advance(replica, connections, other_hubs, &demand, get_previous_tip);
             if !self.fetcher.closure.is_planning() && self.has_barrier(&Barrier::Listed) {
                 let required = self.fetcher.closure.list_required().collect();
                 self.advance_barriers(&Barrier::Listed, &Barrier::Fetching(required));
