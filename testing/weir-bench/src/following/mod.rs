@@ -170,7 +170,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     runtime.block_on(load)??;
     runtime.block_on(checker.check_final_tips(&connections[..hubs.config.hubs.len()]))?;
     followers.check_files(&model.read().tree)?;
-    drop(followers);
+    drop((followers, connections));
     report_clones(arguments.clones, &hubs, directory)
 }
 
