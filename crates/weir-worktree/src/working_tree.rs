@@ -50,6 +50,8 @@ pub(crate) struct Shared {
     pub waiting_count: AtomicUsize,
     /// The journal's count at the start of the last command.
     repaired_file_count: AtomicUsize,
+    /// The state at the end of the last command.
+    last_state: Mutex<TreeState>,
     pub schedule: Mutex<Schedule>,
     pub schedule_changed: Condvar,
 }
@@ -93,6 +95,7 @@ impl WorkingTree {
             tree: Mutex::new(OpenTree::open(root, options, &Linux)?),
             waiting_count: AtomicUsize::new(0),
             repaired_file_count: AtomicUsize::new(0),
+            last_state: Mutex::default(),
             schedule: Mutex::default(),
             schedule_changed: Condvar::new(),
         });
@@ -114,6 +117,11 @@ impl WorkingTree {
     /// Returns what is checked out, without looking at the files.
     pub fn get_state(&self, context: Context<'_>) -> Result<TreeState> {
         self.run_command(context, |tree| Ok(tree.state().clone()))
+    }
+
+    /// Returns what the last command left checked out. Unlike [`Self::get_state`], it waits for no background work.
+    pub fn get_last_state(&self) -> TreeState {
+        self.shared.last_state.lock().clone()
     }
 
     /// Returns how many files were repaired after a lost write, with no commit between that and the start of the
@@ -288,6 +296,11 @@ impl WorkingTree {
             .repaired_file_count
             .store(tree.journal.repaired_file_count(), Ordering::Relaxed);
         let result = result.and_then(|()| command(tree));
+        let mut last_state = self.shared.last_state.lock();
+        if *last_state != *tree.state() {
+            last_state.clone_from(tree.state());
+        }
+        drop(last_state);
         if is_background {
             self.shared.schedule.lock().handle_command_finished(tree);
             self.shared.schedule_changed.notify_one();

@@ -105,7 +105,7 @@ pub(super) fn run_synchronized<T>(
     if let Some(directory) = &mut *guard
         && access != TreeAccess::Read
         && result.is_ok()
-        && let Ok(position) = tree.get_state(tree_context).as_ref().map(build_position)
+        && let position = build_position(&tree.get_last_state())
         && (access == TreeAccess::Overwrite
             || directory.get_position() != Some(&position)
             || directory.has_moved())
