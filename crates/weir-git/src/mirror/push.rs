@@ -218,14 +218,21 @@ impl PushImporter<'_> {
         stored: &StoredCommits,
     ) -> Result<RefChange> {
         let id = stored.refs.get(&update.name).copied().flatten();
-        match id {
-            Some(id) => self
-                .sink
-                .write_manifest(&self.bridge.history.read_manifest(id)?)?,
-            None if update.new_id.is_some() => {
+        if let Some(new_id) = &update.new_id {
+            let Some(id) = id else {
                 return Ok(RefChange::Refused("it names no commit".to_owned()));
+            };
+            // This also proves that a manifest which was found by its git id has that commit's content.
+            let commit_id = self
+                .repository
+                .run(&["rev-parse", &format!("{new_id}^{{commit}}")], b"")?;
+            if self.mirror.export_commits(self.bridge, &[id])?[&id].as_bytes() != commit_id.trim() {
+                let reason =
+                    "weir would give this commit another git id; `weir git import` accepts that";
+                return Ok(RefChange::Refused(reason.to_owned()));
             }
-            None => {}
+            self.sink
+                .write_manifest(&self.bridge.history.read_manifest(id)?)?;
         }
         let Some(branch) = update.name.strip_prefix(BRANCH_PREFIX) else {
             return Ok(stored

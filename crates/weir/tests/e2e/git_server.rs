@@ -250,6 +250,18 @@ fn a_push_to_main_lands_although_main_has_moved_and_never_rewinds_it() {
     person.commit_file("person", "2");
     person.run_git(&["push"]);
     assert_eq!(read_file(&agent, "main", "person"), "2");
+    let object = person.run_git(&["cat-file", "commit", "HEAD"]);
+    let object = object.replacen("parent ", &format!("parent {git_id}\nparent "), 1);
+    fs::write(person.directory.join("object"), object).unwrap();
+    let repeated_parent_id = person.run_git(&["hash-object", "-w", "-t", "commit", "object"]);
+    person.expect_failure(
+        &[
+            "push",
+            "origin",
+            &format!("{repeated_parent_id}:refs/heads/main"),
+        ],
+        "another git id",
+    );
     person.commit_file("file", "conflicting\n");
     person.expect_failure(&["push"], "conflicts with the tip in 1 file");
     person.expect_failure(&["push", "--force"], "conflicts with the tip");
