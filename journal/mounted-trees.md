@@ -133,6 +133,9 @@ The reads are the mount's own cost: about ten wakeups for each file, where a pla
 
 The differential test passed its 20 seeds, and on 200 found two differences. An update that removed one name of a hard link left the other's cached link count, and one that deleted an already absent file left its empty directory.
 
+The tests run the server in their own process, which made a test of plain trees fail. Each isolated thread briefly copies the descriptor table, and the kernel then refuses a lease: 192 of 200,000 in a small C program.
+Each test of mounts now has a table of its own, with which that program had no refusal.
+
 A loop of checkouts, edits and commits ran for a minute under 95 kills of the daemon and 77 of the server, with no wrong file or status. Six copies of a mounted ext4 image, each taken without a sync, had the last commit and every fsynced edit.
 
 ## Result

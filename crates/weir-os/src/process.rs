@@ -75,6 +75,27 @@ pub fn unblock_signals() {
     }
 }
 
+/// Gives this thread, and those that it starts, a descriptor table with only the standard streams.
+///
+/// # Safety
+///
+/// They must use no other descriptor that is open now.
+pub unsafe fn unshare_descriptors() -> io::Result<()> {
+    // SAFETY: the call takes only integers, and closes nothing in another thread's table.
+    let status = unsafe {
+        libc::syscall(
+            libc::SYS_close_range,
+            3,
+            libc::c_uint::MAX,
+            libc::CLOSE_RANGE_UNSHARE,
+        )
+    };
+    if status != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;

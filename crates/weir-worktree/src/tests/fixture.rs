@@ -16,7 +16,7 @@ use weir_format::{Entry, FileState, Id, Mode};
 use weir_history::{History, MemoryRepository, RecordSink};
 
 use super::faults::{FAULTS, Faults, SimulatedSystem};
-use super::mounted::TestMount;
+use super::mounted::{DESCRIPTOR_COPY_LOCK, TestMount};
 use crate::disk::{FileStat, Timestamp};
 use crate::flush::{FlushJob, FlushPriority};
 use crate::open_tree::OpenTree;
@@ -115,6 +115,7 @@ impl Fixture {
         &mut self,
         command: impl FnOnce(&mut OpenTree, Context<'_>) -> Result<T>,
     ) -> Result<T> {
+        let _guard = self.mount.is_none().then(|| DESCRIPTOR_COPY_LOCK.read());
         let warnings = &self.warnings;
         warnings.lock().clear();
         let report_warning = |warning| warnings.lock().push(warning);

@@ -16,6 +16,7 @@ use rustix::mount::{
     unmount,
 };
 use rustix::process::{getegid, geteuid};
+use weir_os::process::unshare_descriptors;
 
 use super::backing::get_descriptor_path;
 use super::requester::Requester;
@@ -177,17 +178,9 @@ pub(super) fn start_isolated(
 ) -> io::Result<Receiver<io::Result<()>>> {
     let (sender, receiver) = mpsc::channel();
     std::thread::Builder::new().spawn(move || {
-        // SAFETY: the call gives this thread an empty descriptor table. The thread uses only descriptors that it opens.
-        let status = unsafe {
-            libc::syscall(
-                libc::SYS_close_range,
-                3,
-                libc::c_uint::MAX,
-                libc::CLOSE_RANGE_UNSHARE,
-            )
-        };
-        if status != 0 {
-            return drop(sender.send(Err(io::Error::last_os_error())));
+        // SAFETY: the thread uses only descriptors that it opens.
+        if let Err(error) = unsafe { unshare_descriptors() } {
+            return drop(sender.send(Err(error)));
         }
         let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
         ISOLATED_THREAD_IDS.lock().insert(thread_id);

@@ -15,7 +15,7 @@ use rustix::fs::{CWD, FallocateFlags, RenameFlags};
 use weir_format::{Id, Mode};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::run_mounted;
+use super::{MOUNTS_TREES, run_mounted};
 use crate::tests::fixture::{Files, Fixture, remove_overlapping};
 use crate::tests::operation::{Command, get_seed_count};
 
@@ -189,29 +189,33 @@ fn describe_directory(root: &Path) -> BTreeMap<PathBuf, String> {
 
 #[test]
 fn random_system_calls_give_the_results_of_a_plain_directory() {
+    run_mounted(compare_sides);
+}
+
+fn compare_sides() {
     let mut success_counts = BTreeMap::new();
     for seed in 0..get_seed_count(20) {
+        MOUNTS_TREES.set(false);
         let mut plain = Side::new(seed);
-        run_mounted(|| {
-            let mut mounted = Side::new(seed);
-            let mut random = ChaCha8Rng::seed_from_u64(!seed);
-            for step in 0..500 {
-                let operation = random.random_range(0..OPERATION_COUNT);
-                let [expected, actual] = [&mut plain, &mut mounted].map(|side| {
-                    let result = side
-                        .run_operation(operation)
-                        .map_err(|error| error.to_string());
-                    // A plain tree questions a hole that an edit leaves in one of its unsynced files.
-                    side.fixture.flush();
-                    (result, describe_directory(&side.fixture.root))
-                });
-                assert_eq!(
-                    actual, expected,
-                    "seed {seed}, step {step}, operation {operation}"
-                );
-                *success_counts.entry(operation).or_insert(0) += usize::from(actual.0.is_ok());
-            }
-        });
+        MOUNTS_TREES.set(true);
+        let mut mounted = Side::new(seed);
+        let mut random = ChaCha8Rng::seed_from_u64(!seed);
+        for step in 0..500 {
+            let operation = random.random_range(0..OPERATION_COUNT);
+            let [expected, actual] = [&mut plain, &mut mounted].map(|side| {
+                let result = side
+                    .run_operation(operation)
+                    .map_err(|error| error.to_string());
+                // A plain tree questions a hole that an edit leaves in one of its unsynced files.
+                side.fixture.flush();
+                (result, describe_directory(&side.fixture.root))
+            });
+            assert_eq!(
+                actual, expected,
+                "seed {seed}, step {step}, operation {operation}"
+            );
+            *success_counts.entry(operation).or_insert(0) += usize::from(actual.0.is_ok());
+        }
     }
     assert!(
         success_counts.values().all(|&count| count >= 10),

@@ -9,7 +9,9 @@ use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
+use parking_lot::RwLock;
 use weir_history::History;
+use weir_os::process::unshare_descriptors;
 
 use super::model::check_random_commands;
 use super::operation::get_seed_count;
@@ -18,18 +20,31 @@ use crate::mount::{
     ContentService, MountServer, check_mounting_is_permitted, create_mounted_tree, unmount_tree,
 };
 
+/// Is held for writing while the shared descriptor table is copied, and for reading by each command of a fixture.
+pub(super) static DESCRIPTOR_COPY_LOCK: RwLock<()> = RwLock::new(());
+
 thread_local! {
     static MOUNTS_TREES: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Runs `test` with fixtures whose trees are mounted.
-fn run_mounted(test: impl FnOnce()) {
+fn run_mounted(test: fn()) {
     if let Err(error) = check_mounting_is_permitted() {
         return eprintln!("skipped: {error}");
     }
-    MOUNTS_TREES.set(true);
-    test();
-    MOUNTS_TREES.set(false);
+    let run_test = || {
+        // The server copies its descriptor table often, and the kernel grants no lease on a file that a copy has open.
+        let guard = DESCRIPTOR_COPY_LOCK.write();
+        // SAFETY: this new thread holds no descriptor.
+        unsafe { unshare_descriptors() }.unwrap();
+        drop(guard);
+        MOUNTS_TREES.set(true);
+        test();
+    };
+    // With one test thread, the harness would run `test` on the main thread.
+    if let Err(panic) = std::thread::scope(|scope| scope.spawn(run_test).join()) {
+        std::panic::resume_unwind(panic);
+    }
 }
 
 /// The server of a fixture's tree, on threads of this process.
