@@ -1,6 +1,7 @@
 //! A connection to a hub that many tasks share.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tokio::sync::{mpsc, oneshot};
@@ -10,6 +11,9 @@ use weir_protocol::{
     BranchMessage, BranchRecord, BranchRequest, BranchResponse, CheckResult, CheckState,
     HubAddress, LandingOutcome, LandingRequest, Message,
 };
+
+/// A hub closes a connection that is silent for 30 s.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A request with its id, and the receiver of its answer.
 type Call = (u64, Message, oneshot::Sender<Message>);
@@ -140,12 +144,17 @@ async fn serve_calls(
     mut calls: mpsc::UnboundedReceiver<Call>,
 ) -> Result<()> {
     let mut callers = HashMap::new();
+    let mut heartbeats = tokio::time::interval(HEARTBEAT_INTERVAL);
     loop {
         let message = tokio::select! {
             call = calls.recv() => {
                 let Some((request_id, message, caller)) = call else { return Ok(()) };
                 callers.insert(request_id, caller);
                 client.sender.send(&message).await?;
+                continue;
+            }
+            _ = heartbeats.tick() => {
+                client.sender.send(&Message::Progress(Default::default())).await?;
                 continue;
             }
             message = client.receiver.receive() => message?,

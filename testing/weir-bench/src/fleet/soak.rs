@@ -5,7 +5,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -29,8 +29,6 @@ use crate::process::{LocalCluster, Weir, confine_to_cores};
 use crate::statistics::summarize_samples;
 
 const WIRE_AGENTS_PER_HUB: usize = 100;
-/// How long before the start the wire clients connect.
-const CONNECT_DURATION: Duration = Duration::from_secs(10);
 /// The pause between two advances of the model.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
 /// The most failures and violations that a report prints.
@@ -199,11 +197,6 @@ fn run_agents(
     let tree = &*Box::leak(Box::new(leaves.options.tree.build_tree()?));
     let (root, earlier_landings) = runtime.block_on(fetch_mainline(config))?;
     let model = RwLock::new(Model::new(tree, &root)?);
-    // A hub closes a connection that is silent for long.
-    let delay = Recorder::new(options.load.clock)
-        .start_time
-        .saturating_duration_since(Instant::now());
-    std::thread::sleep(delay.saturating_sub(CONNECT_DURATION));
     let connections = runtime.block_on(connect_wire_agents(config))?;
     let connection = runtime.block_on(Connection::open(
         config,
