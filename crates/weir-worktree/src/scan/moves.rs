@@ -73,7 +73,6 @@ pub(crate) fn find_ignored_moves(
     }
 
     for entry in scanner.list_ignored_entries(&scope)? {
-        let is_in_new_directory = index.find_untracked_ancestor(&entry.path).is_some();
         let paths = if entry.is_directory {
             let suffixes = suffixes_by_name
                 .get(split_path(&entry.path).1)
@@ -93,6 +92,7 @@ pub(crate) fn find_ignored_moves(
                 continue;
             };
             let stat = cursor.stat(&path)?;
+            let is_in_new_directory = index.find_untracked_ancestor(&path).is_some();
             let has_moved_directory = is_in_new_directory && deleted.is_any_directory_absent;
             let has_moved_alone = deleted.is_any_ignored && stat.is_some_and(|stat| stat.size > 0);
             if deleted.contents.contains(&file.content) && (has_moved_directory || has_moved_alone)

@@ -97,6 +97,16 @@ pub(super) fn a_file_that_was_moved_to_an_ignored_path_and_edited_needs_confirma
 }
 
 #[test]
+fn an_edited_file_whose_ignored_directory_moved_into_a_tracked_one_needs_confirmation() {
+    let mut fixture = create_tree_with_tracked_logs();
+    fs::rename(fixture.get_path("samples/build"), fixture.get_path("build")).unwrap();
+    fixture.write("build/output", "edited");
+    assert!(
+        matches!(fixture.commit(&[]), Err(Error::IgnoredAfterMove(paths)) if paths == [b"build/output"])
+    );
+}
+
+#[test]
 pub(super) fn restored_files_are_committed_even_if_a_rule_matches_them() {
     let mut fixture = create_tree_with_tracked_logs();
     let source = fixture.get_state().id;

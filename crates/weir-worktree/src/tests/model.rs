@@ -408,7 +408,7 @@ impl Model {
                     .revert(self.state.id?, *target, &*fixture.repository)
                     .ok()?;
                 self.apply_merge(fixture, &result)
-                    .filter(|_| result != TreeMerge::default())
+                    .filter(|_| !result.changes.is_empty() || !result.conflicts.is_empty())
             }
         }
     }
