@@ -13,6 +13,7 @@ use super::Store;
 use crate::disk::Priority;
 use crate::disk::read_policy::{ReadPolicy, has_refused_read, try_without_waiting};
 use crate::index::{Layers, Table};
+use crate::log::{BatchSummary, Entry, FlushResult};
 use crate::schema::make_reference_key;
 
 /// The device reads that interactive work makes before it is paced: enough for an ordinary push or fetch.
@@ -127,6 +128,32 @@ impl Store {
         self.preload(lookups, |&(reference, owner)| {
             self.read_index_entries(&layers, reference, owner)
         });
+    }
+
+    /// Caches what the writer reads to publish a flush, again. The batches of a catch-up can wait for a minute after
+    /// their verification, in which pages are evicted and runs are merged.
+    pub fn preload_flush(&self, result: &FlushResult) {
+        if let Ok((_, entries)) = &result.0
+            && self.expects_cold_reads()
+        {
+            self.preload_entries(entries);
+        }
+    }
+
+    /// Like [`Store::preload_publication`], for durable `entries`. Returns whether anything was not cached.
+    pub(crate) fn preload_entries(&self, entries: &[Entry<BatchSummary>]) -> bool {
+        let records = || entries.iter().flat_map(Entry::get_records);
+        let artifacts: Vec<_> = records()
+            .filter(|record| self.is_scanned_inline(record.extent.length as usize))
+            .filter_map(|record| record.copy.as_ref()?.1.decode(&[]).ok())
+            .collect();
+        let preload =
+            || self.preload_publication(records().map(|record| record.reference), artifacts.iter());
+        let is_cold = try_without_waiting(preload).is_none();
+        if is_cold {
+            preload();
+        }
+        is_cold
     }
 
     /// Caches the index pages that the writer reads to close `artifact`, once it has been scanned.

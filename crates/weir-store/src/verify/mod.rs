@@ -53,6 +53,8 @@ pub struct VerifiedRecords {
     /// Another record for each delta that would make its chain too long here, or whose stored copy is damaged.
     pub(crate) local_copies: Vec<Record>,
     pub(crate) cross_batch_bases: Vec<Id>,
+    /// Whether [`VerifiedRecords::retain`] has removed a record, which may be a base.
+    pub(crate) has_removed_records: bool,
     pub(crate) unresolved_entries: UnresolvedEntries,
 }
 
@@ -113,6 +115,7 @@ impl VerifiedRecords {
             self.local_copies
                 .retain(|record| kept.contains(&record.reference()));
             self.body = encode_records(&self.records);
+            self.has_removed_records = true;
         }
     }
 
@@ -159,6 +162,7 @@ impl VerifiedRecords {
             result.artifacts.extend(part.artifacts);
             result.local_copies.extend(part.local_copies);
             result.cross_batch_bases.extend(part.cross_batch_bases);
+            result.has_removed_records |= part.has_removed_records;
         }
         Self {
             body: body.into(),

@@ -136,7 +136,7 @@ impl StoreWriter {
         arrival: Arrival,
     ) -> Result<LogPosition, StoreError> {
         self.check_writable(records.body.len())?;
-        self.check_bases(&records.records)?;
+        self.check_bases(&records)?;
         let batch = Batch {
             pushed_by: arrival.pushed_by.clone(),
             origin,
@@ -427,12 +427,29 @@ impl StoreWriter {
     }
 
     /// Checks I2 again, because [`VerifiedRecords::retain`] can remove a base.
-    fn check_bases(&self, records: &[Record]) -> Result<(), StoreError> {
+    fn check_bases(&self, verified: &VerifiedRecords) -> Result<(), StoreError> {
+        let is_absent = |base: Id| {
+            let look_up = || {
+                Ok::<_, StoreError>(
+                    self.store.get_presence(Reference::blob(base))? == Presence::Absent,
+                )
+            };
+            if !self.store.expects_cold_reads() || verified.has_removed_records {
+                return look_up();
+            }
+            match crate::try_without_waiting(look_up) {
+                Some(result) => result,
+                None if verified.cross_batch_bases.contains(&base) => look_up(),
+                // The verification found it in the store, and its index page has been evicted since (I13).
+                None => Ok(false),
+            }
+        };
+        let records = &verified.records;
         let mut unseen_ids: HashSet<_> = records.iter().filter_map(Record::base).collect();
         for record in records {
             if let Some(base) = record.base()
                 && unseen_ids.remove(&base)
-                && self.store.get_presence(Reference::blob(base))? == Presence::Absent
+                && is_absent(base)?
             {
                 return Err(StoreError::MissingBase(base));
             }

@@ -188,25 +188,18 @@ fn preload_replay(store: &Store, start: LogCursor) {
     }
     let mut scanner = LogScanner::new(&store.shared.segments, start);
     loop {
-        let (mut references, mut artifacts) = (Vec::new(), Vec::new());
-        while references.len() < PRELOADED_RECORD_COUNT
+        let (mut entries, mut record_count) = (Vec::new(), 0);
+        while record_count < PRELOADED_RECORD_COUNT
             && let Ok(Some(scanned)) = scanner.read_next()
         {
-            let entries = scanned.frame.parse_entries().unwrap_or_default();
-            for record in entries.iter().flat_map(Entry::get_records) {
-                references.push(record.reference);
-                if let Some((_, copy)) = &record.copy
-                    && store.is_scanned_inline(record.extent.length as usize)
-                {
-                    artifacts.extend(copy.decode(&[]));
-                }
+            for entry in scanned.frame.parse_entries().unwrap_or_default() {
+                record_count += Entry::get_records(&entry).len();
+                entries.push(entry);
             }
         }
-        let preload = || store.preload_publication(references.iter().copied(), artifacts.iter());
-        if crate::try_without_waiting(preload).is_some() {
+        if !store.preload_entries(&entries) {
             return;
         }
-        preload();
     }
 }
 

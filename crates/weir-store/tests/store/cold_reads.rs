@@ -345,6 +345,34 @@ fn the_writer_never_waits_for_old_parents_blobs_bases_or_deferred_manifests() {
 }
 
 #[test]
+fn a_catch_up_does_not_block_on_pages_that_were_evicted_after_its_verification() {
+    let ColdStore {
+        disk,
+        mut writer,
+        blobs,
+    } = ColdStore::new();
+    let edited = make_blob([blobs[7].content(), &b"edit"[..]].concat());
+    let records = [
+        make_delta(&edited, &blobs[7]),
+        Record::from_artifact(&make_tree(&[], 0, &blobs[..50])),
+    ];
+    let records = writer.store().verify_records(&records).unwrap();
+    disk.0.evict_cache();
+    let mut read_count = weir_store::count_blocking_reads(|| {
+        let sequence = writer.get_last_sequence(ORIGIN) + 1;
+        writer
+            .append(ORIGIN, sequence, records, Default::default())
+            .unwrap();
+    });
+    let result = writer.begin_flush().unwrap().run();
+    writer.store().preload_flush(&result);
+    read_count += weir_store::count_blocking_reads(|| {
+        assert_eq!(writer.finish_flush(result).unwrap().visible.len(), 1)
+    });
+    assert_eq!(read_count, 0);
+}
+
+#[test]
 fn a_refused_read_is_not_taken_for_damage() {
     let store = ColdStore::new();
     let (reader, reference) = (store.writer.store(), store.blobs[0].reference());

@@ -535,10 +535,19 @@ impl Replica {
         self.wake_at(wake_time);
         if let Some(flush) = flush {
             self.counters.flush_count += 1;
-            if self.state != NodeState::Recovering {
+            let is_recovering = self.state == NodeState::Recovering;
+            if !is_recovering {
                 self.store.record_foreground_activity();
             }
-            let job = Job::new(JobKind::StoreFlush, move || Output::Flushed(flush.run()));
+            // No push waits for the flushes of a recovering hub, so they may read the disk.
+            let preloading_store = is_recovering.then(|| self.store.clone());
+            let job = Job::new(JobKind::StoreFlush, move || {
+                let result = flush.run();
+                if let Some(store) = preloading_store {
+                    store.preload_flush(&result);
+                }
+                Output::Flushed(result)
+            });
             self.push_action(Action::RunJob(job));
         }
         for job in self.storage.take_maintenance_jobs() {
