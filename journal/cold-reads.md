@@ -42,6 +42,26 @@ The warm delay, beyond that of parsing, was 16 to 58 ms in eight runs. Each look
 They now search a snapshot of the runs without a lock, and one thread looks up what they missed. Three runs then gave 7 to 16 ms, but the machine's load differed, so that gain
 is not established.
 
-The cost of a thread switch for each small frame of deltas is not measured. The small-push benchmark sends no deltas, and its throughput varied twofold between runs of either version.
+## The remaining reads
 
-The state machine still does some reads itself. docs/storage.md lists them.
+The state machine still looked up small manifests' references, parents, heads and confirmations, and every frame with a delta changed threads. The thread for each 8 bases, above, is replaced by this.
+
+| Option | Assessment |
+|---|---|
+| Lock the index in memory | Not built. By calculation 4 GB, and 32 s of a 125 MB/s disk at each start |
+| Make every lookup of the writer resumable | Not built. Frames are published in order, so later pushes would wait anyway |
+| Look up in the flush job | The same, on a serving hub. A recovering one does it ([rebuilds.md](rebuilds.md)) |
+| **Make the writer's lookups first during verification, and ask `mincore` whether a read would wait** | Chosen. It decides nothing, so a race costs only time |
+
+Types could not express "this page is cached", so the simulator enforces it: each process starts cold, and a hub's step that misses fails the run. Our reading of the code had missed several paths.
+The check failed 113 of the first 2,000 seeds: 82 for pushes from HTTP, 24 for tips and landing sources, and the rest for heads, pushers and confirmations. Later sweeps found three more: the landing
+leader's first tip, a head's lookup in runs older than its manifest, and a batch lookup that went through the runs in the opposite order to its preload. Then 40,000 new seeds passed. Without the preload, 10 of 100 fail.
+
+| Change | Alone |
+|---|---|
+| Drop the references that a visible parent's baselines list | A cold rename of 60,000 files is acknowledged in 0.3 s, not 23.4 s (one run without it, in which filters were not pinned either) |
+| Keep Bloom filters in anonymous memory | Not established. One run without it had no blocking read either, but it lasted only a minute after the start had prefetched them. It costs about 65 MB, and the store opens in 0.5 to 1.0 s |
+| Remember for 2 s that a range was cached | We had taken `mincore` for free. It was 10 to 12% of a warm hub's CPU time under landings. The gain of the memo alone was not measured |
+| Pacing | [disk-pacing.md](disk-pacing.md) |
+
+A step is bounded by counts, but not to 10 ms: while a hub was rebuilt from batches of 5,000 tiny blobs, steps of 16 to 65 ms were common.
