@@ -2,7 +2,8 @@
 
 ## The problem
 
-An active leaf grew by 3.9 GB a day, against a target of 3. A run of ten minutes understates it, since large baselines and long delta chains come later.
+An active leaf grew by 3.9 GB a day, against a target of 3. That came from ten minutes of the fleet workload, which errs both ways. Large baselines and long delta
+chains come later. And it counts one-time sizes: in a run of six minutes, the stat cache and unused pre-written log were 12 of about 18 MB.
 `weir-bench following --speed` gave 3.5, 3.8, 4.0 and 4.1 GB a day for four successive periods of 25 minutes. We parsed that leaf's log, and that of a later run.
 
 | Bytes for each landing, about | Before, over 59,000 landings | After, over 120,000 |
