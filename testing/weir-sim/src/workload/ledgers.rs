@@ -15,7 +15,7 @@ use weir_protocol::{
 };
 use weir_sync::{Input, Request, Response};
 
-use super::{WorkloadEvent, require_retryable};
+use super::{WorkloadEvent, require_retryable, schedule_client_timeout};
 use crate::checkers::{Checkers, KnownTips};
 use crate::cluster::{Cluster, Observation};
 use crate::node::NodeIndex;
@@ -139,14 +139,7 @@ impl LedgerClients {
         }
         let request_id =
             cluster.send_request(node_index, Request::Branch(request.clone()), request);
-        let max_timeout = Duration::from_secs(if cluster.are_faults_ended { 10 } else { 2 });
-        let timeout = WorkloadEvent::ClientTimeout {
-            node_index,
-            request_id,
-        };
-        cluster
-            .scheduler
-            .schedule_within(max_timeout, Event::Workload(timeout));
+        schedule_client_timeout(cluster, node_index, request_id);
         self.requests.insert(
             (node_index, request_id),
             (client_index, checkers.branches.get_known_tips()),

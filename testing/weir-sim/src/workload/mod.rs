@@ -10,6 +10,7 @@ pub(crate) mod task_files;
 mod tasks;
 
 use std::fmt::Debug;
+use std::time::Duration;
 
 use rand::Rng;
 use weir_format::Reference;
@@ -195,4 +196,16 @@ impl Workload {
         self.agents
             .handle_observation(cluster, checkers, node_index, observation)
     }
+}
+
+/// Once the faults have ended, a client of the leader waits long enough for the slowest disks.
+fn schedule_client_timeout(cluster: &mut Cluster, node_index: NodeIndex, request_id: u64) {
+    let max_timeout = Duration::from_secs(if cluster.are_faults_ended { 10 } else { 2 });
+    let timeout = WorkloadEvent::ClientTimeout {
+        node_index,
+        request_id,
+    };
+    cluster
+        .scheduler
+        .schedule_within(max_timeout, Event::Workload(timeout));
 }

@@ -14,7 +14,7 @@ use super::commit::{add_manifest, encode_record};
 use super::task_files::{
     SHARED_PATH, SLOT_COUNT, TASK_DIRECTORY, add_text, format_slots, read_slots,
 };
-use super::{Agents, Push, WorkloadEvent, require_retryable};
+use super::{Agents, Push, WorkloadEvent, require_retryable, schedule_client_timeout};
 use crate::checkers::{Checkers, KnownTips, check_announced, check_confirmed_tips_are_shown};
 use crate::cluster::{Cluster, Observation};
 use crate::model::Model;
@@ -249,15 +249,7 @@ impl Tasks {
             &(task.step, task.source, task.target_branch),
         );
         if task.route == Route::AnyHub {
-            // Once the faults have ended, a client waits long enough for the slowest disks.
-            let max_timeout = Duration::from_secs(if cluster.are_faults_ended { 10 } else { 2 });
-            let timeout = WorkloadEvent::ClientTimeout {
-                node_index,
-                request_id,
-            };
-            cluster
-                .scheduler
-                .schedule_within(max_timeout, Event::Workload(timeout));
+            schedule_client_timeout(cluster, node_index, request_id);
         }
         let pending = PendingRequest {
             task_index,
