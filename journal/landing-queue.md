@@ -66,7 +66,31 @@ On an idle machine, with the hubs on 12 cores, in alternating runs of 8 s:
 | 2,000 | 1,794 landed a second, p99 312 ms | 1,860, 1,859 and 1,893; p99 38, 42 and 171 ms |
 | 3,000 | 570 in one run; timeouts in two | 1,932, 2,180 and 1,298; p99 of 1.6 to 5.9 s |
 
-So the leader saturates below what those two threads allow, and overload still lowers its rate in some runs. The next bottleneck has not been profiled on an idle machine.
+So the leader saturates below what those two threads allow, and overload still lowers its rate in some runs.
+
+## Runs of a minute
+
+Runs of 8 s hid the tail, because a chain's largest collapses come only after tens of thousands of landings. In the first run of 60 s, at 2,000 offered,
+the p99 was 283 ms, and a full manifest of 60,000 entries stalled the branch for 440 ms. Every later landing depends on that manifest, so each pass over it adds up.
+
+| Cost | Change |
+|---|---|
+| Each hub looked up all of a collapsed manifest's references in its index | It reads the parent's chain, whose entries are closed already. For 26,000 entries, 16 lookups remained |
+| A search for renames, and the sequencer's test of its result, diffed two trees. Across a collapse they share few links | The leader keeps the paths that each landing added or deleted |
+| Each such search read every file that had been added since the fork | The leader keeps their signatures. With the previous row, this was 8% of its CPU, and 15% in overload; it is now under 1% |
+| A batch of one task counted as an idle queue, so the sequencer read sources under load | The queue must also have no job and no uncommitted step |
+
+A stall took about 7 µs an entry before the last three changes and about 5 after, in one run each. **They did not show in the p99,** which was 546 ms at 2,160 offered.
+
+- At half that rate, 30,000 entries stall the branch for 84 ms: 20 to build, 14 to compress and verify, and 30 for the leader's scan, which the others finish 10 ms later.
+  We expected parsing and hashing to dominate, but they take 4 ms for 60,000 entries.
+- The longest backlogs were at 28 and 57 s, with no large manifest. In a traced run the larger index merges started at 27 and 59 s, on all three hubs within 30 ms: they
+  start together, checkpoint on a timer of 2 s, and share one disk. The cause is inferred from these times. The run on tmpfs that should have isolated it had a contended host.
+- The hubs use 8.7 of their 12 cores at that rate, so a backlog drains slowly.
+- The first 2 s of each run had a p99 of over 600 ms, which is not explained.
+
+A collapse could leave the critical path if a job published it beforehand, as a baseline that is no ancestor. That was not built: a path's history
+could not skip over such a link, and every timeline would have to hide it.
 
 ## What the simulator found
 

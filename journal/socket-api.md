@@ -73,7 +73,11 @@ had a load average of 55 to 75 from other work,** which applies to every figure 
 
 Not starting processes saves 11 to 20 ms here. The command line is slower than it was, by an amount that I did not divide
 between LTO, the access check and the other changes of this version. From Python an empty request takes 0.06 ms, and a
-`diff` of a clean tree, with its access check, 0.45 ms. The aim of 5 ms on an idle machine is not shown by these runs.
+`diff` of a clean tree, with its access check, 0.45 ms.
+
+[On idle machines](../docs/performance/command-line.md#a-two-file-handoff) the median was 4.9 to 5.4 ms, against an aim of 5. A commit started a thread to overlap the journal's fsync with the store's,
+although the store's write is asynchronous. Without that thread, `tree_sync` exceeds the store's flush by 0.04 ms instead of 0.28. The only later runs
+were on other hosts, where the fsyncs and the checkout were slower too, so the gain is not shown end to end.
 
 ## Smaller decisions
 
