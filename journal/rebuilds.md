@@ -30,7 +30,7 @@ Slices cost memory: a window of 64 MiB holds over a million of this benchmark's 
 - We expected the write rate to be the limit. With 2 GB of memory it was the 3,000 reads a second for delta bases and their index pages, at about 90 MB/s: the copied log evicts them. Dropping large records from the
   cache after their flush might help, and was not tried.
 - We assumed that pages stay cached from a batch's verification to its publication. A window of cold edits waits far longer than a push, and one rebuild counted 16,863 blocking reads. In another, the peers
-  disconnected the hub four times. A recovering hub's flush now preloads again.
+  disconnected the hub four times. A recovering hub's flush now preloads again. One run after that, without pushes and ended after 8 minutes among the cold edits, had 141 blocking reads and no disconnection.
 
 ## Restore
 
