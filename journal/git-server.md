@@ -12,8 +12,25 @@ millions of branches lie abandoned. Options without numbers were rejected on pap
 | `git receive-pack` into the mirror, then an import through the leaf's outbox | The hubs see the server's token, so `pushed_by` is wrong and `--allow-token` admits everyone. The mirror also holds commits that the hubs refused |
 | **Index the pack in a temporary repository, and send its records to the hubs with the client's token** | Chosen. The server has no rule of its own to get wrong, and its own token may be read-only. The commit comes back through the feed and the export, so the mirror is a function of the leaf, and two servers agree |
 
-A commit that the leaf shows may still be on one hub. So a push sends its head again even if that exists, and a branch whose push failed is hidden from the next one,
-for which git would otherwise print "Everything up-to-date". Only the server that failed remembers that.
+## "Everything up-to-date" is an acknowledgement
+
+git sends nothing, and succeeds, if the advertised ref has its commit. The first server assumed that its leaf may show a commit that one hub holds, and hid the branch of each
+failed push. Only that process remembered it, so another or a restarted server seemed to break P1.
+
+That guess was wrong, by a reading of the hub's code: the feed and a fetch both wait for two copies. The list of failed pushes is gone. Two other cases did reproduce, and each has a test:
+
+| The advertised ref | Fix |
+|---|---|
+| A commit that was made on the server's own leaf, and is on no hub | After it lists the refs, the server waits for the acknowledgement of the leaf's outbox |
+| A tag that the mirror has and the ledger lacks, as after a restore of the hubs | Only the ledger's tags are advertised |
+
+Checkpoints are now made only of committed tips, too. Before `main` had a record, they named a fork.
+
+| If the outbox is not acknowledged | |
+|---|---|
+| Push each advertised head again | Up to 1,000 manifests for each push, and it publishes others' commits under the client's token |
+| Advertise no branch | Plain pushes would still work. But forced pushes and deletions fail for a reason that is false, and the import skips blobs that only the outbox has |
+| **Fail, and name the cause** | Chosen |
 
 ## A push to a branch that always has moved
 
@@ -42,6 +59,22 @@ With `repack --geometric` alone the mirror grew 70 to 85 MB for each 1,000 landi
 file arrive in one. Merging the small packs with `--no-reuse-delta` first makes that 20 MB.
 
 fast-import's memory passed 200 MB within 100,000 small commits. Exports now run in batches of 20,000, which also makes the first start resumable.
+
+## Memory
+
+The server held 620 MB after 20 minutes. With a hub's allocator settings it still rose, to 191 MiB after 150,000 commits on 60,000 files. heaptrack found no leak: of a peak of 146 MB,
+65 MB were the id map's page cache, and nearly all the rest was cached manifests. Both have limits, but the first takes 100,000 commits to fill. The remainder of the resident
+size is free memory in glibc's arenas, since any thread of the pool may run the next export.
+
+Three servers followed one load of 131,000 commits on 8,000 files, once. The last had `MALLOC_ARENA_MAX=1`, which the server now sets by `mallopt`.
+
+| Anonymous MiB after | 1 minute | 2 | 3 | 4 | CPU seconds, without git's |
+|---|---|---|---|---|---|
+| A page cache of 64 MiB | 75 | 95 | 117 | 141 | 38.5 |
+| One of 8 MiB | 66 | 79 | 95 | 95 | 38.5 |
+| **That, and one arena** | 57 | 64 | 66 | 66 | 38.8 |
+
+The effect of one arena on many concurrent pushes was not measured.
 
 ## Slow fetches
 

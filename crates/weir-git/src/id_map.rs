@@ -20,7 +20,8 @@ const FILE_NAME: &str = "weir-commits";
 const COMMITS_TABLE: TableDefinition<[u8; 32], (&str, bool)> = TableDefinition::new("commits");
 /// A manifest for each git id.
 const MANIFESTS_TABLE: TableDefinition<&str, [u8; 32]> = TableDefinition::new("manifests");
-const CACHE_BYTES: usize = 64 << 20;
+/// Enough for the inner pages. The keys are hashes, so a leaf page is rarely used twice, and the kernel caches it too.
+const CACHE_BYTES: usize = 8 << 20;
 
 /// What a manifest was exported as.
 #[derive(Clone)]

@@ -24,6 +24,17 @@ pub(crate) fn configure_hub_allocator() {
     }
 }
 
+/// Gives a git server the settings of a hub, and one arena. Its threads take turns to fill one cache, and an arena of
+/// each would keep what the others evict (journal/git-server.md). Call it before any thread starts.
+pub(crate) fn configure_git_server_allocator() {
+    configure_hub_allocator();
+    // SAFETY: `mallopt` has no preconditions.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
 /// Returns what a burst has left free in the heaps of a hub's many threads (journal/soak.md). It never ends.
 pub(crate) async fn trim_hub_heap() {
     let mut least_page_count = u64::MAX;

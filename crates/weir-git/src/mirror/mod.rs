@@ -9,7 +9,7 @@ mod push;
 mod refs;
 mod selection;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -74,6 +74,21 @@ struct MirrorState {
     tags_version: Option<Id>,
 }
 
+impl MirrorState {
+    /// git refuses by itself to push to a branch that has moved, and sends nothing to a ref that has the commit. So a
+    /// push is shown neither the protected branches, nor the tags that the hubs have lost in a restore.
+    fn list_names_hidden_from_pushes(&self) -> Vec<&str> {
+        let committed_tags = self.tags.list_refs().into_iter();
+        let committed_names = BTreeSet::from_iter(committed_tags.map(|tag| tag.ref_name));
+        self.refs
+            .iterate_names(TAG_PREFIX)
+            .filter(|name| !committed_names.contains(*name))
+            .chain(&self.refs.protected_names)
+            .map(String::as_str)
+            .collect()
+    }
+}
+
 impl Mirror {
     /// Opens or creates the mirror in `directory`, which no other process may be using.
     pub fn open(bridge: &Bridge<'_>, directory: &Path) -> Result<Self> {
@@ -115,7 +130,7 @@ impl Mirror {
         if let Some(state) = &mut state {
             self.update_refs(bridge, state, &[BRANCH_PREFIX.to_owned()])?;
             if service == Service::ReceivePack {
-                for name in state.refs.iterate_hidden_from_pushes() {
+                for name in state.list_names_hidden_from_pushes() {
                     arguments.extend(["-c".to_owned(), format!("receive.hideRefs={name}")]);
                 }
             }
@@ -244,7 +259,7 @@ impl Mirror {
             &self.get_repository(),
             targets.collect(),
             prefixes,
-            selection.protected_names,
+            &selection,
         )?;
         Ok(selection.heads)
     }

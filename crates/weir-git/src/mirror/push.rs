@@ -121,12 +121,7 @@ impl PushImporter<'_> {
             if let (Ok(()), Some(new_id)) = (&outcome, &update.new_id) {
                 transaction += &format!("create {} {new_id}\n", update.name);
                 if update.name.starts_with(BRANCH_PREFIX) {
-                    let mut state = self.mirror.state.lock();
-                    state.named_refs.insert(&update.name);
-                    state
-                        .refs
-                        .unacknowledged_ids
-                        .insert(update.name.clone(), new_id.clone());
+                    self.mirror.state.lock().named_refs.insert(&update.name);
                 }
             }
             outcomes.push(outcome);
@@ -148,12 +143,6 @@ impl PushImporter<'_> {
             });
         }
         self.sink.flush()?;
-        let mut state = self.mirror.state.lock();
-        for (update, change) in updates.iter().zip(&changes) {
-            if !matches!(change, RefChange::Refused(_)) {
-                state.refs.unacknowledged_ids.remove(&update.name);
-            }
-        }
         Ok(ImportedPush {
             changes,
             warnings: stored.warnings.into_iter().collect(),

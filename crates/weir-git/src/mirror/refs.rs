@@ -8,7 +8,7 @@ use weir_format::{Id, Kind};
 use weir_os::files::allow_absence;
 
 use super::BRANCH_PREFIX;
-use super::selection::MANIFEST_NAMESPACE;
+use super::selection::{MANIFEST_NAMESPACE, Selection};
 use crate::Result;
 use crate::export::check_ref_name;
 use crate::process::GitRepository;
@@ -23,8 +23,6 @@ pub(super) struct MirrorRefs {
     /// The object of each ref, or the empty string if a failed update has left that unknown.
     git_ids: BTreeMap<String, String>,
     pub protected_names: BTreeSet<String>,
-    /// The commit of each branch's unfinished or failed push, which may be on only one hub.
-    pub unacknowledged_ids: BTreeMap<String, String>,
     /// When each protected branch got its last checkpoint, in seconds.
     checkpoint_times: BTreeMap<String, u64>,
 }
@@ -44,7 +42,6 @@ impl MirrorRefs {
         Ok(Self {
             git_ids: repository.list_refs()?,
             protected_names: BTreeSet::new(),
-            unacknowledged_ids: BTreeMap::new(),
             checkpoint_times: BTreeMap::new(),
         })
     }
@@ -61,24 +58,15 @@ impl MirrorRefs {
         names.take_while(move |name| name.starts_with(prefix))
     }
 
-    /// git refuses by itself to push to a branch that has moved, and sends nothing to one that has the commit. It does
-    /// neither if it is not shown the branch.
-    pub(super) fn iterate_hidden_from_pushes(&self) -> impl Iterator<Item = &String> {
-        let pushes = self.unacknowledged_ids.iter();
-        let unacknowledged_names = pushes
-            .filter_map(|(name, git_id)| (self.git_ids.get(name) == Some(git_id)).then_some(name));
-        self.protected_names.iter().chain(unacknowledged_names)
-    }
-
     /// Sets the refs of `targets`, and deletes the other branches that start with one of `prefixes`.
     pub(super) fn update(
         &mut self,
         repository: &GitRepository<'_>,
         mut targets: BTreeMap<String, String>,
         prefixes: &[String],
-        protected_names: BTreeSet<String>,
+        selection: &Selection,
     ) -> Result<()> {
-        self.protected_names = protected_names;
+        self.protected_names.clone_from(&selection.protected_names);
         let stale_names = self.list_stale_names(&targets.keys().cloned().collect(), prefixes);
         // One transaction cannot both delete `a` and create `a/b`.
         self.write_refs(
@@ -88,7 +76,7 @@ impl MirrorRefs {
         targets.retain(|name, git_id| self.git_ids.get(name) != Some(git_id));
         let mut changes = Vec::new();
         for (name, git_id) in targets {
-            if self.protected_names.contains(&name) {
+            if selection.committed_names.contains(&name) {
                 changes.push((self.choose_checkpoint(&name), Some(git_id.clone())));
             }
             changes.push((name, Some(git_id)));

@@ -43,6 +43,8 @@ pub(super) struct Selection {
     pub heads: BTreeMap<String, Id>,
     /// The ref of each protected branch, even if it has no tip yet.
     pub protected_names: BTreeSet<String>,
+    /// Those of `protected_names` whose head is a committed tip, and not a fork.
+    pub committed_names: BTreeSet<String>,
     used_names: BTreeSet<String>,
 }
 
@@ -62,6 +64,9 @@ impl Selection {
             let name = format!("{BRANCH_PREFIX}{}", record.branch);
             selection.add_ref(&name, record.get_tip());
             if record.is_protected() {
+                if record.get_tip().is_some() {
+                    selection.committed_names.insert(name.clone());
+                }
                 selection.protected_names.insert(name);
             } else {
                 selection.protected_names.remove(&name);

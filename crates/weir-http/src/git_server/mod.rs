@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use weir_format::Id;
 use weir_git::{Bridge, Mirror};
-use weir_lib::ApiResult;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::ClientConfig;
 use weir_node::https::HttpsListener;
 
@@ -34,6 +34,8 @@ pub trait ServedLeaf: Send + Sync {
     fn get_config(&self) -> ApiResult<ClientConfig>;
     /// Waits briefly until it has all that its hub has, and the current tips.
     fn pull(&self) -> ApiResult<()>;
+    /// Waits briefly until two hubs hold all that it has written itself.
+    fn wait_until_acknowledged(&self) -> ApiResult<()>;
     /// Waits until it shows the manifests `ids`.
     fn wait_until_visible(&self, ids: &[Id]) -> ApiResult<()>;
 }
@@ -107,6 +109,16 @@ impl GitServer {
             },
             &self.hub_index,
         )
+    }
+
+    /// Fails unless two hubs hold all that the leaf showed before the call (P1). Hubs send it nothing else, so only
+    /// what was committed or imported on the leaf itself is in doubt.
+    fn confirm_local_writes(&self) -> ApiResult<()> {
+        self.leaf.wait_until_acknowledged().map_err(|error| {
+            // The original code concerns the leaf's token, and git would apply it to the client's.
+            let message = format!("the server's leaf has writes of its own that no two hubs have acknowledged: {error}");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })
     }
 
     /// Returns the leaf's repository, with every landing that was acknowledged before the call if the hubs answer.

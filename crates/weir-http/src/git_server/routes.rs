@@ -51,7 +51,12 @@ async fn answer_request(server: &Arc<GitServer>, request: Request) -> ApiResult<
                 Service::UploadPackVersion2 => server.leaf.get_bridge(),
                 _ => server.pull_leaf(),
             };
-            Ok(server.mirror.advertise(&bridge, service)?)
+            let advertisement = server.mirror.advertise(&bridge, service)?;
+            // git reports success, and sends nothing, for a ref that already has its commit.
+            if service == Service::ReceivePack {
+                server.confirm_local_writes()?;
+            }
+            Ok(advertisement)
         };
         (
             "advertisement",

@@ -67,6 +67,8 @@ pub enum StoreRequest {
     ListHubs,
     /// Makes the encoded records of the caller's input durable.
     WriteRecords,
+    /// Waits until two hubs hold every earlier write of the leaf.
+    WaitUntilAcknowledged,
 }
 
 /// The result of a [`StoreRequest`]. Only the field that the request asks for is set.
@@ -101,6 +103,7 @@ impl Operation for StoreRequest {
     fn get_access(&self) -> Access {
         match self {
             Self::WriteRecords | Self::QueueTags(_) => Access::Local,
+            Self::WaitUntilAcknowledged => Access::Network,
             _ => Access::Query,
         }
     }
@@ -183,6 +186,7 @@ impl Operation for StoreRequest {
                 }
                 session.sink.flush()?;
             }
+            Self::WaitUntilAcknowledged => drop(session.leaf.push(context)?),
         }
         Ok(result)
     }

@@ -15,6 +15,7 @@ use weir_history::History;
 use weir_http::{GitServer, ServedLeaf};
 use weir_lib::location::Location;
 use weir_lib::operations::pull::PullRequest;
+use weir_lib::operations::store::StoreRequest;
 use weir_lib::operations::wait::WaitRequest;
 use weir_lib::{ApiError, ApiResult, ErrorCode, PathContext};
 use weir_node::https::{HttpsListener, generate_certificate};
@@ -30,6 +31,8 @@ use crate::daemon::{query_or_lock, start_daemon};
 const SERVER_DIRECTORY: &str = "git-server";
 /// A fetch is answered from what the leaf has if a pull takes longer.
 const PULL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A push fails if the acknowledgement of the leaf's own writes takes longer.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const DAEMON_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Args)]
@@ -56,8 +59,7 @@ pub(crate) fn run_serve(arguments: &ServeArguments, context: &Context) -> ApiRes
     let (certificate_path, key) = load_certificate(arguments, &host, &directory, context)?;
     crate::process::unblock_signals();
     crate::logging::initialize_logging(context.json)?;
-    // As a hub, this process fills its caches from many threads, and is never idle.
-    crate::memory::configure_hub_allocator();
+    crate::memory::configure_git_server_allocator();
     let runtime = tokio::runtime::Runtime::new()?;
     runtime.spawn(crate::memory::trim_hub_heap());
     let listener = runtime.block_on(HttpsListener::bind(&arguments.listen, &key))?;
@@ -223,6 +225,13 @@ impl ServedLeaf for DaemonLeaf {
     fn pull(&self) -> ApiResult<()> {
         let mut daemon = self.connect_to_daemon(Some(PULL_TIMEOUT));
         daemon.run_in_daemon(&PullRequest {}, &[]).map(drop)
+    }
+
+    fn wait_until_acknowledged(&self) -> ApiResult<()> {
+        let mut daemon = self.connect_to_daemon(Some(ACKNOWLEDGEMENT_TIMEOUT));
+        daemon
+            .run_in_daemon(&StoreRequest::WaitUntilAcknowledged, &[])
+            .map(drop)
     }
 
     fn wait_until_visible(&self, ids: &[Id]) -> ApiResult<()> {

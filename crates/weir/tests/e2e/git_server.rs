@@ -7,7 +7,9 @@ use std::process::{Child, Command, Stdio};
 
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
-use crate::support::{Agent, Cluster, CommandExt, Outcome, collect_field, get_string, wait_until};
+use crate::support::{
+    Agent, Cluster, CommandExt, Outcome, collect_field, get_string, run_git, wait_until,
+};
 
 /// `weir git serve` on a leaf of its own, whose token is read-only.
 struct Server {
@@ -399,6 +401,48 @@ fn a_push_succeeds_only_on_two_hubs_and_needs_no_state_of_the_server() {
         agent.run(&["checkout", "large"]).exit_status == Some(0)
     });
     assert!(fs::read(agent.directory.join("large")).unwrap() == content);
+}
+
+#[test]
+fn a_commit_that_only_the_servers_leaf_holds_is_not_up_to_date() {
+    let (cluster, agent, mut server, person) = start_repository(2);
+    // No hub accepts this commit, since the leaf's token is read-only.
+    server.leaf.write_file("copy", "first\n");
+    server
+        .leaf
+        .run_json(&["commit", "-m", "Copy the file", "--branch", "task"]);
+    person.run_git(&["fetch"]);
+    person.run_git(&["checkout", "task"]);
+    person.expect_failure(&["push", "origin", "task"], "no two hubs");
+    person.commit_file("child", "child");
+    person.expect_failure(&["push", "origin", "task"], "no two hubs");
+
+    server.kill_process();
+    server.leaf.kill_daemon();
+    (server.process, server.url, _) = Server::spawn_process(&server.leaf);
+    let url = server.format_url(&person.token);
+    person.expect_failure(&["push", &url, "task^:refs/heads/task"], "no two hubs");
+
+    let other_server = Server::start(&cluster, "other-server");
+    person.run_git(&["config", "http.sslCAInfo", &other_server.certificate_path]);
+    person.run_git(&["push", &other_server.format_url(&person.token), "task"]);
+    assert_eq!(read_file(&agent, "task", "child"), "child");
+    let parent_git_id = person.run_git(&["rev-parse", "task^"]);
+    assert_eq!(read_file(&agent, &parent_git_id, "copy"), "first\n");
+}
+
+#[test]
+fn a_tag_that_only_the_mirror_holds_is_not_up_to_date() {
+    let (_cluster, agent, mut server, person) = start_repository(2);
+    // A mirror keeps the tags that the hubs lose in a restore from a backup.
+    server.kill_process();
+    let mirror_directory = server.leaf.directory.join(".weir/git-server/mirror.git");
+    run_git(&mirror_directory, &["tag", "v1", "main"], b"");
+    (server.process, server.url, _) = Server::spawn_process(&server.leaf);
+
+    person.run_git(&["tag", "v1"]);
+    person.run_git(&["push", &server.format_url(&person.token), "v1"]);
+    assert_eq!(read_file(&agent, "v1", "file"), "first\n");
 }
 
 #[test]
