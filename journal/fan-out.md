@@ -3,7 +3,7 @@
 ## The problem
 
 83 pushes a second must reach 3,000 replicas on 100 machines. On paper a hub's egress was the limit: 250 leaves, 21 MB/s for each KB in a
-push. We built three shapes and ran them on the same traffic. [docs/performance.md](../docs/performance.md) has the method and the current
+push. We built three shapes and ran them on the same traffic. [full-replica-handoff.md](full-replica-handoff.md) has the method and the
 figures; these are handoff p50 / p99 and acknowledgement p50 / p99 in ms, one run each unless a range is given.
 
 | Code | Direct feeds | One relay a machine | One leaf a machine, with worktrees |

@@ -1,6 +1,6 @@
 # What is left in the handoff's tail
 
-Figures are from 112 machines, as in [docs/performance.md](../docs/performance.md), in ms.
+Figures are from 112 machines, as in [full-replica-handoff.md](full-replica-handoff.md), in ms.
 
 ## Two releases
 
