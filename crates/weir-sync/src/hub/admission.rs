@@ -233,7 +233,9 @@ impl Hub {
         match result {
             Ok(prepared) => self.admit_push(admitted, prepared),
             Err(StoreError::MissingBase(base)) => match self.check_capacity(&admitted) {
-                Ok(()) => self.pushes.wait_for_base(admitted, push, base),
+                Ok(()) => self
+                    .pushes
+                    .wait_for_base(&mut self.replica, admitted, push, base),
                 Err(error) => admitted.reject(&mut self.replica, error),
             },
             Err(error) => admitted.reject(&mut self.replica, error.into()),

@@ -18,9 +18,9 @@ pub(super) use self::limits::{Caller, PushLimits};
 use super::HubOutput;
 use super::quotas::get_token_name;
 use crate::inbound::{PreparedPush, WirePush};
-use crate::replica::{FetchPurpose, Replica};
+use crate::replica::{FetchPurpose, Lag, Replica};
 use crate::replication::{find_absent_bases, has_base};
-use crate::{BatchIdentity, ConnectionId, SyncError};
+use crate::{BatchIdentity, ConnectionId, ErrorCode, SyncError};
 
 /// How long a push waits for a stream to bring a delta base, before its sender is asked.
 const BASE_REQUEST_DELAY: Duration = Duration::from_millis(100);
@@ -30,6 +30,9 @@ const BULK_BASE_REQUEST_DELAY: Duration = Duration::from_millis(1250);
 const BULK_IDLE_TIMEOUT: Duration = Duration::from_millis(350);
 /// The wait for a delta base after which a push is rejected.
 const BASE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most pushes that wait for a base on a lagging hub. Every poll looks up each of their bases, so without a limit
+/// they keep the hub from catching up (journal/soak.md).
+const MAX_LAGGING_PUSH_COUNT: usize = 64;
 /// How long admin records may wait for an acknowledgement at a hub that rejects other pushes.
 const ADMIN_PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -119,7 +122,20 @@ impl Pushes {
     }
 
     /// Keeps a push until the delta base `base` arrives, and then verifies it again.
-    pub(crate) fn wait_for_base(&mut self, admitted: AdmittedPush, push: WirePush, base: Id) {
+    pub(crate) fn wait_for_base(
+        &mut self,
+        replica: &mut Replica,
+        admitted: AdmittedPush,
+        push: WirePush,
+        base: Id,
+    ) {
+        if replica.get_lag() != Lag::None && self.awaiting_base.len() >= MAX_LAGGING_PUSH_COUNT {
+            let message = format!(
+                "{} is behind its peers, and {MAX_LAGGING_PUSH_COUNT} pushes already wait for their delta bases",
+                replica.name
+            );
+            return admitted.reject(replica, SyncError::new(ErrorCode::Overloaded, message));
+        }
         self.awaiting_base.push(PushAwaitingBase {
             admitted,
             push,
@@ -283,6 +299,36 @@ mod tests {
             )
         };
         plan_batch(&pushes.iter().map(create_push).collect(), max_bytes)
+    }
+
+    #[test]
+    fn only_a_lagging_hub_limits_the_pushes_that_wait_for_a_base() {
+        for (lag, expected_count) in [(Lag::None, 100), (Lag::BehindPeers, MAX_LAGGING_PUSH_COUNT)]
+        {
+            let (mut replica, mut pushes) = (create_hub_replica(), Pushes::default());
+            replica.set_lag(lag);
+            for request_id in 0..100 {
+                let caller = Caller {
+                    connection: None,
+                    request_id,
+                };
+                let admitted =
+                    pushes
+                        .limits
+                        .register_push(&replica, caller, "writer".into(), Lane::Small, 1);
+                let push = WirePush {
+                    request_id,
+                    require_visible: true,
+                    body: Default::default(),
+                };
+                pushes.wait_for_base(&mut replica, admitted, push, Id([1; 32]));
+            }
+            assert_eq!(pushes.count_pending(), expected_count);
+            assert_eq!(
+                replica.counters.rejected_push_count as usize,
+                100 - expected_count
+            );
+        }
     }
 
     #[test]
