@@ -40,3 +40,4 @@ With 500,000 manifests, 3 hubs, 6 agents and 1,000 files, in a debug build on a 
 | `clone` | 282, 448, 322 | 332, 571, 459 |
 
 Clones were slower in each pair. They ran in the first seconds after the hubs had opened their stores, and the cause was not isolated.
+With both clusters running and the commands alternating, clones at the full size were [6 to 13% slower](../docs/performance/ageing.md).

@@ -1,0 +1,37 @@
+# What a day's pushes showed
+
+## Method
+
+Real agents cannot make 3,000 pushes a second, so wire clients do. They fork from the checker's model, which follows `main` during the run, so every landing is checked.
+Three hubs' stores did not fit one machine's disk, so each hub had its own, and a task had at most two files.
+
+## First run
+
+All 7 million pushes ran, with 682,071 landings and no violation. 665 requests failed.
+
+| Finding | Cause | Change | Gain |
+|---|---|---|---|
+| Daemons grew from 176 to 467 MB | The cache of manifests kept 256 MB of chains that `main` had left | It holds eight times its largest manifest, and at least 32 MB | 170 to 230 MB in the second run, with other changes |
+| A new leader went from 400 to 1,600 MB and stayed there | Free memory in its threads' arenas | A hub trims after 256 MB of growth | One trim by hand gave 777 MB, in under 280 ms |
+| None: the handoff's median went from 89 to 115 ms | By reading, a scoped leaf's search for a merge base walked all of its history | It asks a hub after 2,048 vertices | Only a count of reads in a test |
+| A p99 of seconds in three tenths, and a change of leader | Not found. Two hubs finished merges of 2 GB index runs in those minutes, but so did the third later, without harm | | |
+
+A follower's memory was level at 390 to 450 MB from the fourth tenth on.
+
+## Second run
+
+It had the hubs' larger caches for clones and followers, and [fairness](fairness.md). [ageing.md](../docs/performance/ageing.md#the-soak) has its figures.
+
+**One hub fell behind and stayed behind.** Its host took 45% of its CPU time for a while. Its clients kept pushing deltas on bases that it lacked, and each waited 5 s.
+Every poll looked up each base, and every tick parsed each push: 63% of the state machine's time in a profile. It had 196,622 deferred manifests.
+A lagging hub now refuses such pushes beyond 64. **That this ends the collapse is not shown:** on loopback a hub that was paused for 8 s recovered equally with and without the limit.
+Without any load the hub still needed over 7 minutes to catch up, so the rate of catch-up may be a second cause.
+
+**The hubs' memory did not level,** and the trim did not bring the leader back after a burst. No heap profile was taken.
+
+**One false conflict is unexplained.** The task had 14 files, so it was a real agent's. After a conflicted `land` the agent records the tip that its leaf shows, and the checker assumes
+that this is not older than the merged one. A leaf of the lagging hub might break that assumption; otherwise the merge was wrong. The records do not tell which.
+
+## Faults of the generator
+
+Every fifth connection made all the landings, which was over one client's share. At low rates, connections without heartbeats were closed.
