@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::Mutex;
 
 use crate::client::{Cli, Hub, load_hubs};
@@ -21,7 +21,7 @@ use crate::load::{backup, duplicate, events};
 use crate::observer::{Observer, parse_manifest};
 use crate::process::Process;
 use crate::record::{Event, Expectation, Id, Role};
-use crate::tree::{STORM_PREFIX, Tree};
+use crate::tree::{STORM_PREFIX, Tree, is_mounted_tree};
 
 /// The roles of a machine's leaves, in order. The second takes its feed from the first, as a relay.
 const LEAF_ROLES: [Role; 7] = [
@@ -67,6 +67,9 @@ pub struct LeafOptions {
     /// One commit in this many adds a 5 MiB file
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     pub large_file_interval: u32,
+    /// Make every other working tree a mounted one, where mounting is permitted
+    #[arg(long = "mount")]
+    pub has_mounted_trees: bool,
 }
 
 /// The clients of the hubs.
@@ -98,11 +101,31 @@ impl Leaf {
     pub(crate) fn start_daemon(&self) -> Result<()> {
         let mut daemon = self.daemon.lock();
         *daemon = None;
+        self.stop_daemon_of_mounts();
         *daemon = Some(Process::spawn(
             &mut self.cli.build_command(&["daemon", "run"]),
             &self.log_path,
         )?);
         Ok(())
+    }
+
+    /// Unmounts the mounted trees and kills the daemon, so that the leaf's directories can be copied or deleted.
+    pub(crate) fn stop_processes(&self) -> Result<()> {
+        for directory in self.worktrees.iter().filter(|path| is_mounted_tree(path)) {
+            let directory = directory.display().to_string();
+            self.cli
+                .run_with_retries(&["-C", &directory, "worktree", "unmount"])?;
+        }
+        *self.daemon.lock() = None;
+        self.stop_daemon_of_mounts();
+        Ok(())
+    }
+
+    /// Stops the daemon that a mounted tree's server starts when the leaf has none.
+    fn stop_daemon_of_mounts(&self) {
+        if self.worktrees.iter().any(|path| is_mounted_tree(path)) {
+            let _ = self.cli.run_command(10, &["daemon", "stop"]);
+        }
     }
 }
 
@@ -176,12 +199,8 @@ impl LeafMachine {
             for worktree_index in 1..options.worktree_count + u64::from(role == Role::FullLeaf) {
                 let worktree = directory.join(format!("{name}-worktree-{worktree_index}"));
                 if !worktree.exists() {
-                    cli.run_with_retries(&[
-                        "worktree",
-                        "add",
-                        &worktree.display().to_string(),
-                        &root,
-                    ])?;
+                    let should_mount = options.has_mounted_trees && worktree_index % 2 == 1;
+                    add_worktree(&cli, &worktree, &root, should_mount)?;
                 }
                 worktrees.push(worktree);
             }
@@ -272,6 +291,22 @@ impl LeafMachine {
                 .record_response(&cli.node, Expectation::FileContent, expected, actual);
         }
     }
+}
+
+/// Adds a working tree at `revision`. It has plain files unless `should_mount` is set and mounting is permitted.
+fn add_worktree(cli: &Cli, directory: &Path, revision: &str, should_mount: bool) -> Result<()> {
+    let directory = directory.display().to_string();
+    if should_mount {
+        match cli.run_command(60, &["worktree", "add", "--mount", &directory, revision]) {
+            Ok(_) => return Ok(()),
+            Err(failure) if failure.document["error"]["code"] == "forbidden" => {
+                eprintln!("skipped --mount for {directory}: mounting is not permitted");
+            }
+            Err(failure) => bail!("cannot mount {directory}: {failure:?}"),
+        }
+    }
+    cli.run_with_retries(&["worktree", "add", &directory, revision])
+        .map(drop)
 }
 
 /// Waits for every thread and returns the first error.

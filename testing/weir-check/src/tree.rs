@@ -39,6 +39,11 @@ impl Mode {
     }
 }
 
+/// Whether the working tree in `directory` was made with `--mount`.
+pub(crate) fn is_mounted_tree(directory: &Path) -> bool {
+    directory.join(".weir/mount").exists()
+}
+
 /// Paths with their modes and content.
 #[derive(Clone, Default)]
 pub(crate) struct Tree(pub BTreeMap<String, (Mode, Vec<u8>)>);

@@ -15,6 +15,7 @@ fn every_promise_holds_under_faults() {
         worktree_count: 4,
         commits_per_minute: 300,
         large_file_interval: 50,
+        has_mounted_trees: false,
     };
     let report = run_local(LocalOptions {
         leaves,

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
 
-use crate::tree::{Mode, SOURCE_FILE_COUNT, Tree, generate_text, get_source_path};
+use crate::tree::{Mode, SOURCE_FILE_COUNT, Tree, generate_text, get_source_path, is_mounted_tree};
 
 const LARGE_FILE: &str = "data/large.bin";
 /// Over 4 MiB, so that it is stored as a chunk list.
@@ -83,7 +83,13 @@ pub(super) fn overwrite_byte(
     };
     let offset = random.random_range(0..content.len());
     content[offset] ^= 1;
-    let (path, outside_path) = (directory.join(path), directory.with_extension("outside"));
+    // A link or a rename cannot cross the boundary of a mount.
+    let outside_path = if is_mounted_tree(directory) {
+        directory.join("outside")
+    } else {
+        directory.with_extension("outside")
+    };
+    let path = directory.join(path);
     let _ = fs::remove_file(&outside_path);
     let open_file = |path: &Path| File::options().read(true).write(true).open(path);
     let method = *[KeepModificationTime, Rename, HardLink, Mapping]
@@ -104,6 +110,9 @@ pub(super) fn overwrite_byte(
         HardLink => {
             fs::hard_link(path, &outside_path)?;
             open_file(&outside_path)?.write_all_at(&content[offset..=offset], offset as u64)?;
+            if outside_path.starts_with(directory) {
+                fs::remove_file(outside_path)?;
+            }
         }
         Mapping => {
             // SAFETY: only this agent's commands change the file, and none runs during the store.

@@ -49,7 +49,7 @@ impl LocalLeaves {
         self.session.set_phase(Phase::Finished);
         let outcome = self.thread.take().map_or(Ok(Ok(())), JoinHandle::join);
         for leaf in &self.machine.leaves {
-            *leaf.daemon.lock() = None;
+            leaf.stop_processes()?;
         }
         outcome.map_err(|_| anyhow!("a client panicked"))?
     }
