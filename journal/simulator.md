@@ -178,3 +178,10 @@ They had no leader, so the leaves showed a newer tip than the hubs. All three ha
 
 The next 55,000 seeds had one failure, 110302001 of `data-loss`. Two young voters lost power before either had flushed a commit index, and one was then rolled back.
 Both took the group for one that had never committed and discarded their logs, though a store held its records. A stored record now counts as evidence of a commit.
+
+A sweep of 240,072 seeds then had two, both of `data-loss` with two hubs. Each passes after its fix.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 140307952 | A hub lost the frame that showed a record, and its peer's disk was emptied and full. It served the previous tip, though it had stored the newer one | After a lost frame, the recovery waits until the hub's own stored records are shown |
+| 140322398 | A joining voter reported its bound as reached before its snapshot was durable. It lost power, and the other voter its disk | A snapshot resets that status until its flush |

@@ -341,3 +341,6 @@ manifest's pusher, batch hashes, and the lookups that keep cold index pages off 
 |---|---|---|
 | One index lock and one gate lock for 64 records | 0 and 2% less | Yes |
 | Those cold-page lookups as one prefetched pass over the filters | No change | No |
+
+With fairness and the checks for cold reads complete, three alternated runs gave a p50 of 1.77, 1.87 and 1.75 ms for a lone push, against 0.3.0's 1.82, 1.77 and 1.80.
+Saturation was 24,084, 24,023 and 24,229 a second against 26,757, 26,586 and 25,729: **9% lower**, with 7% more CPU.

@@ -76,6 +76,11 @@ pub fn validate_tag_name(name: &str) -> Result<(), FormatError> {
         "a component is empty, starts with `.` or ends with `.lock`"
     } else if name == "HEAD" || name.starts_with("refs/") || name.parse::<crate::Id>().is_ok() {
         "as a revision it has another meaning"
+    } else if matches!(
+        name.split('/').next(),
+        Some("origin" | "upstream" | "heads" | "remotes" | "tags")
+    ) {
+        "git would prefer it to a branch or another tag"
     } else {
         return Ok(());
     };

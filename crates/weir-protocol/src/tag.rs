@@ -177,6 +177,11 @@ mod tests {
             ".a",
             "a.lock",
             "HEAD",
+            "origin",
+            "origin/main",
+            "heads/main",
+            "remotes/origin/main",
+            "tags/v1",
             "refs/heads/a",
             &id,
         ] {

@@ -43,6 +43,14 @@ impl FlushQueue {
         *pending = change.min(*pending);
     }
 
+    /// Records that a snapshot has replaced the log that the running flush writes.
+    pub(super) fn record_snapshot(&mut self) {
+        self.record_change(LogChange::Everything);
+        if let Some(running) = &mut self.running {
+            running.reaches_bound = false;
+        }
+    }
+
     /// Holds `batch` until every recorded change is durable, or returns it if they already are.
     pub(super) fn hold_batch(&mut self, batch: Batch) -> Option<Batch> {
         let next = self.next.as_mut().map(|(_, next)| next);

@@ -329,7 +329,9 @@ impl Replica {
             log.restore_snapshot(read_snapshot(ready.snapshot()));
             // The library accepts this only after the flush, yet panics if it campaigns with a lower applied index.
             raft_log.applied = log.state.position.index;
-            self.flushes.record_change(LogChange::Everything);
+            self.flushes.record_snapshot();
+            // A hub that joins reaches its bound with an empty log, but is no second copy until this is durable.
+            self.is_bound_durable = false;
             self.is_published = false;
             self.configuration_time = now;
         }

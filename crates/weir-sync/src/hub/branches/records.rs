@@ -34,6 +34,10 @@ impl HubRecords {
         for record in records.list_stored() {
             records.add_copy(&replica.name, record);
         }
+        // A lost frame may have shown a stored record, and no peer need have the other copy any more.
+        if replica.store.has_lost_frames() {
+            records.recovery_records = records.list_stored();
+        }
         Ok(records)
     }
 
