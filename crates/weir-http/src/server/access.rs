@@ -1,11 +1,17 @@
 //! The checks that precede a handler: the token, its access, and the hub's readiness.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use futures_util::StreamExt;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_sync::Access;
 
@@ -15,12 +21,15 @@ use super::response::{HttpError, HttpResult};
 /// Makes a browser or git ask for a password.
 pub(crate) const BASIC_CHALLENGE: &str = "Basic realm=\"weir: the password is a token\"";
 
+/// How soon a request that waits ends after its token is revoked or expires.
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The authenticated client of a request.
 #[derive(Clone)]
 pub(super) struct Caller {
     /// The token's name.
     pub name: String,
-    /// The token, for a stream to check again.
+    /// The token itself.
     pub secret: String,
     access: Access,
 }
@@ -48,7 +57,7 @@ pub(super) async fn require_token(
         context.check_caught_up()?;
         caller.check_write_access()?;
     }
-    Ok(next.run(request).await)
+    run_while_authenticated(context, caller.secret, next.run(request)).await
 }
 
 /// As [`require_token`], for a route whose handler decides what the token allows.
@@ -57,9 +66,39 @@ pub(super) async fn require_any_token(
     mut request: Request,
     next: Next,
 ) -> HttpResult {
-    authenticate_caller(&context, &mut request)?;
+    let caller = authenticate_caller(&context, &mut request)?;
     context.check_caught_up()?;
-    Ok(next.run(request).await)
+    run_while_authenticated(context, caller.secret, next.run(request)).await
+}
+
+/// Checks the token `secret` before each step of `handler` and each piece of a streamed response. A request can stay
+/// open without limit, and must neither write nor read once its token is revoked or has expired.
+async fn run_while_authenticated(
+    context: Context,
+    secret: String,
+    handler: impl Future<Output = Response>,
+) -> HttpResult {
+    let mut handler = pin!(handler);
+    let start_time = tokio::time::Instant::now() + TOKEN_CHECK_INTERVAL;
+    let mut timer = tokio::time::interval_at(start_time, TOKEN_CHECK_INTERVAL);
+    let response = poll_fn(|task| {
+        context.authenticate_token(&secret)?;
+        let result = handler.as_mut().poll(task).map(ApiResult::Ok);
+        while result.is_pending() && timer.poll_tick(task).is_ready() {}
+        result
+    })
+    .await?;
+    Ok(response.map(|body| {
+        if body.size_hint().exact().is_some() {
+            return body;
+        }
+        Body::from_stream(body.into_data_stream().map(move |piece| {
+            context
+                .authenticate_token(&secret)
+                .map_err(axum::Error::new)?;
+            piece
+        }))
+    }))
 }
 
 fn authenticate_caller(context: &Context, request: &mut Request) -> ApiResult<Caller> {
@@ -85,17 +124,13 @@ pub(super) async fn require_browser_token(
     request: Request,
     next: Next,
 ) -> Response {
-    match find_token(request.headers())
-        .ok_or_else(create_missing_token_error)
-        .and_then(|secret| context.authenticate_token(&secret))
-    {
-        Ok(_) => next.run(request).await,
-        Err(error) => (
-            [(header::WWW_AUTHENTICATE, BASIC_CHALLENGE)],
-            HttpError(error),
-        )
-            .into_response(),
-    }
+    let result = match find_token(request.headers()) {
+        Some(secret) => run_while_authenticated(context, secret, next.run(request)).await,
+        None => Err(HttpError(create_missing_token_error())),
+    };
+    result.unwrap_or_else(|error| {
+        ([(header::WWW_AUTHENTICATE, BASIC_CHALLENGE)], error).into_response()
+    })
 }
 
 /// Refuses the request while the hub must not answer queries (I9).

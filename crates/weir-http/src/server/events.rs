@@ -7,7 +7,6 @@ use std::fmt::Display;
 use std::io::Write;
 use std::time::Duration;
 
-use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -17,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use weir_lib::{ApiResult, LocalQueries, TimelinePosition};
 
-use super::access::Caller;
 use super::branch_events::BranchPosition;
 use super::context::Context;
 use super::request::Parameters;
@@ -40,7 +38,6 @@ pub(super) struct EventParameters {
 /// `GET /v1/events`
 pub(super) async fn stream_events(
     State(context): State<Context>,
-    Extension(caller): Extension<Caller>,
     Parameters(EventParameters { cursor, branch }): Parameters<EventParameters>,
     headers: HeaderMap,
 ) -> HttpResult {
@@ -63,7 +60,6 @@ pub(super) async fn stream_events(
     );
     let subscription = Subscription {
         context,
-        caller,
         visible_count,
         position,
     };
@@ -133,7 +129,6 @@ impl Position {
 
 struct Subscription {
     context: Context,
-    caller: Caller,
     /// It is notified whenever a manifest becomes visible or a tip moves.
     visible_count: watch::Receiver<u64>,
     position: Position,
@@ -152,7 +147,6 @@ impl Subscription {
         let is_idle = !tokio::time::timeout(KEEP_ALIVE_INTERVAL, has_events)
             .await
             .is_ok_and(|count| count.is_ok());
-        context.authenticate_token(&self.caller.secret)?;
         context.check_caught_up()?;
         if is_idle {
             return Ok((Bytes::from_static(b": keep-alive\n\n"), self));

@@ -1,9 +1,13 @@
 //! Tokens, and what a hub answers when it is not serving.
 
-use std::fs;
+use std::io::{Read, Write};
+use std::{fs, io, thread};
 
+use rand::{RngCore, SeedableRng};
 use serde_json::json;
+use ureq::SendBody;
 
+use super::client::Reply;
 use super::events::EventStream;
 use super::{Api, build_manifest, hash_blob};
 use crate::support::{Cluster, CommandExt, build_command, get_string, wait_until};
@@ -56,6 +60,85 @@ fn a_read_token_cannot_write_and_a_revoked_one_loses_its_event_stream() {
     });
     writer.push_manifest(&build_manifest(&[], "After the revocation", json!([])));
     assert!(events.read_event().is_none());
+}
+
+/// Creates the write token `leaked`, and returns a client of it once the hub of `api` knows it.
+fn connect_with_new_token(cluster: &Cluster, api: &Api) -> Api {
+    let secret = get_string(&run_token_command(cluster, &["create", "leaked"]), "token");
+    let client = api.with_authorization(&format!("Bearer {secret}"));
+    wait_until("the hub knows the token", || {
+        client.get("/v1/timeline").status == 200
+    });
+    client
+}
+
+#[test]
+fn a_write_that_was_opened_before_a_revocation_has_no_effect() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let leaked = connect_with_new_token(&cluster, &api);
+    let root = api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    let mut task = build_manifest(&[&root], "Task", json!([]));
+    task["branch"] = "task".into();
+    let task_id = api.push_manifest(&task);
+    let child = build_manifest(&[&root], "Child", json!([]));
+    let timeline = api.get("/v1/timeline").expect_json();
+
+    // More than the socket buffers hold, so the hub has accepted the headers once it is written.
+    let padding = vec![b' '; 24 << 20];
+    let documents = [
+        ("/v1/push", json!({"manifests": [child]})),
+        ("/v1/manifests", child),
+        ("/v1/landings", json!({"source": task_id, "branch": "main"})),
+        ("/v1/blobs", json!("content")),
+    ];
+    let requests = documents.map(|(target, document)| {
+        let (reader, mut writer) = io::pipe().unwrap();
+        let leaked = leaked.clone();
+        let response = thread::spawn(move || {
+            leaked.start_request("POST", target, &[], SendBody::from_owned_reader(reader))
+        });
+        writer.write_all(&padding).unwrap();
+        (target, document, writer, response)
+    });
+    run_token_command(&cluster, &["revoke", "leaked"]);
+
+    for (target, document, mut writer, response) in requests {
+        // The hub may have closed the connection.
+        let _ = writer.write_all(document.to_string().as_bytes());
+        drop(writer);
+        if let Ok(response) = response.join().unwrap() {
+            assert_eq!(Reply::read_from(response).status, 401, "{target}");
+        }
+    }
+    assert_eq!(api.get("/v1/timeline").expect_json(), timeline);
+}
+
+#[test]
+fn a_read_that_was_opened_before_a_revocation_ends() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let leaked = connect_with_new_token(&cluster, &api);
+    let manifest = build_manifest(&[], "After the revocation", json!([]));
+    let dry_run = api.post_json("/v1/manifests?dry_run=true", &manifest);
+    let id = get_string(&dry_run.expect_json(), "id");
+    let waiting_client = leaked.clone();
+    let waiting_read =
+        thread::spawn(move || waiting_client.get(&format!("/v1/manifests/{id}?wait_seconds=50")));
+    let mut content = vec![0; 48 << 20];
+    rand_chacha::ChaCha8Rng::seed_from_u64(1).fill_bytes(&mut content);
+    let blob_id = get_string(&api.send("POST", "/v1/blobs", &content).expect_json(), "id");
+    let mut download = leaked
+        .start_request("GET", &format!("/v1/blobs/{blob_id}"), &[], ())
+        .unwrap();
+    assert_eq!(download.status(), 200);
+
+    run_token_command(&cluster, &["revoke", "leaked"]);
+    api.push_manifest(&manifest);
+    let reply = waiting_read.join().unwrap();
+    reply.expect_error(401, "unauthenticated");
+    let mut reader = download.body_mut().as_reader();
+    assert!(reader.read_to_end(&mut Vec::new()).is_err());
 }
 
 #[test]
