@@ -1,6 +1,6 @@
 //! Landings: those that a client requests, and those that a write to a protected branch implies.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use axum::extract::{Extension, State};
@@ -14,8 +14,8 @@ use weir_lib::operations::land::build_refusal_error;
 use weir_lib::operations::push::LandingRecord;
 use weir_lib::text::format_count;
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
-use weir_node::{NodeError, select_landing_sources};
-use weir_protocol::{LandingOutcome, LandingRequest, hash_token};
+use weir_node::{NodeError, is_abandoned, select_landed_manifests, select_landing_sources};
+use weir_protocol::{BranchRequest, LandingOutcome, LandingRequest, hash_token};
 use weir_store::ManifestInfo;
 
 use super::access::Caller;
@@ -178,13 +178,13 @@ pub(super) async fn land_written_manifests(
         let mut requests = Vec::new();
         for request in select_landing_sources(&visible) {
             // A repeated write must not land what has been closed since.
-            if queries.find_closing_manifest(request.source)?.is_none() {
+            if !is_abandoned(queries.store(), request.source)? {
                 requests.push(request);
             }
         }
         Ok((requests, visible, deferred))
     };
-    let (requests, visible, deferred) = context.run_blocking(sort_manifests).await?;
+    let (requests, mut visible, deferred) = context.run_blocking(sort_manifests).await?;
 
     let deadline = Instant::now() + LANDING_TIMEOUT;
     let land = |mut request: LandingRequest| async move {
@@ -196,12 +196,31 @@ pub(super) async fn land_written_manifests(
             LandingRecord::from_result(request.source, request.branch, result),
         )
     };
-    let records = stream::iter(requests)
+    let records: HashMap<_, _> = stream::iter(requests)
         .map(land)
         .buffered(PIPELINE_DEPTH)
         .collect()
         .await;
+    let sources: HashSet<Id> = records.keys().copied().collect();
     let mut records = extend_to_ancestors(records, &visible);
+    let is_unverified =
+        |record: &LandingRecord| record.landed == Some(false) && !sources.contains(&record.source);
+    if records.iter().any(is_unverified) {
+        let unverified = records.iter().filter(|record| is_unverified(record));
+        let ids: HashSet<Id> = unverified.map(|record| record.source).collect();
+        visible.retain(|info| ids.contains(&info.id));
+        let result = find_earlier_landings(context, visible, deadline).await;
+        for record in records.iter_mut().filter(|record| is_unverified(record)) {
+            let (source, branch) = (record.source, record.branch.clone());
+            match result.as_ref().map(|tips| tips.get(&source)) {
+                Ok(Some(&tip)) => *record = LandingRecord::from_landing(source, branch, tip),
+                Ok(None) => {}
+                Err(error) => {
+                    *record = LandingRecord::from_result(source, branch, Err(error.clone()))
+                }
+            }
+        }
+    }
     for manifest in deferred.into_iter().filter(|manifest| !manifest.closed) {
         let error = ApiError::new(
             ErrorCode::NotVisible,
@@ -214,6 +233,35 @@ pub(super) async fn land_written_manifests(
         ));
     }
     Ok(records)
+}
+
+/// Returns the confirmed tip for each of `manifests` that its branch contains. The failure of a descendant's landing
+/// says nothing about these.
+async fn find_earlier_landings(
+    context: &Context,
+    manifests: Vec<ManifestInfo>,
+    deadline: Instant,
+) -> ApiResult<HashMap<Id, Id>> {
+    let timeout = deadline.saturating_duration_since(Instant::now());
+    let confirmation = context
+        .hub()
+        .ask_leader(BranchRequest::ConfirmTips, timeout);
+    confirmation.await.map_err(describe_leader_error)?;
+    let find_landings = move |queries: &LocalQueries| {
+        let mut by_branch: HashMap<&str, Vec<&ManifestInfo>> = HashMap::new();
+        for info in &manifests {
+            by_branch.entry(&info.branch).or_default().push(info);
+        }
+        let mut tips = HashMap::new();
+        for (branch, manifests) in by_branch {
+            if let Some(tip) = queries.find_tip(branch)? {
+                let ids = select_landed_manifests(queries.store(), tip, &manifests)?;
+                tips.extend(ids.into_iter().map(|id| (id, tip)));
+            }
+        }
+        Ok(tips)
+    };
+    context.run_long_query(find_landings).await
 }
 
 /// A manifest that a request has stored.

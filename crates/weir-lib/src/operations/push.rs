@@ -159,7 +159,8 @@ impl LandingRecord {
         }
     }
 
-    pub(super) fn from_landing(source: Id, branch: String, landing_id: Id) -> Self {
+    /// Describes a `source` that the tip `landing_id` of `branch` contains.
+    pub fn from_landing(source: Id, branch: String, landing_id: Id) -> Self {
         Self {
             source,
             branch,

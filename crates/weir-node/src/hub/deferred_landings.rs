@@ -16,7 +16,7 @@ use weir_protocol::{ErrorCode, LandingOutcome, LandingRequest, NodeState, SyncEr
 use weir_store::disk::{Disk, FileDisk};
 use weir_store::{ManifestInfo, Store};
 
-use super::HubHandle;
+use super::{HubHandle, is_abandoned};
 use crate::error::{IoContext, NodeError};
 use crate::get_unix_time;
 
@@ -197,7 +197,11 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
         if record.is_some_and(|record| !record.is_protected()) {
             continue;
         }
-        let source = request.source;
+        // The closing manifest may have been written through another hub.
+        let (store, source) = (hub.store().clone(), request.source);
+        if run_blocking(hub, move |_| Ok(is_abandoned(&store, source)?)).await? {
+            continue;
+        }
         if !land_as_writers(hub, request).await? {
             tracing::info!("manifest {source} is visible now, and stays a fork: it cannot land");
         }

@@ -222,3 +222,78 @@ fn branch_events_give_each_tip_in_order_and_resume_on_any_hub() {
     api.get("/v1/events?branch=master")
         .expect_error(404, "not_found");
 }
+
+#[test]
+fn a_repeated_manifest_is_reported_as_landed_although_its_child_is_not() {
+    let cluster = Cluster::start(3);
+    let api = Api::connect(&cluster, "hub-1");
+    let root = api.push_manifest(&build_commit("main", &[], "shared", "root"));
+    let landed = build_commit("main", &[&root], "landed", "landed");
+    let landed_id = api.push_manifest(&landed);
+    api.push_manifest(&build_commit("main", &[&landed_id], "shared", "other"));
+    let unlanded = build_commit("main", &[&landed_id], "unlanded", "unlanded");
+    let conflicting = build_commit("main", &[&compute_id(&api, &unlanded)], "shared", "own");
+
+    let push = json!({"manifests": [landed, unlanded, conflicting]});
+    let result = Api::connect(&cluster, "hub-3")
+        .post_json("/v1/push", &push)
+        .expect_json();
+    let outcomes = [0, 1, 2].map(|index| result["manifests"][index]["landed"].clone());
+    assert_eq!(outcomes, [true, false, false]);
+    assert_eq!(result["landed"], false);
+    let tip = get_string(&result["manifests"][0], "landing_id");
+    let content = api.get(&format!("/v1/manifests/{tip}/files/landed"));
+    assert_eq!(content.expect_bytes(), b"landed");
+}
+
+#[test]
+fn a_write_that_was_closed_through_another_hub_does_not_land() {
+    let cluster = Cluster::start(3);
+    let (api, other_api) = (
+        Api::connect(&cluster, "hub-1"),
+        Api::connect(&cluster, "hub-2"),
+    );
+    let root = api.push_manifest(&build_commit("main", &[], "file", "root"));
+    let build_deferred = |path: &str| {
+        let entries = json!([{"path": path, "mode": "file", "id": hash_blob("late")}]);
+        build_manifest(&[&root], path, entries)
+    };
+    // One is closed itself, and one through its child.
+    let mut closing_ids = Vec::new();
+    for (path, child_count) in [("closed", 0), ("closed-child", 1)] {
+        let mut head = api.push_manifest(&build_deferred(path));
+        for _ in 0..child_count {
+            head = other_api.push_manifest(&build_manifest(&[&head], "Child", json!([])));
+        }
+        let mut closing = build_manifest(&[&head], "Close", json!([]));
+        closing["closed"] = true.into();
+        closing_ids.push(other_api.push_manifest(&closing));
+    }
+    for id in &closing_ids {
+        wait_until("the closing manifest is deferred on hub-1", || {
+            api.get(&format!("/v1/manifests/{id}")).status == 409
+        });
+    }
+    // A hub lands its deferred writes in order, so this one is the last.
+    let entries = json!([{"path": "open", "mode": "file", "id": hash_blob("later")}]);
+    api.push_manifest(&build_manifest(&[&root], "Open", entries));
+    for content in ["late", "later"] {
+        api.send("POST", "/v1/blobs", content.as_bytes())
+            .expect_json();
+    }
+    let list_paths = || {
+        let tip = get_string(&get_main(&api), "tip");
+        let files = api.list_records(&format!("/v1/manifests/{tip}/files?limit=10"), "files");
+        let paths = files.as_array().unwrap().iter();
+        Vec::from_iter(paths.map(|file| get_string(file, "path")))
+    };
+    wait_until("the open write has landed", || {
+        list_paths().contains(&"open".to_owned())
+    });
+    assert_eq!(list_paths(), ["file", "open"]);
+
+    for path in ["closed", "closed-child"] {
+        api.push_manifest(&build_deferred(path));
+    }
+    assert_eq!(list_paths(), ["file", "open"]);
+}
