@@ -8,7 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from weir_client import JsonObject
+from weir_client import Client, JsonObject
 
 # The files `left` and `right` pass separately, and fail together.
 COMMAND = ["sh", "-c", "test ! -e bad && ! (test -e left && test -e right)"]
@@ -76,3 +76,41 @@ class RunnerTest(unittest.TestCase):
         self.run_weir("-C", "agent", "pull")
         files = self.run_weir("-C", "agent", "files", "main")["files"]
         self.assertEqual([file["path"] for file in files], ["README", "left"])
+
+    def test_runner_reverts_no_commit_of_a_push_whose_tip_passes(self) -> None:
+        self.run_weir("branch", "unprotect", "main", "--directory", "cluster")
+        self.run_weir("branch", "protect", "main", "--directory", "cluster")
+        self.start_runner()
+        self.wait_for_line("following main")
+        (self.root / "agent/bad").write_text("bad")
+        self.run_weir("-C", "agent", "commit", "-m", "Fail")
+        (self.root / "agent/bad").rename(self.root / "agent/good")
+        tip_id = self.run_weir("-C", "agent", "commit", "-m", "Pass", "--push")["id"]
+        self.wait_for_line(f"tip {tip_id} passed")
+        self.assertEqual([line for line in self.lines if "revert" in line], [])
+
+        (self.root / "agent/bad").write_text("bad")
+        failing_id = self.run_weir("-C", "agent", "commit", "-m", "Fail")["id"]
+        (self.root / "agent/other").write_text("other")
+        self.run_weir("-C", "agent", "commit", "-m", "Still fail", "--push")
+        self.wait_for_line(f"reverted {failing_id}")
+
+    def test_runner_gives_a_result_to_heads_that_are_hard_to_extract(self) -> None:
+        client = Client.load(self.root / "cluster/client.toml")
+
+        def write_head(branch: str, entries: list[JsonObject]) -> str:
+            manifest = {"parents": [self.root_id], "baseline": self.root_id, "branch": branch}
+            manifest |= {"author": "agent", "time": "2027-01-08T09:30:00Z", "message": branch}
+            body = json.dumps(manifest | {"entries": entries}).encode()
+            return str(client.request_json("POST", "/v1/manifests", body)["id"])
+
+        deep_id = write_head("deep", [{"path": "d/" * 2000 + "f", "mode": "file", "text": ""}])
+        body = json.dumps({"blobs": [{"text": "a\0b"}]}).encode()
+        target_id = client.request_json("POST", "/v1/push?dry_run=true", body)["blobs"][0]["id"]
+        # The archive is already streaming when it reaches the symlink.
+        entries = [{"path": name, "mode": "file", "text": name * 2**21} for name in "abc"]
+        link_id = write_head("link", [*entries, {"path": "z", "mode": "symlink", "id": target_id}])
+        client.request_json("POST", "/v1/blobs", b"a\0b")
+        self.start_runner()
+        self.wait_for_line(f"head {deep_id} passed")
+        self.wait_for_line(f"head {link_id} failed")

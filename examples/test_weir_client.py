@@ -1,7 +1,9 @@
 """Tests weir_client.py against the cluster whose client.toml is named by WEIR_CLIENT_CONFIG."""
 
 import http.client
+import json
 import os
+import time
 import unittest
 from dataclasses import replace
 from itertools import islice
@@ -33,6 +35,19 @@ class ClientTest(unittest.TestCase):
         manifest_id = self.client.push_files({"b": b"2"}, "chain", "Second")["id"]
         files = self.client.list_records(f"/v1/manifests/{manifest_id}/files", "files", limit="1")
         self.assertEqual([file["path"] for file in files], ["a", "b"])
+
+    def test_push_to_a_landed_branch_continues_from_its_commit(self) -> None:
+        root_id = self.client.push_files({"base": b""}, "main", "Root")["id"]
+        task = {"parents": [root_id], "baseline": root_id, "branch": "task", "author": "agent"}
+        task |= {"time": "2027-01-08T09:30:00Z", "message": "Task", "entries": []}
+        task_id = self.client.request_json("POST", "/v1/manifests", json.dumps(task).encode())["id"]
+        body = json.dumps({"source": task_id, "branch": "main"}).encode()
+        self.client.request_json("POST", "/v1/landings", body)
+        while list(self.client.list_records("/v1/leaves", "leaves", branch="task", open="true")):
+            time.sleep(0.05)
+        next_id = self.client.push_files({"next": b""}, "task", "Next")["id"]
+        manifest = self.client.request_json("GET", f"/v1/manifests/{next_id}")
+        self.assertEqual(manifest["parents"], [task_id])
 
     def test_events_list_parents_before_children(self) -> None:
         expected_ids = [

@@ -115,16 +115,26 @@ class Client:
         target = f"/v1/manifests/{manifest_id}/files/{quote(path)}?wait_seconds={WAIT_SECONDS}"
         return self.request_bytes("GET", target)
 
+    def resolve_branch(self, branch: str) -> str | None:
+        """Returns an open head of `branch`, or its landed commit, or None if it has no commit."""
+        for head in self.list_records("/v1/leaves", "leaves", branch=branch, open="true"):
+            return str(head["id"])
+        try:
+            return str(self.request_json("GET", f"/v1/revision?name={quote(branch)}")["id"])
+        except WeirError as error:
+            if error.code != "not_found":
+                raise
+            return None
+
     def push_files(self, files: Mapping[str, bytes], branch: str, message: str) -> JsonObject:
-        """Pushes a check-in that writes `files` on top of one open head of `branch`."""
-        heads = self.list_records("/v1/leaves", "leaves", branch=branch, open="true")
-        parents = [head["id"] for head in islice(heads, 1)]
+        """Pushes a check-in that writes `files` on top of the commit that `branch` names."""
+        parent = self.resolve_branch(branch)
         entries = []
         for path, content in files.items():
             blob = self.request_json("POST", "/v1/blobs", content)
             entries.append({"path": path, "mode": "file", "id": blob["id"], "kind": blob["kind"]})
         manifest = {
-            "parents": parents,
+            "parents": [] if parent is None else [parent],
             "baseline": "auto",
             "branch": branch,
             "author": "python-example",

@@ -37,6 +37,16 @@ impl Archive {
             .max(0)
             .cast_unsigned();
         let (history, tree) = (queries.history().clone(), queries.load_tree(manifest_id)?);
+        // An error within the stream would look like a broken connection, which a client retries.
+        for (path, file) in tree.iterate_files() {
+            if file.mode == Mode::Symlink && history.read_blob(file.content.id)?.contains(&0) {
+                let message = format!(
+                    "{}: tar cannot hold a symlink target with a NUL byte",
+                    escape_path(path)
+                );
+                return Err(ApiError::new(ErrorCode::InvalidPath, message));
+            }
+        }
         Ok(Self {
             history,
             tree,
@@ -95,11 +105,6 @@ impl Archive {
         let content = self.history.read_blob(file.content.id)?;
         if file.mode != Mode::Symlink {
             write_entry(output, header, EntryType::Regular, &content);
-        } else if content.contains(&0) {
-            return Err(ApiError::new(
-                ErrorCode::InvalidPath,
-                "tar cannot hold a symlink target with a NUL byte",
-            ));
         } else {
             header.as_old_mut().linkname = write_name(output, EntryType::GNULongLink, &content);
             write_entry(output, header, EntryType::Symlink, &[]);
