@@ -29,8 +29,8 @@ pub use manifest::{
     Entry, FileState, GIT_HEADERS_EXTENSION, LandingTerm, Manifest, ManifestHeader, Mode,
 };
 pub use name::{
-    escape_path, unescape_path, validate_branch, validate_check_name, validate_path,
-    validate_symlink_target, validate_tag_name,
+    escape_path, has_restricted_content, unescape_path, validate_branch, validate_check_name,
+    validate_file_content, validate_path, validate_symlink_target, validate_tag_name,
 };
 pub use record::{Encoding, Record, encode_records, parse_records};
 pub use stream::{Batch, Lane, Origin, PerLane, VersionVector};

@@ -4,11 +4,12 @@ use std::borrow::Cow;
 
 use bstr::{ByteSlice, ByteVec};
 
-use crate::FormatError;
 use crate::limits::{
-    MAX_BRANCH_BYTES, MAX_CHECK_NAME_BYTES, MAX_PATH_BYTES, MAX_PATH_COMPONENT_BYTES,
+    MAX_BRANCH_BYTES, MAX_CHECK_NAME_BYTES, MAX_IGNORE_FILE_BYTES, MAX_PATH_BYTES,
+    MAX_PATH_COMPONENT_BYTES,
 };
-use crate::path::is_reserved;
+use crate::path::{IGNORE_FILE_NAMES, is_reserved, split_path};
+use crate::{FormatError, Mode};
 
 /// Checks that `path` may appear in a manifest.
 pub fn validate_path(path: &[u8]) -> Result<(), FormatError> {
@@ -106,6 +107,25 @@ pub fn validate_check_name(name: &str) -> Result<(), FormatError> {
         name: name.to_owned(),
         reason: "expected an ASCII letter or digit, followed by letters, digits and any of -_.:",
     })
+}
+
+/// Whether [`validate_file_content`] can refuse a file at `path` with `mode`.
+pub fn has_restricted_content(path: &[u8], mode: Mode) -> bool {
+    mode == Mode::Symlink || IGNORE_FILE_NAMES.contains(&split_path(path).1)
+}
+
+/// Checks that a working tree can use a file at `path` with `mode` and `content`.
+pub fn validate_file_content(path: &[u8], mode: Mode, content: &[u8]) -> Result<(), FormatError> {
+    if mode == Mode::Symlink {
+        validate_symlink_target(path, content)?;
+    } else if has_restricted_content(path, mode) {
+        FormatError::check_limit(
+            "ignore file size",
+            content.len() as u64,
+            MAX_IGNORE_FILE_BYTES,
+        )?;
+    }
+    Ok(())
 }
 
 /// Checks that Linux can create a symlink at `path` that points to `target`.

@@ -3,6 +3,9 @@
 //! A *path* has no leading or trailing slash, and the empty path is the root. A *directory prefix* is a directory's
 //! path with a trailing slash, or empty for the root, so that a prefix followed by a name is a path.
 
+/// The ignore files of a directory. A rule in a later one takes precedence.
+pub const IGNORE_FILE_NAMES: [&[u8]; 2] = [b".gitignore", b".weirignore"];
+
 /// Splits `path` into its directory prefix and its name.
 pub fn split_path(path: &[u8]) -> (&[u8], &[u8]) {
     path.split_at(

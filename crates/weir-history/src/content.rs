@@ -3,8 +3,11 @@
 use std::io::{Read, Write};
 
 use bytes::Bytes;
-use weir_format::limits::{MAX_BLOB_BYTES, MAX_DELTA_CHAIN_LENGTH};
-use weir_format::{Artifact, Id, Kind, Record, Reference};
+use weir_format::limits::{MAX_BLOB_BYTES, MAX_DELTA_CHAIN_LENGTH, MAX_IGNORE_FILE_BYTES};
+use weir_format::{
+    Artifact, FileState, FormatError, Id, Kind, Record, Reference, has_restricted_content,
+    validate_file_content,
+};
 
 use crate::{FileSplitter, History, HistoryError, RecordSink, Result};
 
@@ -130,6 +133,23 @@ impl History {
             }
         }
         Ok(Some(buffer.into()))
+    }
+
+    /// Fails with [`HistoryError::Format`] if no working tree can use `file` at `path`. It reads only symlinks and
+    /// ignore files.
+    pub fn validate_file(&self, path: &[u8], file: FileState) -> Result<()> {
+        if !has_restricted_content(path, file.mode) {
+            return Ok(());
+        }
+        let limit = MAX_IGNORE_FILE_BYTES as u64;
+        let content = self
+            .read_content(file.content, MAX_IGNORE_FILE_BYTES)?
+            .ok_or(FormatError::LimitExceeded {
+                field: "the size of the part that was read",
+                actual: limit + 1,
+                limit,
+            })?;
+        Ok(validate_file_content(path, file.mode, &content)?)
     }
 
     /// Returns the length of `content`. It reads every chunk, since a chunk list holds no lengths.

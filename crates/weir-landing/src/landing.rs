@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
-use weir_history::{Change, History, MergeCache, PathMerge, PathMergeRequest, Tree};
+use weir_history::{Change, History, HistoryError, MergeCache, PathMerge, PathMergeRequest, Tree};
 use weir_protocol::RefusalReason;
 
 use crate::error::{LandingError, refuse_on_panic};
@@ -172,6 +172,25 @@ pub(crate) fn list_checked_changes(
         }
     }
     Ok(changes)
+}
+
+/// Refuses `changes` if they add a file that no working tree can use, since no agent could then work on the branch.
+pub(crate) fn validate_new_files(
+    history: &History,
+    changes: &[Change],
+) -> Result<(), LandingError> {
+    for change in changes {
+        let Some(file) = change.new else { continue };
+        match history.validate_file(&change.path, file) {
+            Err(HistoryError::Format(error)) => {
+                let path = escape_path(&change.path);
+                let message = format!("no working tree can use the file {path}: {error}");
+                return Err(LandingError::Refused(RefusalReason::InvalidResult, message));
+            }
+            result => result?,
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

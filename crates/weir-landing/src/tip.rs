@@ -11,7 +11,7 @@ use weir_store::ManifestInfo;
 use crate::batch::{Decision, Progress, Run};
 use crate::error::{LandingError, refuse_on_panic};
 use crate::job::Context;
-use crate::landing::{Landing, SlowWork, list_checked_changes};
+use crate::landing::{Landing, SlowWork, list_checked_changes, validate_new_files};
 use crate::mainline::{Divergence, MainlineIndex, Relation};
 use crate::policy::enforce_policy;
 use crate::prepared::SourceTree;
@@ -109,6 +109,7 @@ impl Tip {
         }
         if let Some(chain) = self.find_fast_forward(context, branch, commits, bases)? {
             let source = context.history.load_tree(landing.source)?;
+            validate_new_files(&context.history, &self.tree.diff(&source))?;
             return Ok(self.advance(source, &chain, commits));
         }
         let history = context.history.with_repository(run.view.clone());
@@ -147,6 +148,7 @@ impl Tip {
             return Ok(Progress::Decided(Decision::Conflicted(conflicts.collect())));
         }
         let changes = list_checked_changes(&self.tree, &merge)?;
+        validate_new_files(&history.with_local_blobs(&merge.records), &changes)?;
         if self.is_reserved(landing.number, &changes) {
             return Ok(Progress::Blocked);
         }

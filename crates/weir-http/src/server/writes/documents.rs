@@ -10,9 +10,9 @@ use serde::Deserialize;
 use weir_format::limits::MAX_JSON_BODY_BYTES;
 use weir_format::{
     Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record,
-    Reference, unescape_path, validate_symlink_target,
+    Reference, unescape_path, validate_file_content,
 };
-use weir_history::FileSplitter;
+use weir_history::{FileSplitter, HistoryError};
 use weir_lib::{ApiResult, LocalQueries};
 use weir_store::gate::Lookup;
 
@@ -176,7 +176,7 @@ impl EncodedPush {
         let mut files = Vec::with_capacity(entries.len());
         for (index, entry) in entries.iter().enumerate() {
             let file = self
-                .add_entry(entry)
+                .add_entry(entry, queries)
                 .map_err(|error| error.with_context(format!("entries[{index}]")))?;
             files.push((unescape_path(&entry.path), file));
         }
@@ -233,7 +233,11 @@ impl EncodedPush {
         Ok(())
     }
 
-    fn add_entry(&mut self, entry: &EntryDocument) -> ApiResult<Option<FileState>> {
+    fn add_entry(
+        &mut self,
+        entry: &EntryDocument,
+        queries: &LocalQueries,
+    ) -> ApiResult<Option<FileState>> {
         let content = decode_content(&entry.text, &entry.base64)?;
         let mode = match entry.mode {
             EntryMode::File => Mode::File,
@@ -246,8 +250,10 @@ impl EncodedPush {
                 ));
             }
         };
-        if let (Mode::Symlink, Some(target)) = (mode, &content) {
-            validate_symlink_target(&unescape_path(&entry.path), target)?;
+        let path = unescape_path(&entry.path);
+        let is_inline = content.is_some();
+        if let Some(content) = &content {
+            validate_file_content(&path, mode, content)?;
         }
         let content = match (content, entry.id, entry.kind) {
             (Some(content), expected_id, _) => self.add_content(&content, expected_id)?,
@@ -263,7 +269,14 @@ impl EncodedPush {
                 return Err(create_input_error("a file needs `id`, `text` or `base64`"));
             }
         };
-        Ok(Some(FileState { mode, content }))
+        let file = FileState { mode, content };
+        // Content that this hub lacks is checked when it lands.
+        if !is_inline
+            && let Err(HistoryError::Format(error)) = queries.history().validate_file(&path, file)
+        {
+            return Err(error.into());
+        }
+        Ok(Some(file))
     }
 
     fn add_content(&mut self, content: &[u8], expected_id: Option<Id>) -> ApiResult<Reference> {

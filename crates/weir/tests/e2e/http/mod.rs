@@ -3,6 +3,7 @@
 mod access;
 mod client;
 mod events;
+mod invalid_files;
 mod invalid_input;
 mod landings;
 mod openapi;

@@ -1,0 +1,81 @@
+//! Files that a manifest can name and no working tree can use.
+
+use serde_json::{Value, json};
+use weir_format::limits::MAX_IGNORE_FILE_BYTES;
+
+use super::{Api, build_manifest, hash_blob};
+use crate::support::{Cluster, get_string, wait_until};
+
+fn build_task(parent: &str, branch: &str, entries: Value) -> Value {
+    let mut manifest = build_manifest(&[parent], "Task", entries);
+    manifest["branch"] = branch.into();
+    manifest
+}
+
+fn build_ignore_rules(byte_count: usize) -> String {
+    format!("#{}\n", "-".repeat(byte_count - 2))
+}
+
+#[test]
+fn an_invalid_symlink_is_refused_at_once_or_when_it_lands() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let root = api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    for (index, target) in ["", "a\0b", &"a".repeat(4096)].into_iter().enumerate() {
+        let entries = json!([{"path": "link", "mode": "symlink", "id": hash_blob(target)}]);
+        // The hub cannot check these, since the target arrives after them.
+        let task = api.push_manifest(&build_task(
+            &root,
+            &format!("task-{index}"),
+            entries.clone(),
+        ));
+        let child = api.push_manifest(&build_manifest(&[&root], "Child", entries.clone()));
+        api.send("POST", "/v1/blobs", target.as_bytes())
+            .expect_json();
+        for source in [task, child] {
+            let reply = api.post_json("/v1/landings", &json!({"source": source, "branch": "main"}));
+            let error = reply.expect_error(409, "invalid_state");
+            assert!(get_string(&error, "message").contains("link"), "{error}");
+        }
+        let reply = api.post_json("/v1/manifests", &build_task(&root, "known", entries));
+        assert!(matches!(reply.status, 400 | 413), "{}", reply.parse_json());
+    }
+    let agent = cluster.clone_agent("agent", &[]);
+    assert_eq!(agent.run_json(&["status"])["id"], root);
+}
+
+#[test]
+fn an_oversized_ignore_file_does_not_land_and_a_tree_can_leave_it() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let build_entries = |text: &str| json!([{"path": ".gitignore", "mode": "file", "text": text}]);
+    let largest = build_ignore_rules(MAX_IGNORE_FILE_BYTES);
+    let root = api.push_manifest(&build_manifest(&[], "Root", build_entries("target\n")));
+    let tip = api.push_manifest(&build_manifest(&[&root], "Limit", build_entries(&largest)));
+    let oversized = build_ignore_rules(MAX_IGNORE_FILE_BYTES + 1);
+    api.post_json(
+        "/v1/manifests",
+        &build_task(&tip, "task", build_entries(&oversized)),
+    )
+    .expect_error(413, "limit_exceeded");
+
+    let dry_run = api.post_json(
+        "/v1/push?dry_run=true",
+        &json!({"blobs": [{"text": oversized}]}),
+    );
+    let id = get_string(&dry_run.expect_json()["blobs"][0], "id");
+    let entries = json!([{"path": ".gitignore", "mode": "file", "id": id, "kind": "chunk_list"}]);
+    let task = api.push_manifest(&build_task(&tip, "task", entries));
+    api.send("POST", "/v1/blobs", oversized.as_bytes())
+        .expect_json();
+    api.post_json("/v1/landings", &json!({"source": task, "branch": "main"}))
+        .expect_error(409, "invalid_state");
+
+    let agent = cluster.clone_agent("agent", &[]);
+    wait_until("the leaf has the task", || {
+        agent.run(&["checkout", &task]).exit_status == Some(0)
+    });
+    agent.write_file("untracked", "text");
+    agent.run_json(&["checkout", &root]);
+    assert_eq!(agent.read_file(".gitignore"), "target\n");
+}
