@@ -101,6 +101,8 @@ pub const MAX_BUFFERED_BODY_BYTES: usize = 1 << 30;
 pub const MAX_WAIT_SECONDS: u64 = 600;
 /// The largest file that is merged line by line. A larger one that both sides changed is a binary conflict.
 pub const MAX_TEXT_MERGE_BYTES: usize = 64 << 20;
+/// The most lines of a file that is compared line by line, which takes about 100 bytes for each. One with more is binary.
+pub const MAX_TEXT_LINE_COUNT: usize = 1 << 21;
 /// The most pairs of a deleted and an added file that one side of a merge compares for renames. Past it, only files
 /// with equal content or equal names are paired.
 pub const MAX_RENAME_PAIR_COUNT: usize = 1 << 20;

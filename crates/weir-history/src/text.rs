@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use foldhash::HashSet;
 use weir_format::codec::write_bytes;
+use weir_format::limits::MAX_TEXT_LINE_COUNT;
 use weir_format::{Id, Kind};
 
 use crate::lines::{Hunk, LineComparer};
@@ -43,7 +44,12 @@ fn get_marker_length(line: &[u8]) -> usize {
 }
 
 pub(crate) fn is_binary(content: &[u8]) -> bool {
-    content[..content.len().min(BINARY_PROBE_BYTES)].contains(&0)
+    content[..content.len().min(BINARY_PROBE_BYTES)].contains(&0) || has_too_many_lines(content)
+}
+
+pub(crate) fn has_too_many_lines(content: &[u8]) -> bool {
+    content.len() > MAX_TEXT_LINE_COUNT
+        && memchr::memchr_iter(b'\n', content).count() > MAX_TEXT_LINE_COUNT
 }
 
 /// Splits `content` into lines, each with its line feed. Only the last may lack one.

@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use weir_format::limits::{MAX_JSON_CONTENT_BYTES, MAX_TEXT_MERGE_BYTES};
+use weir_format::limits::{MAX_JSON_CONTENT_BYTES, MAX_TEXT_LINE_COUNT, MAX_TEXT_MERGE_BYTES};
 use weir_format::{FormatError, Id, escape_path};
 
 use super::{LocalQueries, RECORD_BYTES};
@@ -69,7 +69,7 @@ impl LocalQueries {
         self.find_file(id, path)?;
         let Some(blamed_lines) = self.history.blame_file(id, path)? else {
             let message = format!(
-                "{} is binary, or larger than {MAX_TEXT_MERGE_BYTES} bytes",
+                "{} is binary, or has more than {MAX_TEXT_MERGE_BYTES} bytes or {MAX_TEXT_LINE_COUNT} lines",
                 escape_path(path)
             );
             return Err(ApiError::new(ErrorCode::InvalidInput, message)

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 
-use crate::text::is_binary;
+use crate::text::{has_too_many_lines, is_binary};
 
 /// Similarities are in parts per million. Only equal content has this one.
 pub(super) const EQUAL_SIMILARITY: u32 = 1_000_000;
@@ -60,6 +60,10 @@ pub(in crate::merge) struct Signature {
 impl Signature {
     /// In text, CRLF counts as LF, so that a file is recognized after its line ends were converted.
     pub(in crate::merge) fn new(content: &[u8]) -> Self {
+        let describe_span = |span: &[u8]| (hash_span(span), span.len());
+        if has_too_many_lines(content) {
+            return Self::from_spans(content.chunks(MAX_SPAN_BYTES).map(describe_span).collect());
+        }
         let is_text = !is_binary(content);
         let mut spans = Vec::new();
         let mut converted_line = Vec::new();
@@ -69,10 +73,7 @@ impl Signature {
                 converted_line.push(b'\n');
                 line = &converted_line;
             }
-            spans.extend(
-                line.chunks(MAX_SPAN_BYTES)
-                    .map(|span| (hash_span(span), span.len())),
-            );
+            spans.extend(line.chunks(MAX_SPAN_BYTES).map(describe_span));
         }
         Self::from_spans(spans)
     }

@@ -6,6 +6,7 @@ mod events;
 mod invalid_files;
 mod invalid_input;
 mod landings;
+mod many_lines;
 mod openapi;
 mod repository;
 mod status_page;
