@@ -30,6 +30,17 @@ pub fn connect_unix_socket(path: &Path) -> io::Result<UnixStream> {
     UnixStream::connect(short_path)
 }
 
+/// Returns whether the peer of `stream` has yet to read some of what was written to it.
+pub fn has_unread_data(stream: &UnixStream) -> io::Result<bool> {
+    let mut queue_size: libc::c_int = 0;
+    // SAFETY: `SIOCOUTQ`, which has the number of `TIOCOUTQ`, writes one `int`.
+    if unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut queue_size) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // The kernel counts the memory of whole buffers, and keeps 1 while it releases the last of them.
+    Ok(queue_size > 1)
+}
+
 /// Returns a path that fits a socket address, and the descriptor that must stay open while it is used.
 pub fn shorten_path(path: &Path) -> io::Result<(PathBuf, Option<File>)> {
     match path.parent().zip(path.file_name()) {

@@ -8,6 +8,7 @@ use weir_format::limits::MIN_ID_PREFIX_LENGTH;
 use weir_format::{FormatError, Id, validate_branch};
 use weir_node::{Connectivity, LEAF_DIRECTORY};
 use weir_os::files::allow_absence;
+use weir_protocol::BranchRecord;
 
 use super::history::find_or_fetch_merge_bases;
 use super::revision::{CURRENT_REVISION, split_ancestor_suffix};
@@ -236,7 +237,34 @@ fn check_branch_is_free(
         .with_hint("choose another name, or check that branch out to continue it"))
 }
 
-fn is_ancestor(ancestor: Id, id: Id, session: &Session, context: &Context) -> ApiResult<bool> {
+/// Returns whether `branch` is protected, and its tip contains `id`. A scoped leaf need not follow the branch.
+pub(super) fn is_in_protected_branch(
+    id: Id,
+    branch: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
+    let leaf = session.leaf;
+    if let Some(tip) = leaf.queries.find_tip(branch)?
+        && tip == id
+    {
+        return Ok(true);
+    }
+    let records = leaf.list_known_records(Some(branch), context)?;
+    let Some(tip) = records.first().and_then(BranchRecord::get_tip) else {
+        return Ok(false);
+    };
+    leaf.wait_until_visible(tip, context)?;
+    is_ancestor(id, tip, session, context)
+}
+
+/// Returns whether `id` is `ancestor` or descends from it.
+pub(super) fn is_ancestor(
+    ancestor: Id,
+    id: Id,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
     let bases = find_or_fetch_merge_bases([ancestor, id], session, context)?;
     Ok(bases == [ancestor])
 }

@@ -93,7 +93,7 @@ impl Operation for CheckoutRequest {
         };
         let update = || update_tree(revision.id, Some(&branch), self.force, session, context);
         let file_count = if self.keeps_record() {
-            record.run_attempt(Some(revision.id), session, context, |_| update())?
+            record.run_attempt(&[revision.id], session, context, |_| update())?
         } else {
             update()?
         };
@@ -129,7 +129,9 @@ fn resolve_ancestor(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Revision> {
-    if let Some(id) = record.read_attempt()?.and_then(|attempt| attempt.target_id)
+    if let Some(id) = record
+        .read_attempt()?
+        .and_then(|mut attempt| attempt.target_ids.pop())
         && session.get_current_id(context)? == Some(id)
     {
         return Ok(Revision {

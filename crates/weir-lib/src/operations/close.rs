@@ -9,7 +9,7 @@ use weir_sync::is_landing_head;
 
 use super::branch::{refresh_branch, release_branch_name};
 use super::outcome::{CommitOutcome, CommitResult};
-use super::record::{Attempt, OperationRecord};
+use super::record::OperationRecord;
 use super::revision::{CURRENT_REVISION, wait_for_revision};
 use super::{Access, Operation};
 use crate::context::Context;
@@ -45,12 +45,12 @@ impl Operation for CloseRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
         let record = &OperationRecord::locate(self, session.tree_root, context);
-        let revision = select_head(&self.revision, record, session, context)?;
+        let revision = select_head(&self.revision, self.push, record, session, context)?;
         if self.revision == CURRENT_REVISION {
             require_own_commit(revision.id, session, context)?;
         }
         let start_time = Instant::now();
-        let id = record.run_attempt(Some(revision.id), session, context, |attempt| {
+        let id = record.run_attempt(&[revision.id], session, context, |attempt| {
             close_head(revision, attempt.time_microseconds, session, context)
         })?;
         CommitOutcome {
@@ -66,30 +66,32 @@ impl Operation for CloseRequest {
 /// Resolves `text`. A retry must not close a head that the branch has gained since the first attempt.
 fn select_head(
     text: &str,
+    push: bool,
     record: &OperationRecord,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Revision> {
-    let start_id = session.get_current_id(context)?;
-    let attempt = record
-        .read_attempt()?
-        .filter(|attempt| attempt.start_id == start_id);
-    let Some(Attempt {
-        target_id: Some(id),
-        awaits_push,
-        ..
-    }) = attempt
-    else {
+    let Some(attempt) = record.read_attempt()? else {
         return wait_for_revision(text, session, context);
     };
-    // The caller knows that the first close exists, so this may be a retry or a new command.
-    if awaits_push && let Some(closing_id) = session.leaf.queries.find_closing_manifest(id)? {
+    let &[id] = &attempt.target_ids[..] else {
+        return wait_for_revision(text, session, context);
+    };
+    // If the caller knows that the first close exists, or has gone on to other work, this may be a retry or a new command.
+    let has_tree_moved = attempt.start_id != session.get_current_id(context)?;
+    let closing_id = session.leaf.queries.find_closing_manifest(id)?;
+    if has_tree_moved || attempt.awaits_push && closing_id.is_some() {
         let head_id = wait_for_revision(text, session, context)?.id;
-        if head_id != id && head_id != closing_id {
-            session.push_manifest(closing_id, context)?;
+        if head_id != id && Some(head_id) != closing_id {
+            if let Some(closing_id) = closing_id
+                && push
+            {
+                session.push_manifest(closing_id, context)?;
+            }
             record.remove_attempt()?;
+            let verb = closing_id.map_or("chosen", |_| "closed");
             let message = format!(
-                "an earlier run of this command has closed {id:.12}, and the branch has since \
+                "an earlier run of this command has {verb} {id:.12}, and the branch has since \
                  gained the head {head_id:.12}"
             );
             return Err(ApiError::new(ErrorCode::InvalidState, message)

@@ -11,6 +11,7 @@ use super::history::load_merge_bases;
 use super::new_directory::is_incomplete;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::record::{Attempt, OperationRecord};
+use super::repeat::{is_result_in_use, load_outcome};
 use super::status::ChangeRecord;
 use super::{Access, Operation, check_message};
 use crate::context::Context;
@@ -103,8 +104,9 @@ impl Operation for CommitRequest {
         }
         let paths = session.to_tree_paths(&self.paths, context)?;
         // With `--push`, a repeat always has work to do, so it needs no record to be told from a new command.
-        let is_repeatable = self.push || record.read_attempt()?.is_some();
-        let (id, changed_file_count) = record.run_attempt(None, session, context, |attempt| {
+        let earlier = record.read_attempt()?;
+        let is_repeatable = self.push || earlier.is_some();
+        let (id, changed_file_count) = record.run_attempt(&[], session, context, |attempt| {
             match commit_tree(self, &paths, attempt, session, context) {
                 Ok(commit) => Ok((commit.id, commit.changes.len())),
                 Err(error)
@@ -114,11 +116,22 @@ impl Operation for CommitRequest {
                             ErrorCode::NothingToCommit | ErrorCode::NotFound | ErrorCode::Usage
                         ) =>
                 {
-                    find_repeated_commit(self, paths, session, context)?.ok_or(error)
+                    if let Some(commit) = find_repeated_commit(self, paths, session, context)? {
+                        return Ok(commit);
+                    }
+                    if error.code == ErrorCode::NothingToCommit
+                        && let Some(earlier) = &earlier
+                        && let Some(id) = earlier.result_id
+                        && is_result_in_use(id, self.push, session, context)?
+                    {
+                        return Ok((id, load_outcome(earlier, id, session)?.changed_file_count));
+                    }
+                    Err(error)
                 }
                 Err(error) => Err(error),
             }
         })?;
+        record.record_result(id)?;
         CommitOutcome {
             id,
             changed_file_count,
@@ -132,7 +145,7 @@ impl Operation for CommitRequest {
 fn commit_tree(
     request: &CommitRequest,
     paths: &[Vec<u8>],
-    attempt: Attempt,
+    attempt: &Attempt,
     session: &Session,
     context: &Context,
 ) -> ApiResult<weir_worktree::Commit> {

@@ -7,12 +7,13 @@ use weir_format::Id;
 use weir_protocol::{BranchRecord, LandingOutcome, LandingRequest, RefusalReason};
 use weir_worktree::{MergeCommit, MergeRequest};
 
-use super::branch::{check_branch_name, release_branch_name};
+use super::branch::{check_branch_name, is_in_protected_branch, release_branch_name};
 use super::checkout::update_tree;
 use super::history::merge_with_history;
 use super::landing_message::{find_landing_message, save_landing_message};
 use super::merge::build_conflict_error;
 use super::outcome::CommitResult;
+use super::record::OperationRecord;
 use super::revision::require_current_id;
 use super::status::require_clean_tree;
 use super::unlanded::UnlandedSet;
@@ -61,12 +62,17 @@ impl Operation for LandRequest {
         Access::Network
     }
 
+    fn keeps_record(&self) -> bool {
+        true
+    }
+
     fn run(&self, session: &Session, context: &Context) -> ApiResult<LandResult> {
+        let record = &OperationRecord::locate(self, session.tree_root, context);
         let branch = self.into.as_deref().unwrap_or(DEFAULT_BRANCH);
         check_branch_name(branch, session)?;
         check_message(self.message.as_deref())?;
         let start_time = Instant::now();
-        let source = require_current_id(session, context)?;
+        let current_id = require_current_id(session, context)?;
         let state = session.get_tree_state(context)?;
         if let Some(merge) = &state.merge
             && state.landing_branch.as_deref() == Some(branch)
@@ -81,6 +87,10 @@ impl Operation for LandRequest {
             "run `weir commit -m MESSAGE` first, or discard them with `weir restore`",
             context,
         )?;
+        let source = match find_earlier_source(record, current_id, branch, session, context)? {
+            Some(source) => source,
+            None => record.run_attempt(&[], session, context, |_| Ok(current_id))?,
+        };
         let scan_time = Instant::now();
         let hubs = session
             .push_manifest(source, context)
@@ -92,7 +102,23 @@ impl Operation for LandRequest {
             message: self.message.clone(),
             requested_by: None,
         };
-        let landing = land_or_merge(request, session, context)?;
+        let landing = land_or_merge(request, session, context).or_else(|error| {
+            // The hubs have refused the source, so no later `land` may take it for its own.
+            if matches!(
+                error.code,
+                ErrorCode::ChecksPending
+                    | ErrorCode::Forbidden
+                    | ErrorCode::InvalidState
+                    | ErrorCode::NotFound
+            ) {
+                record.remove_attempt()?;
+            }
+            Err(error)
+        })?;
+        // Until the tree leaves the source and its landing, a retry needs no record.
+        if landing.already_landed {
+            record.sync_directory()?;
+        }
         let landing_time = Instant::now();
         let changed_file_count = self
             .check_out_landing(&landing, branch, session, context)
@@ -151,6 +177,30 @@ impl LandRequest {
     }
 }
 
+/// Returns the source of an interrupted `land`, if the tree has moved to a commit that is in `branch` already.
+/// Landing that commit would return another agent's landing.
+fn find_earlier_source(
+    record: &OperationRecord,
+    current_id: Id,
+    branch: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<Id>> {
+    let queries = &session.leaf.queries;
+    let earlier_source = record.read_attempt()?.and_then(|attempt| attempt.start_id);
+    let Some(source) = earlier_source.filter(|&id| id != current_id) else {
+        return Ok(None);
+    };
+    if queries.history().read_manifest(current_id)?.header().branch != branch {
+        return Ok(None);
+    }
+    let is_landed = is_in_protected_branch(current_id, branch, session, context)?;
+    if is_landed {
+        session.leaf.wait_until_visible(source, context)?;
+    }
+    Ok(is_landed.then_some(source))
+}
+
 /// Lands the checked-out, pushed commit. If it conflicts, the tip is merged into the working tree, and the
 /// error lists the conflicts. `commit --push` then lands the commit that finishes the merge.
 pub(super) fn land_or_merge(
@@ -189,6 +239,17 @@ pub(super) fn land_or_merge(
             }
             LandingOutcome::Conflicted { record, .. } => require_tip(&record)?,
         };
+        if session.get_current_id(context)? != Some(request.source) {
+            let source = request.source;
+            let message = format!(
+                "{source:.12}, which an interrupted run of this command chose, conflicts with the tip"
+            );
+            return Err(
+                ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
+                    "run `weir checkout {source:.12}`, then `weir land`"
+                )),
+            );
+        }
         session.leaf.wait_until_visible(tip, context)?;
         let merge = MergeRequest {
             others: &[tip],

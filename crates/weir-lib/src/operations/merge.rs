@@ -12,6 +12,7 @@ use super::head_selection::select_heads;
 use super::history::merge_with_history;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::record::OperationRecord;
+use super::repeat::{Repeat, ResolvedCommand, classify_repeat, load_outcome};
 use super::revision::wait_for_revision;
 use super::status::{ConflictRecord, format_conflicts};
 use super::{Access, Operation, build_usage_error, check_message};
@@ -95,7 +96,7 @@ impl Operation for MergeRequest {
             ));
         }
         check_message(self.message.as_deref())?;
-        if let Some(outcome) = find_pending_outcome(record, session, context)? {
+        if let Some(outcome) = find_pending_outcome(record, true, session, context)? {
             return self.build_result(outcome, None, &[], Instant::now(), session, context);
         }
         let resolve = |text: &String| Ok(wait_for_revision(text, session, context)?.id);
@@ -104,26 +105,43 @@ impl Operation for MergeRequest {
             .iter()
             .map(resolve)
             .collect::<ApiResult<Vec<Id>>>()?;
+        let command = ResolvedCommand {
+            named_ids: &others,
+            is_merge: true,
+            push: self.push,
+        };
+        let earlier_targets = match classify_repeat(record, command, session, context)? {
+            Repeat::New => None,
+            Repeat::Resume(attempt) => Some(attempt.target_ids),
+            Repeat::Finish(attempt, id) => {
+                record.record_result(id)?;
+                let commit = load_outcome(&attempt, id, session)?;
+                return Ok(MergeResult::Committed {
+                    already_merged: false,
+                    commit: commit.finish(self.push, session, context)?,
+                });
+            }
+        };
         let mut keep_all_parents = false;
         if self.all_heads {
             let branch = session.get_tree_state(context)?.branch;
             let heads = select_heads(&branch, session, context)?;
             // A head is retired only by a child, even if it is an ancestor already. A tip needs no child.
             keep_all_parents = session.leaf.queries.find_tip(&branch)?.is_none();
-            if keep_all_parents && !session.leaf.is_protected(&branch, context)? {
+            if keep_all_parents
+                && earlier_targets.is_none()
+                && !session.leaf.is_protected(&branch, context)?
+            {
                 let unnamed_heads = heads.iter().copied().filter(|id| !others.contains(id));
                 check_heads_are_related(&branch, unnamed_heads, session, context)?;
             }
             others.extend(heads);
         }
+        let others = earlier_targets.unwrap_or(others);
         let start_time = Instant::now();
         let previous_id = session.get_current_id(context)?;
-        // A retry may start at the merge that its first attempt made.
-        let start_id = record
-            .read_attempt()?
-            .map_or(previous_id, |attempt| attempt.start_id);
-        let input_ids = [&others, start_id.as_slice()].concat();
-        let outcome = record.run_attempt(None, session, context, |attempt| {
+        let input_ids = [&others, previous_id.as_slice()].concat();
+        let outcome = record.run_attempt(&others, session, context, |attempt| {
             let commit = match &self.message {
                 Some(message) => MergeCommit::Described(attempt.describe_commit(message, context)),
                 None if self.no_commit => MergeCommit::Pending,
@@ -138,6 +156,9 @@ impl Operation for MergeRequest {
             };
             merge_with_history(request, session, context)
         })?;
+        if !outcome.is_pending {
+            record.record_result(outcome.id)?;
+        }
         self.build_result(
             outcome,
             previous_id,
@@ -210,6 +231,7 @@ impl Operation for AbortMergeRequest {
 /// Returns the outcome of an earlier attempt that left its result in the files, conflicted or uncommitted.
 pub(super) fn find_pending_outcome(
     record: &OperationRecord,
+    is_merge: bool,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Option<MergeOutcome>> {
@@ -217,10 +239,19 @@ pub(super) fn find_pending_outcome(
         return Ok(None);
     };
     let state = session.get_tree_state(context)?;
-    if attempt.start_id != state.id {
+    if attempt.start_id != state.id || attempt.result_id.is_some() {
         return Ok(None);
     }
-    Ok(state.id.zip(state.merge).map(|(id, merge)| MergeOutcome {
+    // The attempt may have been aborted, and another command may have left this merge.
+    let merge = state.merge.filter(|merge| {
+        let mut others = merge.parents.iter().filter(|&&id| Some(id) != state.id);
+        if is_merge {
+            others.clone().count() > 0 && others.all(|id| attempt.target_ids.contains(id))
+        } else {
+            others.count() == 0
+        }
+    });
+    Ok(state.id.zip(merge).map(|(id, merge)| MergeOutcome {
         id,
         is_pending: true,
         changed_file_count: merge.count_changed_files(),

@@ -30,6 +30,7 @@ pub mod push;
 pub mod reclone;
 mod record;
 mod registry;
+mod repeat;
 pub mod resolve;
 pub mod restore;
 pub mod revert;

@@ -9,7 +9,7 @@
 //! that finds its record is a retry, whichever process was killed and when.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -17,13 +17,15 @@ use std::time::SystemTime;
 use serde_json::{Value, json};
 use weir_format::{Id, Kind};
 use weir_node::LEAF_DIRECTORY;
-use weir_os::files::allow_absence;
+use weir_os::files::{allow_absence, replace_file};
 use weir_worktree::Description;
 
 use super::Operation;
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext, Session};
 
 const LINK_PREFIX: &str = "operation-";
+/// XFS stores no longer target in a symlink.
+const MAX_LINK_TARGET_BYTES: usize = 1023;
 
 /// Returns the wall clock as a manifest's time.
 pub fn get_time_microseconds() -> i64 {
@@ -34,22 +36,24 @@ pub fn get_time_microseconds() -> i64 {
 }
 
 /// The record of one request by one author in one working tree. It is a symlink whose target is an
-/// encoded attempt, since one system call creates that whole.
+/// encoded attempt, since one system call creates that whole. An attempt that is too long for that is in a file.
 pub struct OperationRecord {
     link_path: PathBuf,
 }
 
 /// What an attempt has decided.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Attempt {
     /// The manifest that was checked out.
     pub start_id: Option<Id>,
-    /// What the `revision` of `revert`, `close` or `checkout` meant.
-    pub target_id: Option<Id>,
+    /// What the request's revisions meant, in their order.
+    pub target_ids: Vec<Id>,
     /// The time of its commit.
     pub time_microseconds: i64,
     /// Whether the caller has been told that the commit exists, and that only its push remains.
     pub awaits_push: bool,
+    /// The commit that it made or ended at.
+    pub result_id: Option<Id>,
 }
 
 impl OperationRecord {
@@ -70,17 +74,23 @@ impl OperationRecord {
     /// Records that the caller has the outcome, which is a success or else `error_code`. After a
     /// final one, the same request is a new operation.
     pub fn acknowledge_outcome(&self, error_code: Option<ErrorCode>) -> ApiResult<()> {
-        match error_code {
-            None | Some(ErrorCode::MergeConflict) => self.remove_attempt(),
-            Some(ErrorCode::OutcomeUnknown) => match self.read_attempt()? {
-                Some(attempt) => self.write_attempt(Attempt {
-                    awaits_push: true,
-                    ..attempt
-                }),
-                None => Ok(()),
-            },
-            Some(_) => Ok(()),
+        if Self::is_final_outcome(error_code) {
+            return self.remove_attempt();
         }
+        if error_code == Some(ErrorCode::OutcomeUnknown)
+            && let Some(attempt) = self.read_attempt()?
+        {
+            self.write_attempt(&Attempt {
+                awaits_push: true,
+                ..attempt
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether acknowledging a success, or else `error_code`, deletes the record.
+    pub fn is_final_outcome(error_code: Option<ErrorCode>) -> bool {
+        matches!(error_code, None | Some(ErrorCode::MergeConflict))
     }
 
     /// Returns the records of a working tree whose operations a push completes.
@@ -104,7 +114,13 @@ impl OperationRecord {
 
     /// Returns the earlier attempt whose final outcome the caller has not seen, if there is one.
     pub(super) fn read_attempt(&self) -> ApiResult<Option<Attempt>> {
-        let target = allow_absence(fs::read_link(&self.link_path)).with_path(&self.link_path)?;
+        let target = match fs::read_link(&self.link_path) {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => {
+                fs::read_to_string(&self.link_path).map(PathBuf::from)
+            }
+            result => result,
+        };
+        let target = allow_absence(target).with_path(&self.link_path)?;
         // Only a record that was never fsynced can be malformed, and it may as well be absent.
         Ok(target.and_then(|target| Attempt::decode(target.to_str()?)))
     }
@@ -113,32 +129,33 @@ impl OperationRecord {
     /// names the commit that the attempt may have published.
     pub(super) fn run_attempt<T>(
         &self,
-        target_id: Option<Id>,
+        target_ids: &[Id],
         session: &Session,
         context: &Context,
-        make_change: impl FnOnce(Attempt) -> ApiResult<T>,
+        make_change: impl FnOnce(&Attempt) -> ApiResult<T>,
     ) -> ApiResult<T> {
         context.get_caller().check_tree_access(session.tree_root)?;
         let start_id = session.get_current_id(context)?;
         // A daemon that was paused must not go on beside the retry of a caller that has timed out.
         session.leaf.check_caller(context)?;
         let attempt = match self.read_attempt()? {
-            Some(earlier) if earlier.start_id == start_id && earlier.target_id == target_id => {
+            Some(earlier) if earlier.start_id == start_id && earlier.target_ids == target_ids => {
                 earlier
             }
             _ => {
                 let attempt = Attempt {
                     start_id,
-                    target_id,
+                    target_ids: target_ids.to_vec(),
                     time_microseconds: get_time_microseconds(),
                     awaits_push: false,
+                    result_id: None,
                 };
-                self.write_attempt(attempt)?;
+                self.write_attempt(&attempt)?;
                 attempt
             }
         };
-        self.sync_attempt(attempt)?;
-        make_change(attempt).or_else(|error| {
+        self.sync_attempt(&attempt)?;
+        make_change(&attempt).or_else(|error| {
             if let Some(id) = session.sink.get_last_manifest_id() {
                 return Err(describe_partial_failure(error, id));
             }
@@ -149,32 +166,56 @@ impl OperationRecord {
         })
     }
 
+    /// Adds the attempt's commit, so that a retry finds it wherever the working tree is by then.
+    pub(super) fn record_result(&self, id: Id) -> ApiResult<()> {
+        let update = || match self.read_attempt()? {
+            Some(attempt) if attempt.result_id != Some(id) => self.write_attempt(&Attempt {
+                result_id: Some(id),
+                ..attempt
+            }),
+            _ => Ok(()),
+        };
+        update().map_err(|error| describe_partial_failure(error, id))
+    }
+
     /// Deletes the record.
     pub(super) fn remove_attempt(&self) -> ApiResult<()> {
         let Some(attempt) = self.read_attempt()? else {
             return Ok(());
         };
         allow_absence(fs::remove_file(&self.link_path)).with_path(&self.link_path)?;
-        self.sync_attempt(attempt)
+        self.sync_attempt(&attempt)
     }
 
-    fn write_attempt(&self, attempt: Attempt) -> ApiResult<()> {
-        match symlink(attempt.encode(), &self.link_path) {
+    fn write_attempt(&self, attempt: &Attempt) -> ApiResult<()> {
+        let text = attempt.encode();
+        let suffix = get_time_microseconds().to_string();
+        let new_path = self.link_path.with_extension(suffix);
+        if text.len() > MAX_LINK_TARGET_BYTES {
+            return replace_file(&self.link_path, &new_path, 0o600, |file| {
+                file.write_all(text.as_bytes())
+            })
+            .with_path(&self.link_path);
+        }
+        match symlink(&text, &self.link_path) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                let suffix = get_time_microseconds().to_string();
-                let new_path = self.link_path.with_extension(suffix);
-                symlink(attempt.encode(), &new_path).with_path(&new_path)?;
+                symlink(&text, &new_path).with_path(&new_path)?;
                 fs::rename(&new_path, &self.link_path).with_path(&self.link_path)
             }
             result => result.with_path(&self.link_path),
         }
     }
 
-    /// Losing the record of a commit or a merge costs at most a duplicate, so it gets no fsync.
-    fn sync_attempt(&self, attempt: Attempt) -> ApiResult<()> {
-        if attempt.target_id.is_none() {
+    /// Losing the record of a commit costs at most a duplicate, so it gets no fsync.
+    fn sync_attempt(&self, attempt: &Attempt) -> ApiResult<()> {
+        if attempt.target_ids.is_empty() {
             return Ok(());
         }
+        self.sync_directory()
+    }
+
+    /// Makes the record, or its deletion, durable.
+    pub(super) fn sync_directory(&self) -> ApiResult<()> {
         let directory = self.link_path.parent().expect("the record is in `.weir`");
         weir_os::files::sync_directory(directory).with_path(directory)
     }
@@ -183,7 +224,7 @@ impl OperationRecord {
 impl Attempt {
     /// Returns the description of the attempt's commit.
     pub(super) fn describe_commit<'a>(
-        self,
+        &self,
         message: &'a str,
         context: &'a Context,
     ) -> Description<'a> {
@@ -194,22 +235,27 @@ impl Attempt {
         }
     }
 
-    fn encode(self) -> String {
-        let [start_id, target_id] = [self.start_id, self.target_id]
+    fn encode(&self) -> String {
+        let [start_id, result_id] = [self.start_id, self.result_id]
             .map(|id| id.map(|id| id.to_string()).unwrap_or_default());
+        let target_ids: Vec<_> = self.target_ids.iter().map(Id::to_string).collect();
         format!(
-            "{start_id}:{target_id}:{}:{}",
-            self.time_microseconds, self.awaits_push
+            "{start_id}:{}:{}:{}:{result_id}",
+            target_ids.join(","),
+            self.time_microseconds,
+            self.awaits_push
         )
     }
 
+    /// The record of an earlier version has no result.
     fn decode(text: &str) -> Option<Self> {
         let mut fields = text.split(':');
         Some(Attempt {
             start_id: fields.next()?.parse().ok(),
-            target_id: fields.next()?.parse().ok(),
+            target_ids: fields.next()?.split(',').flat_map(str::parse).collect(),
             time_microseconds: fields.next()?.parse().ok()?,
             awaits_push: fields.next()?.parse().ok()?,
+            result_id: fields.next().and_then(|field| field.parse().ok()),
         })
     }
 }
@@ -239,6 +285,20 @@ fn describe_partial_failure(error: ApiError, id: Id) -> ApiError {
 mod tests {
     use super::*;
     use crate::operations::revert::RevertRequest;
+
+    #[test]
+    fn record_without_a_result_field_is_read() {
+        let id = Id::compute(Kind::Blob, b"");
+        let expected_attempt = Attempt {
+            start_id: None,
+            target_ids: vec![id],
+            time_microseconds: 7,
+            awaits_push: true,
+            result_id: None,
+        };
+        let attempt = Attempt::decode(&format!(":{id}:7:true"));
+        assert_eq!(attempt, Some(expected_attempt));
+    }
 
     #[test]
     fn key_depends_only_on_the_documented_names_of_the_parameters_that_are_set() {

@@ -8,8 +8,9 @@ use weir_worktree::Description;
 
 use super::history::run_with_history;
 use super::merge::{find_pending_outcome, require_commit};
-use super::outcome::{CommitOutcome, CommitResult};
-use super::record::{Attempt, OperationRecord};
+use super::outcome::CommitResult;
+use super::record::OperationRecord;
+use super::repeat::{Repeat, ResolvedCommand, classify_repeat, load_outcome};
 use super::revision::wait_for_revision;
 use super::{Access, Operation, check_message};
 use crate::context::Context;
@@ -52,48 +53,31 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
         let record = &OperationRecord::locate(self, session.tree_root, context);
 
         // This comes first, so that if `REV` already means an earlier attempt's commit, that attempt's record exists.
-        let mut target_id = wait_for_revision(&self.revision, session, context)?.id;
+        let named_id = wait_for_revision(&self.revision, session, context)?.id;
         let start_time = Instant::now();
-        let start_id = session.get_current_id(context)?;
-        if let Some(outcome) = find_pending_outcome(record, session, context)? {
+        if let Some(outcome) = find_pending_outcome(record, false, session, context)? {
             return require_commit(outcome, start_time, self.push)?
                 .finish(self.push, session, context);
         }
-        if let Some(Attempt {
-            start_id: earlier_start_id,
-            target_id: Some(earlier_target_id),
-            ..
-        }) = record.read_attempt()?
-        {
-            let history = session.leaf.queries.history();
-            if earlier_start_id == start_id {
-                target_id = earlier_target_id;
-            } else if let Some(id) = start_id {
-                let manifest = history.read_manifest(id)?;
-                let header = manifest.header();
-                if header.parents == earlier_start_id.as_slice()
-                    && header.message == self.format_message(earlier_target_id, session)?
-                {
-                    context.report_notice(
-                        "an interrupted run of this command has made its commit already",
-                    );
-                    let changed_file_count = history.diff(earlier_start_id, start_id)?.len();
-                    return CommitOutcome {
-                        id,
-                        changed_file_count,
-                        is_merge_input: false,
-                        start_time,
-                    }
-                    .finish(self.push, session, context);
-                }
+        let command = ResolvedCommand {
+            named_ids: &[named_id],
+            is_merge: false,
+            push: self.push,
+        };
+        let target_id = match classify_repeat(record, command, session, context)? {
+            Repeat::New => named_id,
+            Repeat::Resume(attempt) => attempt.target_ids[0],
+            Repeat::Finish(attempt, id) => {
+                record.record_result(id)?;
+                return load_outcome(&attempt, id, session)?.finish(self.push, session, context);
             }
-        }
+        };
         let message = self.format_message(target_id, session)?;
         let target = session.leaf.queries.history().read_manifest(target_id)?;
         if REVERTS {
             check_revert_target(&target, session, context)?;
         }
-        let outcome = record.run_attempt(Some(target_id), session, context, |attempt| {
+        let outcome = record.run_attempt(&[target_id], session, context, |attempt| {
             let description = attempt.describe_commit(&message, context);
             run_with_history(session, context, |tree, tree_context| {
                 if REVERTS {
@@ -119,7 +103,9 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
             .with_hint("run `weir log` to see whether they are reverted already"),
             _ => error,
         })?;
-        require_commit(outcome, start_time, self.push)?.finish(self.push, session, context)
+        let commit = require_commit(outcome, start_time, self.push)?;
+        record.record_result(commit.id)?;
+        commit.finish(self.push, session, context)
     }
 }
 

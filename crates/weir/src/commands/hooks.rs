@@ -10,10 +10,14 @@ use weir_format::unescape_path;
 use weir_gitdir::GitDirectory;
 use weir_lib::operations::commit::{CommitRequest, PreviewCommitRequest};
 use weir_lib::{ApiError, ApiResult, ErrorCode, PathContext};
+use weir_node::LEAF_DIRECTORY;
+use weir_os::files::{allow_absence, replace_file};
 use weir_worktree::{find_git_directory, find_hooks_directory};
 
 use crate::client::LeafClient;
 
+/// The file, in a tree's `.weir`, with the latest message before and after the `commit-msg` hook.
+const EDITED_MESSAGE_FILE: &str = "edited-message";
 const SKIP_HINT: &str = "fix what it reports, or skip the hooks with `--no-verify`";
 
 /// Runs the hooks of the tree's `.git`, if weir made it. `commit-msg` may change the message of `request`.
@@ -32,7 +36,7 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
     let preview = match client.run(&PreviewCommitRequest(request.clone())) {
         // The command may repeat one whose commit exists.
         Err(error) if matches!(error.code, ErrorCode::NothingToCommit | ErrorCode::NotFound) => {
-            return Ok(());
+            return restore_edited_message(request, tree_root);
         }
         result => result?,
     };
@@ -59,8 +63,37 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
         fs::write(&path, &old_text).with_path(&path)?;
         runner.run_program("the commit-msg hook", Command::new(hook).arg(&path), &[])?;
         let new_text = fs::read_to_string(&path).with_path(&path)?;
+        let original = message.clone();
         if new_text != old_text {
             new_text.trim_end().clone_into(message);
+        }
+        save_edited_message([&original, message], tree_root)?;
+    }
+    Ok(())
+}
+
+fn get_edited_message_path(tree_root: &Path) -> PathBuf {
+    tree_root.join(LEAF_DIRECTORY).join(EDITED_MESSAGE_FILE)
+}
+
+fn save_edited_message(messages: [&str; 2], tree_root: &Path) -> ApiResult<()> {
+    let path = get_edited_message_path(tree_root);
+    let content = serde_json::to_vec(&messages).expect("strings serialize");
+    replace_file(&path, &path.with_extension("new"), 0o600, |file| {
+        file.write_all(&content)
+    })
+    .with_path(&path)
+}
+
+/// Gives a repeated command the message that the hook gave its first run, by which that run's commit is recognized.
+fn restore_edited_message(request: &mut CommitRequest, tree_root: &Path) -> ApiResult<()> {
+    let path = get_edited_message_path(tree_root);
+    if let Some(content) = allow_absence(fs::read(&path)).with_path(&path)? {
+        let [original, edited]: [String; 2] = serde_json::from_slice(&content)
+            .map_err(io::Error::other)
+            .with_path(&path)?;
+        if request.message == Some(original) {
+            request.message = Some(edited);
         }
     }
     Ok(())

@@ -11,6 +11,7 @@ use rustix::net::{SendFlags, send};
 use serde::Serialize;
 use weir_format::limits::MAX_COMMAND_FRAME_BYTES;
 use weir_lib::ApiResult;
+use weir_os::unix_socket::has_unread_data;
 
 use super::peer::PeerCredentials;
 use super::protocol::{
@@ -37,6 +38,15 @@ enum ConnectionState {
     /// The running request is the last.
     Closing,
     Closed,
+}
+
+/// What has become of the replies that were written to a connection.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ReplyState {
+    Read,
+    Unread,
+    /// The client has closed the connection without reading them all.
+    Discarded,
 }
 
 impl Connection {
@@ -163,6 +173,20 @@ impl Connection {
     pub(crate) fn is_disconnected(&self) -> bool {
         let mut descriptors = [PollFd::new(&self.stream, PollFlags::empty())];
         poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
+    }
+
+    /// Returns whether the client has read every reply from the socket.
+    pub(crate) fn get_reply_state(&self) -> ReplyState {
+        // Closing a socket with unread data sets the peer's error first, and then empties the queue.
+        let has_unread_data = has_unread_data(&self.stream);
+        let mut descriptors = [PollFd::new(&self.stream, PollFlags::empty())];
+        let has_error = poll(&mut descriptors, Some(&Timespec::default())).is_err()
+            || descriptors[0].revents().contains(PollFlags::ERR);
+        match has_unread_data {
+            Ok(true) if !has_error => ReplyState::Unread,
+            Ok(false) if !has_error => ReplyState::Read,
+            _ => ReplyState::Discarded,
+        }
     }
 
     /// Sends `reply` and then `payload`, and blocks while the client is not reading.

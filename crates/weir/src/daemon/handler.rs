@@ -27,6 +27,7 @@ use super::protocol::{
     DaemonStatus, Reply, Request, STATUS_OPERATION, STOP_OPERATION, VERSION, hash_token,
 };
 use super::remote_caller::RemoteCaller;
+use super::unread_results::UnreadResults;
 use crate::arguments::convert_seconds;
 
 /// What the connections of one opening of the leaf share.
@@ -38,6 +39,7 @@ pub(crate) struct RequestHandler {
     pub daemon_context: Context,
     pub ownership: Arc<LeafOwnership>,
     pub base_cache_sizer: Mutex<BaseCacheSizer>,
+    pub unread_results: UnreadResults,
     /// A byte that is written here stops the daemon.
     pub stop_sender: Arc<UnixStream>,
 }
@@ -75,14 +77,21 @@ impl RequestHandler {
             }))
             .unwrap_or_else(|_| Err(build_panic_error()));
             let error_code = result.as_ref().err().map(|error| error.code);
-            // This precedes the reply, since the next request may come on another connection.
-            if let Some(record) = record
-                && !connection.is_disconnected()
-                && let Err(error) = record.acknowledge_outcome(error_code)
-            {
-                tracing::warn!(%error, "cannot update the record of an operation");
+            match record {
+                Some(record) if OperationRecord::is_final_outcome(error_code) => self
+                    .unread_results
+                    .deliver_result(record, connection, || connection.finish_request(result))?,
+                record => {
+                    // This precedes the reply, since the next request may come on another connection.
+                    if let Some(record) = record
+                        && !connection.is_disconnected()
+                        && let Err(error) = record.acknowledge_outcome(error_code)
+                    {
+                        tracing::warn!(%error, "cannot update the record of an operation");
+                    }
+                    connection.finish_request(result)?;
+                }
             }
-            connection.finish_request(result)?;
         }
     }
 
@@ -168,6 +177,7 @@ impl RequestHandler {
             request,
             connection,
             record,
+            unread_results: &self.unread_results,
         };
         if request.operation == STATUS_OPERATION {
             call.check_token()?;
@@ -196,6 +206,7 @@ struct OperationCall<'a> {
     request: &'a Request,
     connection: &'a Arc<Connection>,
     record: &'a mut Option<OperationRecord>,
+    unread_results: &'a UnreadResults,
 }
 
 impl OperationVisitor for OperationCall<'_> {
@@ -219,6 +230,7 @@ impl OperationVisitor for OperationCall<'_> {
         let (tree_root, context) = self.describe_caller(operation.get_access() != Access::Query)?;
         if operation.keeps_record() {
             let record = OperationRecord::locate(&operation, &tree_root, &context);
+            self.unread_results.settle_record(&record);
             if self.request.keep_record {
                 self.connection
                     .send_reply(&Reply::Record(record.get_path().into()), &[])?;

@@ -16,6 +16,7 @@ mod remote_caller;
 pub(crate) mod remote_store;
 mod server;
 mod transport;
+mod unread_results;
 
 use std::time::{Duration, Instant};
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::Shutdown;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 
 use serde_json::Value;
@@ -112,9 +113,12 @@ fn retried_revert_returns_its_commit_and_a_later_one_undoes_it() {
         .try_json(&["revert", &id])
         .expect_error(1, "nothing_to_commit");
 
-    // A revert that is never retried has no effect on one after the next commit.
+    // After the next commit, the same command may be a retry or a revert of that commit.
     run_and_lose_outcome(&agent, &["revert", "HEAD"]);
     commit_file(&agent, "other", "new");
+    let outcome = agent.try_json(&["revert", "HEAD"]);
+    outcome.expect_error(1, "invalid_state");
+    assert_eq!(agent.read_file("other"), "new");
     agent.run_json(&["revert", "HEAD"]);
     assert!(!agent.directory.join("other").exists());
 }
@@ -240,4 +244,169 @@ fn revert_whose_push_timed_out_is_finished_by_the_same_command() {
     assert_eq!(document["id"], error["id"]);
     assert_eq!(document["acknowledged_by"].as_array().unwrap().len(), 2);
     assert_eq!(agent.read_file("file"), "good");
+}
+
+/// Lands a new file from a new branch, and returns the landing.
+fn land_file(agent: &Agent, name: &str) -> String {
+    agent.run_json(&["pull"]);
+    agent.run_json(&["checkout", "main", "--new-branch", name]);
+    commit_file(agent, name, name);
+    get_string(&agent.run_json(&["land"]), "id")
+}
+
+fn list_paths(agent: &Agent, revision: &str) -> Vec<String> {
+    agent.run_json(&["pull"]);
+    collect_field(&agent.run_json(&["files", revision])["files"], "path")
+}
+
+#[test]
+fn retried_revert_returns_its_commit_after_the_tree_and_the_branch_have_moved() {
+    let cluster = Cluster::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    commit_file(&alice, "root", "root");
+    let mut expected_paths = vec!["root".to_owned()];
+    for revision in ["main", "HEAD"] {
+        for update in ["merge", "checkout"] {
+            land_file(&alice, "wrong");
+            let arguments = ["revert", revision, "--push"];
+            run_and_lose_outcome(&alice, &arguments);
+            let revert_id = alice.run_json(&["status"])["id"].take();
+            let name = format!("work-{}", expected_paths.len());
+            land_file(&bob, &name);
+            expected_paths.push(name);
+            alice.run_json(&["pull"]);
+            alice.run_json(&[update, "main"]);
+            assert_eq!(alice.run_json(&arguments)["id"], revert_id);
+            assert_eq!(list_paths(&bob, "main"), expected_paths);
+        }
+    }
+}
+
+#[test]
+fn revert_that_may_be_a_retry_or_a_new_command_fails_once() {
+    let cluster = Cluster::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    commit_file(&alice, "root", "root");
+    land_file(&alice, "wrong");
+    run_and_lose_outcome(&alice, &["revert", "main"]);
+    let revert_id = alice.run_json(&["status"])["id"].take();
+    let landing_id = land_file(&bob, "work");
+    alice.run_json(&["pull"]);
+    alice.run_json(&["checkout", "main", "--new-branch", "other"]);
+    let outcome = alice.try_json(&["revert", "main"]);
+    assert_eq!(outcome.expect_error(1, "invalid_state")["id"], revert_id);
+    assert_eq!(alice.run_json(&["status"])["id"], landing_id);
+    alice.run_json(&["revert", "main"]);
+    assert_eq!(list_paths(&alice, "HEAD"), ["root", "wrong"]);
+}
+
+#[test]
+fn retried_merge_takes_the_heads_of_the_first_attempt() {
+    let cluster = Cluster::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    let root_id = commit_file(&alice, "root", "root");
+    bob.run_json(&["checkout", &root_id, "--new-branch", "task"]);
+    alice.run_json(&["wait", &commit_file(&bob, "reviewed", "1")]);
+    // More ids than a symlink holds.
+    let arguments = [&["merge", "--push"][..], &["task"; 70]].concat();
+    run_and_lose_outcome(&alice, &arguments);
+    let merge_id = alice.run_json(&["status"])["id"].take();
+    alice.run_json(&["wait", &commit_file(&bob, "unfinished", "1")]);
+    run_and_lose_outcome(&alice, &arguments);
+    land_file(&bob, "work");
+    alice.run_json(&["pull"]);
+    alice.run_json(&["merge", "main"]);
+    assert_eq!(alice.run_json(&arguments)["id"], merge_id);
+    assert_eq!(list_paths(&bob, "main"), ["reviewed", "root", "work"]);
+    alice.run_json(&arguments);
+    assert!(list_paths(&bob, "main").contains(&"unfinished".to_owned()));
+}
+
+#[test]
+fn retried_merge_does_not_report_the_conflicts_of_another_merge() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let root_id = commit_file(&agent, "file", "root");
+    for branch in ["first", "second", "third"] {
+        agent.run_json(&["checkout", &root_id, "--new-branch", branch]);
+        commit_file(&agent, "file", branch);
+    }
+    for arguments in [&["merge", "first"][..], &["cherry-pick", "first"]] {
+        run_and_lose_outcome(&agent, arguments);
+        agent.run_json(&["merge", "--abort"]);
+        let outcome = agent.try_json(&["merge", "second"]);
+        outcome.expect_error(3, "merge_conflict");
+        agent.try_json(arguments).expect_error(1, "invalid_state");
+        agent.run_json(&["merge", "--abort"]);
+    }
+}
+
+#[test]
+fn retried_land_returns_the_landing_of_its_own_source() {
+    let cluster = Cluster::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    commit_file(&alice, "root", "root");
+    alice.run_json(&["checkout", "--new-branch", "task"]);
+    commit_file(&alice, "task", "task");
+    run_and_lose_outcome(&alice, &["land"]);
+    let landing_id = alice.run_json(&["status"])["id"].take();
+    for name in ["second", "third"] {
+        land_file(&bob, name);
+        run_and_lose_outcome(&alice, &["land"]);
+    }
+    let tip_id = land_file(&bob, "fourth");
+    assert_eq!(alice.run_json(&["land"])["id"], landing_id);
+    assert_eq!(alice.run_json(&["land"])["id"], tip_id);
+
+    // A `land` that is never retried has no effect on that of the next task.
+    run_and_lose_outcome(&alice, &["land"]);
+    let next_id = land_file(&alice, "next");
+    assert_eq!(alice.run_json(&["show", "main"])["id"], next_id);
+}
+
+#[test]
+fn retried_close_and_commit_are_recognized_after_the_tree_has_moved() {
+    let cluster = Cluster::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    let root_id = commit_file(&alice, "root", "root");
+    bob.run_json(&["checkout", &root_id, "--new-branch", "topic"]);
+    alice.run_json(&["wait", &commit_file(&bob, "file", "first")]);
+    run_and_lose_outcome(&alice, &["close", "topic"]);
+    alice.write_file("own", "own");
+    let arguments = ["commit", "-m", "Add", "--push"];
+    run_and_lose_outcome(&alice, &arguments);
+    let commit_id = alice.run_json(&["status"])["id"].take();
+    let head_id = commit_file(&bob, "file", "second");
+    land_file(&bob, "work");
+    alice.run_json(&["pull"]);
+    alice.run_json(&["merge", "main"]);
+    assert_eq!(alice.run_json(&arguments)["id"], commit_id);
+    let outcome = alice.try_json(&["close", "topic"]);
+    outcome.expect_error(1, "invalid_state");
+    let heads = alice.run_json(&["heads", "--open", "--branch", "topic"]);
+    assert_eq!(collect_field(&heads["leaves"], "id"), [head_id]);
+}
+
+#[test]
+fn retried_commit_is_recognized_although_a_hook_edited_its_message() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_file(&agent, "file", "root");
+    let hook_path = agent.directory.join(".git/hooks/commit-msg");
+    agent.write_file(&hook_path, "#!/bin/sh\necho \"Change-Id: $$\" >> \"$1\"\n");
+    fs::set_permissions(&hook_path, fs::Permissions::from_mode(0o755)).unwrap();
+    agent.write_file("file", "fix");
+    let arguments = ["commit", "-m", "Fix", "--push"];
+    cluster.stop();
+    let error = agent
+        .try_json(&[&arguments[..], &["--timeout", "0.2"]].concat())
+        .expect_error(4, "outcome_unknown");
+    cluster.restart();
+    for _ in 0..2 {
+        let document = agent.run_json(&arguments);
+        assert_eq!(document["id"], error["id"]);
+        assert_eq!(document["landed"], true);
+    }
+    let outcome = agent.try_json(&["commit", "-m", "Other", "--push"]);
+    outcome.expect_error(1, "nothing_to_commit");
 }

@@ -191,3 +191,24 @@ fn every_operation_is_documented() {
         );
     }
 }
+
+#[test]
+fn request_whose_result_the_client_has_not_read_is_retried_by_default() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    for content in ["good", "bad"] {
+        agent.write_file("file", content);
+        agent.commit_and_push(content);
+    }
+    let mut request = json!({ "operation": "revert", "tree": agent.directory });
+    request["parameters"] = json!({ "revision": "HEAD" });
+    for (is_connection_kept, expected_content) in [(false, "good"), (true, "bad")] {
+        let mut client = SocketClient::connect(&agent);
+        client.send_request_and_leave_result_unread(&request);
+        let _client = is_connection_kept.then_some(client);
+        let revert_id = agent.run_json(&["status"])["id"].take();
+        let reply = SocketClient::connect(&agent).send_request(&request);
+        assert_eq!(reply["result"]["id"], revert_id);
+        assert_eq!(agent.read_file("file"), expected_content);
+    }
+}

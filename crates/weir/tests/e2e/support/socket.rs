@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
+use rustix::net::{RecvFlags, recv};
 use serde_json::{Value, json};
 
 use super::{Agent, TEST_TIMEOUT, get_string};
@@ -47,17 +48,42 @@ impl SocketClient {
             let Some(callback) = reply.get("callback") else {
                 return reply;
             };
-            let path = get_string(callback, "path");
-            let mut content = Vec::new();
-            match get_string(callback, "action").as_str() {
-                "read_file" => content = fs::read(path).unwrap(),
-                "create_file" => fs::write(path, "").unwrap(),
-                "create_directory" => fs::create_dir(path).unwrap(),
-                action => panic!("unexpected callback {action}"),
-            }
-            self.send_bytes(format!("{}\n", json!({ "byte_count": content.len() })).as_bytes());
-            self.send_bytes(&content);
+            self.answer_callback(callback);
         }
+    }
+
+    /// Sends `request`, answers its access checks, and returns once its result is the next unread line.
+    pub fn send_request_and_leave_result_unread(&mut self, request: &Value) {
+        self.send_bytes(format!("{request}\n").as_bytes());
+        loop {
+            let mut buffer = [0; 4096];
+            let stream = self.stream.get_mut();
+            let (byte_count, _) = recv(&*stream, &mut buffer, RecvFlags::PEEK).unwrap();
+            let line_length = buffer[..byte_count].iter().position(|&byte| byte == b'\n');
+            let line = &mut buffer[..=line_length.unwrap()];
+            let reply: Value = serde_json::from_slice(line).unwrap();
+            assert!(reply.get("error").is_none(), "{reply}");
+            if reply.get("result").is_some() {
+                return;
+            }
+            stream.read_exact(line).unwrap();
+            if let Some(callback) = reply.get("callback") {
+                self.answer_callback(callback);
+            }
+        }
+    }
+
+    fn answer_callback(&mut self, callback: &Value) {
+        let path = get_string(callback, "path");
+        let mut content = Vec::new();
+        match get_string(callback, "action").as_str() {
+            "read_file" => content = fs::read(path).unwrap(),
+            "create_file" => fs::write(path, "").unwrap(),
+            "create_directory" => fs::create_dir(path).unwrap(),
+            action => panic!("unexpected callback {action}"),
+        }
+        self.send_bytes(format!("{}\n", json!({ "byte_count": content.len() })).as_bytes());
+        self.send_bytes(&content);
     }
 
     /// Writes `bytes` as they are.
