@@ -13,6 +13,8 @@ use crate::{ApiError, ErrorCode};
 const DISK_FULL_HINT: &str = "free disk space, then retry";
 const DAMAGED_WRITE_HINT: &str = "commits that do not need it are pushed; `weir blob put FILE` with the \
      intact file repairs a blob, and otherwise commit the files again in a new clone";
+const UNRESOLVABLE_WRITE_HINT: &str = "other commits are pushed; run `weir push` in a leaf that has the \
+     history, or check out a commit that the hubs have and commit the changes again";
 const DAMAGE_HINT: &str = "retry: the node is fetching a good copy";
 
 impl From<io::Error> for ApiError {
@@ -81,6 +83,7 @@ impl From<SyncError> for ApiError {
             }
             SyncCode::DiskFull => create_error(ErrorCode::DiskFull).with_hint(DISK_FULL_HINT),
             SyncCode::DamagedWrite => create_error(ErrorCode::VerificationFailed).with_hint(DAMAGED_WRITE_HINT),
+            SyncCode::UnresolvableWrite => create_error(ErrorCode::HistoryMissing).with_hint(UNRESOLVABLE_WRITE_HINT),
             SyncCode::NotFound => create_error(ErrorCode::UnknownId),
             SyncCode::QuotaExceeded => create_error(ErrorCode::QuotaExceeded)
                 .with_hint("run `weir deferred`, and supply what is missing with `weir blob put`"),

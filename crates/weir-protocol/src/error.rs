@@ -35,11 +35,13 @@ pub enum ErrorCode {
     DiskFull = 12,
     /// A leaf cannot read one of its own writes, which no hub has.
     DamagedWrite = 13,
+    /// A leaf's write depends on an artifact that neither it nor any hub has.
+    UnresolvableWrite = 14,
 }
 
 impl ErrorCode {
     /// Every code, indexed by its discriminant.
-    pub(crate) const ALL: [Self; 14] = [
+    pub(crate) const ALL: [Self; 15] = [
         Self::UnsupportedVersion,
         Self::WrongRepository,
         Self::Unauthenticated,
@@ -54,6 +56,7 @@ impl ErrorCode {
         Self::QuotaExceeded,
         Self::DiskFull,
         Self::DamagedWrite,
+        Self::UnresolvableWrite,
     ];
 
     /// Whether the same request may succeed later or at another hub.

@@ -155,6 +155,12 @@ pub enum Message {
         request_id: u64,
         references: Vec<Reference>,
     },
+    /// Follows the rejection of the pushes `request_ids` as incomplete, if no member holds the `references` that
+    /// their manifests lack.
+    Unresolvable {
+        request_ids: Vec<u64>,
+        references: Vec<Reference>,
+    },
 }
 
 impl Message {
@@ -243,16 +249,13 @@ pub struct BatchIdentity {
 pub struct BatchHash(pub [u8; 16]);
 
 impl BatchHash {
-    /// Returns the sum of the first 16 bytes of each id, which are hashes already. It tells apart batches
-    /// that a rollback gave one number; no client chooses when that happens.
+    /// Returns the first 16 bytes of the BLAKE3 hash of the sorted ids. It tells apart batches that a rollback gave
+    /// one number. The order is ignored because a leaf's log may change it.
     pub fn from_records(records: &[Record]) -> Self {
-        let mut sum = 0u128;
-        for record in records {
-            sum = sum.wrapping_add(u128::from_le_bytes(
-                *record.id.0.first_chunk().expect("an id has 32 bytes"),
-            ));
-        }
-        Self(sum.to_le_bytes())
+        let mut ids: Vec<[u8; 32]> = records.iter().map(|record| record.id.0).collect();
+        ids.sort_unstable();
+        let hash = blake3::hash(ids.as_flattened());
+        Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 }
 

@@ -80,8 +80,10 @@ pub enum ScopeRecord {
     SuppressHead(Id),
     /// The manifest is now within the scope: it is a head unless it has a visible child on its branch.
     RestoreHead(Id),
-    /// A hub shows a child of the manifest on its branch, so it is never a head again.
+    /// A hub shows a child of the manifest on its branch, so [`Self::RestoreHead`] does not make it a head again.
     RetireHead(Id),
+    /// The hubs have lost what retired the visible manifest, so it is a head again.
+    ReopenHead(Id),
 }
 
 /// What one flush or promotion step made available to readers.

@@ -175,6 +175,9 @@ pub enum Request {
     /// Leaf: like [`Request::WaitUntilAcknowledged`], but waits only for the write whose last manifest is `id`. That
     /// manifest is then visible on two hubs, so they hold all that it needs.
     WaitUntilManifestAcknowledged { id: Id },
+    /// Leaf: records the acknowledged commits of the store that this one replaces. After its next start, it pushes
+    /// those that it shows again if the hubs lose them. Replies [`Response::Done`] once that is durable.
+    InheritCommits { ids: Vec<Id> },
     /// Leaf: replies [`Response::Done`] once the leaf has all that its hub had at some time after this request.
     Pull,
     /// Replies [`Response::Done`] once the manifest is visible. A leaf fsyncs its feed without delay meanwhile, and

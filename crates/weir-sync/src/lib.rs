@@ -26,7 +26,9 @@ pub use driver::{
 pub use hub::Hub;
 pub use inbound::{Inbound, ParsedFrame};
 pub use job::{Job, JobKind, JobOutput};
-pub use leaf::{Leaf, load_membership};
+pub use leaf::{
+    EpochBoundary, Leaf, list_inherited_commits, list_unresolvable_commits, load_membership,
+};
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use scope_metadata::read_scope_rules;
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};

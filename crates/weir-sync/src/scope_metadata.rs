@@ -12,7 +12,9 @@ pub fn read_scope_rules(store: &Store) -> Result<Option<Vec<Scope>>, StoreError>
     let Some(value) = store.get_metadata(METADATA_KEY) else {
         return Ok(None);
     };
-    let rules = serde_json::from_slice(&value)
+    let mut rules: Vec<Scope> = serde_json::from_slice(&value)
         .map_err(|error| FormatError::malformed("scope metadata", error))?;
+    // A failed widening leaves an empty rule, which as a request would mean every branch.
+    rules.retain(|rule| !rule.branches.is_empty() || !rule.revisions.is_empty());
     Ok(Some(rules))
 }

@@ -43,6 +43,9 @@ impl Leaf {
         {
             match self.push(context) {
                 Err(error) if error.code == ErrorCode::VerificationFailed => {}
+                Err(error) if error.code == ErrorCode::HistoryMissing => {
+                    context.report_notice(&error.message)
+                }
                 result => return result,
             }
         }

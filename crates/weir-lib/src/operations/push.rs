@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path};
 use weir_protocol::{LandingOutcome, LandingRequest};
+use weir_sync::list_unresolvable_commits;
 
 use super::imported_tags::create_queued_tags;
 use super::landing_message::find_landing_message;
@@ -66,6 +67,14 @@ impl Operation for PushRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<PushResult> {
         let sets = UnlandedSet::list_sets(session);
         let records = OperationRecord::list_awaiting_push(session.tree_root)?;
+        // The outbox has dropped such a commit, and only pushing it again tells whether its history is back.
+        let unresolvable_ids = list_unresolvable_commits(session.leaf.queries.store());
+        if !unresolvable_ids.is_empty()
+            && let Some(id) = session.get_current_id(context)?
+            && unresolvable_ids.contains(&id)
+        {
+            session.push_manifest(id, context)?;
+        }
         let result = push_and_land(&sets, session, context)?;
         for record in records {
             record.remove_attempt()?;
@@ -85,6 +94,7 @@ pub(super) fn push_and_land(
         commits.extend(set.list()?.into_iter().map(|commit| (set, commit)));
     }
     let acknowledged_by = session.leaf.push(context)?;
+    let unresolvable_ids = list_unresolvable_commits(session.leaf.queries.store());
     let mut landings = Vec::new();
     for (set, commit) in commits {
         if !set.needs_landing(&commit, session, context)?
@@ -95,6 +105,14 @@ pub(super) fn push_and_land(
                 .is_some()
         {
             set.remove(commit.id)?;
+        } else if unresolvable_ids.contains(&commit.id) {
+            landings.push(LandingRecord {
+                source: commit.id,
+                branch: commit.branch,
+                landed: Some(false),
+                landing_id: None,
+                reason: Some("the hubs lacked its history when it was pushed".to_owned()),
+            });
         } else {
             landings.push(land_pushed_commit(commit, set, session, context)?);
         }

@@ -3,6 +3,8 @@
 //! The new store is downloaded as a leaf of its own, while the old one stays in use. One atomic
 //! exchange of their directories then replaces it, so a crash leaves one or the other, whole.
 
+mod own_commits;
+
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -16,10 +18,15 @@ use weir_node::{
     ClientConfig, Connectivity, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, LeafHandle, ScopeConfig,
 };
 use weir_os::files::{allow_absence, create_directory, sync_directory};
-use weir_sync::{Request, list_branch_records, read_branch_record, read_scope_rules};
+use weir_store::{Presence, Store};
+use weir_sync::{
+    EpochBoundary, NodeState, Request, list_branch_records, list_unresolvable_commits,
+    read_branch_record, read_scope_rules,
+};
 use weir_worktree::TreeRegistry;
 use weir_worktree::mount::is_mounted_tree;
 
+use self::own_commits::OwnCommits;
 use super::unlanded::UnlandedSet;
 use crate::location::LeafLock;
 use crate::{ApiError, ApiResult, Context, ErrorCode, Leaf, PathContext, Session};
@@ -47,6 +54,7 @@ pub struct RecloneResult {
 /// A new store for a leaf, which is not in use yet.
 pub struct StagedStore {
     leaf: Leaf,
+    own_commits: OwnCommits,
     _lock: LeafLock,
 }
 
@@ -64,8 +72,9 @@ impl StagedStore {
             );
         };
         remove_directory(&old_leaf.directory.join(RETIRED_DIRECTORY))?;
+        let mut own_commits = OwnCommits::load(old_leaf.node.store());
         let result = open_new_leaf(old_leaf, &lock, context).and_then(|leaf| {
-            catch_up(&leaf, old_leaf, context).inspect_err(|_| leaf.close())?;
+            catch_up(&leaf, old_leaf, &mut own_commits, context).inspect_err(|_| leaf.close())?;
             Ok(leaf)
         });
         if result.as_ref().is_err_and(|error| !error.retryable) {
@@ -73,14 +82,15 @@ impl StagedStore {
         }
         Ok(StagedStore {
             leaf: result?,
+            own_commits,
             _lock: lock,
         })
     }
 
     /// Fetches what has changed since the download, and replaces the store of `old_leaf`, which no
     /// operation may be using. Whatever the result, `old_leaf` is closed afterwards.
-    pub fn install(self, old_leaf: &Leaf, context: &Context) -> ApiResult<RetiredStore> {
-        let result = catch_up(&self.leaf, old_leaf, context);
+    pub fn install(mut self, old_leaf: &Leaf, context: &Context) -> ApiResult<RetiredStore> {
+        let result = catch_up(&self.leaf, old_leaf, &mut self.own_commits, context);
         self.leaf.close();
         old_leaf.close();
         result?;
@@ -145,8 +155,13 @@ fn open_new_leaf(old_leaf: &Leaf, lock: &LeafLock, context: &Context) -> ApiResu
 }
 
 /// Returns once `new_leaf` durably holds all that must survive `old_leaf`. Commits pass through the
-/// hubs, so the new outbox starts empty.
-fn catch_up(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> ApiResult<()> {
+/// hubs, so the new outbox starts empty, and gets only their ids.
+fn catch_up(
+    new_leaf: &Leaf,
+    old_leaf: &Leaf,
+    own_commits: &mut OwnCommits,
+    context: &Context,
+) -> ApiResult<()> {
     let retained = RetainedSet::collect(old_leaf, context)?;
     old_leaf.push(context).map_err(|error| {
         error.with_context("the old store is kept until its commits are on the hubs")
@@ -157,7 +172,7 @@ fn catch_up(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> ApiResult<()
     }
     pull_until_current(new_leaf, old_leaf, context)?;
     for (_, id) in retained.manifests {
-        new_leaf.wait_until_visible(id, context)?;
+        fetch_retained_manifest(new_leaf, old_leaf, id, context)?;
     }
     let sink = Session::new(new_leaf, &new_leaf.directory).sink;
     let mut references = retained.contents;
@@ -172,18 +187,72 @@ fn catch_up(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> ApiResult<()
         }
     }
     sink.flush()?;
-    new_leaf.wait_until_durable(new_leaf.node.begin_request(Request::Flush))
+    own_commits.read_new_writes(old_store)?;
+    let ids = own_commits.select_inherited(new_leaf.node.store())?;
+    new_leaf.wait_until_durable(new_leaf.node.begin_request(Request::InheritCommits { ids }))
 }
 
-/// Pulls, and fails unless `new_leaf` has then reached the tips and the vector of `old_leaf`.
+/// Waits until `new_leaf` shows the manifest `id`. The error is final if the hubs have lost it.
+fn fetch_retained_manifest(
+    new_leaf: &Leaf,
+    old_leaf: &Leaf,
+    id: Id,
+    context: &Context,
+) -> ApiResult<()> {
+    let Err(error) = new_leaf.wait_until_visible(id, context) else {
+        return Ok(());
+    };
+    let old_store = old_leaf.node.store();
+    let boundary = EpochBoundary::load(old_store);
+    let may_be_lost = list_unresolvable_commits(old_store).contains(&id)
+        || old_store
+            .get_manifest_info(id)?
+            .is_some_and(|info| boundary.is_from_earlier_epoch(&info));
+    let status = new_leaf.node.get_status()?;
+    if !may_be_lost
+        || error.code != ErrorCode::Timeout
+        || status.state != NodeState::Serving
+        || new_leaf
+            .node
+            .store()
+            .get_presence(Reference::manifest(id))?
+            != Presence::Absent
+    {
+        return Err(error);
+    }
+    let message = format!(
+        "a working tree needs {id}, which the hubs no longer show, so the old store is kept"
+    );
+    Err(ApiError::new(ErrorCode::HistoryMissing, message)
+        .with_hint("in that tree, check out a commit that the hubs have; `weir worktree list` shows each tree's commit")
+        .with_detail("id", id))
+}
+
+/// Whether `new_store` shows every manifest that `old_store` showed up to `last_ordinal`.
+fn has_every_manifest(new_store: &Store, old_store: &Store, last_ordinal: u64) -> ApiResult<bool> {
+    const PAGE_SIZE: usize = 4096;
+    let mut end = last_ordinal + 1;
+    while end > 1 {
+        for info in old_store.list_timeline_before(end, PAGE_SIZE)? {
+            if !new_store.is_visible(info.id)? {
+                return Ok(false);
+            }
+        }
+        end = end.saturating_sub(PAGE_SIZE as u64);
+    }
+    Ok(true)
+}
+
+/// Pulls, and fails unless `new_leaf` has then reached the tips and the feed of `old_leaf`.
 fn pull_until_current(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> ApiResult<()> {
     let old_records = list_branch_records(old_leaf.node.store())?;
+    let old_visible_count = old_leaf.node.store().get_visible_count();
     let old_vector = old_leaf.node.store().get_vector();
     new_leaf.pull(context, || Ok(()))?;
     let store = new_leaf.node.store();
-    let mut is_current = old_vector
-        .iter()
-        .all(|(origin, sequence)| store.get_durable_sequence(origin) >= sequence);
+    // Hubs that were restored from a backup get the later manifests back, but in other batches.
+    let mut is_current = store.get_vector().includes(&old_vector)
+        || has_every_manifest(store, old_leaf.node.store(), old_visible_count)?;
     for old in old_records {
         if new_leaf.is_followed(&old.branch)? {
             is_current &= read_branch_record(store, &old.branch)?
@@ -209,7 +278,9 @@ struct RetainedSet {
 impl RetainedSet {
     fn collect(leaf: &Leaf, context: &Context) -> ApiResult<Self> {
         let mut retained = RetainedSet::default();
+        let unresolvable_ids = list_unresolvable_commits(leaf.node.store());
         let mut ids = list_unpushed_manifests(leaf)?;
+        ids.retain(|id| !unresolvable_ids.contains(id));
         let mut roots = TreeRegistry::new(&leaf.directory).list_roots()?;
         roots.extend(leaf.directory.parent().map(Path::to_owned));
         for root in &roots {
@@ -238,7 +309,8 @@ impl RetainedSet {
                 UnlandedSet::of_tree(&session),
                 UnlandedSet::of_imports(&session),
             ] {
-                ids.extend(set.list()?.into_iter().map(|commit| commit.id));
+                let unlanded_ids = set.list()?.into_iter().map(|commit| commit.id);
+                ids.extend(unlanded_ids.filter(|id| !unresolvable_ids.contains(id)));
             }
         }
         for id in ids {

@@ -179,6 +179,10 @@ pub(super) fn decode_message(body: &Bytes) -> Result<Message, SyncError> {
             slices: read_list(reader, read_vector)?,
             remaining_bytes: reader.read_varint("remaining bytes")?,
         },
+        45 => Message::Unresolvable {
+            request_ids: read_list(reader, read_request_id)?,
+            references: read_references(reader)?,
+        },
         tag => {
             return Err(FormatError::malformed("message tag", format!("unknown tag {tag}")).into());
         }

@@ -222,6 +222,16 @@ pub(super) fn write_fields(message: &Message, output: &mut Vec<u8>) {
             write_varint(output, *request_id);
             write_references(output, references);
         }
+        Message::Unresolvable {
+            request_ids,
+            references,
+        } => {
+            output.push(45);
+            write_list(output, request_ids, |output, request_id| {
+                write_varint(output, *request_id)
+            });
+            write_references(output, references);
+        }
         Message::FetchDeltas { request_id, fetch } => {
             output.push(41);
             write_varint(output, *request_id);

@@ -18,6 +18,7 @@ const PARTIAL_BATCH_TAG: u8 = 6;
 /// Precedes a batch's own tag, with the name of the token that pushed it.
 const PUSHER_TAG: u8 = 7;
 const OUTLINED_BATCH_TAG: u8 = 8;
+const REOPEN_HEAD_TAG: u8 = 9;
 
 const WHOLE_BLOB_TAG: u8 = 0;
 const DELTA_BLOB_TAG: u8 = 1;
@@ -81,6 +82,7 @@ impl<Body> Entry<Body> {
             Self::Scope(ScopeRecord::SuppressHead(id)) => write_ids(SUPPRESS_HEAD_TAG, &[id]),
             Self::Scope(ScopeRecord::RestoreHead(id)) => write_ids(RESTORE_HEAD_TAG, &[id]),
             Self::Scope(ScopeRecord::RetireHead(id)) => write_ids(RETIRE_HEAD_TAG, &[id]),
+            Self::Scope(ScopeRecord::ReopenHead(id)) => write_ids(REOPEN_HEAD_TAG, &[id]),
             Self::Metadata { key, value } => {
                 output.push(NOTE_TAG);
                 write_bytes(output, key.as_bytes());
@@ -156,6 +158,7 @@ impl<Body> Entry<Body> {
                 Self::Scope(ScopeRecord::SuppressHead(reader.read_id("manifest id")?))
             }
             RETIRE_HEAD_TAG => Self::Scope(ScopeRecord::RetireHead(reader.read_id("manifest id")?)),
+            REOPEN_HEAD_TAG => Self::Scope(ScopeRecord::ReopenHead(reader.read_id("manifest id")?)),
             RESTORE_HEAD_TAG => {
                 Self::Scope(ScopeRecord::RestoreHead(reader.read_id("manifest id")?))
             }

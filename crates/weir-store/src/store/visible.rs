@@ -111,6 +111,11 @@ impl Store {
         Ok(is_live == Some(true))
     }
 
+    /// Returns whether a scope record says if `id` is a head. Each fetched manifest has one, and a local write none.
+    pub fn has_head_record(&self, id: Id) -> Result<bool, StoreError> {
+        self.contains_key(Table::Scope, &ScopeKey::HeadSuppression(id).encode())
+    }
+
     /// Returns up to `limit` visible manifests whose ids start with the hexadecimal digits `prefix`.
     pub fn find_visible_by_prefix(
         &self,

@@ -283,18 +283,30 @@ pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(
             if let Some(info) = info
                 && !has_child
             {
-                let mut state = store.shared.state.write();
-                state.memtable.insert(
-                    Table::Heads,
-                    make_head_key(&info),
-                    encode_head_value(info.closed),
-                );
-                state.checkpoint_state.visible.head_count += 1;
+                insert_head(store, &info);
+            }
+            insert(ScopeKey::HeadSuppression(id), &[]);
+        }
+        ScopeRecord::ReopenHead(id) => {
+            if let Some(info) = store.get_manifest_info(id)?
+                && !store.is_head(id)?
+            {
+                insert_head(store, &info);
             }
             insert(ScopeKey::HeadSuppression(id), &[]);
         }
     }
     Ok(())
+}
+
+fn insert_head(store: &Store, info: &ManifestInfo) {
+    let mut state = store.shared.state.write();
+    state.memtable.insert(
+        Table::Heads,
+        make_head_key(info),
+        encode_head_value(info.closed),
+    );
+    state.checkpoint_state.visible.head_count += 1;
 }
 
 fn find_ordinal(view: &IndexView<'_>, id: Id) -> Result<Option<u64>, StoreError> {

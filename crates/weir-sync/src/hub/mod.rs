@@ -478,7 +478,7 @@ impl Hub {
             let error = self.make_state_error();
             self.pushes.reject_all(&mut self.replica, &error);
         }
-        self.pushes.tick(&mut self.replica);
+        self.pushes.tick(&mut self.replica, &self.peers);
         if self.replica.now >= self.next_client_check_time {
             self.next_client_check_time = self.replica.now + CLIENT_CHECK_INTERVAL;
             self.disconnect_invalid_clients();

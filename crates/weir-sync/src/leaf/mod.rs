@@ -12,6 +12,7 @@ mod outbox_audit;
 mod outbox_coverage;
 mod outbox_damage;
 mod outbox_waiters;
+mod own_commits;
 mod pulls;
 mod push_hedge;
 mod pushes_in_flight;
@@ -26,6 +27,8 @@ use weir_store::{Store, StoreError, StoreWriter};
 pub use self::failover::load_membership;
 use self::loss_recovery::LossRecovery;
 pub(crate) use self::outbox_audit::AuditPage;
+pub use self::own_commits::{list_inherited_commits, list_unresolvable_commits};
+pub use self::scope::EpochBoundary;
 use self::scope::{Lookup, ScopeOutput};
 use crate::job::Output;
 use crate::replica::{Event, Replica, Role};
@@ -204,6 +207,12 @@ impl Leaf {
             } => self
                 .outbox
                 .handle_absent(&mut self.replica, request_id, &references),
+            Message::Unresolvable {
+                request_ids,
+                references,
+            } => self
+                .outbox
+                .handle_unresolvable(&mut self.replica, &request_ids, &references),
             Message::Position {
                 request_id: outbox_coverage::COVERAGE_REQUEST_ID,
                 vector,
@@ -266,6 +275,15 @@ impl Leaf {
             (Request::WaitUntilManifestAcknowledged { id }, _) => {
                 self.outbox
                     .add_waiter(&mut self.replica, request_id, Some(id))
+            }
+            (Request::InheritCommits { ids }, _) => {
+                if own_commits::save_inherited_commits(&mut self.replica, &ids) {
+                    self.replica.request_flush(request_id)
+                } else {
+                    let error = self.replica.storage.get_fault_error();
+                    let error = error.unwrap_or_else(|| StoreError::DiskFull.into());
+                    self.replica.reply(request_id, Err(error))
+                }
             }
             (Request::Pull, None) => self.pulls.begin(request_id),
             (Request::Pull, Some(scope)) => scope.begin_pull(&mut self.replica, request_id),
@@ -367,6 +385,12 @@ impl Leaf {
         }
         let newly_shown = self.branches.advance_tips(&mut self.replica);
         if let Some(scope) = &mut self.scope {
+            if let Some(record) = self.branches.tips().get_newest(scope::EPOCH_BRANCH)
+                && scope.advance_epoch(&mut self.replica, record.position.epoch)
+            {
+                // The leaf's own heads stay, so the hubs must get them back.
+                self.outbox.is_audit_due = true;
+            }
             scope.follow_tips(&mut self.replica, &self.branches, &newly_shown);
             if connection.is_none() && self.hubs.is_cut_off() {
                 let reason = self.hubs.describe_problem().unwrap_or_default();

@@ -3,6 +3,8 @@
 //! The writes are the stream [`Origin::OUTBOX`] in the log, and a note holds the end of its acknowledged prefix. A
 //! write is sent while its local fsync runs. Its sequence number is the request id of its push.
 
+mod unresolvable;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -10,9 +12,10 @@ use bytes::Bytes;
 use weir_format::{Id, Kind, Lane, Origin, Reference};
 use weir_store::{StoreError, VerifiedRecords};
 
+use self::unresolvable::{UnresolvableWrites, make_unresolvable_error};
 use super::bulk_writes::BulkWrites;
 use super::metadata::AcknowledgedWrites;
-use super::outbox_audit::{AuditPage, OutboxAudit};
+use super::outbox_audit::{AuditPage, AuditResult, OutboxAudit};
 use super::outbox_coverage::OutboxCoverage;
 use super::outbox_damage::DamageQueries;
 use super::outbox_waiters::OutboxWaiters;
@@ -41,6 +44,9 @@ pub(super) struct Outbox {
     bulk_writes: BulkWrites,
     /// Until it ends, the acknowledgements from before the current connection are not trusted.
     audit: Option<OutboxAudit>,
+    /// Whether the audit runs although nothing waits for it.
+    pub is_audit_due: bool,
+    unresolvable: UnresolvableWrites,
     pub coverage: OutboxCoverage,
     damage_queries: DamageQueries,
     waiters: OutboxWaiters,
@@ -90,7 +96,10 @@ fn reply_acknowledged(replica: &mut Replica, request_ids: Vec<u64>, hubs: &[Stri
 
 impl Outbox {
     pub(super) fn load(replica: &mut Replica) -> Self {
-        let mut outbox = Self::default();
+        let mut outbox = Self {
+            unresolvable: UnresolvableWrites::load(&replica.store),
+            ..Self::default()
+        };
         let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
         if let Some(Ok(AcknowledgedWrites { sequence, hubs })) = replica
             .store
@@ -150,7 +159,11 @@ impl Outbox {
             Some(audit) => audit.restart(),
             None => {
                 let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
-                self.audit = OutboxAudit::new(last_sequence, self.writes.keys().copied().collect());
+                self.audit = OutboxAudit::new(
+                    &replica.store,
+                    last_sequence,
+                    self.writes.keys().copied().collect(),
+                );
             }
         }
     }
@@ -174,7 +187,9 @@ impl Outbox {
     fn remove_write(&mut self, sequence: u64) -> Option<Write> {
         let write = self.writes.remove(&sequence)?;
         self.lanes[write.lane as usize].unsent.remove(&sequence);
+        self.lanes[write.lane as usize].retained_bytes -= write.body.as_ref().map_or(0, Bytes::len);
         self.bulk_writes.remove_write(sequence);
+        self.unresolvable.remove_write(sequence);
         if self.writes.is_empty() {
             self.retries.clear();
             self.last_error = None;
@@ -206,6 +221,8 @@ impl Outbox {
     pub(super) fn reset_hub(&mut self, replica: &Replica) {
         self.restart_audit(replica);
         self.coverage.reset_hub();
+        self.waiters.forget_all_manifests();
+        self.unresolvable.reset_hub();
         self.damage_queries = DamageQueries::default();
         for lane in &mut self.lanes {
             lane.unsent.extend(lane.in_flight.take_pushes());
@@ -302,6 +319,7 @@ impl Outbox {
         if let Some(&id) = manifest_ids.last() {
             self.waiters.forget_manifest(id);
         }
+        self.unresolvable.resume_commits(replica, &manifest_ids);
         Ok(manifest_ids)
     }
 
@@ -314,6 +332,9 @@ impl Outbox {
     ) {
         if let Some(hubs) = manifest_id.and_then(|id| self.waiters.find_recent_hubs(id)) {
             return reply_acknowledged(replica, vec![request_id], hubs);
+        }
+        if let Some(id) = manifest_id.filter(|&id| self.unresolvable.is_abandoned(id)) {
+            return replica.reply(request_id, Err(make_unresolvable_error(&[id])));
         }
         let sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
         self.waiters.add_waiter(request_id, sequence, manifest_id);
@@ -356,7 +377,8 @@ impl Outbox {
             self.coverage
                 .request_renewal(replica, connection, self.recorded_sequence);
         }
-        if self.writes.is_empty() && self.waiters.is_empty() {
+        self.is_audit_due &= self.audit.is_some();
+        if self.writes.is_empty() && self.waiters.is_empty() && !self.is_audit_due {
             return;
         }
         if let Some(audit) = &mut self.audit
@@ -539,21 +561,47 @@ impl Outbox {
             return self.fail_blocked_waiters(replica);
         }
         let covered_sequence = self.coverage.get_confirmed_sequence();
+        let mut absent = references.to_vec();
+        absent.retain(|reference| !self.unresolvable.is_abandoned(reference.id));
         let audit = self.audit.as_mut();
-        let Some(sequences) =
-            audit.and_then(|audit| audit.handle_answer(request_id, references, covered_sequence))
+        let Some(AuditResult {
+            sequences,
+            inherited_ids,
+        }) = audit.and_then(|audit| audit.handle_answer(request_id, &absent, covered_sequence))
         else {
             return;
         };
-        if !sequences.is_empty() {
+        let absent_count = sequences.len() + inherited_ids.len();
+        if absent_count > 0 {
             replica.log_info(format!(
-                "pushing {} acknowledged writes again, which the hub lacks",
-                sequences.len()
+                "pushing {absent_count} acknowledged writes again, which the hub lacks"
             ));
+        }
+        for id in inherited_ids {
+            if let Err(error) = self.append_inherited_commit(replica, id) {
+                self.is_audit_due = false;
+                self.restart_audit(replica);
+                return self.fail_waiters(replica, 0, &error);
+            }
         }
         self.audit = None;
         self.insert_stored_writes(replica, sequences);
         self.record_acknowledged_prefix(replica);
+    }
+
+    /// Appends the manifest `id` as a new write. The hub then fetches what it references from this leaf.
+    fn append_inherited_commit(&mut self, replica: &mut Replica, id: Id) -> Result<(), SyncError> {
+        let record = match replica.store.read_whole_record(Reference::manifest(id)) {
+            Ok(Some(record)) => record,
+            // No node has a readable copy, as with the damaged writes that the audit leaves out.
+            Ok(None) | Err(StoreError::Damaged(_)) => return Ok(()),
+            Err(error) => return Err(error.into()),
+        };
+        let records = replica.store.verify_records(&[record])?;
+        self.append_write(replica, records, true)?;
+        self.waiters
+            .extend_requests(replica.storage.get_last_sequence(Origin::OUTBOX));
+        Ok(())
     }
 
     pub(super) fn handle_rejected(

@@ -2,12 +2,14 @@
 //!
 //! Hubs can lose a write only while the leaf is disconnected. So on each connection the leaf asks for the last artifact
 //! of its latest writes, and goes on backwards until a whole page is present and the hub's vector covers the rest.
+//! If that does not happen, it ends with the commits that the leaf made before `weir reclone` replaced its store.
 
 use std::collections::BTreeSet;
 
-use weir_format::{Origin, Reference};
+use weir_format::{Id, Origin, Reference};
 use weir_store::{Store, StoreError};
 
+use super::own_commits::list_inherited_commits;
 use crate::job::Output;
 use crate::replica::Replica;
 use crate::{ConnectionId, Message, Time};
@@ -15,6 +17,8 @@ use crate::{ConnectionId, Message, Time};
 /// A page ends at this many writes, or once it has read this many bytes of them.
 const PAGE_WRITE_COUNT: usize = 16;
 const PAGE_BYTES: usize = 256 << 10;
+/// The inherited commits that one page covers.
+const PAGE_COMMIT_COUNT: usize = 1024;
 
 /// One unfinished audit.
 pub(super) struct OutboxAudit {
@@ -24,7 +28,18 @@ pub(super) struct OutboxAudit {
     /// The latest write that no answer has covered.
     next_sequence: u64,
     first_absent_sequence: Option<u64>,
+    /// The commits of replaced stores, how many of them answers have covered, and those that were absent.
+    inherited_ids: Vec<Id>,
+    covered_inherited_count: usize,
+    absent_inherited_ids: Vec<Id>,
     stage: Stage,
+}
+
+/// What the hub lacks.
+pub(super) struct AuditResult {
+    /// The writes to push again, in order.
+    pub sequences: Vec<u64>,
+    pub inherited_ids: Vec<Id>,
 }
 
 enum Stage {
@@ -47,25 +62,36 @@ pub(crate) struct AuditPage {
     first_sequence: u64,
     /// The last artifact of each write, or `None` after a read error that may pass. Damaged writes are left out.
     writes: Vec<(u64, Option<Reference>)>,
+    /// On a page of inherited commits, those that the leaf shows.
+    inherited_ids: Option<Vec<Id>>,
 }
 
 impl OutboxAudit {
-    /// Returns `None` if no write up to `last_sequence` is acknowledged.
-    pub(super) fn new(last_sequence: u64, unacknowledged: BTreeSet<u64>) -> Option<Self> {
+    /// Returns `None` if no write up to `last_sequence` is acknowledged, and `store` has inherited no commit.
+    pub(super) fn new(
+        store: &Store,
+        last_sequence: u64,
+        unacknowledged: BTreeSet<u64>,
+    ) -> Option<Self> {
         let audit = Self {
             last_sequence,
             unacknowledged,
             next_sequence: last_sequence,
             first_absent_sequence: None,
+            inherited_ids: list_inherited_commits(store),
+            covered_inherited_count: 0,
+            absent_inherited_ids: Vec::new(),
             stage: Stage::Idle,
         };
-        (!audit.list_next_page().is_empty()).then_some(audit)
+        (!audit.list_next_page().is_empty() || !audit.inherited_ids.is_empty()).then_some(audit)
     }
 
     /// Starts again from the latest write, for another hub.
     pub(super) fn restart(&mut self) {
         self.next_sequence = self.last_sequence;
         self.first_absent_sequence = None;
+        self.covered_inherited_count = 0;
+        self.absent_inherited_ids.clear();
         self.stage = Stage::Idle;
     }
 
@@ -82,12 +108,18 @@ impl OutboxAudit {
         if matches!(self.stage, Stage::Idle) {
             let request_id = replica.allocate_number();
             let sequences = self.list_next_page();
+            let uncovered = self.inherited_ids.iter().skip(self.covered_inherited_count);
+            let ids: Vec<Id> = uncovered.take(PAGE_COMMIT_COUNT).copied().collect();
             self.stage = Stage::Reading {
                 request_id,
                 connection,
             };
             replica.spawn_job(move |store| {
-                Output::AuditPageRead(read_page(store, request_id, sequences))
+                Output::AuditPageRead(if sequences.is_empty() {
+                    read_inherited_page(store, request_id, ids)
+                } else {
+                    read_page(store, request_id, sequences)
+                })
             });
         }
     }
@@ -100,10 +132,12 @@ impl OutboxAudit {
         } = self.stage
             && request_id == page.request_id
         {
+            let inherited_ids = page.inherited_ids.iter().flatten();
             let references = page
                 .writes
                 .iter()
                 .filter_map(|&(_, reference)| reference)
+                .chain(inherited_ids.copied().map(Reference::manifest))
                 .collect();
             replica.send(
                 connection,
@@ -119,14 +153,14 @@ impl OutboxAudit {
         }
     }
 
-    /// Takes the hub's answer. If that ends the audit, returns the writes to push again, in order. The hub's
+    /// Takes the hub's answer. If that ends the audit, returns what the hub lacks. The hub's
     /// vector covers the writes up to `covered_sequence`.
     pub(super) fn handle_answer(
         &mut self,
         request_id: u64,
         absent: &[Reference],
         covered_sequence: u64,
-    ) -> Option<Vec<u64>> {
+    ) -> Option<AuditResult> {
         let page = match &self.stage {
             Stage::Asking { page, .. } if page.request_id == request_id => page,
             _ => return None,
@@ -138,19 +172,31 @@ impl OutboxAudit {
         if let Some(&(sequence, _)) = first_absent_write {
             self.first_absent_sequence = Some(sequence);
         }
-        self.next_sequence = page.first_sequence - 1;
-        let may_lack_earlier =
-            first_absent_write.is_some() || self.next_sequence > covered_sequence;
-        if may_lack_earlier && !self.list_next_page().is_empty() {
+        if let Some(ids) = &page.inherited_ids {
+            let is_absent = |id: &&Id| absent.contains(&Reference::manifest(**id));
+            self.absent_inherited_ids
+                .extend(ids.iter().filter(is_absent));
+            self.covered_inherited_count += PAGE_COMMIT_COUNT;
+        } else {
+            self.next_sequence = page.first_sequence - 1;
+        }
+        // A vector that covers any write was taken after an audit, so it covers the inherited commits too.
+        let may_lack_earlier = first_absent_write.is_some()
+            || covered_sequence == 0
+            || self.next_sequence > covered_sequence;
+        let has_earlier = !self.list_next_page().is_empty()
+            || self.covered_inherited_count < self.inherited_ids.len();
+        if may_lack_earlier && has_earlier {
             self.stage = Stage::Idle;
             return None;
         }
         let first_sequence = self.first_absent_sequence.unwrap_or(self.last_sequence + 1);
-        Some(
-            (first_sequence..=self.last_sequence)
+        Some(AuditResult {
+            sequences: (first_sequence..=self.last_sequence)
                 .filter(|sequence| !self.unacknowledged.contains(sequence))
                 .collect(),
-        )
+            inherited_ids: std::mem::take(&mut self.absent_inherited_ids),
+        })
     }
 
     fn list_next_page(&self) -> Vec<u64> {
@@ -159,6 +205,15 @@ impl OutboxAudit {
             .filter(|sequence| !self.unacknowledged.contains(sequence))
             .take(PAGE_WRITE_COUNT)
             .collect()
+    }
+}
+
+fn read_inherited_page(store: &Store, request_id: u64, mut ids: Vec<Id>) -> AuditPage {
+    ids.retain(|&id| store.is_visible(id) != Ok(false));
+    AuditPage {
+        request_id,
+        inherited_ids: Some(ids),
+        ..AuditPage::default()
     }
 }
 

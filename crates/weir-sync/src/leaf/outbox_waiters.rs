@@ -53,6 +53,18 @@ impl OutboxWaiters {
     pub(super) fn acknowledge_manifest(&mut self, id: Id, hubs: [String; 2]) -> Vec<u64> {
         self.recent_manifests.truncate(RECENT_MANIFEST_COUNT - 1);
         self.recent_manifests.push_front((id, hubs));
+        self.take_manifest_requests(id)
+    }
+
+    /// Makes every request wait for the write `sequence` too.
+    pub(super) fn extend_requests(&mut self, sequence: u64) {
+        for waiter in &mut self.waiters {
+            waiter.sequence = sequence;
+        }
+    }
+
+    /// Removes the requests that wait for the manifest `id`, and returns their ids.
+    pub(super) fn take_manifest_requests(&mut self, id: Id) -> Vec<u64> {
         let waiters = self
             .waiters
             .extract_if(.., |waiter| waiter.manifest_id == Some(id));
@@ -66,6 +78,10 @@ impl OutboxWaiters {
             .iter()
             .find(|(other, _)| *other == id)?;
         Some(hubs)
+    }
+
+    pub(super) fn forget_all_manifests(&mut self) {
+        self.recent_manifests.clear();
     }
 
     pub(super) fn forget_manifest(&mut self, id: Id) {

@@ -184,6 +184,10 @@ fn list_examples() -> Vec<Message> {
             slices: vec![vector; 2],
             remaining_bytes: 1 << 41,
         },
+        Message::Unresolvable {
+            request_ids: vec![request_id],
+            references: vec![blob.reference()],
+        },
     ]
 }
 
@@ -309,4 +313,19 @@ fn every_listing_query_round_trips() {
             Ok(message)
         );
     }
+}
+
+#[test]
+fn batches_whose_ids_have_the_same_sum_have_different_hashes() {
+    let hash_ids = |first_bytes: [u8; 2]| {
+        let records = first_bytes.map(|byte| {
+            let mut record = make_blob(1, 10);
+            record.id.0 = [0; 32];
+            record.id.0[0] = byte;
+            record
+        });
+        weir_sync::BatchHash::from_records(&records)
+    };
+    assert_ne!(hash_ids([1, 4]), hash_ids([2, 3]));
+    assert_eq!(hash_ids([1, 4]), hash_ids([4, 1]));
 }

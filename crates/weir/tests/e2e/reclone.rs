@@ -1,5 +1,7 @@
 //! Replacing a leaf's store, and resuming downloads.
 
+mod restored_hubs;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::json;
@@ -193,4 +195,18 @@ fn clone_that_times_out_keeps_its_download_for_the_same_command() {
             generate_bytes("399", 50_000)
         );
     }
+}
+
+#[test]
+fn reclone_keeps_the_scope_after_a_widening_that_failed() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &SCOPE);
+    agent
+        .try_json(&["scope", "widen", "--rev", &"7".repeat(64)])
+        .expect_error(4, "unknown_id");
+    agent.run_json(&["reclone"]);
+    assert_eq!(
+        agent.run_json(&["status"])["scope"]["branches"],
+        json!(["main"])
+    );
 }

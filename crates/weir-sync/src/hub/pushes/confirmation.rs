@@ -12,6 +12,7 @@ use weir_store::{Published, StoreError};
 
 use super::AdmittedPush;
 use super::conditions::{CONDITION_LIFETIME, ConditionKey, Conditions};
+use super::unresolvable::UnresolvablePushes;
 use crate::hub::peers::{Peer, Peers};
 use crate::replica::Replica;
 use crate::{
@@ -39,6 +40,7 @@ pub(in crate::hub) struct Confirmations {
     last_repeat_time: Time,
     /// The peers' conditions that hold here, to be reported at the end of the poll.
     confirmed: BTreeMap<ConnectionId, Vec<u64>>,
+    unresolvable: UnresolvablePushes,
 }
 
 struct PendingPush {
@@ -259,7 +261,8 @@ impl Confirmations {
     }
 
     /// Renews the conditions of old pushes before they expire, and rejects those that stay deferred.
-    pub(super) fn tick(&mut self, replica: &mut Replica) {
+    pub(super) fn tick(&mut self, replica: &mut Replica, peers: &Peers) {
+        self.unresolvable.tick(replica, peers);
         self.conditions.remove_expired(replica.now);
         if replica.get_age(self.last_repeat_time) < REPEAT_INTERVAL {
             return;
@@ -282,6 +285,13 @@ impl Confirmations {
                     "the manifest {id} is stored, but deferred: run `weir deferred {id}` to list its missing references"
                 );
                 if let Some(admitted) = self.remove_push(number) {
+                    if let Some(connection) = admitted.caller.connection {
+                        self.unresolvable.add_rejection(
+                            connection,
+                            admitted.caller.request_id,
+                            *id,
+                        );
+                    }
                     admitted.reject(replica, SyncError::new(ErrorCode::Incomplete, message));
                 }
             } else {

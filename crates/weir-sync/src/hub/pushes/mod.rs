@@ -3,6 +3,7 @@
 mod conditions;
 mod confirmation;
 mod limits;
+mod unresolvable;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use self::confirmation::Confirmations;
 pub(crate) use self::limits::AdmittedPush;
 pub(super) use self::limits::{Caller, PushLimits};
 use super::HubOutput;
+use super::peers::Peers;
 use super::quotas::get_token_name;
 use crate::inbound::{PreparedPush, WirePush};
 use crate::replica::{FetchPurpose, Lag, Replica};
@@ -236,9 +238,9 @@ impl Pushes {
         }
     }
 
-    pub(crate) fn tick(&mut self, replica: &mut Replica) {
+    pub(super) fn tick(&mut self, replica: &mut Replica, peers: &Peers) {
         self.request_bases(replica);
-        self.confirmations.tick(replica);
+        self.confirmations.tick(replica, peers);
     }
 
     /// Asks senders for the delta bases that no stream has brought, and rejects the pushes that still lack one.

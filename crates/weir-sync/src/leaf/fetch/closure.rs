@@ -9,6 +9,7 @@ use weir_store::{ScopeRecord, UnresolvedEntries, VerifiedRecords};
 
 use super::admission::{admit_manifest, is_local_head, write_record};
 use super::requests::{FETCH_SIZE, Requests};
+use crate::leaf::EpochBoundary;
 use crate::replica::{FetchPurpose, FetchReply, Replica, compute_backoff};
 use crate::replication::store_fetched;
 use crate::{BranchRule, ConnectionId, Listing, ListingQuery, Message, Time};
@@ -74,6 +75,7 @@ pub(crate) struct Closure {
     ancestor_roots: Vec<(Id, u32)>,
     ancestor_request_id: Option<u64>,
     ancestor_limit: u32,
+    pub epoch_boundary: EpochBoundary,
 }
 
 impl Closure {
@@ -298,7 +300,14 @@ impl Closure {
             }
         }
         if target.is_head && (info.is_none() || !is_local_head(replica, id)) {
-            write_record(replica, ScopeRecord::RestoreHead(id));
+            let should_reopen = info.as_ref().map_or(Ok(false), |info| {
+                self.epoch_boundary.should_reopen(&replica.store, info)
+            });
+            match should_reopen {
+                Ok(true) => _ = write_record(replica, ScopeRecord::ReopenHead(id)),
+                Ok(false) => _ = write_record(replica, ScopeRecord::RestoreHead(id)),
+                Err(error) => replica.stop_if_failed(&error),
+            }
         }
         let parents = match info {
             _ if target.depth <= self.depths.get(&id).copied().unwrap_or(1) => return,

@@ -19,6 +19,8 @@ pub(super) struct HeadTracker {
     listed: BTreeSet<Id>,
     /// Heads that the hub may have retired before the leaf's timeline cursor.
     unchecked: BTreeSet<Id>,
+    /// The scope's heads from an earlier epoch. The hubs have lost those that the first complete list omits.
+    earlier_heads: Vec<Id>,
     /// The pages of a list that has not ended.
     partial: Retirement,
     complete: VecDeque<Retirement>,
@@ -39,7 +41,12 @@ pub(super) fn are_all_visible(store: &Store, ids: &mut Vec<Id>) -> bool {
 
 impl HeadTracker {
     /// Forgets what the previous hub confirmed.
-    pub(super) fn restart(&mut self, store: &Store) -> Result<(), StoreError> {
+    pub(super) fn restart(
+        &mut self,
+        store: &Store,
+        earlier_heads: Vec<Id>,
+    ) -> Result<(), StoreError> {
+        self.earlier_heads = earlier_heads;
         self.unchecked.append(&mut self.listed);
         self.partial = Retirement::default();
         self.complete.clear();
@@ -68,6 +75,10 @@ impl HeadTracker {
 
     /// Records that the pages so far reach the end of the hub's timeline.
     pub(super) fn finish_listing(&mut self) {
+        let earlier_heads = std::mem::take(&mut self.earlier_heads).into_iter();
+        self.partial
+            .retired_heads
+            .extend(earlier_heads.filter(|id| !self.listed.contains(id)));
         self.complete.push_back(std::mem::take(&mut self.partial));
     }
 

@@ -132,7 +132,18 @@ impl Lookups {
             .expect("the lookup is pending");
         let ids: Vec<Id> = listing.entries.iter().map(|&(id, _)| id).collect();
         match lookup {
-            Lookup::Branch(_) => {
+            Lookup::Branch(branch) => {
+                let boundary = closure.epoch_boundary;
+                let lost_heads = match boundary.list_earlier_heads(&replica.store, Some(branch)) {
+                    Ok(heads) => heads.into_iter().map(|head| head.id),
+                    Err(error) => {
+                        self.pending.remove(&request_id);
+                        replica.stop_if_failed(&error);
+                        return replica.reply(request_id, Err(error.into()));
+                    }
+                };
+                let mut retired_heads = listing.retired_heads;
+                retired_heads.extend(lost_heads.filter(|id| !ids.contains(id)));
                 for &id in &ids {
                     closure.add_target(
                         id,
@@ -145,7 +156,7 @@ impl Lookups {
                 }
                 *stage = Stage::Fetching {
                     heads: ids,
-                    retired_heads: listing.retired_heads,
+                    retired_heads,
                 };
             }
             // The head is on its way to a hub that is serving, or another hub has it.

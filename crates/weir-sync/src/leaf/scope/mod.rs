@@ -3,6 +3,7 @@
 //! A leaf shows its branches' tips and open heads. At each hub it lists the heads, and then follows
 //! their changes in the hub's timeline. A [`Fetcher`] fetches what they reference, up to the horizon.
 
+mod epoch;
 mod heads;
 mod lookups;
 mod pace;
@@ -14,6 +15,8 @@ use weir_format::Id;
 use weir_protocol::{BranchRecord, TipPosition, find_depth};
 use weir_store::{Published, StoreError};
 
+pub(super) use self::epoch::EPOCH_BRANCH;
+pub use self::epoch::EpochBoundary;
 use self::heads::HeadTracker;
 pub(super) use self::lookups::Lookup;
 use self::lookups::Lookups;
@@ -101,9 +104,11 @@ impl ScopedSync {
             return Ok(None);
         };
         replica.role = crate::replica::NodeRole::ScopedLeaf;
+        let mut fetcher = Fetcher::load(replica)?;
+        fetcher.closure.epoch_boundary = EpochBoundary::load(&replica.store);
         Ok(Some(Self {
             rules,
-            fetcher: Fetcher::load(replica)?,
+            fetcher,
             heads: HeadTracker::default(),
             lookups: Lookups::default(),
             pace: Pace::new(replica.now, replica.tuning.leaf_idle_timeout),
@@ -156,6 +161,16 @@ impl ScopedSync {
         self.restart();
     }
 
+    /// Lists the heads again, and returns true, if `epoch` is new and the hubs may have lost what the leaf shows.
+    pub(super) fn advance_epoch(&mut self, replica: &mut Replica, epoch: u64) -> bool {
+        let boundary = &mut self.fetcher.closure.epoch_boundary;
+        let needs_listing = boundary.advance_epoch(replica, epoch);
+        if needs_listing {
+            self.restart();
+        }
+        needs_listing
+    }
+
     fn restart(&mut self) {
         self.stage = Stage::Restarting;
         self.query = None;
@@ -167,8 +182,12 @@ impl ScopedSync {
     }
 
     fn begin_listing(&mut self, replica: &Replica) -> Result<(), StoreError> {
-        self.heads.restart(&replica.store)?;
-        self.add_revisions();
+        let boundary = self.fetcher.closure.epoch_boundary;
+        let mut earlier_heads = boundary.list_earlier_heads(&replica.store, None)?;
+        earlier_heads.retain(|head| self.is_followed(&head.branch));
+        let earlier_ids = earlier_heads.iter().map(|head| head.id).collect();
+        self.heads.restart(&replica.store, earlier_ids)?;
+        self.add_revisions(replica);
         // A widening may need more history behind a tip that is already shown.
         for record in list_branch_records(&replica.store)? {
             self.add_tip_target(&record);
@@ -177,8 +196,13 @@ impl ScopedSync {
         Ok(())
     }
 
-    fn add_revisions(&mut self) {
-        for (id, depth, is_head) in self.rules.list_revisions() {
+    fn add_revisions(&mut self, replica: &Replica) {
+        let boundary = self.fetcher.closure.epoch_boundary;
+        for (id, depth, mut is_head) in self.rules.list_revisions() {
+            // Only a hub's listing may reopen a head.
+            if let Ok(Some(info)) = replica.store.get_manifest_info(id) {
+                is_head &= !boundary.is_from_earlier_epoch(&info);
+            }
             self.fetcher.closure.add_target(
                 id,
                 Target {
@@ -212,7 +236,7 @@ impl ScopedSync {
 
     pub(super) fn begin_pull(&mut self, replica: &mut Replica, request_id: u64) {
         self.barriers.insert(request_id, Barrier::Unsent);
-        self.add_revisions();
+        self.add_revisions(replica);
         for &id in &self.recent_commits {
             self.heads.handle_visible(replica, id);
         }

@@ -1,0 +1,62 @@
+//! The commits that a leaf made, which its new store must push again if the hubs lose them.
+
+use std::collections::HashSet;
+
+use weir_format::{Id, Kind, Origin};
+use weir_store::{Store, StoreError};
+use weir_sync::list_inherited_commits;
+
+use crate::ApiResult;
+
+/// How many of the latest commits that the new store does not show are remembered, in case it fetches them later.
+const MAX_ABSENT_COMMIT_COUNT: usize = 1024;
+
+pub(super) struct OwnCommits {
+    /// Oldest first.
+    ids: Vec<Id>,
+    /// The last write of the outbox that `ids` covers.
+    last_sequence: u64,
+}
+
+impl OwnCommits {
+    pub(super) fn load(old_store: &Store) -> Self {
+        Self {
+            ids: list_inherited_commits(old_store),
+            last_sequence: 0,
+        }
+    }
+
+    /// Adds the manifests that the leaf has written since the last call.
+    pub(super) fn read_new_writes(&mut self, old_store: &Store) -> ApiResult<()> {
+        for sequence in self.last_sequence + 1..=old_store.get_durable_sequence(Origin::OUTBOX) {
+            let mut records = match old_store.read_batch(Origin::OUTBOX, sequence) {
+                Ok(Some(batch)) => batch.parse_records()?,
+                Ok(None) | Err(StoreError::Damaged(_) | StoreError::UnreadableBatch { .. }) => {
+                    Vec::new()
+                }
+                Err(error) => return Err(error.into()),
+            };
+            records.retain(|record| record.kind == Kind::Manifest);
+            self.ids.extend(records.iter().map(|record| record.id));
+            self.last_sequence = sequence;
+        }
+        Ok(())
+    }
+
+    /// Returns the commits that `new_store` must remember. A hub that shows a commit has its parents, and one that
+    /// gets it fetches them, so those are left out.
+    pub(super) fn select_inherited(&self, new_store: &Store) -> ApiResult<Vec<Id>> {
+        let (mut selected, mut covered, mut absent_count) = (Vec::new(), HashSet::new(), 0);
+        for &id in self.ids.iter().rev() {
+            let is_covered = !covered.insert(id);
+            let info = new_store.get_manifest_info(id)?;
+            absent_count += usize::from(info.is_none());
+            if !is_covered && (info.is_some() || absent_count <= MAX_ABSENT_COMMIT_COUNT) {
+                selected.push(id);
+            }
+            covered.extend(info.into_iter().flat_map(|info| info.parents));
+        }
+        selected.reverse();
+        Ok(selected)
+    }
+}

@@ -1,0 +1,174 @@
+//! Leaves that outlive a restore of every hub from a backup.
+
+use std::fs;
+
+use super::{SCOPE, commit_file};
+use crate::support::{Agent, Cluster, CommandExt, build_command, collect_field, wait_until};
+
+/// Starts a cluster with one commit on `main`.
+fn start_cluster() -> Cluster {
+    let cluster = Cluster::start(2);
+    let founder = cluster.clone_agent("founder", &SCOPE);
+    founder.write_file("base", "content");
+    founder.commit_and_push("Start");
+    founder.run_json(&["daemon", "stop"]);
+    cluster
+}
+
+fn run_backup_command(cluster: &Cluster, arguments: &[&str]) {
+    build_command(["backup"])
+        .args(arguments)
+        .current_dir(cluster.get_root())
+        .run()
+        .expect_success();
+}
+
+fn create_backup(cluster: &Cluster) {
+    run_backup_command(cluster, &["create", "cluster/client.toml", "backup"]);
+}
+
+fn restore_hubs(cluster: &Cluster) {
+    cluster.stop();
+    for name in cluster.list_hub_names() {
+        fs::remove_dir_all(cluster.get_hub(&name).data_directory).unwrap();
+    }
+    run_backup_command(
+        cluster,
+        &["restore", "backup", "--config", "cluster/hub-1.toml"],
+    );
+    cluster.restart();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+}
+
+/// Pushes one commit on the new branch `name`, which starts at the tip.
+fn push_task(agent: &Agent, name: &str) -> String {
+    agent.run_json(&["pull"]);
+    agent.run_json(&["checkout", "main", "--new-branch", name]);
+    agent.write_file(name, name);
+    agent.commit_and_push(name)
+}
+
+fn list_open_heads(agent: &Agent, options: &[&str]) -> Vec<String> {
+    let result = agent.run_json(&[&["heads", "--open"], options].concat());
+    collect_field(&result["leaves"], "id")
+}
+
+#[test]
+fn push_sends_the_commits_from_before_two_reclones_again() {
+    let cluster = start_cluster();
+    create_backup(&cluster);
+    let agents = [("scoped", &SCOPE[..]), ("full", &[])].map(|(name, options)| {
+        let agent = cluster.clone_agent(name, options);
+        push_task(&agent, name);
+        agent.write_file("later", name);
+        let id = agent.commit_and_push("Continue");
+        agent.run_json(&["reclone"]);
+        agent.run_json(&["reclone"]);
+        agent.run_json(&["daemon", "stop"]);
+        (agent, id, name)
+    });
+    restore_hubs(&cluster);
+    for (agent, id, name) in agents {
+        agent.run_json(&["push"]);
+        let outcome = agent.run(&["cat", &id, name, "--hub", "hub-1"]);
+        assert_eq!(outcome.expect_success(), name);
+    }
+}
+
+#[test]
+fn full_leaf_is_recloned_once_the_hubs_have_its_manifests_again() {
+    let cluster = start_cluster();
+    create_backup(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    let id = push_task(&agent, "task");
+    agent.run_json(&["pull"]);
+    restore_hubs(&cluster);
+    agent.run_json(&["pull"]);
+    agent.run_json(&["reclone"]);
+    assert_eq!(agent.run(&["cat", &id, "task"]).expect_success(), "task");
+}
+
+#[test]
+fn commit_on_lost_history_fails_finally_and_blocks_no_later_work() {
+    let cluster = start_cluster();
+    create_backup(&cluster);
+    let other = cluster.clone_agent("other", &SCOPE);
+    let lost_ids = ["first", "second"].map(|name| {
+        let id = push_task(&other, name);
+        other.run_json(&["land"]);
+        id
+    });
+    other.run_json(&["daemon", "stop"]);
+    let agent = cluster.clone_agent("agent", &SCOPE);
+    let id = push_task(&agent, "task");
+    restore_hubs(&cluster);
+
+    // The second push finds an empty outbox, and must not take that for success.
+    for _ in 0..2 {
+        let error = agent.try_json(&["push"]).expect_error(1, "history_missing");
+        assert!(error.to_string().contains(&id), "{error}");
+    }
+    agent
+        .try_json(&["reclone", "--timeout", "10"])
+        .expect_error(1, "history_missing");
+    agent.run_json(&["pull"]);
+    agent.run_json(&["checkout", "main", "--new-branch", "again"]);
+    agent.run_json(&["daemon", "stop"]);
+    commit_file(&agent, "again", "content");
+    agent.run_json(&["close", "task"]);
+    agent.run_json(&["push"]);
+
+    // The hubs have kept the commit, and show it once its history is back.
+    other.run_json(&["push"]);
+    for id in lost_ids.iter().chain([&id]) {
+        other.run_json(&["wait", id]);
+    }
+    agent.run_json(&["reclone"]);
+}
+
+#[test]
+fn scoped_leaves_list_the_open_heads_of_the_restored_hubs() {
+    let cluster = start_cluster();
+    let writer = cluster.clone_agent("writer", &SCOPE);
+    let landed_id = push_task(&writer, "landed");
+    let continued_id = push_task(&writer, "continued");
+    let follower = cluster.clone_agent("follower", &["--depth", "1"]);
+    let reader = cluster.clone_agent("reader", &SCOPE);
+    create_backup(&cluster);
+    writer.write_file("later", "content");
+    let lost_child_id = writer.commit_and_push("Continue");
+    let lost_id = push_task(&writer, "lost");
+    writer.run_json(&["checkout", "landed"]);
+    writer.run_json(&["land"]);
+    writer.run_json(&["daemon", "stop"]);
+    reader.run_json(&["checkout", "continued"]);
+    reader.run_json(&["checkout", "main"]);
+    wait_until("the follower has retired the landed head", || {
+        follower.run_json(&["pull"]);
+        let heads = list_open_heads(&follower, &[]);
+        !heads.contains(&landed_id) && heads.contains(&lost_id) && heads.contains(&lost_child_id)
+    });
+    restore_hubs(&cluster);
+
+    let wait_for_equal_heads = || {
+        wait_until("the follower lists the heads of the hubs", || {
+            follower.run_json(&["pull"]);
+            list_open_heads(&follower, &[]) == list_open_heads(&follower, &["--hub", "hub-1"])
+        })
+    };
+    wait_for_equal_heads();
+    assert_eq!(follower.run_json(&["checkout", "landed"])["id"], landed_id);
+    reader.run_json(&["pull"]);
+    assert_eq!(
+        reader.run_json(&["checkout", "continued"])["id"],
+        continued_id
+    );
+
+    writer.run_json(&["push"]);
+    wait_for_equal_heads();
+    assert!(list_open_heads(&follower, &[]).contains(&lost_id));
+    assert_eq!(
+        reader.run_json(&["checkout", "continued"])["id"],
+        lost_child_id
+    );
+}
