@@ -10,11 +10,12 @@ use weir_os::files::allow_absence;
 use crate::barrier::{Barrier, GuardedFile};
 use crate::files::{Files, PRIVATE_DIRECTORY};
 use crate::graph::CommitGraph;
+use crate::index_state::{IndexVersion, find_unfinished_command};
 use crate::pack::{PACK_DIRECTORY, Pack};
 use crate::record::{RECORD_FILE, Record};
 use crate::refs::{BRANCH_PREFIX, GitHead, Refs};
 use crate::update::{build_head, prepare_update};
-use crate::{Error, HASH_KIND, Position, RefVersion, Result, Target};
+use crate::{Error, HASH_KIND, IndexState, Position, RefVersion, Result, Target};
 
 const INITIAL_DIRECTORIES: [&str; 10] = [
     PRIVATE_DIRECTORY,
@@ -55,6 +56,8 @@ pub struct GitDirectory {
     barrier: Option<Barrier>,
     /// Whether the next update replaces `HEAD` and the index, even at the recorded position.
     has_moved: bool,
+    /// The index from which the record's state was read, at the record's `HEAD`.
+    index_version: Option<IndexVersion>,
 }
 
 /// A change that git has made to what is checked out.
@@ -98,6 +101,7 @@ impl GitDirectory {
             files,
             barrier: None,
             has_moved: false,
+            index_version: None,
         };
         if Barrier::exists(&directory.files)? || directory.has_lost_pack()? {
             directory.invalidate(should_lease)?;
@@ -212,9 +216,92 @@ impl GitDirectory {
                     return Err(Error::UnrelatedHead(commit));
                 }
                 position.parents = parents;
+            } else if head.merge_commits.is_empty() && graph.is_written(commit) {
+                // git has aborted the revert or cherry-pick, if one was pending.
+                position.parents.dedup();
             }
         }
         Ok(Some(HeadChange { position, head }))
+    }
+
+    /// Makes [`Self::get_index_state`] current. The result is kept on disk if `is_durable`, since a pending update
+    /// hides the index.
+    pub fn read_index(&mut self, is_durable: bool) -> Result<()> {
+        if self.barrier.is_some() {
+            return Ok(());
+        }
+        let version = IndexVersion::read(&self.files)?;
+        let unfinished_command = find_unfinished_command(&self.files)?;
+        if version == self.index_version
+            && unfinished_command == self.record.index.unfinished_command
+        {
+            return Ok(());
+        }
+        // Without an index, the next update writes one with the last flags.
+        let mut index = match version {
+            Some(_) => IndexState::read(&self.files, &self.record)?,
+            None => self.record.index.clone(),
+        };
+        index.unfinished_command = unfinished_command;
+        if index != self.record.index {
+            let record = Record {
+                index,
+                ..self.record.clone()
+            };
+            self.set_record(record, is_durable)?;
+        }
+        self.index_version = version;
+        Ok(())
+    }
+
+    /// Returns what the last [`Self::read_index`] found.
+    pub fn get_index_state(&self) -> &IndexState {
+        &self.record.index
+    }
+
+    /// Returns the sorted paths at which git left an older file in `tree_root` when it moved `HEAD`.
+    pub fn list_stale_paths(&self, tree_root: &Path) -> Result<Vec<&[u8]>> {
+        let mut paths = Vec::new();
+        if !self.record.index.reset_files.is_empty() {
+            let graph = CommitGraph::open(&self.files, &self.record)?;
+            for file in &self.record.index.reset_files {
+                if !self.record.index.hidden_files.contains_key(&file.path)
+                    && file.is_stale(tree_root, &graph)?
+                {
+                    paths.push(&*file.path.0);
+                }
+            }
+        }
+        paths.sort_unstable();
+        paths.dedup();
+        Ok(paths)
+    }
+
+    /// Reduces the state of the index to what survives a move of the working tree: the entries of the sorted
+    /// `forced_paths`, and the flags of the files for which `is_merged` is false.
+    pub fn reset_index_state(
+        &mut self,
+        forced_paths: &[Vec<u8>],
+        is_merged: impl Fn(&[u8]) -> bool,
+    ) -> Result<()> {
+        let mut index = IndexState {
+            added_files: self.record.index.added_files.clone(),
+            hidden_files: self.record.index.hidden_files.clone(),
+            ..IndexState::default()
+        };
+        index
+            .added_files
+            .retain(|path, _| forced_paths.binary_search(&path.0).is_ok() && !is_merged(&path.0));
+        index
+            .hidden_files
+            .retain(|path, file| !file.is_changed && !is_merged(&path.0));
+        if index == self.record.index {
+            return Ok(());
+        }
+        self.save_record(Record {
+            index,
+            ..self.record.clone()
+        })
     }
 
     /// Returns the name of a branch or stash whose commit exists only in this directory.
@@ -231,13 +318,23 @@ impl GitDirectory {
         Ok(targets.into_keys().next())
     }
 
-    /// Records that the working tree has taken the position of `change`.
-    pub fn confirm_head_change(&mut self, change: HeadChange) -> Result<()> {
-        self.save_record(Record {
+    /// Records that the working tree has taken the position of `change`, on disk if `is_durable`.
+    pub fn confirm_head_change(&mut self, change: HeadChange, is_durable: bool) -> Result<()> {
+        self.index_version = None;
+        let record = Record {
             position: Some(change.position),
             head: change.head,
             ..self.record.clone()
-        })
+        };
+        self.set_record(record, is_durable)
+    }
+
+    fn set_record(&mut self, record: Record, is_durable: bool) -> Result<()> {
+        if is_durable {
+            return self.save_record(record);
+        }
+        self.record = record;
+        Ok(())
     }
 
     fn save_record(&mut self, record: Record) -> Result<()> {
@@ -263,6 +360,7 @@ impl GitDirectory {
             || record.position.as_ref() != Some(&target.position);
         let content = prepare_update(&self.files, &barrier, &mut record, target, has_moved)?;
         self.save_record(record)?;
+        self.index_version = None;
         barrier.publish(&content)?;
         Ok(self)
     }

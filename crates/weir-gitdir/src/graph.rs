@@ -1,9 +1,11 @@
 //! Walks git's commits, the user's own included.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
+use gix_index::entry::Mode;
 use gix_object::{CommitRef, Find, Kind};
 
 use crate::HASH_KIND;
@@ -11,6 +13,7 @@ use crate::commits::MANIFEST_HEADER;
 use crate::error::convert_error;
 use crate::files::Files;
 use crate::record::{CommitRecord, Record};
+use crate::tree::GitFile;
 
 pub(crate) struct CommitGraph<'a> {
     database: gix_odb::Handle,
@@ -25,8 +28,21 @@ impl<'a> CommitGraph<'a> {
         })
     }
 
+    /// Whether weir wrote the commit `id`.
+    pub(crate) fn is_written(&self, id: ObjectId) -> bool {
+        self.records.contains_key(&id)
+    }
+
     /// Returns the nearest commits that weir wrote on each path from `start_ids`, in the order of first parents.
     pub(crate) fn find_bases(&self, start_ids: &[ObjectId]) -> io::Result<Vec<&'a CommitRecord>> {
+        Ok(self.walk_private_commits(start_ids)?.0)
+    }
+
+    /// Returns what [`Self::find_bases`] does, and the ids of the commits on the way to them.
+    pub(crate) fn walk_private_commits(
+        &self,
+        start_ids: &[ObjectId],
+    ) -> io::Result<(Vec<&'a CommitRecord>, HashSet<ObjectId>)> {
         let mut stack = Vec::from_iter(start_ids.iter().rev().copied());
         let (mut bases, mut seen_ids, mut buffer) = (Vec::new(), HashSet::default(), Vec::new());
         while let Some(id) = stack.pop() {
@@ -54,7 +70,78 @@ impl<'a> CommitGraph<'a> {
                 }
             }
         }
-        Ok(bases)
+        seen_ids.retain(|id| !self.records.contains_key(id));
+        Ok((bases, seen_ids))
+    }
+
+    /// Returns the content of the object `id`, if it is present.
+    pub(crate) fn read_object(&self, id: ObjectId) -> io::Result<Option<Vec<u8>>> {
+        let mut buffer = Vec::new();
+        let object = self.database.try_find(&id, &mut buffer);
+        Ok(object
+            .map_err(convert_error)?
+            .map(|object| object.data.to_vec()))
+    }
+
+    fn require_object(&self, id: ObjectId) -> io::Result<Vec<u8>> {
+        self.read_object(id)?
+            .ok_or_else(|| io::Error::other(format!("the git object {id} is missing")))
+    }
+
+    /// Returns the tree of the commit `id`.
+    pub(crate) fn find_tree(&self, id: ObjectId) -> io::Result<ObjectId> {
+        gix_object::CommitRefIter::from_bytes(&self.require_object(id)?, HASH_KIND)
+            .tree_id()
+            .map_err(convert_error)
+    }
+
+    /// Returns the files and symlinks of the tree `id`, with `prefix` before each path.
+    pub(crate) fn list_files(
+        &self,
+        id: Option<ObjectId>,
+        prefix: &[u8],
+    ) -> io::Result<BTreeMap<Vec<u8>, GitFile>> {
+        let id = id.filter(|id| !id.is_empty_tree());
+        let mut stack = Vec::from_iter(id.map(|id| (prefix.to_vec(), id)));
+        let mut files = Vec::new();
+        while let Some((prefix, id)) = stack.pop() {
+            for entry in gix_object::TreeRefIter::from_bytes(&self.require_object(id)?, HASH_KIND) {
+                let entry = entry.map_err(convert_error)?;
+                let (mut path, id) = ([&prefix[..], entry.filename].concat(), entry.oid.to_owned());
+                if entry.mode.is_tree() {
+                    path.push(b'/');
+                    stack.push((path, id));
+                } else if !entry.mode.is_commit() {
+                    let mode = Mode::from(entry.mode);
+                    files.push((path, GitFile { mode, id }));
+                }
+            }
+        }
+        Ok(files.into_iter().collect())
+    }
+
+    /// Returns `commits`, which weir wrote, and their ancestors.
+    pub(crate) fn find_reachable_commits(
+        &self,
+        commits: &[&'a CommitRecord],
+    ) -> HashMap<ObjectId, &'a CommitRecord> {
+        let mut reachable_commits = self.find_ancestors(commits);
+        reachable_commits.extend(commits.iter().map(|&commit| (commit.git_id, commit)));
+        reachable_commits
+    }
+
+    /// Returns a merge base of `left` and `right`, which weir wrote.
+    pub(crate) fn find_common_ancestor(
+        &self,
+        left: &[&'a CommitRecord],
+        right: &'a CommitRecord,
+    ) -> Option<&'a CommitRecord> {
+        let left_commits = self.find_reachable_commits(left);
+        let mut commits = Vec::from_iter(self.find_reachable_commits(&[right]).into_values());
+        commits.retain(|commit| left_commits.contains_key(&commit.git_id));
+        commits.sort_by_key(|commit| commit.git_id);
+        self.remove_ancestors(&mut commits);
+        commits.pop()
     }
 
     /// Returns the proper ancestors of `commits`, which weir wrote.

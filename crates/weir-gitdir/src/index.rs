@@ -11,15 +11,17 @@ use weir_os::threads::map_parallel;
 use crate::error::convert_error;
 use crate::objects::{ObjectCache, choose_thread_count};
 use crate::pack::append_checksum;
+use crate::resets::hash_file;
 use crate::tree::{GitFile, TreeBuilder};
-use crate::{Error, HASH_KIND, Result, Target};
+use crate::{Error, HASH_KIND, IndexState, Result, Target};
 
 /// Returns the index of the checked-out manifest, and its encoding.
 ///
 /// A pending merge's result is staged, as in git. Otherwise `git clean` and `git restore` would drop the other side's
-/// changes, and the merge commit would revert them.
+/// changes, and the merge commit would revert them. The added files and the flags of `kept_state` stay.
 pub(crate) fn build_index(
     target: &Target<'_>,
+    kept_state: &IndexState,
     mut trees: TreeBuilder<'_>,
     objects: &mut ObjectCache<'_>,
 ) -> Result<(gix_index::State, Vec<u8>)> {
@@ -32,15 +34,27 @@ pub(crate) fn build_index(
     staged_files.extend(conflicted_paths.iter().map(|&path| (path, None)));
     trees.set_files(&staged_files, objects)?;
 
-    let mut unverified_paths = foldhash::HashSet::from_iter(target.changed_paths.iter().copied());
-    unverified_paths.extend(staged_files.iter().map(|&(path, _)| path));
+    let changed_paths = foldhash::HashSet::from_iter(target.changed_paths.iter().copied());
+    let mut staged_paths = foldhash::HashSet::from_iter(staged_files.iter().map(|&(path, _)| path));
+    for (path, added) in &kept_state.added_files {
+        if !conflicted_paths.contains(&*path.0) {
+            trees.add_staged_file(&path.0, added.file);
+            staged_paths.insert(&path.0);
+        }
+    }
     let files = trees.list_files();
     let stats = map_parallel(
         &files,
         choose_thread_count(),
         || (),
-        |(), (path, _)| {
-            let is_verified = !unverified_paths.contains(&path[..]);
+        |(), (path, file)| {
+            // `git merge --abort` fails on a staged file without stat data.
+            let is_verified = if staged_paths.contains(&path[..]) {
+                let path = target.tree_root.join(OsStr::from_bytes(path));
+                hash_file(&path).is_ok_and(|found| found == Some(*file))
+            } else {
+                !changed_paths.contains(&path[..])
+            };
             Ok::<_, Error>(
                 is_verified
                     .then(|| read_unchanged_stat(target, path))
@@ -54,7 +68,7 @@ pub(crate) fn build_index(
         let flags = if file.mode == Mode::COMMIT {
             Flags::ASSUME_VALID
         } else {
-            Flags::empty()
+            kept_state.get_flags(path)
         };
         // git compares the content of a file whose stat data is zero.
         state.dangerously_push_entry(
@@ -111,8 +125,11 @@ fn add_conflicts(
         .into_iter()
         .zip(parents.iter().copied())
         .collect();
+    // The other side of a revert or a cherry-pick is not recorded.
+    sides.dedup_by_key(|&mut (_, id)| id);
     // A scoped leaf may lack the history that leads to the base.
     if let [ours, theirs] = parents[..]
+        && ours != theirs
         && let Ok([base, ..]) = target
             .history
             .find_nearby_merge_bases(ours, theirs)

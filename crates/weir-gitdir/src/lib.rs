@@ -1,9 +1,9 @@
 //! The `.git` directory of a working tree: a view of the weir repository for the tools that expect git.
 //! docs/git-directory.md describes what they see.
 //!
-//! Before a command uses the working tree, the caller follows [`GitDirectory::find_head_change`]. Before it changes the
-//! tree, it calls [`GitDirectory::invalidate`]. It calls [`GitDirectory::update`] once a reader waits, or at once if
-//! there are no leases.
+//! Before a command uses the working tree, the caller follows [`GitDirectory::find_head_change`], and calls
+//! [`GitDirectory::read_index`]. Before it changes the tree, it calls [`GitDirectory::invalidate`]. It calls
+//! [`GitDirectory::update`] once a reader waits, or at once if there are no leases.
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
@@ -14,12 +14,14 @@ mod error;
 mod files;
 mod graph;
 mod index;
+mod index_state;
 mod objects;
 mod pack;
 mod plan;
 mod prune;
 mod record;
 mod refs;
+mod resets;
 mod shared;
 mod tree;
 mod update;
@@ -34,6 +36,7 @@ use weir_protocol::Tag;
 
 pub use self::directory::{GitDirectory, HeadChange};
 pub use self::error::{Error, Result};
+pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
 
 /// Most git libraries read no other kind.
 const HASH_KIND: gix_hash::Kind = gix_hash::Kind::Sha1;
@@ -42,7 +45,8 @@ const MAIN_BRANCH: &str = "main";
 /// Where a working tree's next commit goes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
-    /// The checked-out manifest, if there is one, and then the other parents of a pending merge.
+    /// The checked-out manifest, if there is one, and then the other parents of a pending merge. A pending revert or
+    /// cherry-pick repeats the checked-out manifest, so that git has a `MERGE_HEAD` with which to abort it.
     pub parents: Vec<Id>,
     /// The branch of the next commit.
     pub branch: String,

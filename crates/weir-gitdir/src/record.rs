@@ -9,7 +9,7 @@ use weir_format::Id;
 
 use crate::files::Files;
 use crate::refs::GitHead;
-use crate::{Position, RefVersion};
+use crate::{IndexState, Position, RefVersion};
 
 pub(crate) const RECORD_FILE: &str = "weir/record.json";
 
@@ -27,6 +27,10 @@ pub(crate) struct Record {
     /// Parents precede children. Every object that one of them reaches is in `pack_names`.
     pub commits: Vec<CommitRecord>,
     pub pack_names: Vec<String>,
+    /// What git's index last showed, or what the pending update keeps of that.
+    pub index: IndexState,
+    /// The newest entry in the reflog of `HEAD` when weir last replaced the index.
+    pub last_reflog_entry: Option<String>,
 }
 
 /// A git commit that stands for a manifest. A manifest has several if its history was cut in different ways.

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use bstr::ByteSlice;
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
 use gix_object::Kind;
+use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};
 use weir_history::{History, find_submodules};
 
@@ -13,10 +15,24 @@ use crate::Result;
 use crate::objects::ObjectCache;
 
 /// A file, symlink or submodule, as git names it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(u32, ObjectId)", into = "(u32, ObjectId)")]
 pub(crate) struct GitFile {
     pub mode: Mode,
     pub id: ObjectId,
+}
+
+impl From<(u32, ObjectId)> for GitFile {
+    fn from((mode, id): (u32, ObjectId)) -> Self {
+        let mode = Mode::from_bits_retain(mode);
+        Self { mode, id }
+    }
+}
+
+impl From<GitFile> for (u32, ObjectId) {
+    fn from(file: GitFile) -> Self {
+        (file.mode.bits(), file.id)
+    }
 }
 
 impl GitFile {
@@ -66,6 +82,15 @@ impl Directory {
             let mut child = Directory::default();
             child.set_file(rest, file);
             self.children.insert(name.into(), Node::Directory(child));
+        }
+    }
+
+    /// Whether there is no file at, above or below `path`.
+    fn is_path_free(&self, path: &[u8]) -> bool {
+        let (name, rest) = path.split_once_str("/").unwrap_or((path, b""));
+        match self.children.get(&*[name, b"/"].concat()) {
+            Some(Node::Directory(child)) => !rest.is_empty() && child.is_path_free(rest),
+            _ => !self.children.contains_key(name),
         }
     }
 
@@ -195,6 +220,13 @@ impl<'a> TreeBuilder<'a> {
                 .set_file(path, file.map(|file| GitFile::from_state(file, objects)));
         }
         Ok(())
+    }
+
+    /// Adds `file`, whose blob git has written, unless another file is in its way.
+    pub(crate) fn add_staged_file(&mut self, path: &[u8], file: GitFile) {
+        if self.root.is_path_free(path) {
+            self.root.set_file(path, Some(file));
+        }
     }
 
     /// Returns all files in the order of the index.

@@ -11,6 +11,7 @@ use crate::commits::{CommitWriter, REMOTE_PREFIX};
 use crate::files::{Files, delete_file};
 use crate::graph::CommitGraph;
 use crate::index::build_index;
+use crate::index_state::SEQUENCE_DIRECTORIES;
 use crate::objects::ObjectCache;
 use crate::pack::Pack;
 use crate::prune::{MAX_PACK_COUNT, find_live_ids, prune_packs};
@@ -18,6 +19,7 @@ use crate::record::{Ancestry, Record};
 use crate::refs::{
     BRANCH_PREFIX, GitHead, MERGE_HEAD_FILE, Refs, encode_id_lines, is_valid_ref_name,
 };
+use crate::resets::read_last_reflog_entry;
 use crate::tree::TreeBuilder;
 use crate::{MAIN_BRANCH, Result, Target};
 
@@ -115,7 +117,7 @@ pub(crate) fn prepare_update(
         _ => {
             // If the process dies after it has saved `record`, the next update must not keep the old index.
             delete_file(&old_index_path)?;
-            let (index, encoding) = build_index(target, trees, &mut objects)?;
+            let (index, encoding) = build_index(target, &record.index, trees, &mut objects)?;
             (new_index, content.index) = (Some(index), encoding);
         }
     }
@@ -131,6 +133,13 @@ pub(crate) fn prepare_update(
         for name in CONFLICT_STATE_FILES {
             delete_file(&files.join(name))?;
         }
+        // Only a forced checkout moves the tree while git is stopped in a sequence.
+        if record.index.unfinished_command.is_none() {
+            for name in SEQUENCE_DIRECTORIES {
+                allow_absence(fs::remove_dir_all(files.join(name)))?;
+            }
+        }
+        record.last_reflog_entry = read_last_reflog_entry(files)?;
     }
     if let Some(index) = new_index.filter(|_| packs.len() > MAX_PACK_COUNT) {
         let live_ids = find_live_ids(files, record, [&content.head, &content.packed_refs], &index)?;

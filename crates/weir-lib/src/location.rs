@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, unshare_files};
-use weir_worktree::find_linked_leaf;
+use weir_worktree::{find_linked_leaf, is_linked_git_worktree};
 
 use crate::error::PathContext;
 use crate::{ApiError, ApiResult, ErrorCode};
@@ -37,6 +37,16 @@ impl Location {
         for root in directory.ancestors() {
             if let Some(location) = Location::read(root)? {
                 return Ok(location);
+            }
+            // A command would otherwise use the files of the tree around it.
+            if is_linked_git_worktree(root)? {
+                let message = format!(
+                    "{} is a tree from `git worktree add`, not a weir working tree",
+                    root.display()
+                );
+                return Err(ApiError::new(ErrorCode::NotARepository, message).with_hint(
+                    "commit with git here and merge that branch in the weir tree, or use `weir worktree add DIR`",
+                ));
             }
         }
         let message = format!("{} is not inside a weir working tree", directory.display());

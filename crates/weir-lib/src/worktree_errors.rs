@@ -74,6 +74,42 @@ impl From<Error> for ApiError {
                 .with_detail("paths", escape_paths(&paths)),
             Error::IgnoredAfterMove(paths) => create_error(ErrorCode::InvalidState, MOVE_HINT)
                 .with_detail("paths", escape_paths(&paths)),
+            Error::GitCommandInProgress(command) => create_error(
+                ErrorCode::InvalidState,
+                &format!("end it with `git {command} --continue`, `--abort` or `--quit`"),
+            ),
+            Error::GitConflicts(conflicts) => {
+                let records: Vec<_> = conflicts.iter().map(ConflictRecord::from).collect();
+                create_error(
+                    ErrorCode::MergeConflict,
+                    "remove the markers, and run `git add PATH` or `git rm PATH`; if the markers are intended, \
+                     also pass `--allow PATH` to `weir commit`",
+                )
+                .with_detail("conflicts", serde_json::json!(records))
+            }
+            Error::MergeByGit(_) => create_error(
+                ErrorCode::InvalidState,
+                "use `git restore`, `git switch -c` or `git merge --abort` (`git reset --hard ORIG_HEAD` once git has \
+                 committed it), or finish the merge with `weir commit`",
+            ),
+            Error::HiddenByGit(paths) => create_error(
+                ErrorCode::InvalidState,
+                "run `git sparse-checkout disable`, or `git update-index` with `--no-skip-worktree PATH` or \
+                 `--no-assume-unchanged PATH`",
+            )
+            .with_detail("paths", escape_paths(&paths)),
+            Error::StaleAfterGitReset(paths) => create_error(
+                ErrorCode::InvalidState,
+                "go back with `git reset --soft ORIG_HEAD`, since `weir commit` squashes git's commits itself. Or \
+                 run `weir restore PATH`, or `weir commit --allow PATH` if undoing them is intended",
+            )
+            .with_detail("paths", escape_paths(&paths)),
+            Error::UntrackedByGit(paths) => create_error(
+                ErrorCode::InvalidState,
+                "to commit their deletion, move them out of the tree for that commit; to keep them tracked, run \
+                 `git add --force PATH`",
+            )
+            .with_detail("paths", escape_paths(&paths)),
             Error::ForeignPath(_) => create_error(ErrorCode::Forbidden, FOREIGN_MOUNT_HINT),
             Error::NothingToCommit => create_error(
                 ErrorCode::NothingToCommit,
@@ -153,6 +189,9 @@ pub(crate) fn format_warnings(warnings: &[Warning]) -> String {
         WarningKind::PreviouslyIgnored => format!(
             "skipped files that were ignored until an update changed the rules: {paths}. Delete \
              or ignore them, or take them with `weir commit --allow PATH`"
+        ),
+        WarningKind::TrackedOnlyByGit => format!(
+            "skipped files that git tracks and weir ignores: {paths}. Take them with `weir commit --allow PATH`"
         ),
         WarningKind::IgnoredAfterMove => {
             format!("tracked files seem to have moved to ignored paths: {paths}; {MOVE_HINT}")

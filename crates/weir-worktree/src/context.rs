@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use weir_format::path::is_within;
 use weir_history::{History, RecordSink};
 
-use crate::{Caller, Error, Result, Warning, WarningKind};
+use crate::{Caller, Error, GitState, Result, Warning, WarningKind};
 
 /// How many files are processed between two progress reports.
 const PROGRESS_INTERVAL: u64 = 256;
@@ -24,6 +24,8 @@ pub struct Context<'a> {
     pub caller: Option<&'a Caller>,
     /// Paths at which the caller sees other files than this process. A command that would use one fails.
     pub foreign_paths: &'a [Vec<u8>],
+    /// The state of the tree's `.git`, if weir made it.
+    pub git: Option<&'a GitState<'a>>,
     /// Called from any thread with the finished and the total file count of a long step.
     pub progress: Option<&'a (dyn Fn(u64, u64) + Sync)>,
     /// Receives each warning of a command that lists or commits changes. The caller must tell the user.
@@ -51,6 +53,7 @@ impl<'a> Context<'a> {
             sink,
             caller: None,
             foreign_paths: &[],
+            git: None,
             progress: None,
             warnings: None,
             timings: None,
@@ -67,6 +70,12 @@ impl<'a> Context<'a> {
             Some(foreign_path) => Err(Error::ForeignPath(foreign_path.clone())),
             None => Ok(()),
         }
+    }
+
+    /// Whether git takes `path` to be unchanged, whatever the working tree has.
+    pub(crate) fn is_hidden_by_git(&self, path: &[u8]) -> bool {
+        self.git
+            .is_some_and(|git| git.hidden_paths.contains_key(path))
     }
 
     pub(crate) fn warn(&self, kind: WarningKind, path: &[u8]) {

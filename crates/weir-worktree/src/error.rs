@@ -57,6 +57,24 @@ pub enum Error {
     /// The commit deletes tracked files that seem to have moved to these ignored paths.
     #[error("the commit would drop tracked files that are ignored at their new path: {}", list_paths(.0))]
     IgnoredAfterMove(Vec<Vec<u8>>),
+    /// The named git command has stopped in a sequence of commits, so the files hold only a part of them.
+    #[error("`git {0}` is in progress")]
+    GitCommandInProgress(String),
+    /// A git command has left these conflicts, and they are not resolved.
+    #[error("git has unresolved conflicts in {}", format_list(.0, |conflict| escape_path(&conflict.path).into_owned()))]
+    GitConflicts(Vec<Conflict>),
+    /// The named operation needs the result of the pending merge, which only git has.
+    #[error("cannot {0} a merge that git made")]
+    MergeByGit(&'static str),
+    /// git does not compare these paths with its index, and they have or would get a change.
+    #[error("a sparse checkout, `--skip-worktree` or `--assume-unchanged` would hide changes to {}", list_paths(.0))]
+    HiddenByGit(Vec<Vec<u8>>),
+    /// git moved `HEAD` to a newer commit, and these paths lack that commit's changes.
+    #[error("git moved HEAD without the files, so a commit would undo the changes of earlier commits to {}", list_paths(.0))]
+    StaleAfterGitReset(Vec<Vec<u8>>),
+    /// The manifest has these files, and git ignores them and no longer tracks them.
+    #[error("git no longer tracks these ignored files, and a commit would keep them: {}", list_paths(.0))]
+    UntrackedByGit(Vec<Vec<u8>>),
     /// The command would use this one of [`crate::Context::foreign_paths`].
     #[error("{} is mounted differently for this command and for the daemon", escape_path(.0))]
     ForeignPath(Vec<u8>),

@@ -85,11 +85,46 @@ pub fn find_hooks_directory(tree_root: &Path) -> Result<PathBuf> {
     })
 }
 
+/// Whether the working tree at `tree_root` is a sparse checkout.
+pub(crate) fn is_sparse_checkout(tree_root: &Path) -> Result<bool> {
+    query_config(tree_root, |config, _| {
+        let value = config.boolean("core.sparseCheckout");
+        Ok(value.map_err(|error| format!("{error:#}"))? == Some(true))
+    })
+}
+
+/// Whether `git worktree add` made `directory`.
+pub fn is_linked_git_worktree(directory: &Path) -> Result<bool> {
+    let git_directory = find_git_directory(directory)?;
+    let parent_name = git_directory.parent().and_then(Path::file_name);
+    Ok(git_directory != directory.join(".git") && parent_name == Some("worktrees".as_ref()))
+}
+
 fn find_configured_path(tree_root: &Path, key: &str) -> Result<Option<PathBuf>> {
+    query_config(tree_root, |config, interpolation| {
+        let path = config.path(key).filter(|path| !path.is_empty());
+        path.map(|path| path.interpolate(interpolation))
+            .transpose()
+            .map_err(|error| format!("{error:#}"))
+    })
+}
+
+/// Runs `query` on git's configuration for `tree_root`. Without any file, the result is the default.
+fn query_config<T: Default>(
+    tree_root: &Path,
+    query: impl FnOnce(gix_config::File, interpolate::Context<'_>) -> Result<T, String>,
+) -> Result<T> {
     let git_directory = find_common_directory(tree_root)?;
     let mut files = Vec::new();
-    for source in [Source::System, Source::Git, Source::User, Source::Local] {
+    for source in [
+        Source::System,
+        Source::Git,
+        Source::User,
+        Source::Local,
+        Source::Worktree,
+    ] {
         let path = match source {
+            Source::Worktree => Some(find_git_directory(tree_root)?.join("config.worktree")),
             Source::Local => Some(git_directory.join("config")),
             _ => source.storage_location(&mut gix_path::env::var),
         };
@@ -114,16 +149,14 @@ fn find_configured_path(tree_root: &Path, key: &str) -> Result<Option<PathBuf>> 
         lossy: true,
         ..Default::default()
     };
-    let find_path = || -> Result<_, String> {
-        let config = gix_config::File::from_paths_metadata(files, options)
-            .map_err(|error| format!("{error:#}"))?;
-        let path = config.and_then(|config| config.path(key));
-        path.filter(|path| !path.is_empty())
-            .map(|path| path.interpolate(interpolation))
-            .transpose()
-            .map_err(|error| format!("{error:#}"))
-    };
-    find_path()
+    gix_config::File::from_paths_metadata(files, options)
+        .map_err(|error| format!("{error:#}"))
+        .and_then(|config| {
+            config
+                .map(|config| query(config, interpolation))
+                .transpose()
+        })
+        .map(Option::unwrap_or_default)
         .map_err(io::Error::other)
         .at_path("read git's configuration for", tree_root)
 }

@@ -30,6 +30,7 @@ mod error;
 mod flush;
 mod frame;
 mod git;
+mod git_state;
 mod index;
 mod journal;
 mod links;
@@ -55,7 +56,10 @@ pub use commands::{
 pub use context::{Context, StageTimings};
 pub use credentials::find_credential;
 pub use error::{Error, Result, list_paths};
-pub use git::{find_git_directory, find_hooks_directory, protect_metadata_directory};
+pub use git::{
+    find_git_directory, find_hooks_directory, is_linked_git_worktree, protect_metadata_directory,
+};
+pub use git_state::{GitState, HiddenKind};
 pub use journal::{PendingMerge, TreeState};
 pub use links::{TreeRegistry, find_linked_leaf};
 pub use removal::{NestedContent, is_partly_removed, remove_tree};

@@ -25,4 +25,6 @@ pub enum WarningKind {
     IgnoredAfterMove,
     /// A recovery could not tell a lost write from an edit. The commit is refused.
     PossiblyDamaged,
+    /// git tracks it, and `.weirignore` matches it. It is left out.
+    TrackedOnlyByGit,
 }

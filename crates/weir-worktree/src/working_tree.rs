@@ -16,6 +16,7 @@ use crate::error::IoContext;
 use crate::flush::{FlushJob, FlushPriority};
 use crate::maintenance::{Schedule, run_maintenance};
 use crate::open_tree::OpenTree;
+use crate::scan::Scope;
 use crate::state_directory::STATE_DIRECTORY;
 use crate::system::Linux;
 use crate::update::adopt_checkout;
@@ -184,7 +185,7 @@ impl WorkingTree {
 
     /// Durably sets the branch of the next commit.
     pub fn set_branch(&self, context: Context<'_>, branch: &str) -> Result<()> {
-        self.run_command(context, |tree| commands::set_branch(tree, branch))
+        self.run_command(context, |tree| commands::set_branch(tree, context, branch))
     }
 
     /// Durably makes `parents` those of the next commit, and the first of them the checked-out manifest. No file
@@ -193,6 +194,26 @@ impl WorkingTree {
         self.run_command(context, |tree| {
             commands::reset_state(tree, context, parents, branch)
         })
+    }
+
+    /// Fails if [`Context::git`] is a state that a commit cannot record.
+    pub fn check_git_state(&self, context: Context<'_>) -> Result<()> {
+        self.run_command(context, |tree| {
+            commands::check_git_state(tree, context, &Scope::default())
+        })
+    }
+
+    /// Returns the sorted paths of the ignored files that a commit takes because [`Context::git`] tracks them.
+    pub fn list_forced_paths(&self, context: Context<'_>) -> Result<Vec<Vec<u8>>> {
+        self.run_command(context, |tree| {
+            let files = commands::list_forced_files(tree, context, &Scope::all())?;
+            Ok(files.into_iter().map(|file| file.path).collect())
+        })
+    }
+
+    /// Returns the conflicts in [`Context::git`] that keep the files from being committed.
+    pub fn list_git_conflicts(&self, context: Context<'_>) -> Result<Vec<Conflict>> {
+        self.run_command(context, |tree| commands::list_git_conflicts(tree, context))
     }
 
     /// Merges other heads into the tree. Uncommitted changes to other files stay, and are not committed.

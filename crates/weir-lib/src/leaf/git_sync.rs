@@ -1,15 +1,17 @@
 //! Keeps a working tree and its `.git` in agreement around each command.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
-use weir_gitdir::GitDirectory;
+use weir_gitdir::{GitDirectory, IndexState};
+use weir_history::{Conflict, ConflictKind};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::allow_absence;
 use weir_worktree::mount::is_mounted_tree;
-use weir_worktree::{WorkingTree, protect_metadata_directory};
+use weir_worktree::{GitState, HiddenKind, WorkingTree, protect_metadata_directory};
 
 use super::Session;
 use super::git_update::{build_position, convert_git_error, read_ref_version};
@@ -75,16 +77,32 @@ pub(super) fn run_synchronized<T>(
     context: &Context,
     access: TreeAccess,
     (tree, tree_context): (&WorkingTree, weir_worktree::Context<'_>),
-    operation: impl FnOnce() -> ApiResult<T>,
+    operation: impl FnOnce(weir_worktree::Context<'_>) -> ApiResult<T>,
 ) -> ApiResult<T> {
     let entry = session.leaf.git_directories.get_entry(session.tree_root);
     let mut guard = tree_context.measure("lock", || entry.directory.lock());
+    let convert_error = |error| convert_git_error(error, session.tree_root);
     let prepared = entry.refresh_handle(&mut guard).and_then(|()| {
         let Some(directory) = &mut *guard else {
             return Ok(());
         };
         if access != TreeAccess::Overwrite {
             follow_git(directory, tree, tree_context, session, context)?;
+        }
+        match directory.read_index(session.leaf.write_access.is_ok()) {
+            // A forced checkout also replaces a damaged index.
+            Err(error) if access == TreeAccess::Overwrite => {
+                session.report_git_error(&convert_error(error), context)
+            }
+            result => result.map_err(convert_error)?,
+        }
+        // The process that moved the tree may have been killed before it did this.
+        if directory.is_pending()
+            && session.leaf.write_access.is_ok()
+            && *directory.get_index_state() != IndexState::default()
+            && directory.get_position() != Some(&build_position(&tree.get_state(tree_context)?))
+        {
+            reset_index_state(directory, access, tree, tree_context, session)?;
         }
         // The positions differ if a release that knows no `.git` has changed the tree.
         if access != TreeAccess::Read
@@ -93,7 +111,7 @@ pub(super) fn run_synchronized<T>(
                 && directory.get_position() != Some(&build_position(&tree.get_state(tree_context)?))
         {
             let result = tree_context.measure("git", || directory.invalidate(entry.should_lease));
-            result.map_err(|error| convert_git_error(error, session.tree_root))?;
+            result.map_err(convert_error)?;
         }
         Ok(())
     });
@@ -101,7 +119,19 @@ pub(super) fn run_synchronized<T>(
         Err(error) if access == TreeAccess::Read => session.report_git_error(&error, context),
         result => result?,
     }
-    let result = operation();
+    let mut git = guard
+        .as_ref()
+        .map(|directory| build_git_state(directory.get_index_state()));
+    if let (Some(git), Some(directory), TreeAccess::Write) = (&mut git, &*guard, access) {
+        git.stale_paths = directory
+            .list_stale_paths(session.tree_root)
+            .map_err(convert_error)?;
+    }
+    let result = operation(weir_worktree::Context {
+        git: git.as_ref(),
+        ..tree_context
+    });
+    drop(git);
     if let Some(directory) = &mut *guard
         && access != TreeAccess::Read
         && result.is_ok()
@@ -109,11 +139,74 @@ pub(super) fn run_synchronized<T>(
         && (access == TreeAccess::Overwrite
             || directory.get_position() != Some(&position)
             || directory.has_moved())
-        && let Err(error) = directory.mark_moved(&position)
+        && let Err(error) = directory
+            .mark_moved(&position)
+            .map_err(convert_error)
+            .and_then(|()| reset_index_state(directory, access, tree, tree_context, session))
     {
-        session.report_git_error(&convert_git_error(error, session.tree_root), context);
+        session.report_git_error(&error, context);
     }
     result
+}
+
+/// Leaves [`GitState::stale_paths`] empty, since finding them reads files.
+fn build_git_state(index: &IndexState) -> GitState<'_> {
+    let mut state = GitState {
+        added_paths: index.added_files.keys().map(|path| &*path.0).collect(),
+        removed_paths: index.removed_paths.iter().map(|path| &*path.0).collect(),
+        unfinished_command: index.unfinished_command.as_deref(),
+        ..GitState::default()
+    };
+    for (path, file) in &index.hidden_files {
+        if file.is_changed {
+            state.hidden_changes.push(&path.0);
+        } else if file.is_assumed_unchanged {
+            state
+                .hidden_paths
+                .insert(&path.0, HiddenKind::AssumeUnchanged);
+        } else {
+            state.hidden_paths.insert(&path.0, HiddenKind::SkipWorktree);
+        }
+    }
+    for (path, conflict) in &index.conflicts {
+        let kind = if conflict.is_deletion {
+            ConflictKind::EditDelete
+        } else {
+            ConflictKind::Content
+        };
+        let path = path.0.clone();
+        state
+            .conflicts
+            .push((Conflict { path, kind }, conflict.kept_content));
+    }
+    state
+}
+
+/// Forgets what git's index said about the previous position. Its flags stay, and so do its uncommitted ignored files.
+fn reset_index_state(
+    directory: &mut GitDirectory,
+    access: TreeAccess,
+    tree: &WorkingTree,
+    tree_context: weir_worktree::Context<'_>,
+    session: &Session,
+) -> ApiResult<()> {
+    let mut forced_paths = Vec::new();
+    if access != TreeAccess::Overwrite && !directory.get_index_state().added_files.is_empty() {
+        forced_paths = tree.list_forced_paths(weir_worktree::Context {
+            git: Some(&build_git_state(directory.get_index_state())),
+            warnings: None,
+            ..tree_context
+        })?;
+    }
+    let merge = tree.get_last_state().merge;
+    let mut merged_paths = BTreeSet::new();
+    if let Some(merge) = &merge {
+        merged_paths.extend(merge.iterate_results().map(|(path, _)| path));
+        merged_paths.extend(merge.conflicts.iter().map(|conflict| &*conflict.path));
+    }
+    directory
+        .reset_index_state(&forced_paths, |path| merged_paths.contains(path))
+        .map_err(|error| convert_git_error(error, session.tree_root))
 }
 
 /// Makes the next reader of the tree's `.git` wait for an update.
@@ -159,12 +252,11 @@ fn follow_git(
     } else if new.branch != old.branch {
         tree.set_branch(tree_context, &new.branch)?;
     }
-    // The new state of a read-only tree ends with this process, so the next command must follow git again.
-    if !is_writable {
-        return Ok(());
-    }
     change.position = build_position(&tree.get_state(tree_context)?);
-    directory.confirm_head_change(change).map_err(convert_error)
+    // The new state of a read-only tree ends with this process, so the next command must follow git again.
+    directory
+        .confirm_head_change(change, is_writable)
+        .map_err(convert_error)
 }
 
 /// Fails if deleting the session's tree would lose a stash or a private branch.

@@ -24,6 +24,9 @@ pub(super) fn build_position(state: &TreeState) -> Position {
     let mut parents = Vec::from_iter(state.id);
     let merge_parents = state.merge.iter().flat_map(|merge| &merge.parents);
     parents.extend(merge_parents.filter(|&&id| Some(id) != state.id));
+    if state.merge.is_some() && parents.len() == 1 {
+        parents.extend(state.id);
+    }
     Position {
         parents,
         branch: state.branch.clone(),

@@ -127,9 +127,13 @@ impl<'a> Session<'a> {
             timings: Some(&self.tree_timings),
             ..weir_worktree::Context::new(self.leaf.queries.history(), &self.sink)
         };
-        let result = run_synchronized(self, context, access, (&tree, tree_context), || {
-            operation(&tree, tree_context)
-        });
+        let result = run_synchronized(
+            self,
+            context,
+            access,
+            (&tree, tree_context),
+            |tree_context| operation(&tree, tree_context),
+        );
         drop(progress);
         let mut new_warnings = new_warnings.into_inner();
         new_warnings.sort();

@@ -28,7 +28,7 @@ pub struct StatusResult {
     pub changes: Vec<ChangeRecord>,
     /// The parents of the merge in progress, if there is one.
     pub merge_parents: Option<Vec<Id>>,
-    /// The conflicts of that merge.
+    /// The conflicts of that merge, and the unresolved ones of a git command.
     pub conflicts: Vec<ConflictRecord>,
     /// Those of them that keep it from being committed.
     pub unresolved_conflicts: Vec<ConflictRecord>,
@@ -151,13 +151,14 @@ impl Operation for StatusRequest {
         let node = session.leaf.node.get_status()?;
         let store_status = session.leaf.node.store().get_status();
         let has_daemon = session.leaf.connectivity == Connectivity::Daemon;
-        let conflicts = state.merge.iter().flat_map(|merge| &merge.conflicts);
-        let mut unresolved = Vec::new();
-        if state.merge.is_some() {
-            unresolved = session.read_tree(context, |tree, tree_context| {
-                tree.list_unresolved_conflicts(tree_context)
+        let (mut unresolved, git_conflicts) =
+            session.read_tree(context, |tree, tree_context| {
+                let unresolved = tree.list_unresolved_conflicts(tree_context)?;
+                Ok((unresolved, tree.list_git_conflicts(tree_context)?))
             })?;
-        }
+        unresolved.extend_from_slice(&git_conflicts);
+        let conflicts = state.merge.iter().flat_map(|merge| &merge.conflicts);
+        let conflicts = conflicts.chain(&git_conflicts);
         Ok(StatusResult {
             id: state.id,
             branch: state.branch,
@@ -224,7 +225,10 @@ pub(super) fn require_clean_tree(
     hint: &str,
     context: &Context,
 ) -> ApiResult<()> {
-    let Status { state, changes } = read_tree_status(session, context)?;
+    let Status { state, changes } = session.read_tree(context, |tree, tree_context| {
+        tree.check_git_state(tree_context)?;
+        tree.get_status(tree_context)
+    })?;
     if state.merge.is_some() {
         return Err(weir_worktree::Error::MergeInProgress("do this").into());
     }

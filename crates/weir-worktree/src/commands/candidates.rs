@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use weir_format::path::{is_reserved, iterate_ancestors, split_path, to_prefix};
 use weir_format::validate_path;
 
+use super::git_checks::{list_forced_files, remove_hidden_files};
 use crate::disk::list_subtree;
 use crate::open_tree::OpenTree;
 use crate::scan::{
@@ -40,6 +41,9 @@ pub(crate) fn find_candidates(
         context.warn(WarningKind::Unreadable, path);
     }
     let mut candidates = result.candidates;
+    remove_hidden_files(tree, context, &mut candidates, allowed)?;
+    let forced_files = list_forced_files(tree, context, scope)?;
+    let (scanner, _) = tree.create_scanner();
 
     let mut masked_paths = list_masked_paths(scanner, &candidates)?;
     masked_paths.retain(|path| !allowed.contains(path));
@@ -53,6 +57,7 @@ pub(crate) fn find_candidates(
     let moves = find_ignored_moves(scanner, &candidates)?;
     let mut additions = list_allowed_files(scanner, allowed)?;
     additions.extend(list_written_files(tree, scope)?);
+    additions.extend(forced_files);
     add_moved_files(&mut additions, moves, context, scope, allowed);
     additions.extend(list_replaced_ancestors(tree, scope)?);
     for file in &additions {

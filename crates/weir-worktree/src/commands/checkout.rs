@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use weir_format::path::is_within;
 use weir_format::{Id, validate_branch};
+use weir_history::Change;
 
 use super::candidates::find_candidates;
+use super::git_checks::{check_git_state, list_ignored_files};
 use crate::open_tree::OpenTree;
-use crate::scan::Scope;
+use crate::scan::{Exception, RuleSource, Scope};
 use crate::update::{Overwrite, Update, apply_update};
 use crate::{Context, Error, PendingMerge, Result, TreeState};
 
@@ -30,6 +32,9 @@ pub(crate) fn checkout(
     if tree.state().merge.is_some() && !request.force {
         return Err(Error::MergeInProgress("check out"));
     }
+    if !request.force {
+        check_git_state(tree, context, &Scope::default())?;
+    }
     let manifest = context.history.read_manifest(request.id)?;
     let branch = request.branch.unwrap_or(&manifest.header().branch);
     validate_branch(branch)?;
@@ -41,7 +46,7 @@ pub(crate) fn checkout(
     if request.force {
         let target_tree = context.history.load_tree(request.id)?;
         update.overwrite = Overwrite::Anything;
-        for path in list_modified_paths(tree, context, &Scope::all())? {
+        for path in list_modified_paths(tree, context, &Scope::all(), &Scope::default())? {
             update.overrides.insert(
                 path.clone(),
                 (target_tree.find_file(&path), Overwrite::Anything),
@@ -51,11 +56,25 @@ pub(crate) fn checkout(
     apply_update(tree, context, update)
 }
 
-pub(crate) fn set_branch(tree: &mut OpenTree, branch: &str) -> Result<()> {
+pub(crate) fn set_branch(tree: &mut OpenTree, context: Context<'_>, branch: &str) -> Result<()> {
     validate_branch(branch)?;
+    check_git_state(tree, context, &Scope::default())?;
+    // git's index, which has the only copy of the merge's result, would be replaced.
+    if context.git.is_some()
+        && tree
+            .state()
+            .merge
+            .as_ref()
+            .is_some_and(PendingMerge::is_made_by_git)
+    {
+        return Err(Error::MergeByGit("change the branch of"));
+    }
     tree.journal.update_state(|state| {
         branch.clone_into(&mut state.branch);
         state.landing_branch = None;
+        if let Some(merge) = &mut state.merge {
+            branch.clone_into(&mut merge.previous_branch);
+        }
     })
 }
 
@@ -70,14 +89,22 @@ pub(crate) fn reset_state(
         context.history.read_manifest(id)?;
     }
     let mut state = TreeState::new(parents.first().copied(), branch.to_owned());
+    // git cannot tell a file that only `.weirignore` ignores from any other, so one that was tracked stays so.
+    let changes = context.history.diff(tree.state().id, state.id)?;
+    let deletions = changes.iter().filter(|change| change.new.is_none());
+    let deleted_paths = deletions.map(|change| &*change.path);
+    let kept_files = list_ignored_files(tree, context, deleted_paths, RuleSource::Weir)?;
+    let kept_paths = kept_files.into_iter().map(|file| file.path).collect();
+    tree.exceptions
+        .insert_paths(kept_paths, Exception::Included)?;
+
+    let parents = Vec::from_iter(BTreeSet::from_iter(parents.iter().copied()));
     if parents.len() > 1 {
-        let mut parents = parents.to_vec();
-        parents.sort();
         state.merge = Some(PendingMerge {
             parents,
             conflicts: Vec::new(),
             paths: Vec::new(),
-            files: Some(Vec::new()),
+            files: None,
             resolved_paths: BTreeSet::new(),
             previous_branch: branch.to_owned(),
         });
@@ -94,7 +121,9 @@ pub(crate) fn restore(
     source: Option<Id>,
 ) -> Result<usize> {
     let scope = Scope::from_arguments(paths);
-    let mut modified_paths = list_modified_paths(tree, context, &scope)?;
+    let hidden_paths = paths.iter().filter(|path| context.is_hidden_by_git(path));
+    let mut modified_paths =
+        list_modified_paths(tree, context, &scope, &hidden_paths.cloned().collect())?;
     modified_paths.retain(|path| scope.contains(path));
     let mut update = Update::new(tree.state().clone());
     let index = tree.cache.index();
@@ -124,6 +153,13 @@ pub(crate) fn restore(
                 .insert(change.path, (change.new, overwrite));
         }
         check_merged_changes_are_kept(tree, &update, &named_paths)?;
+        let hidden_paths = update.overrides.iter().filter(|&(path, &(file, _))| {
+            context.is_hidden_by_git(path) && file != index.get_file(path)
+        });
+        let hidden_paths = Vec::from_iter(hidden_paths.map(|(path, _)| path.clone()));
+        if !hidden_paths.is_empty() {
+            return Err(Error::HiddenByGit(hidden_paths));
+        }
     } else if let Some(merge) = &tree.state().merge {
         // The checked-out version would silently drop the other side's changes from the merge.
         for path in merge.paths.iter().filter(|path| scope.contains(path)) {
@@ -135,6 +171,21 @@ pub(crate) fn restore(
             update
                 .overrides
                 .insert(path.clone(), (merged, Overwrite::File));
+        }
+    }
+    if let Some(merge) = tree
+        .state()
+        .merge
+        .as_ref()
+        .filter(|merge| merge.is_made_by_git())
+    {
+        // The merge's result is known only where the parents agree.
+        for &parent in &merge.parents {
+            for Change { path, .. } in context.history.diff(tree.state().id, Some(parent))? {
+                if scope.contains(&path) && (source.is_none() || !named_paths.contains(&path)) {
+                    return Err(Error::MergeByGit("restore the files of"));
+                }
+            }
         }
     }
     for path in paths.iter().filter(|path| !path.is_empty()) {
@@ -190,16 +241,18 @@ fn check_merged_changes_are_kept(
 }
 
 /// Returns the paths in `scope` that may differ from the manifest and are tracked or part of the pending merge.
+/// Of those that git hides, only `hidden_paths` are examined.
 fn list_modified_paths(
     tree: &mut OpenTree,
     context: Context<'_>,
     scope: &Scope,
+    hidden_paths: &Scope,
 ) -> Result<Vec<Vec<u8>>> {
     let context = Context {
         warnings: None,
         ..context
     };
-    let candidates = find_candidates(tree, context, scope, &Scope::default())?;
+    let candidates = find_candidates(tree, context, scope, hidden_paths)?;
     let merged_paths = tree
         .state()
         .merge

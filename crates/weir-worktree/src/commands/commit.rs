@@ -8,8 +8,9 @@ use weir_format::{FileState, Id, Kind, Manifest, ManifestHeader, validate_path};
 use weir_history::Change;
 
 use super::candidates::find_candidates;
-use super::conflicts::{check_moved_conflicts, list_unresolved_conflicts};
+use super::conflicts::{check_git_merge_markers, check_moved_conflicts, list_unresolved_conflicts};
 use super::content_check::{ContentChecker, list_ambiguous_paths};
+use super::git_checks::check_git_state;
 use super::status::{classify_candidates, get_cached_file_state, record_observations};
 use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, read_path};
 use crate::open_tree::OpenTree;
@@ -158,6 +159,7 @@ fn select_candidates(
     if tree.state().merge.is_some() && !scope.is_all() {
         return Err(Error::MergeInProgress("commit only some paths"));
     }
+    check_git_state(tree, context, allowed)?;
     let conflicts = list_unresolved_conflicts(tree, context.history)?;
     if !conflicts.is_empty() {
         return Err(Error::UnresolvedConflicts(conflicts));
@@ -192,6 +194,7 @@ fn select_candidates(
         .map(|candidate| &candidate.path)
         .filter(|path| tree.cache.index().get(path).is_none());
     check_moved_conflicts(tree, context.history, added_paths)?;
+    check_git_merge_markers(tree, context.history, &candidates, allowed)?;
     let allowed_paths = allowed
         .iterate_paths()
         .filter(|path| !tree.journal.ambiguous_files().contains_key(*path));

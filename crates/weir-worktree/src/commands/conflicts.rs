@@ -3,16 +3,17 @@
 use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Read};
 
-use weir_format::FileState;
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::path::is_within;
+use weir_format::{FileState, Id};
 use weir_history::{Conflict, ConflictKind, History, is_conflict_marker};
 
 use crate::disk::{DirectoryCursor, Timestamp, hash_path, open_file};
 use crate::error::IoContext;
 use crate::index::Index;
 use crate::open_tree::OpenTree;
-use crate::{Error, PendingMerge, Result};
+use crate::scan::{Candidate, Scope};
+use crate::{Context, Error, PendingMerge, Result};
 
 /// Marker lines are compared up to this length.
 const MAX_MARKER_BYTES: u64 = 256;
@@ -25,14 +26,70 @@ pub(crate) fn list_unresolved_conflicts(
     let Some(merge) = &tree.state().merge else {
         return Ok(Vec::new());
     };
-    let mut checker = ConflictChecker::new(tree, merge, history);
+    let mut checker = ConflictChecker::new(tree, history);
     let mut unresolved = Vec::new();
     for conflict in &merge.conflicts {
-        if !checker.is_resolved(conflict)? {
+        if !checker.is_resolved(merge, conflict)? {
             unresolved.push(conflict.clone());
         }
     }
     Ok(unresolved)
+}
+
+/// Returns the conflicts of git's own commands that are still as git left them, or still have markers.
+pub(crate) fn list_git_conflicts(tree: &OpenTree, context: Context<'_>) -> Result<Vec<Conflict>> {
+    let own_conflicts = tree.state().merge.iter().flat_map(|merge| &merge.conflicts);
+    let own_paths: Scope = own_conflicts
+        .map(|conflict| conflict.path.clone())
+        .collect();
+    let mut checker = ConflictChecker::new(tree, context.history);
+    let mut unresolved = Vec::new();
+    for (conflict, kept_content) in context.git.iter().flat_map(|git| &git.conflicts) {
+        if own_paths.contains(&conflict.path) {
+            continue;
+        }
+        let found = hash_path(&mut checker.cursor, &conflict.path, Timestamp::MIN)?;
+        if found.is_some_and(|(file, _)| Some(file.content.id) == *kept_content)
+            || !checker.count_markers(&conflict.path)?.is_empty()
+        {
+            unresolved.push(conflict.clone());
+        }
+    }
+    Ok(unresolved)
+}
+
+/// Fails if git made the pending merge, and one of `candidates` has markers. After `git add`, its index no longer
+/// lists the conflict.
+pub(crate) fn check_git_merge_markers(
+    tree: &OpenTree,
+    history: &History,
+    candidates: &[Candidate],
+    allowed: &Scope,
+) -> Result<()> {
+    if !tree
+        .state()
+        .merge
+        .as_ref()
+        .is_some_and(PendingMerge::is_made_by_git)
+    {
+        return Ok(());
+    }
+    let mut checker = ConflictChecker::new(tree, history);
+    let mut conflicts = Vec::new();
+    for Candidate { path, .. } in candidates {
+        let counts = checker.count_markers(path)?;
+        if !allowed.contains(path) && checker.has_new_markers(counts, path)? {
+            conflicts.push(Conflict {
+                path: path.clone(),
+                kind: ConflictKind::Content,
+            });
+        }
+    }
+    if conflicts.is_empty() {
+        Ok(())
+    } else {
+        Err(Error::GitConflicts(conflicts))
+    }
 }
 
 /// Fails if a conflicted file is gone, and one of `added_paths` has markers: it was moved, not resolved.
@@ -44,7 +101,7 @@ pub(crate) fn check_moved_conflicts<'a>(
     let Some(merge) = &tree.state().merge else {
         return Ok(());
     };
-    let mut checker = ConflictChecker::new(tree, merge, history);
+    let mut checker = ConflictChecker::new(tree, history);
     let mut absent_conflicts = Vec::new();
     for conflict in &merge.conflicts {
         if conflict.kind.has_markers()
@@ -110,24 +167,29 @@ fn is_moved_file(conflict: &Conflict, path: &[u8]) -> bool {
 }
 
 struct ConflictChecker<'a> {
-    merge: &'a PendingMerge,
+    /// Those of the next commit.
+    parents: &'a [Id],
     history: &'a History,
     index: &'a Index,
     cursor: DirectoryCursor<'a>,
 }
 
 impl<'a> ConflictChecker<'a> {
-    fn new(tree: &'a OpenTree, merge: &'a PendingMerge, history: &'a History) -> Self {
+    fn new(tree: &'a OpenTree, history: &'a History) -> Self {
+        let state = tree.state();
         Self {
-            merge,
+            parents: state
+                .merge
+                .as_ref()
+                .map_or(state.id.as_slice(), |merge| &merge.parents),
             history,
             index: tree.cache.index(),
             cursor: tree.disk.create_cursor(),
         }
     }
 
-    fn is_resolved(&mut self, conflict: &Conflict) -> Result<bool> {
-        if self.merge.resolved_paths.contains(&conflict.path) {
+    fn is_resolved(&mut self, merge: &PendingMerge, conflict: &Conflict) -> Result<bool> {
+        if merge.resolved_paths.contains(&conflict.path) {
             return Ok(true);
         }
         if conflict.kind.has_markers() {
@@ -135,18 +197,15 @@ impl<'a> ConflictChecker<'a> {
             return Ok(!self.has_new_markers(counts, &conflict.path)?);
         }
         let moved_prefix = [&conflict.path, &b"~"[..]].concat();
-        let start = self
-            .merge
-            .paths
-            .partition_point(|path| *path < moved_prefix);
-        let similar_paths = self.merge.paths[start..]
+        let start = merge.paths.partition_point(|path| *path < moved_prefix);
+        let similar_paths = merge.paths[start..]
             .iter()
             .take_while(|path| path.starts_with(&moved_prefix));
         for path in similar_paths
             .filter(|path| is_moved_file(conflict, path))
             .chain([&conflict.path])
         {
-            if self.is_edited(path)? {
+            if self.is_edited(merge, path)? {
                 return Ok(true);
             }
         }
@@ -154,9 +213,9 @@ impl<'a> ConflictChecker<'a> {
     }
 
     /// Returns whether `path` differs from what the merge left there.
-    fn is_edited(&mut self, path: &[u8]) -> Result<bool> {
+    fn is_edited(&mut self, merge: &PendingMerge, path: &[u8]) -> Result<bool> {
         let found = hash_path(&mut self.cursor, path, Timestamp::MIN)?.map(|(file, _)| file);
-        match self.merge.find_result(path, self.index) {
+        match merge.find_result(path, self.index) {
             Some(merged) => Ok(found != merged),
             // A conflict without markers keeps the file of a parent.
             None => Ok(!self.list_parent_files(path)?.contains(&found)),
@@ -189,7 +248,7 @@ impl<'a> ConflictChecker<'a> {
 
     fn list_parent_files(&self, path: &[u8]) -> Result<Vec<Option<FileState>>> {
         let find_file = |&parent| Ok(self.history.load_tree(parent)?.find_file(path));
-        self.merge.parents.iter().map(find_file).collect()
+        self.parents.iter().map(find_file).collect()
     }
 }
 

@@ -6,8 +6,10 @@ use weir_format::{Id, Manifest, Record, validate_branch};
 use weir_history::{Change, Conflict, PickDirection, TreeMerge};
 
 use super::checkout::checkout;
+use super::git_checks::check_git_state;
 use super::merge_output::MergeOutput;
 use crate::open_tree::OpenTree;
+use crate::scan::Scope;
 use crate::update::{Overwrite, Update, apply_update};
 use crate::{CheckoutRequest, Context, Description, Error, PendingMerge, Result, TreeState};
 
@@ -59,6 +61,7 @@ pub(crate) fn merge(
     if tree.state().merge.is_some() {
         return Err(Error::MergeInProgress("merge"));
     }
+    check_git_state(tree, context, &Scope::default())?;
     let branch = request.branch.unwrap_or(&tree.state().branch).to_owned();
     validate_branch(&branch)?;
     request.landing_branch.map(validate_branch).transpose()?;
@@ -131,6 +134,7 @@ pub(crate) fn pick_changes(
             PickDirection::Reverse => "revert",
         }));
     }
+    check_git_state(tree, context, &Scope::default())?;
     let ours = tree.state().id.ok_or(Error::NoCommit)?;
     let state = TreeState::new(Some(ours), tree.state().branch.clone());
     let output = MergeOutput::default();
@@ -163,11 +167,16 @@ pub(crate) fn abort_merge(tree: &mut OpenTree, context: Context<'_>) -> Result<u
         .merge
         .as_ref()
         .ok_or(Error::NoMergeInProgress)?;
+    if merge.is_made_by_git() {
+        return Err(Error::MergeByGit("abort"));
+    }
     let mut update = Update::new(TreeState::new(
         tree.state().id,
         merge.previous_branch.clone(),
     ));
-    let overrides = merge.paths.iter().map(|path| {
+    // A conflict that kept our version is not among the merge's paths, and its resolution is part of the merge too.
+    let conflicted_paths = merge.conflicts.iter().map(|conflict| &conflict.path);
+    let overrides = merge.paths.iter().chain(conflicted_paths).map(|path| {
         (
             path.clone(),
             (tree.cache.index().get_file(path), Overwrite::File),
@@ -254,9 +263,15 @@ fn leave_result_pending(
         ..state
     });
     update.conflict_records = conflict_records;
+    // An earlier edit of a conflicted file would count as its resolution, and an abort would discard it.
+    let kept_files = result.conflicts.iter().map(|conflict| {
+        let file = tree.cache.index().get_file(&conflict.path);
+        (conflict.path.clone(), file)
+    });
     let changes = result.changes.into_iter();
-    update.overrides = changes
-        .map(|change| (change.path, (change.new, Overwrite::Nothing)))
+    update.overrides = kept_files
+        .chain(changes.map(|change| (change.path, change.new)))
+        .map(|(path, file)| (path, (file, Overwrite::Nothing)))
         .collect();
     let changed_file_count = apply_update(tree, context, update)?;
     Ok(MergeOutcome {

@@ -46,7 +46,8 @@ pub struct PendingMerge {
     pub conflicts: Vec<Conflict>,
     /// The paths that the merge changed, sorted.
     pub(crate) paths: Vec<Vec<u8>>,
-    /// What the merge left at each of `paths`. Releases up to 0.3.0 did not record it.
+    /// What the merge left at each of `paths`. Releases up to 0.3.0 did not record it, and it is unknown
+    /// for a merge that git made, which lists no paths.
     pub(crate) files: Option<Vec<Option<FileState>>>,
     /// The conflicts that the user has declared resolved.
     pub(crate) resolved_paths: BTreeSet<Vec<u8>>,
@@ -55,6 +56,11 @@ pub struct PendingMerge {
 }
 
 impl PendingMerge {
+    /// Whether git made the merge, so that its result and its conflicts are unknown.
+    pub(crate) fn is_made_by_git(&self) -> bool {
+        self.files.is_none() && self.paths.is_empty() && self.conflicts.is_empty()
+    }
+
     /// Returns what the merged tree has at `path`, if that is known. `index` lists the checked-out manifest.
     pub(crate) fn find_result(&self, path: &[u8], index: &Index) -> Option<Option<FileState>> {
         match self.paths.binary_search_by(|other| (**other).cmp(path)) {

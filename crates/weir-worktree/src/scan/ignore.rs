@@ -15,7 +15,7 @@ use weir_format::{FormatError, Mode, normalize_encoding};
 use crate::Result;
 use crate::disk::{DirectoryCursor, Disk, open_file};
 use crate::error::IoContext;
-use crate::git::read_local_excludes;
+use crate::git::{is_linked_git_worktree, read_local_excludes};
 
 /// The ignore files of a directory. A rule in a later one takes precedence.
 const IGNORE_FILE_NAMES: [&[u8]; 2] = [b".gitignore", b".weirignore"];
@@ -144,10 +144,21 @@ pub(crate) fn is_directory_ignored(
     false
 }
 
+/// Which rules a matcher applies.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RuleSource {
+    All,
+    /// Those that git reads.
+    Git,
+    /// `.weirignore` and nested working trees.
+    Weir,
+}
+
 /// One thread's cache of rules, for one scan.
 pub(crate) struct IgnoreMatcher<'a> {
     cursor: DirectoryCursor<'a>,
     global_excludes: &'a str,
+    source: RuleSource,
     replaced_files: HashMap<Vec<u8>, Vec<u8>>,
     rules_by_prefix: HashMap<Vec<u8>, Rc<Rules>>,
     /// Each ignore file that was read, with its path.
@@ -159,6 +170,7 @@ impl<'a> IgnoreMatcher<'a> {
         Self {
             cursor: disk.create_cursor(),
             global_excludes,
+            source: RuleSource::All,
             replaced_files: HashMap::new(),
             rules_by_prefix: HashMap::new(),
             loaded_files: Vec::new(),
@@ -171,6 +183,11 @@ impl<'a> IgnoreMatcher<'a> {
             replaced_files,
             ..self
         }
+    }
+
+    /// Applies only the rules of `source`.
+    pub(crate) fn with_source(self, source: RuleSource) -> Self {
+        Self { source, ..self }
     }
 
     /// Whether `path` is ignored or belongs to a nested working tree.
@@ -204,24 +221,27 @@ impl<'a> IgnoreMatcher<'a> {
             None => false,
             Some(parent) => {
                 parent.is_ignored(to_path(prefix), true)
-                    || self
-                        .cursor
-                        .stat(&[prefix, NESTED_TREE_MARKER].concat())?
-                        .is_some()
+                    || self.source != RuleSource::Git && self.is_nested_tree(prefix)?
             }
         };
         let mut patterns = Vec::new();
         if !is_excluded {
             let git_path = [prefix, GIT_NAME].concat();
             let is_git_root = self.cursor.stat(&git_path)?.is_some();
-            if is_git_root || parent.is_none() {
+            let uses_git_rules = self.source != RuleSource::Weir;
+            if uses_git_rules && (is_git_root || parent.is_none()) {
                 patterns = parse_patterns(self.global_excludes.as_bytes());
             }
-            if is_git_root {
+            if uses_git_rules && is_git_root {
                 patterns.extend(self.read_patterns(&git_path)?);
             }
-            for name in IGNORE_FILE_NAMES {
-                patterns.extend(self.read_patterns(&[prefix, name].concat())?);
+            for (name, source) in IGNORE_FILE_NAMES
+                .into_iter()
+                .zip([RuleSource::Git, RuleSource::Weir])
+            {
+                if [RuleSource::All, source].contains(&self.source) {
+                    patterns.extend(self.read_patterns(&[prefix, name].concat())?);
+                }
             }
         }
         let rules = Rc::new(Rules {
@@ -233,6 +253,19 @@ impl<'a> IgnoreMatcher<'a> {
         self.rules_by_prefix
             .insert(prefix.to_vec(), Rc::clone(&rules));
         Ok(rules)
+    }
+
+    /// Whether the directory with `prefix` is a working tree of weir, or one from `git worktree add`.
+    fn is_nested_tree(&mut self, prefix: &[u8]) -> Result<bool> {
+        if self
+            .cursor
+            .stat(&[prefix, NESTED_TREE_MARKER].concat())?
+            .is_some()
+        {
+            return Ok(true);
+        }
+        Ok(self.cursor.stat(&[prefix, GIT_NAME].concat())?.is_some()
+            && is_linked_git_worktree(&self.cursor.disk.root_path.join(OsStr::from_bytes(prefix)))?)
     }
 
     fn read_patterns(&mut self, path: &[u8]) -> Result<Vec<Pattern>> {

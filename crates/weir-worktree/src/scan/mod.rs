@@ -27,7 +27,7 @@ use self::directory::DirectoryScan;
 pub(crate) use self::exceptions::{Exception, IgnoreExceptions};
 use self::ignore::{IgnoreFileVersion, IgnoreMatcher};
 pub(crate) use self::ignore::{
-    is_directory_ignored, is_ignore_file_name, may_ignore_less, read_ignore_file,
+    RuleSource, is_directory_ignored, is_ignore_file_name, may_ignore_less, read_ignore_file,
 };
 pub(crate) use self::masks::list_masked_paths;
 pub(crate) use self::moves::{IgnoredMoves, find_ignored_moves};

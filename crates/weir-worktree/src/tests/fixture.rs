@@ -141,7 +141,7 @@ impl Fixture {
     }
 
     pub(crate) fn set_branch(&mut self, branch: &str) -> Result<()> {
-        self.run(|tree, _| commands::set_branch(tree, branch))
+        self.run(|tree, context| commands::set_branch(tree, context, branch))
     }
 
     pub(crate) fn get_state(&mut self) -> TreeState {

@@ -298,7 +298,12 @@ impl Model {
                     .map(|file| (change.path.clone(), fixture.read_content(file))),
             );
         }
-        self.update_to(&target)
+        let paths = list_different_paths(&self.tracked, &target);
+        self.update(
+            &target,
+            &add_conflicted_paths(&paths, result.conflicts.iter()),
+            |_| false,
+        )
     }
 
     /// Whether restoring `paths` from `source` would replace what the pending merge left without a conflict at a
@@ -340,7 +345,11 @@ impl Model {
                 }
                 Some(disk)
             }
-            Command::AbortMerge => self.update(&self.tracked, self.get_merged_paths(), |_| true),
+            Command::AbortMerge => {
+                let conflicts = self.state.merge.iter().flat_map(|merge| &merge.conflicts);
+                let paths = add_conflicted_paths(self.get_merged_paths(), conflicts);
+                self.update(&self.tracked, &paths, |_| true)
+            }
             Command::Restore {
                 paths,
                 source: source @ Some(_),
@@ -532,4 +541,15 @@ pub(super) fn check_random_commands(seed_count: u64) {
         outcome_counts.len() == 6 && outcome_counts.values().all(|&count| count >= 50),
         "{outcome_counts:?}"
     );
+}
+
+fn add_conflicted_paths<'a>(
+    paths: &[Vec<u8>],
+    conflicts: impl Iterator<Item = &'a weir_history::Conflict>,
+) -> Vec<Vec<u8>> {
+    let mut paths = paths.to_vec();
+    paths.extend(conflicts.map(|conflict| conflict.path.clone()));
+    paths.sort();
+    paths.dedup();
+    paths
 }

@@ -135,11 +135,20 @@ pub(crate) fn apply_update(
         history: &history,
         ..context
     };
-    let steps = update.list_steps();
-    for step in &steps {
-        context.check_is_shared(step.path)?;
-    }
     let disk = Arc::clone(&tree.disk);
+    let mut steps = update.list_steps();
+    let mut cursor = disk.create_cursor();
+    for step in &mut steps {
+        context.check_is_shared(step.path)?;
+        // The absence of a file outside a sparse checkout is no deletion.
+        if step.overwrite == Overwrite::Nothing
+            && context.is_hidden_by_git(step.path)
+            && cursor.stat(step.path)?.is_none()
+        {
+            step.overwrite = Overwrite::File;
+        }
+    }
+    drop(cursor);
     let (plan, prefetched) = context.measure("plan", || -> Result<_> {
         let dirty_paths = tree.kind.list_dirty_paths(tree)?;
         let plan = create_planner(tree, &history)?.plan_update(&steps, &dirty_paths)?;

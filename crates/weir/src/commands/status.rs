@@ -64,13 +64,13 @@ fn format_tree_status(status: &StatusResult) -> String {
     if status.merge_parents.is_some() {
         text +=
             "A merge is in progress. Finish it with `weir commit`, or run `weir merge --abort`.\n";
-        if !status.unresolved_conflicts.is_empty() {
-            let _ = write!(
-                text,
-                "Unresolved conflicts:\n{}",
-                format_conflicts(&status.unresolved_conflicts)
-            );
-        }
+    }
+    if !status.unresolved_conflicts.is_empty() {
+        let _ = write!(
+            text,
+            "Unresolved conflicts:\n{}",
+            format_conflicts(&status.unresolved_conflicts)
+        );
     }
     text + if changes.is_empty() {
         "No uncommitted changes.\n"

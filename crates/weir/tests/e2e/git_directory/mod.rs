@@ -1,7 +1,9 @@
 //! The `.git` of a working tree, as stock git sees and changes it.
 
 mod cache;
+mod differential;
 mod hooks;
+mod index;
 mod model;
 mod reads;
 mod writes;

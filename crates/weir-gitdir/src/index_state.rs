@@ -1,0 +1,228 @@
+//! What git's index and its unfinished commands mean for the next commit.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::time::SystemTime;
+
+use gix_hash::ObjectId;
+use gix_index::entry::{Flags, Mode, Stage};
+use serde::{Deserialize, Serialize};
+use weir_format::{Id, escape_path, unescape_path};
+use weir_os::files::allow_absence;
+
+use crate::error::convert_error;
+use crate::files::Files;
+use crate::graph::CommitGraph;
+use crate::record::Record;
+use crate::resets::{ResetFile, list_reset_files};
+use crate::tree::GitFile;
+use crate::{HASH_KIND, Result};
+
+/// The files that exist while a sequence of commits is stopped, with the git command that continues it.
+const SEQUENCE_FILES: [(&str, &str); 4] = [
+    ("rebase-apply/applying", "am"),
+    ("rebase-apply", "rebase"),
+    ("rebase-merge", "rebase"),
+    ("sequencer/todo", "cherry-pick"),
+];
+pub(crate) const SEQUENCE_DIRECTORIES: [&str; 3] = ["rebase-apply", "rebase-merge", "sequencer"];
+
+/// A path from the root of the working tree.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "String", into = "String")]
+pub struct TreePath(pub Vec<u8>);
+
+impl From<String> for TreePath {
+    fn from(text: String) -> Self {
+        Self(unescape_path(&text).into_owned())
+    }
+}
+
+impl From<TreePath> for String {
+    fn from(path: TreePath) -> Self {
+        escape_path(&path.0).into_owned()
+    }
+}
+
+/// How git's index differs from the checked-out manifest, apart from the content of ordinary files.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct IndexState {
+    /// The files that only the index has.
+    pub added_files: BTreeMap<TreePath, AddedFile>,
+    /// The files that only the manifest has.
+    pub removed_paths: Vec<TreePath>,
+    /// The files that git does not compare with the working tree.
+    pub hidden_files: BTreeMap<TreePath, HiddenFile>,
+    /// The files with several stages.
+    pub conflicts: BTreeMap<TreePath, IndexConflict>,
+    /// The git command that has stopped in a sequence of commits, such as `rebase`.
+    pub unfinished_command: Option<String>,
+    pub(crate) reset_files: Vec<ResetFile>,
+}
+
+/// An entry of [`IndexState::added_files`].
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddedFile {
+    pub(crate) file: GitFile,
+    pub(crate) is_intent_to_add: bool,
+}
+
+/// An entry of [`IndexState::hidden_files`].
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HiddenFile {
+    pub(crate) skips_worktree: bool,
+    /// Whether it is marked `--assume-unchanged`.
+    pub is_assumed_unchanged: bool,
+    /// Whether the index has another version than the manifest.
+    pub is_changed: bool,
+}
+
+/// An entry of [`IndexState::conflicts`].
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexConflict {
+    /// Whether one side has no file.
+    pub is_deletion: bool,
+    /// The content that git leaves in the file if it writes no markers.
+    pub kept_content: Option<Id>,
+}
+
+/// Changes whenever git writes the index. The checksum alone is zero with `index.skipHash`.
+#[derive(PartialEq, Eq)]
+pub(crate) struct IndexVersion {
+    modified_time: SystemTime,
+    checksum: [u8; HASH_KIND.len_in_bytes()],
+}
+
+impl IndexVersion {
+    pub(crate) fn read(files: &Files) -> io::Result<Option<Self>> {
+        let Some(file) = allow_absence(File::open(files.join("index")))? else {
+            return Ok(None);
+        };
+        let metadata = file.metadata()?;
+        let mut checksum = [0; _];
+        let offset = metadata.len().saturating_sub(checksum.len() as u64);
+        file.read_at(&mut checksum, offset)?;
+        Ok(Some(Self {
+            modified_time: metadata.modified()?,
+            checksum,
+        }))
+    }
+}
+
+pub(crate) fn find_unfinished_command(files: &Files) -> io::Result<Option<String>> {
+    for (name, command) in SEQUENCE_FILES {
+        if allow_absence(files.join(name).metadata())?.is_some() {
+            return Ok(Some(command.to_owned()));
+        }
+    }
+    Ok(None)
+}
+
+impl IndexState {
+    /// Compares the index with the commit of the position in `record`. The index must exist, and not be leased.
+    pub(crate) fn read(files: &Files, record: &Record) -> Result<Self> {
+        let graph = CommitGraph::open(files, record)?;
+        let manifest_id = record.position.iter().flat_map(|at| &at.parents).next();
+        let mut commits = record.commits.iter();
+        let base = match commits.rfind(|commit| Some(&commit.manifest_id) == manifest_id) {
+            Some(base) => Some(base),
+            // A manifest that only gives a branch a head has the commit of its parent.
+            None => graph.find_bases(record.head.commit.as_slice())?.pop(),
+        };
+        let base_tree = base.map(|base| graph.find_tree(base.git_id)).transpose()?;
+        let mut base_files = graph.list_files(base_tree, b"")?;
+
+        let index = gix_index::File::at(files.join("index"), HASH_KIND, true, Default::default())
+            .map_err(convert_error)?;
+        let mut state = Self::default();
+        let mut staged_files = BTreeMap::new();
+        for entry in index.entries() {
+            let (path, mode, id) = (entry.path(&index), entry.mode, entry.id);
+            // A sparse index has one entry for a whole directory.
+            let entry_files = match mode {
+                Mode::DIR => graph.list_files(Some(id), path)?,
+                Mode::COMMIT => continue,
+                _ => [(path.to_vec(), GitFile { mode, id })].into(),
+            };
+            for (path, file) in entry_files {
+                let base_file = base_files.get(&path).copied();
+                state.add_entry(&path, file, entry.flags, base_file, &graph)?;
+                staged_files.insert(path, file);
+            }
+        }
+        state.reset_files = list_reset_files(files, record, &graph, &base_files, &staged_files)?;
+        base_files.retain(|path, _| !staged_files.contains_key(path));
+        state.removed_paths = base_files.into_keys().map(TreePath).collect();
+        Ok(state)
+    }
+
+    /// Entries must be added in the order of the index.
+    fn add_entry(
+        &mut self,
+        path: &[u8],
+        file: GitFile,
+        flags: Flags,
+        base_file: Option<GitFile>,
+        graph: &CommitGraph<'_>,
+    ) -> Result<()> {
+        let path = || TreePath(path.to_vec());
+        if base_file.is_none() {
+            let is_intent_to_add = flags.contains(Flags::INTENT_TO_ADD);
+            let added_file = AddedFile {
+                file,
+                is_intent_to_add,
+            };
+            self.added_files.insert(path(), added_file);
+        }
+        if flags.intersects(Flags::SKIP_WORKTREE | Flags::ASSUME_VALID) {
+            let hidden_file = HiddenFile {
+                skips_worktree: flags.contains(Flags::SKIP_WORKTREE),
+                is_assumed_unchanged: flags.contains(Flags::ASSUME_VALID),
+                is_changed: base_file != Some(file),
+            };
+            self.hidden_files.insert(path(), hidden_file);
+        }
+        if matches!(flags.stage(), Stage::Ours | Stage::Theirs) {
+            match self.conflicts.get_mut(&path()) {
+                Some(conflict) => conflict.is_deletion = false,
+                None => {
+                    let conflict = IndexConflict {
+                        is_deletion: true,
+                        kept_content: hash_blob(file.id, graph)?,
+                    };
+                    self.conflicts.insert(path(), conflict);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the flags that the entry of `path` keeps when weir replaces the index.
+    pub(crate) fn get_flags(&self, path: &[u8]) -> Flags {
+        let mut flags = Flags::empty();
+        if self.hidden_files.is_empty() && self.added_files.is_empty() {
+            return flags;
+        }
+        let path = TreePath(path.to_vec());
+        if let Some(file) = self.hidden_files.get(&path) {
+            flags.set(Flags::SKIP_WORKTREE, file.skips_worktree);
+            flags.set(Flags::ASSUME_VALID, file.is_assumed_unchanged);
+        }
+        if let Some(file) = self.added_files.get(&path) {
+            flags.set(Flags::INTENT_TO_ADD, file.is_intent_to_add);
+        }
+        let is_extended = flags.intersects(Flags::SKIP_WORKTREE | Flags::INTENT_TO_ADD);
+        flags.set(Flags::EXTENDED, is_extended);
+        flags
+    }
+}
+
+/// Returns the id that the content of git's blob `id` has in weir.
+fn hash_blob(id: ObjectId, graph: &CommitGraph<'_>) -> Result<Option<Id>> {
+    let content = graph.read_object(id)?;
+    let reference = content.map(|content| weir_history::hash_file(&content[..]));
+    Ok(reference.transpose()?.map(|reference| reference.id))
+}

@@ -1,0 +1,141 @@
+//! Applies the [`crate::GitState`] of a command: the files that git adds or hides, and the states that are refused.
+
+use weir_format::path::is_reserved;
+
+use super::conflicts::list_git_conflicts;
+use crate::git::is_sparse_checkout;
+use crate::open_tree::OpenTree;
+use crate::scan::{Candidate, Exception, RuleSource, Scope};
+use crate::{Context, Error, HiddenKind, Result, WarningKind};
+
+/// Fails if git is in a state that a commit cannot record. A command that changes what is checked out replaces git's
+/// index, and so would hide that state from the next commit.
+pub(crate) fn check_git_state(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    allowed: &Scope,
+) -> Result<()> {
+    let Some(git) = context.git else {
+        return Ok(());
+    };
+    let conflicts = list_git_conflicts(tree, context)?;
+    if let Some(command) = git.unfinished_command {
+        return Err(Error::GitCommandInProgress(command.to_owned()));
+    }
+    if !conflicts.is_empty() {
+        return Err(Error::GitConflicts(conflicts));
+    }
+    if !git.hidden_changes.is_empty() {
+        let paths = git.hidden_changes.iter().map(|path| path.to_vec());
+        return Err(Error::HiddenByGit(paths.collect()));
+    }
+    let stale_paths = git
+        .stale_paths
+        .iter()
+        .filter(|path| !allowed.contains(path));
+    let stale_paths = Vec::from_iter(stale_paths.map(|path| path.to_vec()));
+    if !stale_paths.is_empty() {
+        return Err(Error::StaleAfterGitReset(stale_paths));
+    }
+    let removed_paths = git.removed_paths.iter().copied();
+    let removed_paths = removed_paths.filter(|path| !allowed.contains(path));
+    let files = list_ignored_files(tree, context, removed_paths, RuleSource::Git)?;
+    if !files.is_empty() {
+        let paths = files.into_iter().map(|file| file.path);
+        return Err(Error::UntrackedByGit(paths.collect()));
+    }
+    Ok(())
+}
+
+/// Returns the untracked files in `scope` that git tracks although its rules ignore them.
+///
+/// git does not know `.weirignore`, so `git add --all` says nothing about the files that it matches. Those are left out
+/// with a warning, unless another parent of the pending merge tracks them.
+pub(crate) fn list_forced_files(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    scope: &Scope,
+) -> Result<Vec<Candidate>> {
+    let added_paths = context.git.iter().flat_map(|git| &git.added_paths);
+    let added_paths = Vec::from_iter(added_paths.copied().filter(|path| {
+        scope.contains(path)
+            && tree.cache.index().get(path).is_none()
+            && !path.split(|&byte| byte == b'/').any(is_reserved)
+    }));
+    if added_paths.is_empty() {
+        return Ok(Vec::new());
+    }
+    let files = list_ignored_files(tree, context, added_paths.into_iter(), RuleSource::All)?;
+    let mut parent_trees = Vec::new();
+    for &id in tree.state().merge.iter().flat_map(|merge| &merge.parents) {
+        parent_trees.push(context.history.load_tree(id)?);
+    }
+    let (scanner, _) = tree.create_scanner();
+    let mut matcher = scanner.create_matcher().with_source(RuleSource::Weir);
+    let (mut forced_files, mut skipped_paths) = (Vec::new(), Vec::new());
+    for file in files {
+        let mut parents = parent_trees.iter();
+        if parents.any(|parent| parent.find_file(&file.path).is_some())
+            || !matcher.is_ignored(&file.path, false)?
+        {
+            forced_files.push(file);
+        } else {
+            skipped_paths.push(file.path);
+        }
+    }
+    drop(matcher);
+    for path in skipped_paths {
+        if !matches!(
+            tree.exceptions.find_exception(&path),
+            Some((_, Exception::Included))
+        ) {
+            context.warn(WarningKind::TrackedOnlyByGit, &path);
+        }
+    }
+    Ok(forced_files)
+}
+
+/// Returns the files at those of `paths` that the rules of `source` ignore.
+pub(super) fn list_ignored_files<'a>(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    paths: impl Iterator<Item = &'a [u8]>,
+    source: RuleSource,
+) -> Result<Vec<Candidate>> {
+    let mut paths = paths.peekable();
+    if paths.peek().is_none() {
+        return Ok(Vec::new());
+    }
+    tree.load_global_excludes(context)?;
+    let (scanner, _) = tree.create_scanner();
+    let mut cursor = scanner.disk.create_cursor();
+    let mut matcher = scanner.create_matcher().with_source(source);
+    let mut files = Vec::new();
+    for path in paths {
+        if matcher.is_ignored(path, false)? {
+            files.extend(Candidate::find_file(&mut cursor, path)?);
+        }
+    }
+    Ok(files)
+}
+
+/// Removes the `candidates` that git takes to be unchanged, unless `allowed` names the file itself.
+pub(super) fn remove_hidden_files(
+    tree: &OpenTree,
+    context: Context<'_>,
+    candidates: &mut Vec<Candidate>,
+    allowed: &Scope,
+) -> Result<()> {
+    let Some(git) = context.git.filter(|git| !git.hidden_paths.is_empty()) else {
+        return Ok(());
+    };
+    let is_sparse = is_sparse_checkout(&tree.disk.root_path)?;
+    candidates.retain(|file| match git.hidden_paths.get(&*file.path) {
+        Some(HiddenKind::SkipWorktree) if is_sparse && file.stat.is_some() => true,
+        Some(_) if tree.cache.index().get(&file.path).is_some() => {
+            allowed.iterate_paths().any(|path| path == file.path)
+        }
+        _ => true,
+    });
+    Ok(())
+}

@@ -1,0 +1,34 @@
+//! What git's index and its unfinished commands mean for the commands of a tree (docs/git-directory.md).
+
+use std::collections::BTreeMap;
+
+use weir_format::Id;
+use weir_history::Conflict;
+
+/// The state of a `.git` that weir made, relative to the checked-out manifest. Each list is sorted by path.
+#[derive(Default)]
+pub struct GitState<'a> {
+    /// The files that git tracks and the manifest lacks. They are committed even if git's rules ignore them.
+    pub added_paths: Vec<&'a [u8]>,
+    /// The files of the manifest that git no longer tracks.
+    pub removed_paths: Vec<&'a [u8]>,
+    /// The files that git takes to equal the manifest's, whatever the working tree has.
+    pub hidden_paths: BTreeMap<&'a [u8], HiddenKind>,
+    /// The files that git takes to equal another version, which need not be in the working tree.
+    pub hidden_changes: Vec<&'a [u8]>,
+    /// git's conflicts, each with the content that git leaves in the file if it writes no markers.
+    pub conflicts: Vec<(Conflict, Option<Id>)>,
+    /// The git command that has stopped in a sequence of commits.
+    pub unfinished_command: Option<&'a str>,
+    /// The files that git left at an older version when it moved `HEAD`.
+    pub stale_paths: Vec<&'a [u8]>,
+}
+
+/// Why git does not compare a file with its index.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum HiddenKind {
+    /// `--assume-unchanged`.
+    AssumeUnchanged,
+    /// `--skip-worktree` alone. In a sparse checkout, git ignores that for a file that is present.
+    SkipWorktree,
+}
