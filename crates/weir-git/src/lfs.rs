@@ -7,19 +7,17 @@ use std::io::{self, Read, Write};
 use std::path::PathBuf;
 
 use bstr::ByteSlice;
-use bytes::Bytes;
 use sha2::{Digest, Sha256};
 use weir_format::{ManifestHeader, Reference};
 use weir_history::{History, RecordSink};
 use weir_os::files::allow_absence;
 
+use crate::Result;
 use crate::process::GitRepository;
-use crate::{GitError, Result};
 
 /// The [`LfsChanges`] of an imported commit: for each, `+` or `-`, the path and a NUL byte.
 const LFS_EXTENSION: &str = "git-lfs";
 const POINTER_PREFIX: &str = "version https://git-lfs.github.com/spec/v1\n";
-const CHUNK_BYTES: u64 = 1 << 20;
 /// The limit of the pointer format.
 const MAX_POINTER_BYTES: usize = 1024;
 
@@ -69,6 +67,10 @@ impl Pointer {
         Some(Self { hash, length })
     }
 
+    pub(crate) fn format_hash(&self) -> String {
+        hex::encode(self.hash)
+    }
+
     pub(crate) fn parse(content: &[u8]) -> Option<Self> {
         let fields = content
             .to_str()
@@ -86,7 +88,7 @@ impl fmt::Display for Pointer {
         writeln!(
             formatter,
             "{POINTER_PREFIX}oid sha256:{}\nsize {}",
-            hex::encode(self.hash),
+            self.format_hash(),
             self.length
         )
     }
@@ -122,50 +124,23 @@ impl LfsStore {
         let Some(file) = allow_absence(File::open(&path))? else {
             return Ok(None);
         };
-        let mut reader = HashingReader {
-            file,
-            hasher: PointerHasher::default(),
-        };
-        let content = history.write_file(&mut reader, None, sink)?;
-        if reader.hasher.finish() != *pointer {
+        let Some(content) = write_checked_file(pointer, file, history, sink)? else {
             let message = format!(
                 "the Git LFS object {path:?} is damaged: its hash or size is not its pointer's"
             );
             return Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
-        }
+        };
         Ok(Some(content))
     }
 
     /// Stores `content` as an object, and returns its pointer.
     pub(crate) fn export_object(&self, content: Reference, history: &History) -> Result<Pointer> {
-        self.write_object(history.read_chunks(content)?)
-    }
-
-    /// Stores the content of `file`, and fails unless that is the object of `pointer`.
-    pub fn add_object(&self, pointer: &Pointer, file: File) -> Result<()> {
-        let read_chunk = || {
-            let mut chunk = Vec::new();
-            (&file).take(CHUNK_BYTES).read_to_end(&mut chunk)?;
-            Ok((!chunk.is_empty()).then(|| chunk.into()))
-        };
-        if self.write_object(std::iter::from_fn(|| read_chunk().transpose()))? != *pointer {
-            return Err(GitError::Request(
-                "the Git LFS object's hash or size is not its pointer's".to_owned(),
-            ));
-        }
-        Ok(())
-    }
-
-    fn write_object(
-        &self,
-        chunks: impl Iterator<Item = weir_history::Result<Bytes>>,
-    ) -> Result<Pointer> {
         let temporary_directory = self.directory.join("tmp");
         fs::create_dir_all(&temporary_directory)?;
         let mut file =
             tempfile::Builder::new().make_in(temporary_directory, |path| File::create_new(path))?;
         let mut hasher = PointerHasher::default();
-        for chunk in chunks {
+        for chunk in history.read_chunks(content)? {
             let chunk = chunk?;
             hasher.update(&chunk);
             file.write_all(&chunk)?;
@@ -180,10 +155,33 @@ impl LfsStore {
 
     /// Returns the file of the object of `pointer`, which need not exist.
     pub fn get_object_path(&self, pointer: &Pointer) -> PathBuf {
-        let name = hex::encode(pointer.hash);
+        let name = pointer.format_hash();
         self.directory
             .join(format!("objects/{}/{}/{name}", &name[..2], &name[2..4]))
     }
+}
+
+/// Sends the file in `source` to `sink`, and returns it if it is the object of `pointer`.
+pub(crate) fn write_checked_file(
+    pointer: &Pointer,
+    source: impl Read,
+    history: &History,
+    sink: &dyn RecordSink,
+) -> Result<Option<Reference>> {
+    let mut reader = HashingReader {
+        source,
+        hasher: PointerHasher::default(),
+    };
+    let content = history.write_file(&mut reader, None, sink)?;
+    Ok((reader.hasher.finish() == *pointer).then_some(content))
+}
+
+pub(crate) fn compute_pointer(content: Reference, history: &History) -> Result<Pointer> {
+    let mut hasher = PointerHasher::default();
+    for chunk in history.read_chunks(content)? {
+        hasher.update(&chunk?);
+    }
+    Ok(hasher.finish())
 }
 
 #[derive(Default)]
@@ -206,14 +204,14 @@ impl PointerHasher {
     }
 }
 
-struct HashingReader {
-    file: File,
+struct HashingReader<R> {
+    source: R,
     hasher: PointerHasher,
 }
 
-impl Read for HashingReader {
+impl<R: Read> Read for HashingReader<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.file.read(buffer)?;
+        let length = self.source.read(buffer)?;
         self.hasher.update(&buffer[..length]);
         Ok(length)
     }

@@ -10,6 +10,7 @@ mod export;
 mod id_map;
 mod import;
 mod lfs;
+mod lfs_uploads;
 mod mirror;
 mod process;
 mod ref_manifests;
@@ -28,9 +29,10 @@ pub use self::export::{ExportReport, ExportedRef};
 pub use self::import::{ImportOptions, ImportReport, ImportedBranch, ImportedTag};
 pub use self::lfs::{LfsStore, Pointer as LfsPointer};
 pub use self::mirror::{
-    FetchRequest, ImportedPush, Mirror, PushRequest, RefChange, RefOutcome, RefUpdate, Service,
+    FetchRequest, ImportedPush, Mirror, PushRequest, PushedObjects, RefChange, RefOutcome,
+    RefUpdate, Service,
 };
-pub use self::tags::encode_tag;
+pub use self::tags::write_tag_objects;
 pub use self::warning::{Warning, WarningKind};
 
 /// A leaf's repository, as the destination of an import or the source of an export.

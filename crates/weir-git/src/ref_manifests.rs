@@ -1,113 +1,241 @@
 //! Manifests that only give a branch a head, or close one, since a git ref moves without a commit.
 
-use weir_format::{Id, Manifest, ManifestHeader};
-use weir_history::RecordSink;
+use std::collections::HashSet;
 
-use crate::commit::REF_EXTENSION;
-use crate::{Bridge, Result, skip_ref_manifests};
+use weir_format::{Id, Manifest, ManifestHeader};
+use weir_history::{RecordSink, Tree};
+use weir_protocol::BranchRecord;
+
+use crate::commit::{REF_EXTENSION, is_imported};
+use crate::{Bridge, Result, Warning, WarningKind, skip_ref_manifests};
 
 pub(crate) struct RefManifestWriter<'a> {
     pub bridge: &'a Bridge<'a>,
     pub sink: &'a dyn RecordSink,
 }
 
+/// The manifests that move one branch, after the commits of a push.
+#[derive(Default)]
+pub(crate) struct HeadChange {
+    pub manifests: Vec<Manifest>,
+    /// The new head, which is closed after a deletion.
+    pub head: Option<Id>,
+}
+
 impl RefManifestWriter<'_> {
     /// Gives `branch` a manifest at the commit `tip` and returns it, and closes the older heads that `tip` descends
-    /// from. Any other head stays open: it is work that git lacks. So do `protected_tips`.
+    /// from. Any other head stays open: it is work that git lacks. So does the tip in the branch's `record`.
     pub(crate) fn advance_branch(
         &self,
         branch: &str,
         tip: Id,
-        protected_tips: &[Id],
+        record: Option<&BranchRecord>,
+        warnings: &mut impl Extend<Warning>,
     ) -> Result<Id> {
         let history = self.bridge.history;
+        let tree = history.load_tree(tip)?;
         let mut id = tip;
-        if history.read_manifest(tip)?.header().branch != branch {
-            let pointer = self.build_manifest(tip, branch, false, 0)?;
+        if get_header(&tree).branch != branch {
+            let pointer = build_manifest(&tree, branch, false, get_time(&tree))?;
             id = pointer.id();
             if !self.bridge.is_visible(id)? {
                 self.sink.write_manifest(&pointer)?;
             }
         }
-        for head in self.bridge.store.list_heads(Some(branch), true)? {
+        let heads = self.bridge.store.list_heads(Some(branch), false)?;
+        let protected_tip = record.and_then(BranchRecord::get_tip);
+        if !record.is_some_and(BranchRecord::is_protected)
+            && self.bridge.is_visible(id)?
+            && heads.iter().all(|head| head.id != id)
+        {
+            if let Some(head) = self.find_open_head(branch, tip)? {
+                id = head;
+            } else if self.was_moved_by_git(branch, id, heads.iter().map(|head| head.id))? {
+                let pointer = self.build_new_pointer(&tree, branch, get_time(&tree))?;
+                self.sink.write_manifest(&pointer)?;
+                id = pointer.id();
+                if heads.iter().any(|head| !head.closed) {
+                    let message = "weir has later git commits on it, so its commit in git gets a second head; `weir close` the other if git dropped them";
+                    warnings.extend([Warning::new(WarningKind::Branch, branch, message)]);
+                }
+            }
+        }
+        for head in heads.iter().filter(|head| !head.closed) {
             if head.id != id
-                && !protected_tips.contains(&head.id)
+                && Some(head.id) != protected_tip
                 && history.find_independent_heads(&[skip_ref_manifests(history, head.id)?, tip])?
                     == [tip]
             {
-                self.close_head(head.id, branch)?;
+                self.sink
+                    .write_manifest(&self.build_closing_manifest(head.id, branch)?)?;
             }
         }
         Ok(id)
     }
 
-    /// Gives `branch` an open head at the commit `tip`, if there is one, whatever its ancestry. Closes `old_head` if it
-    /// is another open head.
-    pub(crate) fn replace_head(
+    fn find_open_head(&self, branch: &str, commit: Id) -> Result<Option<Id>> {
+        for head in self.bridge.store.list_heads(Some(branch), true)? {
+            if skip_ref_manifests(self.bridge.history, head.id)? == commit {
+                return Ok(Some(head.id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether the former head `id` was retired only by what imports and git pushes wrote. If a commit, a
+    /// landing or `weir close` continues it or a pointer to it, git is merely behind.
+    fn was_moved_by_git(
+        &self,
+        branch: &str,
+        id: Id,
+        heads: impl Iterator<Item = Id>,
+    ) -> Result<bool> {
+        let history = self.bridge.history;
+        let commit = skip_ref_manifests(history, id)?;
+        let mut stack = Vec::from_iter(heads);
+        let mut seen_ids = HashSet::from([commit]);
+        while let Some(current_id) = stack.pop() {
+            if !seen_ids.insert(current_id) || !self.bridge.is_visible(current_id)? {
+                continue;
+            }
+            let manifest = history.read_manifest(current_id)?;
+            let header = manifest.header();
+            if header.branch != branch {
+                continue;
+            }
+            if !is_imported(header) && !header.extensions.contains_key(REF_EXTENSION) {
+                for &parent in &header.parents {
+                    if self.bridge.is_visible(parent)?
+                        && skip_ref_manifests(history, parent)? == commit
+                    {
+                        return Ok(false);
+                    }
+                }
+            }
+            stack.extend(&header.parents);
+        }
+        Ok(true)
+    }
+
+    /// Returns the manifests that close every open head of `branch`.
+    pub(crate) fn plan_deletion(&self, branch: &str) -> Result<HeadChange> {
+        let heads = self.bridge.store.list_heads(Some(branch), true)?;
+        let manifests = heads
+            .iter()
+            .map(|head| self.build_closing_manifest(head.id, branch))
+            .collect::<Result<Vec<_>>>()?;
+        Ok(HeadChange {
+            head: manifests.first().map(Manifest::id),
+            manifests,
+        })
+    }
+
+    /// Returns the manifests after which the name of `branch` means the commit of `tip`, whatever its ancestry, and
+    /// `old_head` is not open. They follow `new_commits`, those on `branch` that are not stored yet. Any other head
+    /// stays open: it is work that git was not shown.
+    pub(crate) fn plan_update(
         &self,
         branch: &str,
         old_head: Option<Id>,
-        tip: Option<Id>,
-    ) -> Result<()> {
-        let history = self.bridge.history;
-        let heads = self.bridge.store.list_heads(Some(branch), true)?;
-        let mut new_head = None;
+        tip: &Tree,
+        new_commits: &[&Manifest],
+    ) -> Result<HeadChange> {
+        let tip_id = tip.layers()[0].id();
+        let retired_ids: HashSet<&Id> = new_commits
+            .iter()
+            .flat_map(|commit| &commit.header().parents)
+            .collect();
+        let mut heads = self.bridge.store.list_heads(Some(branch), true)?;
+        heads.retain(|head| !retired_ids.contains(&head.id));
+        let is_new = new_commits.iter().any(|commit| commit.id() == tip_id);
+        let mut candidate = is_new.then_some((get_time(tip), tip_id));
+        let (mut obsolete_ids, mut newest_other) = (Vec::new(), None);
         for head in &heads {
-            if Some(skip_ref_manifests(history, head.id)?) == tip {
-                new_head = Some(history.read_manifest(head.id)?);
-            }
-        }
-        let mut offset_microseconds = 0;
-        while let (None, Some(tip)) = (&new_head, tip) {
-            // An earlier pointer that was closed or continued never becomes a head again.
-            let pointer = self.build_manifest(tip, branch, false, offset_microseconds)?;
-            if !self.bridge.is_visible(pointer.id())? {
-                new_head = Some(pointer);
-            }
-            offset_microseconds += 1;
-        }
-        if let Some(manifest) = &new_head {
-            self.sink.write_manifest(manifest)?;
-        }
-        if let Some(old_head) = old_head
-            && heads.iter().any(|head| head.id == old_head)
-            && new_head.is_none_or(|manifest| manifest.id() != old_head)
-        {
-            self.close_head(old_head, branch)?;
-        }
-        Ok(())
-    }
-
-    fn close_head(&self, head: Id, branch: &str) -> Result<()> {
-        Ok(self
-            .sink
-            .write_manifest(&self.build_manifest(head, branch, true, 0)?)?)
-    }
-
-    /// Returns an empty child of `parent`, whose time is `offset_microseconds` later.
-    fn build_manifest(
-        &self,
-        parent: Id,
-        branch: &str,
-        closed: bool,
-        offset_microseconds: i64,
-    ) -> Result<Manifest> {
-        let history = self.bridge.history;
-        let header = ManifestHeader {
-            parents: vec![parent],
-            closed,
-            branch: branch.to_owned(),
-            author: "weir".to_owned(),
-            time_microseconds: history.read_manifest(parent)?.header().time_microseconds
-                + offset_microseconds,
-            message: if closed {
-                "Close a head that git has moved past".to_owned()
+            let order = Some((head.time_microseconds, head.id));
+            if skip_ref_manifests(self.bridge.history, head.id)? == tip_id {
+                candidate = candidate.max(order);
+                obsolete_ids.push(head.id);
+            } else if Some(head.id) == old_head {
+                obsolete_ids.push(head.id);
             } else {
-                format!("Point {branch} at a git commit")
-            },
-            extensions: [(REF_EXTENSION.to_owned(), Vec::new())].into(),
-            ..ManifestHeader::default()
-        };
-        Ok(history.build_manifest(header, Some(parent), [])?)
+                newest_other = newest_other.max(order);
+            }
+        }
+
+        let mut change = HeadChange::default();
+        // An export takes a commit on `tags/NAME` for one that only the tag reaches.
+        let is_usable = |&(_, id): &(i64, Id)| id != tip_id || !branch.starts_with("tags/");
+        if let Some((_, id)) = candidate
+            .filter(is_usable)
+            .filter(|_| candidate > newest_other)
+        {
+            change.head = Some(id);
+        } else {
+            let time = newest_other.map_or(get_time(tip), |(time, _)| get_time(tip).max(time + 1));
+            let pointer = self.build_new_pointer(tip, branch, time)?;
+            change.head = Some(pointer.id());
+            change.manifests.push(pointer);
+        }
+        // The pointer retires `tip` itself.
+        obsolete_ids.retain(|&id| Some(id) != change.head && id != tip_id);
+        for id in obsolete_ids {
+            change
+                .manifests
+                .push(self.build_closing_manifest(id, branch)?);
+        }
+        Ok(change)
     }
+
+    /// An earlier pointer that was closed or continued never becomes a head again, so this takes a later time.
+    fn build_new_pointer(
+        &self,
+        tip: &Tree,
+        branch: &str,
+        mut time_microseconds: i64,
+    ) -> Result<Manifest> {
+        loop {
+            let pointer = build_manifest(tip, branch, false, time_microseconds)?;
+            if !self.bridge.is_visible(pointer.id())? {
+                return Ok(pointer);
+            }
+            time_microseconds += 1;
+        }
+    }
+
+    pub(crate) fn build_closing_manifest(&self, head: Id, branch: &str) -> Result<Manifest> {
+        let tree = self.bridge.history.load_tree(head)?;
+        build_manifest(&tree, branch, true, get_time(&tree))
+    }
+}
+
+fn get_header(tree: &Tree) -> &ManifestHeader {
+    tree.layers()[0].header()
+}
+
+fn get_time(tree: &Tree) -> i64 {
+    get_header(tree).time_microseconds
+}
+
+/// Returns an empty child of the manifest of `parent`.
+fn build_manifest(
+    parent: &Tree,
+    branch: &str,
+    closed: bool,
+    time_microseconds: i64,
+) -> Result<Manifest> {
+    let header = ManifestHeader {
+        parents: Vec::from_iter(parent.id()),
+        closed,
+        branch: branch.to_owned(),
+        author: "weir".to_owned(),
+        time_microseconds,
+        message: if closed {
+            "Close a head that git has moved past".to_owned()
+        } else {
+            format!("Point {branch} at a git commit")
+        },
+        extensions: [(REF_EXTENSION.to_owned(), Vec::new())].into(),
+        ..ManifestHeader::default()
+    };
+    Ok(parent.build_child_manifest(header, &[])?)
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use weir_format::Id;
 use weir_protocol::{
-    BranchRecord, BranchState, CheckResult, LandingOutcome, Policy, SyncError, TagOutcome,
-    TipPosition,
+    BranchRecord, BranchState, CheckResult, LandingOutcome, LockOutcome, Policy, SyncError,
+    TagOutcome, TipPosition,
 };
 use weir_store::{StoreError, VerifiedRecords};
 
@@ -59,4 +59,6 @@ pub enum Answer {
     Tags(Vec<TagOutcome>),
     /// The latest result of each check on one manifest.
     Checks(Id, Vec<CheckResult>),
+    /// The outcome of a request for locks.
+    Lock(LockOutcome),
 }

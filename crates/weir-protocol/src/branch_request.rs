@@ -10,7 +10,7 @@ use crate::codec::{read_error, read_list, read_option, write_error, write_list, 
 use crate::tag::read_requested_tags;
 use crate::{
     ADMIN_TOKEN_NAME, Access, BranchRecord, CheckResult, ErrorCode, LandingOutcome, LandingRequest,
-    Policy, SyncError, Tag, TagOutcome, Token,
+    LockOutcome, LockRequest, Policy, SyncError, Tag, TagOutcome, Token,
 };
 
 /// A request that needs a majority of the voters.
@@ -33,6 +33,8 @@ pub enum BranchRequest {
     SetCheck(Id, CheckResult),
     /// Asks for the results on a manifest. Answered by [`BranchResponse::Checks`].
     ListChecks(Id),
+    /// Answered by [`BranchResponse::Lock`].
+    Lock(LockRequest),
 }
 
 /// The answer to a [`BranchRequest`].
@@ -56,6 +58,8 @@ pub enum BranchResponse {
         /// A committed record of the ledger that has those results, unless it is empty.
         record: Option<BranchRecord>,
     },
+    /// The outcome of a request for locks.
+    Lock(LockOutcome),
 }
 
 /// A message about protected branches between a client and its hub.
@@ -119,6 +123,7 @@ impl BranchRequest {
                     "only the administrator's token can change a branch's protection".into(),
                 );
             }
+            Self::Lock(_) => {}
             Self::Land(request) => request.requested_by = Some(token.name.clone()),
             Self::CreateTags(tags) => {
                 for tag in tags {
@@ -168,6 +173,10 @@ impl BranchRequest {
                 output.push(5);
                 output.extend_from_slice(&id.0);
             }
+            Self::Lock(request) => {
+                output.push(6);
+                request.write_to(output);
+            }
         }
     }
 
@@ -198,6 +207,7 @@ impl BranchRequest {
                 CheckResult::read_from(reader)?,
             )),
             5 => Ok(Self::ListChecks(reader.read_id("manifest id")?)),
+            6 => Ok(Self::Lock(LockRequest::read_from(reader)?)),
             tag => Err(make_tag_error("branch request", tag)),
         }
     }
@@ -212,7 +222,7 @@ impl BranchResponse {
                 LandingOutcome::Landed { record, .. } | LandingOutcome::Conflicted { record, .. },
             ) => std::slice::from_ref(record),
             Self::Tags { record, .. } | Self::Checks { record, .. } => record.as_slice(),
-            Self::Landing(LandingOutcome::Refused { .. }) => &[],
+            Self::Landing(LandingOutcome::Refused { .. }) | Self::Lock(_) => &[],
         }
     }
 
@@ -237,6 +247,10 @@ impl BranchResponse {
                 write_list(output, results, |output, result| result.write_to(output));
                 write_option(output, record.as_ref(), BranchRecord::write_to);
             }
+            Self::Lock(outcome) => {
+                output.push(4);
+                outcome.write_to(output);
+            }
         }
     }
 
@@ -253,6 +267,7 @@ impl BranchResponse {
                 results: read_list(reader, CheckResult::read_from)?,
                 record: read_option(reader, BranchRecord::read_from)?,
             }),
+            4 => Ok(Self::Lock(LockOutcome::read_from(reader)?)),
             tag => Err(make_tag_error("branch response", tag)),
         }
     }

@@ -4,6 +4,7 @@
 
 mod admin;
 mod branch;
+mod branch_lock;
 mod branch_request;
 mod check;
 mod codec;
@@ -25,6 +26,9 @@ pub use branch::{
     BranchRecord, BranchState, LandingConflict, LandingOutcome, LandingRequest, RefusalReason,
     TipPosition,
 };
+pub use branch_lock::{
+    LOCK_LEASE_SECONDS, LockAction, LockOutcome, LockRequest, MAX_LOCK_BRANCH_COUNT,
+};
 pub use branch_request::{BranchMessage, BranchRequest, BranchResponse};
 pub use check::{CheckResult, CheckState};
 pub use codec::{FRAME_HEADER_BYTES, parse_frame_header, write_batch_header};
@@ -38,4 +42,4 @@ pub use message::{
 };
 pub use ordering::OrderingMessage;
 pub use policy::Policy;
-pub use tag::{Tag, TagOutcome, split_tag_requests};
+pub use tag::{Tag, TagOutcome, is_remote_branch_name, split_tag_requests};

@@ -34,8 +34,10 @@ pub enum TagOutcome {
     Unchanged,
     /// The name is that of a tag with this other target.
     Taken(Id),
-    /// The name is that of a protected branch.
+    /// The name is that of a protected branch, or is one that [`is_remote_branch_name`] matches.
     ProtectedBranch,
+    /// git cannot hold the name beside another tag, as with `v1` and `v1/rc`.
+    PrefixConflict,
 }
 
 impl Tag {
@@ -93,6 +95,7 @@ impl TagOutcome {
                 output.extend_from_slice(&id.0);
             }
             Self::ProtectedBranch => output.push(3),
+            Self::PrefixConflict => output.push(4),
         }
     }
 
@@ -102,12 +105,21 @@ impl TagOutcome {
             1 => Ok(Self::Unchanged),
             2 => Ok(Self::Taken(reader.read_id("tag target")?)),
             3 => Ok(Self::ProtectedBranch),
+            4 => Ok(Self::PrefixConflict),
             value => Err(FormatError::malformed(
                 "tag outcome",
                 format!("unknown value {value}"),
             )),
         }
     }
+}
+
+/// Returns whether the tag `name` has the form `REMOTE/BRANCH` for `main`, `HEAD` or a branch that `is_protected`. git
+/// prefers such a tag to the remote-tracking branch, so its commit would avoid the branch's policy.
+pub fn is_remote_branch_name(name: &str, is_protected: impl Fn(&str) -> bool) -> bool {
+    name.match_indices('/')
+        .map(|(index, _)| &name[index + 1..])
+        .any(|branch| matches!(branch, "main" | "HEAD") || is_protected(branch))
 }
 
 /// Returns [`BranchRequest::CreateTags`] requests within the size limit that hold `tags`, in order.

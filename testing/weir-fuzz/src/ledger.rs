@@ -77,6 +77,11 @@ pub(crate) fn create_ledger_messages() -> impl Iterator<Item = Message> {
         BranchRequest::CreateTags(vec![create_tag()]),
         BranchRequest::SetCheck(TARGET, create_result()),
         BranchRequest::ListChecks(TARGET),
+        BranchRequest::Lock(weir_protocol::LockRequest {
+            owner: 1,
+            action: weir_protocol::LockAction::Release,
+            branches: vec![("task".to_owned(), Some(TARGET))],
+        }),
     ];
     let responses = [
         BranchResponse::Tags {
@@ -88,6 +93,7 @@ pub(crate) fn create_ledger_messages() -> impl Iterator<Item = Message> {
                 policy,
             }),
         },
+        BranchResponse::Lock(weir_protocol::LockOutcome::Applied(vec![TARGET])),
         BranchResponse::Checks {
             results: vec![create_result()],
             record: None,

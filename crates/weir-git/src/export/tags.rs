@@ -5,12 +5,12 @@ use std::io::Write;
 
 use bstr::ByteSlice;
 use weir_format::Id;
-use weir_protocol::Tag;
+use weir_protocol::{Tag, is_remote_branch_name};
 
 use super::{ExportedRef, check_ref_name};
 use crate::commit::{CommitText, parse_identity_time};
 use crate::process::{GitRepository, join_lines};
-use crate::tags::{TAG_PREFIX, encode_tag};
+use crate::tags::{TAG_PREFIX, split_annotation, write_tag_objects};
 use crate::{Bridge, Result, Warning, WarningKind, skip_ref_manifests};
 
 /// The tags of an export, each with its ref.
@@ -19,6 +19,7 @@ pub(crate) struct ExportedTags {
     pub tags: Vec<(ExportedRef, Tag)>,
     /// How many other tags name a commit that is not visible.
     pub absent_count: usize,
+    ref_names: BTreeSet<String>,
 }
 
 impl ExportedTags {
@@ -28,10 +29,23 @@ impl ExportedTags {
         tags.sort_by_key(|tag| tag.time);
         let (mut exported, mut used_names) = (Vec::new(), BTreeSet::new());
         let mut absent_count = 0;
+        let records = bridge.store.list_branch_records()?;
+        let protected_branches: BTreeSet<&str> = records
+            .iter()
+            .filter(|record| record.is_protected())
+            .map(|record| record.branch.as_str())
+            .collect();
+        let is_protected = |branch: &str| protected_branches.contains(branch);
         for tag in tags {
             let ref_name = format!("{TAG_PREFIX}{}", tag.name);
             if !bridge.is_visible(tag.target)? {
                 absent_count += 1;
+            } else if is_protected(&tag.name) || is_remote_branch_name(&tag.name, is_protected) {
+                warnings.push(Warning::new(
+                    WarningKind::Tag,
+                    tag.name,
+                    "not exported: git would prefer it to a protected branch",
+                ));
             } else if check_ref_name(&ref_name, &used_names).is_err() {
                 warnings.push(Warning::new(
                     WarningKind::Tag,
@@ -52,7 +66,12 @@ impl ExportedTags {
         Ok(Self {
             tags: exported,
             absent_count,
+            ref_names: used_names,
         })
+    }
+
+    pub(crate) fn get_ref_names(&self) -> &BTreeSet<String> {
+        &self.ref_names
     }
 
     pub(crate) fn list_refs(&self) -> Vec<ExportedRef> {
@@ -89,10 +108,7 @@ impl ExportedTags {
         }
         repository.write_objects("tag", |write_object| {
             for (ExportedRef { ref_name, id }, tag) in new_tags {
-                let object_id = match encode_tag(tag, &git_ids[id]) {
-                    Some(object) => write_object(&object)?,
-                    None => git_ids[id].clone(),
-                };
+                let object_id = write_tag_objects(tag, &git_ids[id], &mut *write_object)?;
                 object_ids.insert(ref_name.clone(), object_id);
             }
             Ok(object_ids)
@@ -144,15 +160,22 @@ pub(super) fn write_tag_command(
     tag: &Tag,
     commit_name: &str,
     output: &mut dyn Write,
+    warnings: &mut Vec<Warning>,
 ) -> Result<()> {
-    if tag.annotation.is_empty() {
+    let annotations = split_annotation(&tag.annotation);
+    if annotations.len() > 1 {
+        let message =
+            "a stream has it as a tag of its commit, so its id changes; export to a repository";
+        warnings.push(Warning::new(WarningKind::Tag, &tag.name, message));
+    }
+    let Some(annotation) = annotations.last() else {
         return Ok(writeln!(
             output,
             "reset {TAG_PREFIX}{}\nfrom {commit_name}\n",
             tag.name
         )?);
-    }
-    let text = CommitText::parse_object(&tag.annotation);
+    };
+    let text = CommitText::parse_object(annotation);
     writeln!(output, "tag {}\nfrom {commit_name}", tag.name)?;
     if let Some(tagger) = text.find_header("tagger")
         && parse_identity_time(tagger).is_some()

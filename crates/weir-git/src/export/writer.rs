@@ -113,7 +113,12 @@ impl<'a> StreamWriter<'a> {
             )?;
         }
         for (exported, tag) in &tags.tags {
-            write_tag_command(tag, &self.format_commit_name(exported.id), self.output)?;
+            write_tag_command(
+                tag,
+                &self.format_commit_name(exported.id),
+                self.output,
+                warnings,
+            )?;
         }
         writeln!(self.output, "done")?;
         self.output.flush()?;

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use lru::LruCache;
 use weir_format::limits::MAX_BLOB_BYTES;
 use weir_format::{Artifact, Id, Kind, Record, Reference};
-use weir_history::{History, RecordSink};
+use weir_history::RecordSink;
 
-use crate::Result;
 use crate::lfs::{LfsStore, Pointer, is_pointer};
+use crate::{Bridge, Result};
 
 /// Past this, the oldest waiting blob is stored whole.
 const MAX_WAITING_BYTES: usize = 256 << 20;
@@ -29,7 +29,7 @@ struct BatchedBlob {
 }
 
 pub(super) struct BlobWriter<'a> {
-    history: &'a History,
+    bridge: Bridge<'a>,
     sink: &'a dyn RecordSink,
     waiting_blobs: LruCache<Id, Bytes>,
     waiting_bytes: usize,
@@ -50,16 +50,18 @@ pub(super) struct BlobWriter<'a> {
 pub(super) enum LfsObject {
     Stored(Reference),
     Absent,
+    /// The pointer does not follow from its content alone, so an export could not write it again.
+    Irregular,
 }
 
 impl<'a> BlobWriter<'a> {
     pub(super) fn new(
-        history: &'a History,
+        bridge: Bridge<'a>,
         sink: &'a dyn RecordSink,
         lfs_store: Option<&'a LfsStore>,
     ) -> Self {
         Self {
-            history,
+            bridge,
             sink,
             waiting_blobs: LruCache::unbounded(),
             waiting_bytes: 0,
@@ -76,18 +78,14 @@ impl<'a> BlobWriter<'a> {
     /// Reads a file of `length` bytes. It is batched at the latest when [`BlobWriter::assign_path`] names it.
     pub(super) fn read_file(&mut self, source: &mut dyn Read, length: u64) -> Result<Reference> {
         if length > MAX_BLOB_BYTES as u64 {
-            return Ok(self.history.write_file(source, None, self.sink)?);
+            return Ok(self.bridge.history.write_file(source, None, self.sink)?);
         }
         let mut content = vec![0; length as usize];
         source.read_exact(&mut content)?;
         let id = Id::compute(Kind::Blob, &content);
         if is_pointer(&content) && !self.lfs_objects.contains_key(&id) {
-            let object = match self.lfs_store.zip(Pointer::parse(&content)) {
-                Some((store, pointer)) => store.import_object(&pointer, self.history, self.sink)?,
-                None => None,
-            };
-            self.lfs_objects
-                .insert(id, object.map_or(LfsObject::Absent, LfsObject::Stored));
+            let object = self.import_lfs_object(&content)?;
+            self.lfs_objects.insert(id, object);
         }
         if self.waiting_blobs.put(id, content.into()).is_none() {
             self.waiting_bytes += length as usize;
@@ -98,6 +96,20 @@ impl<'a> BlobWriter<'a> {
             self.write_blob(id, content, None)?;
         }
         Ok(Reference::blob(id))
+    }
+
+    fn import_lfs_object(&self, pointer_text: &[u8]) -> Result<LfsObject> {
+        let Some(pointer) = Pointer::parse(pointer_text) else {
+            return Ok(LfsObject::Irregular);
+        };
+        let Some(store) = self.lfs_store else {
+            return Ok(LfsObject::Absent);
+        };
+        let content = match store.import_object(&pointer, self.bridge.history, self.sink)? {
+            None => self.bridge.find_lfs_upload(&pointer)?,
+            content => content,
+        };
+        Ok(content.map_or(LfsObject::Absent, LfsObject::Stored))
     }
 
     /// Returns the object of `content`, if that is a Git LFS pointer.
@@ -136,7 +148,7 @@ impl<'a> BlobWriter<'a> {
     /// Sends the batched blobs that the repository lacks to the sink. Call it at the end of the stream too.
     pub(super) fn write_batch(&mut self) -> Result<()> {
         let ids: Vec<Id> = self.batch.iter().map(|blob| blob.id).collect();
-        let presences = self.history.repository().contains_blobs(&ids)?;
+        let presences = self.bridge.history.repository().contains_blobs(&ids)?;
         assert_eq!(presences.len(), ids.len());
         self.batch_bytes = 0;
         for (BatchedBlob { id, content, base }, is_stored) in self.batch.drain(..).zip(presences) {

@@ -1,6 +1,6 @@
 //! Giving each commit a branch, and each git branch one head.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::limits::MAX_BRANCH_BYTES;
 use weir_format::{Id, validate_branch};
@@ -115,16 +115,14 @@ pub(super) fn update_heads(
     bridge: &Bridge<'_>,
     tips: BTreeMap<String, Id>,
     sink: &dyn RecordSink,
+    warnings: &mut BTreeSet<Warning>,
 ) -> Result<Vec<ImportedBranch>> {
     let writer = RefManifestWriter { bridge, sink };
     let records = bridge.store.list_branch_records()?;
-    let protected_tips: Vec<Id> = records
-        .iter()
-        .filter_map(|record| record.get_tip())
-        .collect();
     let mut branches = Vec::new();
     for (branch, tip) in tips {
-        let id = writer.advance_branch(&branch, tip, &protected_tips)?;
+        let record = records.iter().find(|record| record.branch == branch);
+        let id = writer.advance_branch(&branch, tip, record, warnings)?;
         branches.push(ImportedBranch { branch, id });
     }
     sink.flush()?;

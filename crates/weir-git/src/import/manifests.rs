@@ -1,6 +1,6 @@
 //! Building the manifest of each parsed commit, or finding the one that it already is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
 use weir_history::{HistoryError, SubmoduleCache, Tree};
@@ -20,6 +20,11 @@ pub(super) struct BuiltManifests {
     pub ids: Vec<Id>,
     /// Those that are not stored yet, parents first.
     pub new_manifests: Vec<Manifest>,
+    /// The tree of each parsed commit.
+    pub trees: Vec<Tree>,
+    /// By git id, the parsed commits that were stored already.
+    pub existing_ids: HashMap<String, Id>,
+    pub ids_without_lfs_objects: Vec<String>,
 }
 
 /// Consumes the commits of `stream`, whose branches are `branches`.
@@ -57,6 +62,11 @@ pub(super) fn build_manifests(
                 (error, _) => error,
             })?;
     }
+    let snapshots = builder.snapshots.into_iter();
+    builder
+        .built
+        .trees
+        .extend(snapshots.map(|snapshot| snapshot.tree));
     Ok(builder.built)
 }
 
@@ -147,6 +157,9 @@ impl Builder<'_> {
                 && self.submodules.load_submodules(self.bridge.history, id)? == submodules
             {
                 self.built.ids.push(id);
+                self.built
+                    .existing_ids
+                    .extend(commit.git_id.map(|git_id| (git_id, id)));
                 self.snapshots.push(Snapshot {
                     tree: stored_tree,
                     submodules,
@@ -155,6 +168,11 @@ impl Builder<'_> {
             }
         }
 
+        if commit.lacks_lfs_objects && tree.find_file(b".lfsconfig").is_none() {
+            self.built
+                .ids_without_lfs_objects
+                .extend(commit.git_id.clone());
+        }
         let mut header = ManifestHeader {
             parents,
             branch: branch.to_owned(),

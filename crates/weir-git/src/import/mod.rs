@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::BufRead;
 
 use serde::{Deserialize, Serialize};
-use weir_format::{FileState, Id};
-use weir_history::RecordSink;
+use weir_format::{FileState, Id, Manifest};
+use weir_history::{RecordSink, Tree};
 use weir_protocol::Tag;
 
 use self::parser::{Parser, StreamSource};
@@ -94,6 +94,8 @@ struct Commit {
     operations: Vec<(u64, Operation)>,
     /// The paths at which `operations` have the content of a Git LFS pointer.
     lfs_paths: Vec<Vec<u8>>,
+    /// Whether `operations` have a pointer whose object is absent.
+    lacks_lfs_objects: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,28 +132,22 @@ impl Bridge<'_> {
         sink: &dyn RecordSink,
     ) -> Result<ImportReport> {
         let stream = Parser::new(*self, input, sink, StreamSource::User).parse_stream()?;
-        self.store_commits(stream, options, sink)?
+        self.prepare_commits(stream, options)?
             .finish_import(self, sink)
     }
 
-    fn store_commits(
+    fn prepare_commits(
         &self,
         mut stream: ParsedStream,
         options: &ImportOptions,
-        sink: &dyn RecordSink,
-    ) -> Result<StoredCommits> {
+    ) -> Result<PreparedCommits> {
         let plan = branches::assign_branches(&mut stream, options)?;
         let built = manifests::build_manifests(self, &mut stream, &plan.commit_branches)?;
-        for manifest in &built.new_manifests {
-            sink.write_manifest(manifest)?;
-        }
-        sink.flush()?;
-
         let get_id = |revision| match revision {
             Revision::Parsed(index) => built.ids[index],
             Revision::Existing(id) => id,
         };
-        Ok(StoredCommits {
+        let commits = StoredCommits {
             imported_count: built.new_manifests.len(),
             existing_count: built.ids.len() - built.new_manifests.len(),
             tips: plan
@@ -166,11 +162,41 @@ impl Bridge<'_> {
                 .collect(),
             annotations: stream.annotations,
             warnings: stream.warnings,
+        };
+        Ok(PreparedCommits {
+            commits,
+            new_manifests: built.new_manifests,
+            trees: built.ids.into_iter().zip(built.trees).collect(),
+            existing_ids: built.existing_ids,
+            ids_without_lfs_objects: built.ids_without_lfs_objects,
         })
     }
 }
 
-/// The commits of a source, once they are visible.
+/// The commits of a source, whose blobs have been sent to a sink and whose manifests have not.
+pub(crate) struct PreparedCommits {
+    pub commits: StoredCommits,
+    /// Parents come before their children.
+    pub new_manifests: Vec<Manifest>,
+    /// The tree of each commit that was read.
+    pub trees: HashMap<Id, Tree>,
+    /// By git id, the stored manifests that the refs and the new commits name.
+    pub existing_ids: HashMap<String, Id>,
+    /// The git id of each new commit with a pointer whose object is absent, unless `.lfsconfig` may name another server.
+    pub ids_without_lfs_objects: Vec<String>,
+}
+
+impl PreparedCommits {
+    fn finish_import(self, bridge: &Bridge<'_>, sink: &dyn RecordSink) -> Result<ImportReport> {
+        for manifest in &self.new_manifests {
+            sink.write_manifest(manifest)?;
+        }
+        sink.flush()?;
+        self.commits.finish_import(bridge, sink)
+    }
+}
+
+/// The commits of a source, as they are once their manifests are visible.
 pub(crate) struct StoredCommits {
     imported_count: usize,
     existing_count: usize,
@@ -196,7 +222,12 @@ impl StoredCommits {
         let mut report = ImportReport {
             imported_count: self.imported_count,
             existing_count: self.existing_count,
-            branches: branches::update_heads(bridge, std::mem::take(&mut self.tips), sink)?,
+            branches: branches::update_heads(
+                bridge,
+                std::mem::take(&mut self.tips),
+                sink,
+                &mut self.warnings,
+            )?,
             ..ImportReport::default()
         };
         let tags = bridge.store.list_tags()?.into_iter();

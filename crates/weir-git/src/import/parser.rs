@@ -71,7 +71,7 @@ impl<'a> Parser<'a> {
         Self {
             bridge,
             reader: StreamReader::new(input),
-            blobs: BlobWriter::new(bridge.history, sink, lfs_store),
+            blobs: BlobWriter::new(bridge, sink, lfs_store),
             marks: HashMap::new(),
             source,
             stream: ParsedStream::default(),
@@ -210,7 +210,7 @@ impl<'a> Parser<'a> {
                 .then_some((line_number, Operation::DeleteAll)),
         );
         while self.parse_operation(&mut operations)? {}
-        let lfs_paths = self.replace_lfs_pointers(&mut operations);
+        let (lfs_paths, lacks_lfs_objects) = self.replace_lfs_pointers(&mut operations);
 
         let object = if ref_name.starts_with("refs/notes/") {
             Object::Skipped
@@ -232,6 +232,7 @@ impl<'a> Parser<'a> {
                 parents,
                 operations,
                 lfs_paths,
+                lacks_lfs_objects,
             });
             Object::Commit(Revision::Parsed(self.stream.commits.len() - 1))
         };
@@ -242,9 +243,13 @@ impl<'a> Parser<'a> {
         Ok(())
     }
 
-    /// Replaces each Git LFS pointer whose object is present with that object, and returns their paths.
-    fn replace_lfs_pointers(&mut self, operations: &mut [(u64, Operation)]) -> Vec<Vec<u8>> {
-        let mut paths = Vec::new();
+    /// Replaces each Git LFS pointer whose object is present with that object, and returns their paths, and
+    /// whether an object is absent.
+    fn replace_lfs_pointers(
+        &mut self,
+        operations: &mut [(u64, Operation)],
+    ) -> (Vec<Vec<u8>>, bool) {
+        let (mut paths, mut lacks_objects) = (Vec::new(), false);
         for (_, operation) in operations {
             let Operation::Set(path, Item::File(file)) = operation else {
                 continue;
@@ -257,7 +262,8 @@ impl<'a> Parser<'a> {
                     file.content = content;
                     paths.push(path.clone());
                 }
-                Some(LfsObject::Absent) => {
+                Some(object) => {
+                    lacks_objects |= matches!(object, LfsObject::Absent);
                     let message = "a version is stored as its Git LFS pointer, because the source lacks its content";
                     self.stream.warnings.insert(Warning::new(
                         WarningKind::Lfs,
@@ -268,7 +274,7 @@ impl<'a> Parser<'a> {
                 None => {}
             }
         }
-        paths
+        (paths, lacks_objects)
     }
 
     fn parse_commit_text(&mut self) -> Result<CommitText> {

@@ -4,15 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
 use bstr::ByteSlice;
+use weir_format::limits::MAX_TAG_ANNOTATION_BYTES;
 use weir_history::RecordSink;
 
 use super::commit_graph::{CommitGraph, GraphLoader};
 use super::parser::{Parser, StreamSource, decode_ref_name};
-use super::{ImportOptions, ImportReport, ParsedStream, Revision, StoredCommits};
+use super::{ImportOptions, ImportReport, ParsedStream, PreparedCommits, Revision};
 use crate::id_map::IdMap;
 use crate::lfs::LfsStore;
 use crate::process::{GitRepository, join_lines};
-use crate::tags::{TAG_PREFIX, extract_annotation};
+use crate::tags::{TAG_PREFIX, extract_annotation, find_inner_tag, join_annotations};
 use crate::trees::{IrregularTrees, TREES_EXTENSION};
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
@@ -78,14 +79,14 @@ impl Bridge<'_> {
         Ok(report)
     }
 
-    /// Stores the commits of the repository at `path`, and changes no other head.
+    /// Sends the blobs of the repository at `path` to `sink`, and builds the manifests of its commits.
     pub(crate) fn import_commits(
         &self,
         path: &Path,
         id_map: &IdMap,
         options: &ImportOptions,
         sink: &dyn RecordSink,
-    ) -> Result<StoredCommits> {
+    ) -> Result<PreparedCommits> {
         let repository = GitRepository(path);
         let importer = RepositoryImporter {
             bridge: *self,
@@ -107,7 +108,7 @@ struct RepositoryImporter<'a> {
 }
 
 impl RepositoryImporter<'_> {
-    fn import_refs(&self, refs: Vec<GitRef>, options: &ImportOptions) -> Result<StoredCommits> {
+    fn import_refs(&self, refs: Vec<GitRef>, options: &ImportOptions) -> Result<PreparedCommits> {
         let tips: BTreeSet<String> = refs
             .iter()
             .filter_map(|git_ref| git_ref.commit_id.clone())
@@ -159,25 +160,40 @@ impl RepositoryImporter<'_> {
             stream.refs.insert(name, Some(revision));
         }
 
-        let mut stored = self.bridge.store_commits(stream, options, self.sink)?;
-        stored.existing_count += graph.known_ids.len();
-        Ok(stored)
+        let mut prepared = self.bridge.prepare_commits(stream, options)?;
+        prepared.commits.existing_count += graph.known_ids.len();
+        prepared.existing_ids.extend(graph.known_ids);
+        Ok(prepared)
     }
 
     fn read_annotations(&self, refs: &[GitRef]) -> Result<HashMap<String, Vec<u8>>> {
-        let mut tags = refs
+        let mut pending: Vec<(&String, Vec<u8>)> = refs
             .iter()
-            .filter(|git_ref| git_ref.name.starts_with(TAG_PREFIX) && git_ref.commit_id.is_some());
-        let revisions = join_lines(tags.clone().map(|git_ref| &git_ref.revision));
-        let mut annotations = HashMap::new();
-        self.repository.read_objects(&revisions, |_, object| {
-            let git_ref = tags.next().expect("git answers once for each tag");
-            if object.starts_with(b"object ") {
-                annotations.insert(git_ref.name.clone(), extract_annotation(&object));
-            }
-            Ok(())
-        })?;
-        Ok(annotations)
+            .filter(|git_ref| git_ref.name.starts_with(TAG_PREFIX) && git_ref.commit_id.is_some())
+            .map(|git_ref| (&git_ref.name, git_ref.revision.clone()))
+            .collect();
+        let mut chains: HashMap<&String, Vec<Vec<u8>>> = HashMap::new();
+        while !pending.is_empty() {
+            let revisions = join_lines(pending.iter().map(|(_, revision)| revision));
+            let mut tags = std::mem::take(&mut pending).into_iter();
+            self.repository.read_objects(&revisions, |_, object| {
+                let (name, _) = tags.next().expect("git answers once for each tag");
+                if object.starts_with(b"object ") {
+                    let chain = chains.entry(name).or_default();
+                    chain.insert(0, extract_annotation(&object));
+                    // A longer chain is refused whatever follows.
+                    if chain.iter().map(Vec::len).sum::<usize>() <= MAX_TAG_ANNOTATION_BYTES {
+                        pending
+                            .extend(find_inner_tag(&object).map(|git_id| (name, git_id.to_vec())));
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        Ok(chains
+            .into_iter()
+            .map(|(name, chain)| (name.clone(), join_annotations(&chain)))
+            .collect())
     }
 
     fn read_new_commits(&self, graph: &CommitGraph, refs: &[GitRef]) -> Result<ParsedStream> {

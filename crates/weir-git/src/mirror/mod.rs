@@ -6,6 +6,7 @@
 mod packs;
 mod protocol;
 mod push;
+mod push_checks;
 mod refs;
 mod selection;
 
@@ -21,7 +22,7 @@ use weir_format::Id;
 use weir_os::files::allow_absence;
 
 pub use self::protocol::{FetchRequest, PushRequest, RefOutcome, RefUpdate, Service};
-pub use self::push::{ImportedPush, RefChange};
+pub use self::push::{ImportedPush, PushedObjects, RefChange};
 use self::refs::MirrorRefs;
 use self::selection::{NamedRefs, Selection};
 use crate::export::{CommitExporter, ExportPlan, ExportedTags};
@@ -70,23 +71,8 @@ struct MirrorState {
     refs: MirrorRefs,
     named_refs: NamedRefs,
     tags: ExportedTags,
-    /// The version of the leaf's tags that has been exported.
-    tags_version: Option<Id>,
-}
-
-impl MirrorState {
-    /// git refuses by itself to push to a branch that has moved, and sends nothing to a ref that has the commit. So a
-    /// push is shown neither the protected branches, nor the tags that the hubs have lost in a restore.
-    fn list_names_hidden_from_pushes(&self) -> Vec<&str> {
-        let committed_tags = self.tags.list_refs().into_iter();
-        let committed_names = BTreeSet::from_iter(committed_tags.map(|tag| tag.ref_name));
-        self.refs
-            .iterate_names(TAG_PREFIX)
-            .filter(|name| !committed_names.contains(*name))
-            .chain(&self.refs.protected_names)
-            .map(String::as_str)
-            .collect()
-    }
+    /// The version of the leaf's tags that has been exported, and the protected branches, which can hide tags.
+    tags_version: Option<(Option<Id>, BTreeSet<String>)>,
 }
 
 impl Mirror {
@@ -130,7 +116,7 @@ impl Mirror {
         if let Some(state) = &mut state {
             self.update_refs(bridge, state, &[BRANCH_PREFIX.to_owned()])?;
             if service == Service::ReceivePack {
-                for name in state.list_names_hidden_from_pushes() {
+                for name in &state.refs.protected_names {
                     arguments.extend(["-c".to_owned(), format!("receive.hideRefs={name}")]);
                 }
             }
@@ -142,10 +128,15 @@ impl Mirror {
             "--advertise-refs",
             ".",
         ]);
-        let output = read_command_output(
+        let mut output = read_command_output(
             self.build_service_command(service, &arguments, b"")?,
             service.get_name(),
         )?;
+        // git refuses by itself to push to a branch that has moved, so a push is not shown the tips. It is shown
+        // the names, without which it cannot expand the `main` of `HEAD:main`.
+        if let (Some(state), Service::ReceivePack) = (&state, service) {
+            output = protocol::append_null_refs(&output, &state.refs.protected_names)?;
+        }
         Ok([service.encode_preamble(), output].concat())
     }
 
@@ -233,8 +224,8 @@ impl Mirror {
         state: &mut MirrorState,
         prefixes: &[String],
     ) -> Result<BTreeMap<String, Id>> {
-        self.update_tags(bridge, state)?;
         let mut selection = Selection::build(bridge, prefixes, &mut state.named_refs)?;
+        self.update_tags(bridge, state, &selection.protected_names)?;
         selection.heads.retain(|name, head| {
             !state
                 .tags
@@ -264,8 +255,14 @@ impl Mirror {
         Ok(selection.heads)
     }
 
-    fn update_tags(&self, bridge: &Bridge<'_>, state: &mut MirrorState) -> Result<()> {
-        let version = bridge.store.get_tags_version()?;
+    /// Also deletes and replaces the tags that the hubs have lost in a restore.
+    fn update_tags(
+        &self,
+        bridge: &Bridge<'_>,
+        state: &mut MirrorState,
+        protected_names: &BTreeSet<String>,
+    ) -> Result<()> {
+        let version = Some((bridge.store.get_tags_version()?, protected_names.clone()));
         if version == state.tags_version {
             return Ok(());
         }
@@ -273,23 +270,29 @@ impl Mirror {
         let ids = Vec::from_iter(tags.list_refs().iter().map(|exported| exported.id));
         let git_ids = self.export_commits(bridge, &ids)?;
         let repository = self.get_repository();
-        let is_written = |name: &&String| {
-            state
-                .refs
-                .get_git_id(name)
-                .is_some_and(|git_id| !git_id.is_empty())
-        };
-        let existing_names = state
+        let old_tags = std::mem::take(&mut state.tags).tags;
+        let old_tags: HashMap<_, _> = old_tags.iter().map(|(_, tag)| (&tag.name, tag)).collect();
+        let written_names = tags
+            .tags
+            .iter()
+            .filter(|(_, tag)| old_tags.get(&tag.name) == Some(&tag))
+            .map(|(exported, _)| exported.ref_name.clone())
+            .collect();
+        state.tags_version = None;
+        let deletions = state
             .refs
             .iterate_names(TAG_PREFIX)
-            .filter(is_written)
-            .cloned()
+            .filter(|name| !tags.get_ref_names().contains(*name))
+            .map(|name| (name.clone(), None))
             .collect();
-        let object_ids = tags.write_new_objects(&repository, &existing_names, &git_ids)?;
-        let changes = object_ids
+        state.refs.write_refs(&repository, deletions)?;
+        let changes = tags
+            .write_new_objects(&repository, &written_names, &git_ids)?
             .into_iter()
-            .map(|(name, git_id)| (name, Some(git_id)));
-        state.refs.write_refs(&repository, changes.collect())?;
+            .filter(|(name, git_id)| state.refs.get_git_id(name) != Some(git_id))
+            .map(|(name, git_id)| (name, Some(git_id)))
+            .collect();
+        state.refs.write_refs(&repository, changes)?;
         // A tag may arrive before its commit.
         if tags.absent_count == 0 {
             state.tags_version = version;

@@ -1,5 +1,6 @@
 //! The parts of git's smart HTTP protocol that the server reads or writes itself.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 
 use bstr::ByteSlice;
@@ -162,6 +163,36 @@ impl PushRequest {
         response.extend_from_slice(FLUSH_PACKET);
         response
     }
+}
+
+/// Returns the `advertisement` of `git receive-pack` with each of `names` as a ref to the null id.
+pub(super) fn append_null_refs(
+    mut advertisement: &[u8],
+    names: &BTreeSet<String>,
+) -> Result<Vec<u8>> {
+    let mut lines = Vec::new();
+    while let Some(line) = read_packet(&mut advertisement)? {
+        lines.push(line);
+    }
+    let first_line = lines.first().cloned().unwrap_or_default();
+    let null_id = "0".repeat(first_line.find_byte(b' ').unwrap_or_default());
+    lines.extend(
+        names
+            .iter()
+            .map(|name| format!("{null_id} {name}").into_bytes()),
+    );
+    // This line stands for the first ref if there is none, and no ref may follow it.
+    if let Some((_, capabilities)) = first_line.split_once_str(" capabilities^{}")
+        && lines.len() > 1
+    {
+        lines.remove(0);
+        lines[0].extend(capabilities);
+    }
+    let mut output = Vec::new();
+    for line in lines {
+        write_packet(&mut output, &[&line, &b"\n"[..]].concat());
+    }
+    Ok([&output, FLUSH_PACKET].concat())
 }
 
 fn parse_update(command: &[u8]) -> Option<RefUpdate> {

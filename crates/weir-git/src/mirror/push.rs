@@ -1,20 +1,21 @@
 //! Importing the commits of a push.
 
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
 
 use bstr::ByteSlice;
 use tempfile::TempDir;
-use weir_format::{Id, validate_branch, validate_tag_name};
+use weir_format::{Id, Manifest, validate_branch};
 use weir_history::RecordSink;
 use weir_protocol::Tag;
 
+use super::push_checks::CHANGED_ID_REASON;
 use super::{BRANCH_PREFIX, Mirror, RefOutcome, RefUpdate, read_command_output};
-use crate::import::StoredCommits;
-use crate::process::GitRepository;
+use crate::import::PreparedCommits;
+use crate::process::{GitRepository, join_lines};
 use crate::ref_manifests::RefManifestWriter;
-use crate::tags::TAG_PREFIX;
 use crate::{Bridge, ImportOptions, Result, Warning, skip_ref_manifests};
 
 /// What remains to be done for a ref once the commits of a push are stored.
@@ -40,34 +41,57 @@ pub enum RefChange {
 pub struct ImportedPush {
     /// One for each update.
     pub changes: Vec<RefChange>,
+    /// The new head of each unprotected branch that moved. It is closed after a deletion.
+    pub heads: BTreeMap<String, Id>,
     /// What was left out or changed.
     pub warnings: Vec<Warning>,
 }
 
+/// The objects of a push, in a repository of their own.
+pub struct PushedObjects(TempDir);
+
 impl Mirror {
-    /// Sends the commits of `updates` to `sink`, and moves unprotected branches. `pack` is read from its position.
+    /// Indexes the `pack` of `updates`, which is read from its position.
+    pub fn index_pack(&self, updates: &[RefUpdate], pack: File) -> Result<PushedObjects> {
+        let directory = self.create_push_repository()?;
+        if updates.iter().any(|update| update.new_id.is_some()) {
+            let arguments = ["index-pack", "--stdin", "--fix-thin"];
+            let mut command = GitRepository(directory.path()).build_command(&arguments)?;
+            command.stdin(pack);
+            read_command_output(command, arguments[0])?;
+        }
+        Ok(PushedObjects(directory))
+    }
+
+    /// Returns the branches that [`Mirror::import_push`] may move for `updates`.
+    pub fn list_unprotected_branches(&self, updates: &[RefUpdate]) -> BTreeSet<String> {
+        let state = self.state.lock();
+        updates
+            .iter()
+            .filter(|update| !state.refs.protected_names.contains(&update.name))
+            .filter_map(|update| update.name.strip_prefix(BRANCH_PREFIX))
+            .filter(|branch| validate_branch(branch).is_ok())
+            .map(str::to_owned)
+            .collect()
+    }
+
+    /// Sends the commits of `updates` to `sink`, and moves unprotected branches. No other push may change those
+    /// meanwhile, and the leaf must show the earlier ones.
     ///
     /// The manifest of each ref is written even if it exists, so that a flush of `sink` confirms it.
     pub fn import_push(
         &self,
         bridge: &Bridge<'_>,
         updates: &[RefUpdate],
-        pack: File,
+        objects: &PushedObjects,
         sink: &dyn RecordSink,
     ) -> Result<ImportedPush> {
-        let directory = self.create_push_repository()?;
         let importer = PushImporter {
             mirror: self,
             bridge,
-            repository: GitRepository(directory.path()),
+            repository: GitRepository(objects.0.path()),
             sink,
         };
-        if updates.iter().any(|update| update.new_id.is_some()) {
-            let arguments = ["index-pack", "--stdin", "--fix-thin"];
-            let mut command = importer.repository.build_command(&arguments)?;
-            command.stdin(pack);
-            read_command_output(command, arguments[0])?;
-        }
         importer.import_updates(updates)
     }
 
@@ -96,18 +120,18 @@ impl Mirror {
 }
 
 /// A ref as the mirror has it before a push.
-struct CurrentRef {
-    git_id: Option<String>,
+pub(super) struct CurrentRef {
+    pub git_id: Option<String>,
     /// The open head that the branch's name means.
     head: Option<Id>,
-    is_protected: bool,
+    pub is_protected: bool,
 }
 
-struct PushImporter<'a> {
-    mirror: &'a Mirror,
-    bridge: &'a Bridge<'a>,
-    /// It has the pushed objects.
-    repository: GitRepository<'a>,
+pub(super) struct PushImporter<'a> {
+    pub mirror: &'a Mirror,
+    pub bridge: &'a Bridge<'a>,
+    /// It has the pushed objects, and a ref for each update that is not refused.
+    pub repository: GitRepository<'a>,
     sink: &'a dyn RecordSink,
 }
 
@@ -115,11 +139,13 @@ impl PushImporter<'_> {
     fn import_updates(&self, updates: &[RefUpdate]) -> Result<ImportedPush> {
         let current_refs = self.read_current_refs(updates)?;
         let mut outcomes = Vec::new();
+        let mut accepted_names = BTreeSet::new();
         let mut transaction = String::new();
         for (update, current) in updates.iter().zip(&current_refs) {
-            let outcome = self.check_update(update, current)?;
+            let outcome = self.check_update(update, current, &accepted_names)?;
             if let (Ok(()), Some(new_id)) = (&outcome, &update.new_id) {
                 transaction += &format!("create {} {new_id}\n", update.name);
+                accepted_names.insert(update.name.clone());
                 if update.name.starts_with(BRANCH_PREFIX) {
                     self.mirror.state.lock().named_refs.insert(&update.name);
                 }
@@ -128,25 +154,115 @@ impl PushImporter<'_> {
         }
         self.repository
             .run(&["update-ref", "--stdin"], transaction.as_bytes())?;
-        let options = ImportOptions::default();
-        let stored = self.bridge.import_commits(
-            self.repository.0,
-            &self.mirror.id_map,
-            &options,
-            self.sink,
-        )?;
+        let prepared = self.prepare_commits(updates, &mut outcomes)?;
+
+        let accepted = updates.iter().zip(&current_refs).zip(&outcomes);
+        let accepted = accepted.filter_map(|(entry, outcome)| outcome.is_ok().then_some(entry));
+        let mut heads = self.write_manifests(accepted, &prepared)?;
         let mut changes = Vec::new();
         for ((update, current), outcome) in updates.iter().zip(&current_refs).zip(outcomes) {
             changes.push(match outcome {
-                Ok(()) => self.apply_update(update, current, &stored)?,
+                Ok(()) => self.finish_update(update, current, &prepared, &mut heads)?,
                 Err(reason) => RefChange::Refused(reason),
             });
         }
-        self.sink.flush()?;
         Ok(ImportedPush {
             changes,
-            warnings: stored.warnings.into_iter().collect(),
+            heads,
+            warnings: prepared.commits.warnings.into_iter().collect(),
         })
+    }
+
+    /// Builds the manifests of the accepted updates, and refuses each whose commits weir would not keep as they are.
+    fn prepare_commits(
+        &self,
+        updates: &[RefUpdate],
+        outcomes: &mut [RefOutcome],
+    ) -> Result<PreparedCommits> {
+        loop {
+            let prepared = self.bridge.import_commits(
+                self.repository.0,
+                &self.mirror.id_map,
+                &ImportOptions::default(),
+                self.sink,
+            )?;
+            let reasons =
+                HashMap::<_, _>::from_iter(self.find_unstorable_refs(updates, &prepared)?);
+            if reasons.is_empty() {
+                return Ok(prepared);
+            }
+            let commands = reasons.keys().map(|name| format!("delete {name}"));
+            self.repository
+                .run(&["update-ref", "--stdin"], &join_lines(commands))?;
+            for (update, outcome) in updates.iter().zip(&mut *outcomes) {
+                if let Some(reason) = reasons.get(&update.name) {
+                    *outcome = Err(reason.clone());
+                }
+            }
+        }
+    }
+
+    /// Stores the new commits and moves the unprotected branches. Returns their new heads.
+    fn write_manifests<'a>(
+        &self,
+        updates: impl Iterator<Item = (&'a RefUpdate, &'a CurrentRef)>,
+        prepared: &PreparedCommits,
+    ) -> Result<BTreeMap<String, Id>> {
+        let mut commits_by_branch: HashMap<&str, Vec<&Manifest>> = HashMap::new();
+        for manifest in &prepared.new_manifests {
+            let branch = manifest.header().branch.as_str();
+            commits_by_branch.entry(branch).or_default().push(manifest);
+        }
+        let new_ids = BTreeSet::from_iter(prepared.new_manifests.iter().map(Manifest::id));
+        let (mut heads, mut other_manifests) = (BTreeMap::new(), Vec::new());
+        for (update, current) in updates {
+            let id = prepared.commits.refs.get(&update.name).copied().flatten();
+            if let Some(id) = id.filter(|id| !new_ids.contains(id)) {
+                other_manifests.push(self.bridge.history.read_manifest(id)?);
+            }
+            let branch = update.name.strip_prefix(BRANCH_PREFIX);
+            let Some(branch) = branch.filter(|_| !current.is_protected) else {
+                continue;
+            };
+            let change = match id {
+                None if update.new_id.is_some() => continue,
+                None => self.get_ref_writer().plan_deletion(branch)?,
+                Some(id) => {
+                    let tree = match prepared.trees.get(&id) {
+                        Some(tree) => tree.clone(),
+                        None => self.bridge.history.load_tree(id)?,
+                    };
+                    let new_commits = commits_by_branch.remove(branch).unwrap_or_default();
+                    self.get_ref_writer()
+                        .plan_update(branch, current.head, &tree, &new_commits)?
+                }
+            };
+            heads.extend(change.head.map(|head| (branch.to_owned(), head)));
+            other_manifests.extend(change.manifests);
+        }
+        // The manifests then share a group unless they are many, so a crash cannot leave a replaced head open.
+        if !other_manifests.is_empty() {
+            self.sink.flush()?;
+        }
+        for manifest in prepared.new_manifests.iter().chain(&other_manifests) {
+            self.sink.write_manifest(manifest)?;
+        }
+        self.sink.flush()?;
+        Ok(heads)
+    }
+
+    fn get_ref_writer(&self) -> RefManifestWriter<'_> {
+        RefManifestWriter {
+            bridge: self.bridge,
+            sink: self.sink,
+        }
+    }
+
+    /// Returns the git id of the commit of the pushed ref `name`.
+    pub(super) fn peel_to_commit(&self, name: &str) -> Result<String> {
+        let arguments = ["rev-parse", &format!("{name}^{{commit}}")];
+        let output = self.repository.run(&arguments, b"")?;
+        Ok(output.trim().to_str_lossy().into_owned())
     }
 
     fn read_current_refs(&self, updates: &[RefUpdate]) -> Result<Vec<CurrentRef>> {
@@ -161,86 +277,60 @@ impl PushImporter<'_> {
         Ok(names.iter().map(read_ref).collect())
     }
 
-    fn check_update(&self, update: &RefUpdate, current: &CurrentRef) -> Result<RefOutcome> {
-        let refuse = |reason: &dyn ToString| Ok(Err(reason.to_string()));
-        if let Some(tag) = update.name.strip_prefix(TAG_PREFIX) {
-            if let Err(error) = validate_tag_name(tag) {
-                return refuse(&error);
-            }
-            if update.new_id.is_none()
-                || (current.git_id.is_some() && current.git_id != update.new_id)
-            {
-                return refuse(&"a tag never moves, and cannot be deleted");
-            }
-            if current.git_id.is_none()
-                && !self.bridge.store.list_heads(Some(tag), true)?.is_empty()
-            {
-                return refuse(&"a branch has this name");
-            }
-            return Ok(Ok(()));
-        }
-        let Some(branch) = update.name.strip_prefix(BRANCH_PREFIX) else {
-            return refuse(&"weir keeps only branches and tags");
-        };
-        if let Err(error) = validate_branch(branch) {
-            return refuse(&error);
-        }
-        // A client that was shown the current commit has checked the ancestry, unless its push is forced.
-        match (&current.git_id, &update.new_id) {
-            (_, None) if current.is_protected => refuse(&"a protected branch cannot be deleted"),
-            _ if current.is_protected || current.git_id == update.old_id => Ok(Ok(())),
-            (None, _) => Ok(Ok(())),
-            (Some(git_id), Some(new_id)) if self.repository.is_ancestor(git_id, new_id)? => {
-                Ok(Ok(()))
-            }
-            _ if self.bridge.store.list_heads(Some(branch), true)?.is_empty() => Ok(Ok(())),
-            _ => refuse(&format!(
-                "the branch has other commits; run `git pull origin {branch}` first"
-            )),
-        }
-    }
-
-    fn apply_update(
+    /// Returns what remains of the stored `update`, once an export has confirmed its commit's id.
+    fn finish_update(
         &self,
         update: &RefUpdate,
         current: &CurrentRef,
-        stored: &StoredCommits,
+        prepared: &PreparedCommits,
+        heads: &mut BTreeMap<String, Id>,
     ) -> Result<RefChange> {
-        let id = stored.refs.get(&update.name).copied().flatten();
-        if let Some(new_id) = &update.new_id {
-            let Some(id) = id else {
-                return Ok(RefChange::Refused("it names no commit".to_owned()));
-            };
-            // This also proves that a manifest which was found by its git id has that commit's content.
-            let commit_id = self
-                .repository
-                .run(&["rev-parse", &format!("{new_id}^{{commit}}")], b"")?;
-            if self.mirror.export_commits(self.bridge, &[id])?[&id].as_bytes() != commit_id.trim() {
-                let reason =
-                    "weir would give this commit another git id; `weir git import` accepts that";
-                return Ok(RefChange::Refused(reason.to_owned()));
+        if update.new_id.is_none() {
+            return Ok(RefChange::Finished);
+        }
+        let Some(id) = prepared.commits.refs.get(&update.name).copied().flatten() else {
+            return Ok(RefChange::Refused("it names no commit".to_owned()));
+        };
+        let branch = update.name.strip_prefix(BRANCH_PREFIX);
+        let git_ids = self.mirror.export_commits(self.bridge, &[id])?;
+        if git_ids[&id] != self.peel_to_commit(&update.name)? {
+            if let Some(branch) = branch
+                && let Some(head) = heads.get_mut(branch)
+            {
+                *head = self.restore_branch(branch, *head, current)?;
             }
-            self.sink
-                .write_manifest(&self.bridge.history.read_manifest(id)?)?;
+            return Ok(RefChange::Refused(CHANGED_ID_REASON.to_owned()));
         }
-        let Some(branch) = update.name.strip_prefix(BRANCH_PREFIX) else {
-            return Ok(stored
+        Ok(match branch {
+            None => prepared
+                .commits
                 .build_tag(&update.name)
-                .map_or_else(RefChange::Refused, RefChange::Tag));
-        };
-        if let Some(id) = id.filter(|_| current.is_protected) {
-            let sources = self.list_landing_sources(id, update)?;
-            return Ok(RefChange::Landing {
+                .map_or_else(RefChange::Refused, RefChange::Tag),
+            Some(branch) if current.is_protected => RefChange::Landing {
                 branch: branch.to_owned(),
-                sources,
-            });
-        }
-        let writer = RefManifestWriter {
-            bridge: self.bridge,
-            sink: self.sink,
+                sources: self.list_landing_sources(id, update)?,
+            },
+            Some(_) => RefChange::Finished,
+        })
+    }
+
+    /// Closes `new_head`, and gives `branch` the commit that it had as `previous`. Returns the resulting head.
+    fn restore_branch(&self, branch: &str, new_head: Id, previous: &CurrentRef) -> Result<Id> {
+        let (writer, history) = (self.get_ref_writer(), self.bridge.history);
+        let manifests = match previous.head {
+            None => vec![writer.build_closing_manifest(new_head, branch)?],
+            Some(old_head) => {
+                let tree = history.load_tree(skip_ref_manifests(history, old_head)?)?;
+                writer
+                    .plan_update(branch, Some(new_head), &tree, &[])?
+                    .manifests
+            }
         };
-        writer.replace_head(branch, current.head, id)?;
-        Ok(RefChange::Finished)
+        for manifest in &manifests {
+            self.sink.write_manifest(manifest)?;
+        }
+        self.sink.flush()?;
+        Ok(manifests.first().map_or(new_head, Manifest::id))
     }
 
     fn list_landing_sources(&self, id: Id, update: &RefUpdate) -> Result<Vec<Id>> {

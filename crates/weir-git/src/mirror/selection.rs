@@ -43,7 +43,7 @@ pub(super) struct Selection {
     pub heads: BTreeMap<String, Id>,
     /// The ref of each protected branch, even if it has no tip yet.
     pub protected_names: BTreeSet<String>,
-    /// Those of `protected_names` whose head is a committed tip, and not a fork.
+    /// Those of `protected_names` that only a committed tip can be. Their other heads are forks.
     pub committed_names: BTreeSet<String>,
     used_names: BTreeSet<String>,
 }
@@ -56,27 +56,30 @@ impl Selection {
         named_refs: &mut NamedRefs,
     ) -> Result<Self> {
         let mut selection = Self::default();
+        let records = bridge.store.list_branch_records()?;
         // `main` is protected before it has a record.
-        selection
-            .protected_names
-            .insert(format!("{BRANCH_PREFIX}main"));
-        for record in bridge.store.list_branch_records()? {
+        if records.iter().all(|record| record.branch != "main") {
+            let name = format!("{BRANCH_PREFIX}main");
+            selection.protected_names.insert(name);
+        }
+        for record in records.iter().filter(|record| record.is_protected()) {
             let name = format!("{BRANCH_PREFIX}{}", record.branch);
-            selection.add_ref(&name, record.get_tip());
-            if record.is_protected() {
-                if record.get_tip().is_some() {
-                    selection.committed_names.insert(name.clone());
-                }
-                selection.protected_names.insert(name);
-            } else {
-                selection.protected_names.remove(&name);
+            if record.are_heads_forks() {
+                selection.committed_names.insert(name.clone());
+            }
+            selection.protected_names.insert(name);
+        }
+        for record in &records {
+            if let Some(tip) = record.get_tip() {
+                selection.add_ref(&format!("{BRANCH_PREFIX}{}", record.branch), tip);
             }
         }
         for name in prefixes {
             if !selection.heads.contains_key(name)
+                && !selection.committed_names.contains(name)
                 && let Some(head) = find_named_head(bridge, name)?
             {
-                selection.add_ref(name, Some(head));
+                selection.add_ref(name, head);
                 if name.starts_with(BRANCH_PREFIX) {
                     named_refs.insert(name);
                 }
@@ -110,20 +113,30 @@ impl Selection {
                 }
             }
         }
+        heads.dedup_by(|head, newer_head| head.branch == newer_head.branch);
         for head in heads {
-            self.add_ref(&format!("{BRANCH_PREFIX}{}", head.branch), Some(head.id));
+            let name = format!("{BRANCH_PREFIX}{}", head.branch);
+            if !self.committed_names.contains(&name) {
+                self.add_ref(&name, head.id);
+            }
         }
         Ok(())
     }
 
-    /// Keeps the first head of a name, and leaves out a name that git cannot hold beside the earlier ones.
-    fn add_ref(&mut self, name: &str, head: Option<Id>) {
-        if let Some(head) = head
-            && check_ref_name(name, &self.used_names).is_ok()
-            && self.used_names.insert(name.to_owned())
-        {
-            self.heads.insert(name.to_owned(), head);
+    /// Keeps the first head of a name. One that git cannot hold beside the earlier ones is named by its manifest.
+    fn add_ref(&mut self, name: &str, head: Id) {
+        if self.heads.contains_key(name) {
+            return;
         }
+        let is_displacing = !self.protected_names.contains(name)
+            && check_ref_name(name, &self.protected_names).is_err();
+        let name = if is_displacing || check_ref_name(name, &self.used_names).is_err() {
+            format!("{MANIFEST_NAMESPACE}{head}")
+        } else {
+            name.to_owned()
+        };
+        self.used_names.insert(name.clone());
+        self.heads.insert(name, head);
     }
 }
 

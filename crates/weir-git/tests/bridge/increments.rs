@@ -152,3 +152,32 @@ fn many_skipped_refs_get_one_warning() {
     assert_eq!(list_names(&warnings), [(WarningKind::Ref, "refs/pull/*")]);
     assert!(warnings[0].message.contains("300 refs"));
 }
+
+#[test]
+fn a_branch_that_git_rewound_gets_a_second_head_and_one_that_an_agent_continued_does_not() {
+    let leaf = Leaf::new();
+    let git = Git::from_stream(String::from_iter(
+        [("rewound", 1), ("rewound", 2), ("continued", 3)]
+            .map(|(branch, number)| format_commit(branch, number, "")),
+    ));
+    let continued_tip = leaf.import_repository(&git).branches[0].id;
+    commit_file(&leaf, "continued", &[continued_tip], "new");
+    git.run(&["branch", "--force", "rewound", "rewound^"], "");
+
+    let report = leaf.import_repository(&git);
+    let head = report.branches[1].id;
+    assert!(leaf.store.is_head(head).unwrap());
+    assert_eq!(
+        leaf.history.load_tree(head).unwrap().find_file(b"file2"),
+        None
+    );
+    assert_eq!(
+        list_names(&report.warnings),
+        [(WarningKind::Branch, "rewound")]
+    );
+    assert_eq!(leaf.import_repository(&git).branches, report.branches);
+    assert_eq!(
+        leaf.list_open_branches(),
+        ["continued", "rewound", "rewound"]
+    );
+}

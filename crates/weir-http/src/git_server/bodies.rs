@@ -5,16 +5,18 @@ use std::io::{self, Read};
 use std::time::Duration;
 
 use axum::body::Body;
+use bytes::Bytes;
 use futures_util::stream;
 use http_body_util::BodyExt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncSeekExt, AsyncWrite, AsyncWriteExt};
+use tokio::runtime::Handle;
 use weir_format::FormatError;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 
 use super::GitServer;
 
 const MAX_FETCH_REQUEST_BYTES: usize = 16 << 20;
-const MAX_PUSH_BYTES: usize = 8 << 30;
+pub(super) const MAX_PUSH_BYTES: usize = 8 << 30;
 /// The longest pause within a request body.
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const PIECE_BYTES: usize = 64 << 10;
@@ -55,19 +57,49 @@ async fn copy_body(
     max_bytes: usize,
 ) -> ApiResult<()> {
     let mut byte_count = 0;
-    while let Some(frame) = tokio::time::timeout(BODY_IDLE_TIMEOUT, body.frame())
-        .await
-        .map_err(io::Error::from)?
-    {
-        let piece = frame
-            .map_err(io::Error::other)?
-            .into_data()
-            .unwrap_or_default();
+    while let Some(piece) = read_piece(&mut body).await? {
         byte_count += piece.len() as u64;
         FormatError::check_limit("request size", byte_count, max_bytes)?;
         output.write_all(&piece).await?;
     }
     Ok(output.flush().await?)
+}
+
+async fn read_piece(body: &mut Body) -> io::Result<Option<Bytes>> {
+    let frame = tokio::time::timeout(BODY_IDLE_TIMEOUT, body.frame()).await?;
+    let frame = frame.transpose().map_err(io::Error::other)?;
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+}
+
+/// Reads a body on a blocking thread of the runtime.
+pub(super) struct BodyReader {
+    body: Body,
+    runtime: Handle,
+    piece: Bytes,
+}
+
+impl BodyReader {
+    pub(super) fn new(body: Body) -> Self {
+        Self {
+            body,
+            runtime: Handle::current(),
+            piece: Bytes::new(),
+        }
+    }
+}
+
+impl Read for BodyReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.piece.is_empty() {
+            match self.runtime.block_on(read_piece(&mut self.body))? {
+                Some(piece) => self.piece = piece,
+                None => return Ok(0),
+            }
+        }
+        let length = buffer.len().min(self.piece.len());
+        buffer[..length].copy_from_slice(&self.piece.split_to(length));
+        Ok(length)
+    }
 }
 
 pub(super) fn decompress_request(content: &[u8]) -> ApiResult<Vec<u8>> {

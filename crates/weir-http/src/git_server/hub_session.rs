@@ -38,39 +38,48 @@ impl<'a> HubSession<'a> {
             hub_index,
             clients_by_lane: Mutex::default(),
         };
-        session.send_request(Lane::Small, async |_| Ok(()))?;
+        session.send_request(Lane::Small, || Ok(()), async |_| Ok(()))?;
         Ok(session)
     }
 
     /// Fails if the token is read-only.
     pub(super) fn check_write_access(&self) -> ApiResult<()> {
-        self.push_records(&[], Lane::Small)
+        self.push_records(&[], Lane::Small, || Ok(()))
     }
 
-    /// Returns once two hubs hold `records` and show their manifests (P1).
-    pub(super) fn push_records(&self, records: &[Record], lane: Lane) -> ApiResult<()> {
-        self.send_request(lane, async |client| {
+    /// Returns once two hubs hold `records` and show their manifests (P1). `prepare_attempt` precedes each attempt.
+    pub(super) fn push_records(
+        &self,
+        records: &[Record],
+        lane: Lane,
+        prepare_attempt: impl Fn() -> ApiResult<()>,
+    ) -> ApiResult<()> {
+        self.send_request(lane, prepare_attempt, async |client| {
             client.push(records, true).await.map(drop)
         })
     }
 
     pub(super) fn ask_leader(&self, request: &BranchRequest) -> ApiResult<BranchResponse> {
-        self.send_request(Lane::Small, async |client| {
-            client.ask_leader(request.clone()).await
-        })
+        self.send_request(
+            Lane::Small,
+            || Ok(()),
+            async |client| client.ask_leader(request.clone()).await,
+        )
     }
 
     /// Repeats the idempotent `request` at one hub after another, until one gives a final answer.
     fn send_request<T>(
         &self,
         lane: Lane,
+        prepare_attempt: impl Fn() -> ApiResult<()>,
         request: impl AsyncFn(&mut WireClient) -> Result<T, NodeError>,
     ) -> ApiResult<T> {
         let deadline = Instant::now() + RETRY_TIMEOUT;
-        let connection = &mut self.clients_by_lane.lock()[lane as usize];
         let mut reasons = BTreeMap::new();
         let mut hub_index = self.hub_index.load(Ordering::Relaxed);
         loop {
+            prepare_attempt()?;
+            let connection = &mut self.clients_by_lane.lock()[lane as usize];
             let hub = &self.config.hubs[hub_index % self.config.hubs.len()];
             let result = self.runtime.block_on(async {
                 let mut client = match connection.take() {

@@ -1,5 +1,7 @@
-//! Git LFS's batch API and basic transfers. An uploaded object reaches the hubs with the push that has its pointer.
+//! Git LFS's batch API and basic transfers. An upload succeeds once two hubs hold the object (P1).
 
+use std::fs::File;
+use std::io::Read;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -11,7 +13,10 @@ use weir_git::LfsPointer;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 
 use super::GitServer;
-use super::bodies::{read_body, spool_body, stream_output};
+use super::bodies::{BodyReader, MAX_PUSH_BYTES, read_body, stream_output};
+use super::hub_session::HubSession;
+use super::hub_sink::HubSink;
+use super::routes::{PUSH_PERMITS, acquire_permit};
 
 /// Follows the repository's part of a request's path.
 pub(super) const OBJECTS_PATH: &str = "/info/lfs/objects/";
@@ -32,6 +37,7 @@ struct BatchObject {
 /// Answers a request whose path has `name` after [`OBJECTS_PATH`]: `batch`, or `OID/SIZE`.
 pub(super) async fn answer_request(
     server: &Arc<GitServer>,
+    token: String,
     name: &str,
     parts: &request::Parts,
     body: Body,
@@ -40,19 +46,40 @@ pub(super) async fn answer_request(
         let content = read_body(body).await?;
         let parts = parts.clone();
         return server
-            .run_blocking(move |server| answer_batch(server, &parts, &content))
+            .run_blocking(move |server| {
+                answer_batch(server, &server.open_session(token)?, &parts, &content)
+            })
             .await;
     }
     let (hash, length) = name.split_once('/').unwrap_or_default();
-    let pointer = parse_pointer(hash, length.parse().unwrap_or_default())?;
+    let length = length.parse().unwrap_or_default();
+    let pointer = parse_pointer(hash, length)?;
     if parts.method == Method::PUT {
-        let file = spool_body(server, body).await?;
-        server
-            .run_blocking(move |server| Ok(server.mirror.lfs_store().add_object(&pointer, file)?))
-            .await?;
+        weir_format::FormatError::check_limit("Git LFS object size", length, MAX_PUSH_BYTES)?;
+        let permit = acquire_permit(&PUSH_PERMITS).await;
+        // The object goes to the hubs as it arrives, since git-lfs waits only 30 s for the answer.
+        let upload = move |server: &GitServer| {
+            let _permit = permit;
+            let session = server.open_session(token)?;
+            store_object(
+                server,
+                &session,
+                &pointer,
+                BodyReader::new(body).take(length + 1),
+            )
+        };
+        server.run_blocking(upload).await?;
         return Ok(().into_response());
     }
-    let file = tokio::fs::File::open(server.mirror.lfs_store().get_object_path(&pointer)).await?;
+    let open_object = move |server: &GitServer| {
+        let store = server.mirror.lfs_store();
+        server
+            .leaf
+            .get_bridge()
+            .export_lfs_upload(&pointer, store)?;
+        Ok(File::open(store.get_object_path(&pointer))?)
+    };
+    let file = tokio::fs::File::from_std(server.run_blocking(open_object).await?);
     Ok((
         [(header::CONTENT_TYPE, "application/octet-stream")],
         stream_output(file, ()),
@@ -60,7 +87,43 @@ pub(super) async fn answer_request(
         .into_response())
 }
 
-fn answer_batch(server: &GitServer, parts: &request::Parts, content: &[u8]) -> ApiResult<Response> {
+fn store_object(
+    server: &GitServer,
+    session: &HubSession<'_>,
+    pointer: &LfsPointer,
+    source: impl Read,
+) -> ApiResult<()> {
+    let sink = HubSink::new(session, &*server.leaf, None);
+    Ok(server
+        .leaf
+        .get_bridge()
+        .store_lfs_upload(pointer, source, &sink)?)
+}
+
+/// Returns whether the hubs hold the object of `pointer` as an upload, which every server can find. One that only the
+/// mirror has is sent to them, since the client need not have it.
+fn confirm_upload(
+    server: &GitServer,
+    session: &HubSession<'_>,
+    pointer: &LfsPointer,
+) -> ApiResult<bool> {
+    if server.leaf.get_bridge().find_lfs_upload(pointer)?.is_some() {
+        return Ok(true);
+    }
+    let path = server.mirror.lfs_store().get_object_path(pointer);
+    let is_in_mirror = path.try_exists()?;
+    if is_in_mirror {
+        store_object(server, session, pointer, File::open(path)?)?;
+    }
+    Ok(is_in_mirror)
+}
+
+fn answer_batch(
+    server: &GitServer,
+    session: &HubSession<'_>,
+    parts: &request::Parts,
+    content: &[u8],
+) -> ApiResult<Response> {
     let request: BatchRequest = serde_json::from_slice(content).map_err(|error| {
         ApiError::new(
             ErrorCode::InvalidInput,
@@ -84,13 +147,17 @@ fn answer_batch(server: &GitServer, parts: &request::Parts, content: &[u8]) -> A
         get_header(header::HOST),
         parts.uri.path().trim_end_matches("batch")
     );
+    // Another server may have acknowledged an upload that the leaf has yet to receive.
+    let bridge = server.pull_leaf()?;
     let mut objects = Vec::new();
     for BatchObject { oid, size } in request.objects {
-        let is_stored = server
-            .mirror
-            .lfs_store()
-            .get_object_path(&parse_pointer(&oid, size)?)
-            .try_exists()?;
+        let pointer = parse_pointer(&oid, size)?;
+        let is_stored = if request.operation == "upload" {
+            confirm_upload(server, session, &pointer)?
+        } else {
+            let path = server.mirror.lfs_store().get_object_path(&pointer);
+            path.try_exists()? || bridge.has_lfs_upload(&pointer)?
+        };
         let action = json!({"href": format!("{objects_url}{oid}/{size}"), "header": {"Authorization": get_header(header::AUTHORIZATION)}});
         let mut object = json!({"oid": oid, "size": size});
         match (request.operation.as_str(), is_stored) {

@@ -1,7 +1,9 @@
 //! The HTTPS server of `git serve`. docs/git-server.md describes it.
 
 mod bodies;
+mod branch_locks;
 mod hub_session;
+mod hub_sink;
 mod lfs;
 mod push;
 mod routes;
@@ -32,7 +34,7 @@ pub trait ServedLeaf: Send + Sync {
     fn get_bridge(&self) -> Bridge<'_>;
     /// Returns its configuration, with the current hubs.
     fn get_config(&self) -> ApiResult<ClientConfig>;
-    /// Waits briefly until it has all that its hub has, and the current tips.
+    /// Waits briefly until it has all that its hub has. Fails unless a majority of the hubs has confirmed its tips.
     fn pull(&self) -> ApiResult<()>;
     /// Waits briefly until two hubs hold all that it has written itself.
     fn wait_until_acknowledged(&self) -> ApiResult<()>;
@@ -58,7 +60,10 @@ impl GitServer {
             hub_index,
         };
         tracing::info!("updating the git mirror; the first start exports the whole history");
-        server.mirror.update(&server.pull_leaf())?;
+        if let Err(error) = server.leaf.pull() {
+            tracing::warn!(%error, "the git mirror may be outdated");
+        }
+        server.mirror.update(&server.leaf.get_bridge())?;
         server.mirror.compress_first_export()?;
         Ok(server)
     }
@@ -121,11 +126,15 @@ impl GitServer {
         })
     }
 
-    /// Returns the leaf's repository, with every landing that was acknowledged before the call if the hubs answer.
-    fn pull_leaf(&self) -> Bridge<'_> {
-        if let Err(error) = self.leaf.pull() {
-            tracing::warn!(%error, "the git mirror may be outdated");
-        }
-        self.leaf.get_bridge()
+    /// Returns the leaf's repository, with every landing that was acknowledged before the call.
+    fn pull_leaf(&self) -> ApiResult<Bridge<'_>> {
+        self.leaf.pull().map_err(|error| {
+            // The original code concerns the leaf's token, and git would apply it to the client's.
+            let message = format!(
+                "the server cannot confirm that its branches are current, so try again: {error}"
+            );
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?;
+        Ok(self.leaf.get_bridge())
     }
 }

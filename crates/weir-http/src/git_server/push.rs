@@ -1,23 +1,21 @@
 //! A push: its commits go to the hubs, and then its landings and tags to their leader.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 
-use parking_lot::Mutex;
-use weir_format::{Id, Kind, Lane, Record};
-use weir_git::{PushRequest, RefChange, RefOutcome, Warning};
-use weir_history::{HistoryError, RecordGrouper, RecordSink};
+use weir_format::Id;
+use weir_git::{ImportedPush, PushRequest, RefChange, RefUpdate, Warning};
 use weir_lib::operations::push::LandingRecord;
 use weir_lib::operations::tag::CreateTagResult;
-use weir_lib::{ApiError, ApiResult};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_protocol::{
     BranchRequest, BranchResponse, LandingOutcome, LandingRequest, RefusalReason, Tag,
 };
 
+use super::GitServer;
+use super::branch_locks::BranchLocks;
 use super::hub_session::HubSession;
-use super::{GitServer, ServedLeaf};
-
-const MAX_GROUP_CONTENT_BYTES: usize = 16 << 20;
-const MAX_GROUP_PAYLOAD_BYTES: usize = 1 << 20;
+use super::hub_sink::HubSink;
 
 /// Carries out the push in `body`, and returns its report.
 pub(super) fn receive_push(
@@ -29,23 +27,14 @@ pub(super) fn receive_push(
     if request.updates.is_empty() {
         return Ok(Vec::new());
     }
-    let sink = HubSink {
-        session,
-        leaf: &*server.leaf,
-        grouper: RecordGrouper::new(MAX_GROUP_CONTENT_BYTES, MAX_GROUP_PAYLOAD_BYTES).into(),
+    let push = match store_commits(server, session, &request.updates, body) {
+        Ok(push) => push,
+        // git prints the reason for a ref, but not the body of an error response.
+        Err(error) => {
+            let outcomes = vec![Err(describe_error(error)); request.updates.len()];
+            return Ok(request.encode_report(&outcomes, &[]));
+        }
     };
-    let push =
-        match server
-            .mirror
-            .import_push(&server.leaf.get_bridge(), &request.updates, body, &sink)
-        {
-            Ok(push) => push,
-            // git prints the reason for a ref, but not the body of an error response.
-            Err(error) => {
-                let outcomes = vec![Err(describe_error(error.into())); request.updates.len()];
-                return Ok(request.encode_report(&outcomes, &[]));
-            }
-        };
     let mut messages = Vec::new();
     for Warning { name, message, .. } in push.warnings {
         messages.push(format!("warning: {name}: {message}"));
@@ -57,7 +46,7 @@ pub(super) fn receive_push(
             RefChange::Landing { branch, sources } => {
                 land_commit(session, &branch, &sources).map(|message| messages.push(message))
             }
-            RefChange::Tag(tag) => create_tag(session, tag),
+            RefChange::Tag(tag) => create_tag(server, session, tag).map_err(describe_error),
             RefChange::Refused(reason) => Err(reason),
         };
         tracing::info!(
@@ -69,6 +58,30 @@ pub(super) fn receive_push(
         outcomes.push(outcome);
     }
     Ok(request.encode_report(&outcomes, &messages))
+}
+
+/// Stores the commits of `updates`, and moves their unprotected branches under the locks of those.
+fn store_commits(
+    server: &GitServer,
+    session: &HubSession<'_>,
+    updates: &[RefUpdate],
+    pack: File,
+) -> ApiResult<ImportedPush> {
+    let (mirror, leaf) = (&server.mirror, &*server.leaf);
+    let objects = mirror.index_pack(updates, pack)?;
+    let (locks, earlier_heads) =
+        BranchLocks::acquire(session, mirror.list_unprotected_branches(updates))?;
+    let sink = HubSink::new(session, leaf, Some(&locks));
+    let result = leaf
+        .wait_until_visible(&earlier_heads)
+        .and_then(|()| Ok(mirror.import_push(&leaf.get_bridge(), updates, &objects, &sink)?));
+    match &result {
+        Ok(push) => locks.release(&push.heads)?,
+        // A manifest that is still in transit could move a branch under the next owner, so the lease must run out.
+        Err(_) if sink.has_sent_manifests() => {}
+        Err(_) => drop(locks.release(&BTreeMap::new())),
+    }
+    result
 }
 
 /// Lands the first of `sources` whose checks are not pending, and describes the outcome.
@@ -121,10 +134,21 @@ fn land_commit(session: &HubSession<'_>, branch: &str, sources: &[Id]) -> Result
     Err(pending_reason)
 }
 
-fn create_tag(session: &HubSession<'_>, tag: Tag) -> RefOutcome {
-    let response = session.ask_leader(&BranchRequest::CreateTags(vec![tag.clone()]));
-    let result = response.and_then(|response| CreateTagResult::from_response(tag, response));
-    result.map(drop).map_err(describe_error)
+fn create_tag(server: &GitServer, session: &HubSession<'_>, tag: Tag) -> ApiResult<()> {
+    let response = session.ask_leader(&BranchRequest::CreateTags(vec![tag.clone()]))?;
+    if !CreateTagResult::from_response(tag.clone(), response)?.already_tagged {
+        return Ok(());
+    }
+    // A concurrent push may have created the tag with another annotation, and so with another git id.
+    let tags = server.pull_leaf()?.store.list_tags()?;
+    if tags
+        .iter()
+        .any(|other| other.name == tag.name && other.annotation != tag.annotation)
+    {
+        let message = "the tag exists with another annotation, and a tag never moves";
+        return Err(ApiError::new(ErrorCode::AlreadyExists, message));
+    }
+    Ok(())
 }
 
 fn describe_error(error: ApiError) -> String {
@@ -132,41 +156,5 @@ fn describe_error(error: ApiError) -> String {
         format!("not confirmed, so push again: {}", error.message)
     } else {
         error.message
-    }
-}
-
-/// Writes to the hubs, from which the leaf receives the records like any others.
-struct HubSink<'a> {
-    session: &'a HubSession<'a>,
-    leaf: &'a dyn ServedLeaf,
-    grouper: Mutex<RecordGrouper>,
-}
-
-impl HubSink<'_> {
-    fn send_group(&self, group: Option<Vec<Record>>, lane: Lane) -> Result<(), HistoryError> {
-        let Some(records) = group else {
-            return Ok(());
-        };
-        let manifests = records
-            .iter()
-            .filter(|record| record.kind == Kind::Manifest);
-        let ids = Vec::from_iter(manifests.map(|record| record.id));
-        self.session
-            .push_records(&records, lane)
-            .and_then(|()| self.leaf.wait_until_visible(&ids))
-            .map_err(|error| HistoryError::Storage(error.into()))
-    }
-}
-
-/// The grouper stays locked while a group is sent, so that a delta never overtakes its base.
-impl RecordSink for HubSink<'_> {
-    fn write_record(&self, record: Record) -> Result<(), HistoryError> {
-        let mut grouper = self.grouper.lock();
-        self.send_group(grouper.add_record(record), Lane::Bulk)
-    }
-
-    fn flush(&self) -> Result<(), HistoryError> {
-        let mut grouper = self.grouper.lock();
-        self.send_group(grouper.take_group(), Lane::Small)
     }
 }

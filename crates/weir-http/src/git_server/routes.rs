@@ -19,7 +19,7 @@ use crate::server::{BASIC_CHALLENGE, find_token};
 
 /// Bound the git processes, threads and spool files. Further requests wait.
 static FETCH_PERMITS: Semaphore = Semaphore::const_new(64);
-static PUSH_PERMITS: Semaphore = Semaphore::const_new(32);
+pub(super) static PUSH_PERMITS: Semaphore = Semaphore::const_new(32);
 
 pub(super) fn create_router(server: Arc<GitServer>) -> Router {
     let handler = async |State(server): State<Arc<GitServer>>, request: Request| {
@@ -39,8 +39,8 @@ async fn answer_request(server: &Arc<GitServer>, request: Request) -> ApiResult<
         )
     })?;
     if let Some((_, name)) = parts.uri.path().split_once(lfs::OBJECTS_PATH) {
-        check_token(server, token, parts.method == Method::PUT).await?;
-        return lfs::answer_request(server, name, &parts, body).await;
+        check_token(server, token.clone(), parts.method == Method::PUT).await?;
+        return lfs::answer_request(server, token, name, &parts, body).await;
     }
     let service = find_service(&parts)?;
     check_token(server, token.clone(), service == Service::ReceivePack).await?;
@@ -49,7 +49,7 @@ async fn answer_request(server: &Arc<GitServer>, request: Request) -> ApiResult<
         let advertise = move |server: &GitServer| {
             let bridge = match service {
                 Service::UploadPackVersion2 => server.leaf.get_bridge(),
-                _ => server.pull_leaf(),
+                _ => server.pull_leaf()?,
             };
             let advertisement = server.mirror.advertise(&bridge, service)?;
             // git reports success, and sends nothing, for a ref that already has its commit.
@@ -65,7 +65,10 @@ async fn answer_request(server: &Arc<GitServer>, request: Request) -> ApiResult<
     } else if service == Service::ReceivePack {
         ("result", answer_push(server, token, body).await?)
     } else {
-        ("result", answer_fetch(server, service, &parts, body).await?)
+        (
+            "result",
+            answer_fetch(server, token, service, &parts, body).await?,
+        )
     };
     let content_type = format!("application/x-git-{}-{suffix}", service.get_name());
     let headers = [
@@ -130,12 +133,15 @@ async fn answer_push(server: &Arc<GitServer>, token: String, body: Body) -> ApiR
 
 async fn answer_fetch(
     server: &Arc<GitServer>,
+    token: String,
     service: Service,
     parts: &request::Parts,
     body: Body,
 ) -> ApiResult<Body> {
     let permit = acquire_permit(&FETCH_PERMITS).await;
     let mut content = read_body(body).await?;
+    // The token may have been revoked while the body arrived.
+    check_token(server, token, false).await?;
     if parts.headers.contains_key(header::CONTENT_ENCODING) {
         content = server
             .run_blocking(move |_| decompress_request(&content))
@@ -147,7 +153,7 @@ async fn answer_fetch(
         let list_refs = move |server: &GitServer| {
             Ok(server
                 .mirror
-                .list_refs(&server.pull_leaf(), &prefixes, &content)?)
+                .list_refs(&server.pull_leaf()?, &prefixes, &content)?)
         };
         return Ok(server.run_blocking(list_refs).await?.into());
     }
@@ -165,7 +171,7 @@ async fn answer_fetch(
     Ok(stream_output(output, (child, permit)))
 }
 
-async fn acquire_permit(permits: &'static Semaphore) -> SemaphorePermit<'static> {
+pub(super) async fn acquire_permit(permits: &'static Semaphore) -> SemaphorePermit<'static> {
     permits
         .acquire()
         .await

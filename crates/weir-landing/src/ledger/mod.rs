@@ -1,7 +1,9 @@
 //! The ledgers of tags and check results, as of one commit of the tip log (journal/ledgers.md).
 
+mod lock;
 mod page;
 mod queue;
+mod tag_names;
 
 use std::collections::BTreeMap;
 

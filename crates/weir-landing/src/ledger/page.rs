@@ -2,12 +2,19 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use weir_format::limits::MAX_CHECK_RESULT_COUNT;
 use weir_format::{Artifact, Id, Ledger, LedgerHead, LedgerPage, Record};
-use weir_protocol::{CheckResult, ErrorCode, SyncError, Tag, TagOutcome};
+use weir_protocol::{
+    CheckResult, ErrorCode, LockAction, LockOutcome, LockRequest, SyncError, Tag, TagOutcome,
+    is_remote_branch_name,
+};
 use weir_store::{Store, StoreError, VerifiedRecords};
 
+use super::lock::{BranchLock, MAX_LOCK_ENTRY_BYTES};
+use super::tag_names::{TagNames, has_prefix_conflict};
 use super::{LedgerHeads, select_latest_results};
 use crate::Answer;
 use crate::error::make_storage_error;
@@ -24,13 +31,15 @@ pub enum LedgerTask {
     SetCheck(Id, CheckResult),
     /// Answered by [`Answer::Checks`].
     ListChecks(Id),
+    /// Answered by [`Answer::Lock`].
+    Lock(LockRequest),
 }
 
 impl LedgerTask {
     pub(crate) fn get_ledger(&self) -> Ledger {
         match self {
             Self::CreateTags(_) => Ledger::Tags,
-            Self::SetCheck(..) | Self::ListChecks(_) => Ledger::Checks,
+            Self::SetCheck(..) | Self::ListChecks(_) | Self::Lock(_) => Ledger::Checks,
         }
     }
 
@@ -38,6 +47,7 @@ impl LedgerTask {
         match self {
             Self::CreateTags(tags) => tags.iter().map(Tag::get_max_bytes).sum(),
             Self::SetCheck(..) | Self::ListChecks(_) => MAX_CHECK_ENTRY_BYTES,
+            Self::Lock(request) => request.branches.len() * MAX_LOCK_ENTRY_BYTES,
         }
     }
 }
@@ -56,10 +66,14 @@ pub(super) struct PageBuilder {
     store: Store,
     heads: LedgerHeads,
     protected_branches: BTreeSet<String>,
+    tag_names: Arc<Mutex<TagNames>>,
     unix_time: u64,
     entries: Vec<(Vec<u8>, Vec<u8>)>,
     /// The targets of the tags in `entries`.
     new_targets: BTreeMap<String, Id>,
+    new_names: BTreeSet<String>,
+    /// The locks in `entries`, by branch.
+    new_locks: BTreeMap<String, BranchLock>,
     /// The results on each manifest that a task has named, including those in `entries`.
     check_histories: BTreeMap<Id, Vec<CheckResult>>,
 }
@@ -69,15 +83,19 @@ impl PageBuilder {
         store: Store,
         heads: LedgerHeads,
         protected_branches: BTreeSet<String>,
+        tag_names: Arc<Mutex<TagNames>>,
         unix_time: u64,
     ) -> Self {
         Self {
             store,
             heads,
             protected_branches,
+            tag_names,
             unix_time,
             entries: Vec::new(),
             new_targets: BTreeMap::new(),
+            new_names: BTreeSet::new(),
+            new_locks: BTreeMap::new(),
             check_histories: BTreeMap::new(),
         }
     }
@@ -94,6 +112,10 @@ impl PageBuilder {
                 }
                 LedgerTask::SetCheck(id, result) => self.update_checks(id, Some(result)),
                 LedgerTask::ListChecks(id) => self.update_checks(id, None),
+                LedgerTask::Lock(request) => self
+                    .update_locks(request)
+                    .map(Answer::Lock)
+                    .map_err(make_storage_error),
             };
             answers.push((ticket, answer));
         }
@@ -112,19 +134,71 @@ impl PageBuilder {
                 .find_tag(&self.store, &tag.name)?
                 .map(|tag| tag.target),
         };
+        let is_protected = |branch: &str| self.protected_branches.contains(branch);
         Ok(match existing_target {
             Some(target) if target == tag.target => TagOutcome::Unchanged,
             Some(target) => TagOutcome::Taken(target),
-            None if self.protected_branches.contains(&tag.name) => TagOutcome::ProtectedBranch,
+            None if is_protected(&tag.name) || is_remote_branch_name(&tag.name, is_protected) => {
+                TagOutcome::ProtectedBranch
+            }
+            None if self.has_prefix_conflict(&tag.name)? => TagOutcome::PrefixConflict,
             None => {
                 tag.time = self.unix_time;
                 let mut value = Vec::new();
                 tag.write_to(&mut value);
                 self.entries.push((tag.name.clone().into_bytes(), value));
+                self.new_names.insert(tag.name.clone());
                 self.new_targets.insert(tag.name, tag.target);
                 TagOutcome::Created
             }
         })
+    }
+
+    fn has_prefix_conflict(&self, name: &str) -> Result<bool, StoreError> {
+        let mut tag_names = self.tag_names.lock();
+        let names = tag_names.load_names(&self.store, self.heads.tags)?;
+        Ok(has_prefix_conflict(name, names) || has_prefix_conflict(name, &self.new_names))
+    }
+
+    fn update_locks(&mut self, request: LockRequest) -> Result<LockOutcome, StoreError> {
+        let (mut locks, mut heads) = (Vec::new(), Vec::new());
+        for (branch, head) in request.branches {
+            if self.protected_branches.contains(&branch) {
+                return Ok(LockOutcome::Protected(branch));
+            }
+            let lock = self.read_lock(&branch)?;
+            let Some(lock) = lock.apply_action(request.action, request.owner, head, self.unix_time)
+            else {
+                return Ok(LockOutcome::Taken(branch));
+            };
+            if request.action == LockAction::Acquire
+                && let Some(head) = lock.head
+                && (lock.is_head_recent(self.unix_time)
+                    || self.store.get_manifest_info(head)?.is_some())
+            {
+                heads.push(head);
+            }
+            locks.push((branch, lock));
+        }
+        for (branch, lock) in locks {
+            self.entries
+                .push((BranchLock::compute_key(&branch), lock.encode()));
+            self.new_locks.insert(branch, lock);
+        }
+        Ok(LockOutcome::Applied(heads))
+    }
+
+    fn read_lock(&self, branch: &str) -> Result<BranchLock, StoreError> {
+        if let Some(&lock) = self.new_locks.get(branch) {
+            return Ok(lock);
+        }
+        let key = BranchLock::compute_key(branch);
+        if let Some(head) = self.heads.checks
+            && let Some(value) = self.store.find_last_ledger_value(head, &key)?
+        {
+            return Ok(BranchLock::decode(&value)?);
+        }
+        Ok(BranchLock::default())
     }
 
     /// Adds `new_result` unless its request has been applied before, and answers with the latest results on `id`.

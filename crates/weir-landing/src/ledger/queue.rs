@@ -1,13 +1,16 @@
 //! Extends one ledger, a page at a time. The requests that arrive meanwhile share the next page.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use weir_format::limits::MAX_TAG_REQUEST_BYTES;
 use weir_format::{Ledger, LedgerHead};
 use weir_protocol::{BranchRecord, BranchState, Policy};
 use weir_store::{Store, StoreError};
 
 use super::page::{Answers, PageBuilder};
+use super::tag_names::TagNames;
 use super::{LedgerHeads, LedgerTask, PageOutput};
 use crate::error::make_storage_error;
 use crate::job::Output;
@@ -19,6 +22,8 @@ pub(crate) struct LedgerQueue {
     stage: Stage,
     /// The answers that wait for the current page's commit.
     answers: Answers,
+    /// Only the job of the current page uses it.
+    tag_names: Arc<Mutex<TagNames>>,
 }
 
 /// How far the current page is.
@@ -37,6 +42,7 @@ impl LedgerQueue {
             tasks: VecDeque::new(),
             stage: Stage::Idle,
             answers: Vec::new(),
+            tag_names: Arc::default(),
         }
     }
 
@@ -71,6 +77,7 @@ impl LedgerQueue {
             store.clone(),
             heads,
             protected_branches,
+            self.tag_names.clone(),
             host.get_unix_time(),
         );
         host.run_job(Job::new(move || {

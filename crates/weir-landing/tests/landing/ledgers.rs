@@ -2,7 +2,10 @@
 
 use weir_format::Id;
 use weir_landing::{Answer, LedgerTask};
-use weir_protocol::{CheckResult, CheckState, ErrorCode, LandingOutcome, Tag, TagOutcome};
+use weir_protocol::{
+    CheckResult, CheckState, ErrorCode, LandingOutcome, LockAction, LockOutcome, LockRequest, Tag,
+    TagOutcome,
+};
 
 use crate::support::Fixture;
 
@@ -139,4 +142,47 @@ fn results_past_the_limit_of_one_manifest_are_refused() {
             .count(),
         1
     );
+}
+
+fn run_lock_task(
+    fixture: &mut Fixture,
+    owner: u64,
+    action: LockAction,
+    head: Option<Id>,
+) -> LockOutcome {
+    let request = LockRequest {
+        owner,
+        action,
+        branches: vec![("task".to_owned(), head)],
+    };
+    match fixture.run_ledger_task(LedgerTask::Lock(request)) {
+        Ok(Answer::Lock(outcome)) => outcome,
+        answer => panic!("unexpected answer {answer:?}"),
+    }
+}
+
+#[test]
+fn a_branch_lock_has_one_owner_across_leaders_and_passes_on_the_last_head() {
+    use LockAction::{Acquire, Release, Renew};
+    let (mut fixture, root) = Fixture::with_root(&[("a", "a")]);
+    let head = fixture.commit("task", &[root], &[("b", "b")]);
+    let taken = LockOutcome::Taken("task".to_owned());
+    for (owner, action, written_head, expected) in [
+        (1, Acquire, None, LockOutcome::Applied(vec![])),
+        (2, Acquire, None, taken.clone()),
+        (2, Release, None, taken.clone()),
+        (1, Renew, None, LockOutcome::Applied(vec![])),
+        (1, Release, Some(head), LockOutcome::Applied(vec![])),
+        // Delayed copies of the first owner's requests change nothing.
+        (1, Acquire, None, taken.clone()),
+        (2, Acquire, None, LockOutcome::Applied(vec![head])),
+        (1, Release, Some(head), LockOutcome::Applied(vec![])),
+        (3, Acquire, None, taken.clone()),
+        (2, Release, None, LockOutcome::Applied(vec![])),
+        (3, Acquire, None, LockOutcome::Applied(vec![head])),
+    ] {
+        let outcome = run_lock_task(&mut fixture, owner, action, written_head);
+        assert_eq!(outcome, expected, "{action:?} by {owner}");
+        fixture.elect_leader();
+    }
 }

@@ -77,7 +77,7 @@ pub(super) fn create_queued_tags(session: &Session, context: &Context) -> ApiRes
         for (tag, outcome) in tags.iter().zip(outcomes) {
             if !matches!(outcome, TagOutcome::Created | TagOutcome::Unchanged) {
                 context.report_notice(&escape_text(&format!(
-                    "warning: tag {}: not kept: another tag or a protected branch has its name",
+                    "warning: tag {}: not kept: its name conflicts with another tag or a protected branch",
                     tag.name
                 )));
             }

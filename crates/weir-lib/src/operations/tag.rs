@@ -78,7 +78,21 @@ impl CreateTagResult {
                     .with_hint("a tag never moves; choose another name")
                     .with_detail("id", other_id))
             }
+            TagOutcome::ProtectedBranch if name.contains('/') => {
+                let message = format!(
+                    "{name:?} is the name of a protected branch, or git's name for one as REMOTE/BRANCH"
+                );
+                Err(ApiError::new(ErrorCode::AlreadyExists, message)
+                    .with_hint("choose another name for the tag"))
+            }
             TagOutcome::ProtectedBranch => Err(create_branch_exists_error(&name)),
+            TagOutcome::PrefixConflict => {
+                let message = format!(
+                    "git cannot hold the tag {name:?} beside an existing tag, because one name is a directory of the other"
+                );
+                Err(ApiError::new(ErrorCode::AlreadyExists, message)
+                    .with_hint("choose another name for the tag"))
+            }
         }
     }
 }

@@ -28,21 +28,49 @@ impl Store {
         head: LedgerHead,
         key: &[u8],
     ) -> Result<Vec<Bytes>, StoreError> {
-        self.require_ledger(head)?;
-        let page_numbers = self
-            .scan_ledger_keys(&make_entry_prefix(head.ledger, key), |suffix, _| {
-                Some(u64::from_be_bytes(suffix.try_into().ok()?))
-            })?;
         let mut values = Vec::new();
-        for page_number in page_numbers {
-            if let Some(id) = self.find_ledger_page_id(head, page_number)? {
-                let page = self.read_ledger_page(id)?;
-                for (_, value) in page.entries().filter(|entry| entry.0 == key) {
-                    values.push(page.bytes().slice_ref(value));
-                }
-            }
+        for page_number in self.list_key_pages(head, key)? {
+            values.extend(self.read_page_values(head, page_number, key)?);
         }
         Ok(values)
+    }
+
+    /// Returns the last of [`Store::find_ledger_values`], without reading the pages of the others.
+    pub fn find_last_ledger_value(
+        &self,
+        head: LedgerHead,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, StoreError> {
+        for page_number in self.list_key_pages(head, key)?.into_iter().rev() {
+            if let Some(value) = self.read_page_values(head, page_number, key)?.pop() {
+                return Ok(Some(value));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the numbers of the pages that may have `key`, in ascending order.
+    fn list_key_pages(&self, head: LedgerHead, key: &[u8]) -> Result<Vec<u64>, StoreError> {
+        self.require_ledger(head)?;
+        self.scan_ledger_keys(&make_entry_prefix(head.ledger, key), |suffix, _| {
+            Some(u64::from_be_bytes(suffix.try_into().ok()?))
+        })
+    }
+
+    fn read_page_values(
+        &self,
+        head: LedgerHead,
+        page_number: u64,
+        key: &[u8],
+    ) -> Result<Vec<Bytes>, StoreError> {
+        let Some(id) = self.find_ledger_page_id(head, page_number)? else {
+            return Ok(Vec::new());
+        };
+        let page = self.read_ledger_page(id)?;
+        let entries = page.entries().filter(|entry| entry.0 == key);
+        Ok(entries
+            .map(|(_, value)| page.bytes().slice_ref(value))
+            .collect())
     }
 
     /// Returns the id of the page with `page_number` in the chain of `head`, unless the chain is shorter.

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Args;
 use serde_json::json;
@@ -29,8 +29,9 @@ use crate::daemon::{query_or_lock, start_daemon};
 
 /// In the leaf's directory. It holds the mirror and the generated certificate.
 const SERVER_DIRECTORY: &str = "git-server";
-/// A fetch is answered from what the leaf has if a pull takes longer.
-const PULL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A request fails if the hubs do not confirm the tips in this time, which outlasts an election.
+const PULL_TIMEOUT: Duration = Duration::from_secs(10);
+const PULL_RETRY_DELAY: Duration = Duration::from_millis(400);
 /// A push fails if the acknowledgement of the leaf's own writes takes longer.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const DAEMON_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -223,8 +224,23 @@ impl ServedLeaf for DaemonLeaf {
     }
 
     fn pull(&self) -> ApiResult<()> {
-        let mut daemon = self.connect_to_daemon(Some(PULL_TIMEOUT));
-        daemon.run_in_daemon(&PullRequest {}, &[]).map(drop)
+        let deadline = Instant::now() + PULL_TIMEOUT;
+        loop {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            let mut daemon = self.connect_to_daemon(Some(timeout));
+            let error = match daemon.run_in_daemon(&PullRequest {}, &[]) {
+                Ok(result) if result.tips_confirmed == Some(true) => return Ok(()),
+                Ok(_) => ApiError::new(
+                    ErrorCode::Unavailable,
+                    "no majority of the hubs has confirmed the tips",
+                ),
+                Err(error) => error,
+            };
+            if !error.retryable || Instant::now() + 2 * PULL_RETRY_DELAY >= deadline {
+                return Err(error);
+            }
+            std::thread::sleep(PULL_RETRY_DELAY);
+        }
     }
 
     fn wait_until_acknowledged(&self) -> ApiResult<()> {

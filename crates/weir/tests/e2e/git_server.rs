@@ -1,5 +1,9 @@
 //! Stock git clients against `git serve`.
 
+mod branches;
+mod lfs;
+mod tags;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
@@ -149,6 +153,12 @@ impl Person {
         self.run_git(&["add", path]);
         self.run_git(&["commit", "-m", path]);
         self.run_git(&["rev-parse", "HEAD"])
+    }
+
+    /// Returns the git id of the ref that ends with `name` in a full listing, or the empty string.
+    fn read_remote_ref(&self, name: &str) -> String {
+        let listing = self.run_git(&["ls-remote", "origin", name]);
+        listing.split('\t').next().unwrap().to_owned()
     }
 
     fn list_remote_branches(&self) -> Vec<String> {

@@ -43,6 +43,11 @@ impl PendingRequest {
             BranchRequest::CreateTags(tags) => {
                 REQUEST_BYTES + tags.iter().map(Tag::get_max_bytes).sum::<usize>()
             }
+            BranchRequest::Lock(request) => {
+                let entries = request.branches.iter();
+                let sizes = entries.map(|entry| size_of_val(entry) + entry.0.len());
+                REQUEST_BYTES + sizes.sum::<usize>()
+            }
             _ => REQUEST_BYTES,
         }
     }

@@ -147,6 +147,10 @@ impl Leading {
             BranchRequest::ListChecks(id) => {
                 self.add_ledger_task(replica, origin, Vec::new(), LedgerTask::ListChecks(id))
             }
+            BranchRequest::Lock(request) => {
+                let heads = request.branches.iter().filter_map(|(_, head)| *head);
+                self.add_ledger_task(replica, origin, heads.collect(), LedgerTask::Lock(request))
+            }
             BranchRequest::Land(request) => {
                 let (hub, source) = (origin.hub.clone(), request.source);
                 self.add_landing(replica, origin, request);
@@ -272,6 +276,7 @@ impl Leading {
                     results,
                     record: get_record(Ledger::Checks),
                 },
+                Some(Answer::Lock(outcome)) => BranchResponse::Lock(outcome),
                 Some(Answer::Protection(_)) | None => {
                     BranchResponse::ConfirmedTips(consensus.list_records())
                 }

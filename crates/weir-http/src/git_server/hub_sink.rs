@@ -1,0 +1,78 @@
+//! Writes to the hubs, from which the leaf receives the records like any others.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use weir_format::{Kind, Lane, Record};
+use weir_history::{HistoryError, RecordGrouper, RecordSink};
+use weir_lib::ApiResult;
+
+use super::ServedLeaf;
+use super::branch_locks::BranchLocks;
+use super::hub_session::HubSession;
+
+const MAX_GROUP_CONTENT_BYTES: usize = 16 << 20;
+const MAX_GROUP_PAYLOAD_BYTES: usize = 1 << 20;
+
+pub(super) struct HubSink<'a> {
+    session: &'a HubSession<'a>,
+    leaf: &'a dyn ServedLeaf,
+    /// They are renewed before each write.
+    locks: Option<&'a BranchLocks<'a>>,
+    grouper: Mutex<RecordGrouper>,
+    has_sent_manifests: AtomicBool,
+}
+
+impl<'a> HubSink<'a> {
+    pub(super) fn new(
+        session: &'a HubSession<'a>,
+        leaf: &'a dyn ServedLeaf,
+        locks: Option<&'a BranchLocks<'a>>,
+    ) -> Self {
+        Self {
+            session,
+            leaf,
+            locks,
+            grouper: RecordGrouper::new(MAX_GROUP_CONTENT_BYTES, MAX_GROUP_PAYLOAD_BYTES).into(),
+            has_sent_manifests: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns whether a manifest may have reached a hub, or may still reach one.
+    pub(super) fn has_sent_manifests(&self) -> bool {
+        self.has_sent_manifests.load(Ordering::Relaxed)
+    }
+
+    fn send_group(&self, group: Option<Vec<Record>>, lane: Lane) -> Result<(), HistoryError> {
+        group
+            .map_or(Ok(()), |records| self.send_records(&records, lane))
+            .map_err(|error| HistoryError::Storage(error.into()))
+    }
+
+    fn send_records(&self, records: &[Record], lane: Lane) -> ApiResult<()> {
+        let manifests = records
+            .iter()
+            .filter(|record| record.kind == Kind::Manifest);
+        let ids = Vec::from_iter(manifests.map(|record| record.id));
+        self.session.push_records(records, lane, || {
+            self.locks.map_or(Ok(()), BranchLocks::renew)?;
+            self.has_sent_manifests
+                .fetch_or(!ids.is_empty(), Ordering::Relaxed);
+            Ok(())
+        })?;
+        self.leaf.wait_until_visible(&ids)
+    }
+}
+
+/// The grouper stays locked while a group is sent, so that a delta never overtakes its base.
+impl RecordSink for HubSink<'_> {
+    fn write_record(&self, record: Record) -> Result<(), HistoryError> {
+        let mut grouper = self.grouper.lock();
+        self.send_group(grouper.add_record(record), Lane::Bulk)
+    }
+
+    fn flush(&self) -> Result<(), HistoryError> {
+        let mut grouper = self.grouper.lock();
+        self.send_group(grouper.take_group(), Lane::Small)
+    }
+}

@@ -1,0 +1,109 @@
+//! The lock of an unprotected branch. Its state is the latest entry of its key in the ledger of check results.
+
+use weir_format::codec::{Reader, write_varint};
+use weir_format::{FormatError, Id, Kind};
+use weir_protocol::{LOCK_LEASE_SECONDS, LockAction};
+
+/// An upper bound of the size of a lock's entry.
+pub(super) const MAX_LOCK_ENTRY_BYTES: usize = 128;
+/// A head that the leader still lacks this long after its release (P5) was lost in a restore.
+const REPLICATION_SECONDS: u64 = 60;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct BranchLock {
+    owner: u64,
+    /// When the lease of `owner` began or was renewed, in Unix seconds, or 0 after its release.
+    lease_time: u64,
+    /// The last owner that released the lock, and when. It may repeat that request after another has acquired it.
+    released_owner: u64,
+    release_time: u64,
+    /// The last head that an owner wrote.
+    pub head: Option<Id>,
+}
+
+impl BranchLock {
+    /// The key is longer than a manifest's id, which is the key of a check result.
+    pub(super) fn compute_key(branch: &str) -> Vec<u8> {
+        [&b"L"[..], &Id::compute(Kind::Blob, branch.as_bytes()).0].concat()
+    }
+
+    /// Returns the state after `action`, or `None` if another owner prevents it.
+    pub(super) fn apply_action(
+        self,
+        action: LockAction,
+        owner: u64,
+        head: Option<Id>,
+        unix_time: u64,
+    ) -> Option<Self> {
+        // A clock that steps back must not extend the lease.
+        let is_free =
+            self.lease_time == 0 || unix_time.abs_diff(self.lease_time) > LOCK_LEASE_SECONDS;
+        match action {
+            _ if owner == self.released_owner => (action == LockAction::Release).then_some(self),
+            LockAction::Release if owner == self.owner => Some(Self {
+                owner,
+                lease_time: 0,
+                released_owner: owner,
+                release_time: unix_time,
+                head: head.or(self.head),
+            }),
+            _ if owner == self.owner || (action == LockAction::Acquire && is_free) => Some(Self {
+                owner,
+                lease_time: unix_time.max(1),
+                ..self
+            }),
+            _ => None,
+        }
+    }
+
+    /// Returns whether `head` may still be on its way to the leader.
+    pub(super) fn is_head_recent(&self, unix_time: u64) -> bool {
+        unix_time.abs_diff(self.release_time) <= REPLICATION_SECONDS
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let mut value = Vec::new();
+        for number in [
+            self.owner,
+            self.lease_time,
+            self.released_owner,
+            self.release_time,
+        ] {
+            write_varint(&mut value, number);
+        }
+        value.extend(self.head.iter().flat_map(|head| head.0));
+        value
+    }
+
+    pub(super) fn decode(value: &[u8]) -> Result<Self, FormatError> {
+        let mut reader = Reader::new(value);
+        Ok(Self {
+            owner: reader.read_varint("lock owner")?,
+            lease_time: reader.read_varint("lease time")?,
+            released_owner: reader.read_varint("lock owner")?,
+            release_time: reader.read_varint("release time")?,
+            head: (!reader.is_empty())
+                .then(|| reader.read_id("head"))
+                .transpose()?,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_expired_lease_is_lost_only_to_another_owner() {
+        let apply =
+            |lock: BranchLock, action, owner, time| lock.apply_action(action, owner, None, time);
+        let lock = apply(BranchLock::default(), LockAction::Acquire, 1, 1000).unwrap();
+        let end_time = 1000 + LOCK_LEASE_SECONDS;
+        assert!(apply(lock, LockAction::Acquire, 2, end_time).is_none());
+        assert!(apply(lock, LockAction::Renew, 1, end_time + 1).is_some());
+        let lock = apply(lock, LockAction::Acquire, 2, end_time + 1).unwrap();
+        for action in [LockAction::Renew, LockAction::Release] {
+            assert!(apply(lock, action, 1, 2 * end_time).is_none());
+        }
+    }
+}

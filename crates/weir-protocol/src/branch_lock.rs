@@ -1,0 +1,108 @@
+//! The locks with which git servers order their pushes to an unprotected branch.
+
+use weir_format::codec::{Reader, write_bytes};
+use weir_format::{FormatError, Id};
+
+use crate::branch::{make_tag_error, read_branch};
+use crate::codec::{read_choice, read_list, read_option, write_list, write_option};
+
+/// Another owner may take a lock this long after it was acquired or last renewed.
+pub const LOCK_LEASE_SECONDS: u64 = 20;
+/// The most branches in one [`LockRequest`]. Their entries fit in one ledger page.
+pub const MAX_LOCK_BRANCH_COUNT: usize = 512;
+
+/// What a [`LockRequest`] does. The discriminants are part of the wire format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum LockAction {
+    /// Takes the locks, unless another owner holds one.
+    Acquire = 0,
+    /// Extends the lease, unless another owner has acquired one of the locks since.
+    Renew = 1,
+    /// Frees the locks, on the same condition.
+    Release = 2,
+}
+
+/// Applies an action to the locks of all its branches, or of none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LockRequest {
+    /// A random number that all requests of one push share.
+    pub owner: u64,
+    /// The action.
+    pub action: LockAction,
+    /// Each branch. In a release it has the head that the owner wrote, if it wrote one.
+    pub branches: Vec<(String, Option<Id>)>,
+}
+
+/// The answer to a [`LockRequest`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LockOutcome {
+    /// The action is applied. An owner must see these heads, which earlier owners wrote, before it reads the branches.
+    Applied(Vec<Id>),
+    /// Another owner holds or has taken the lock of this branch.
+    Taken(String),
+    /// This branch is protected, so only a landing moves it.
+    Protected(String),
+}
+
+impl LockRequest {
+    pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(&self.owner.to_le_bytes());
+        output.push(self.action as u8);
+        write_list(output, &self.branches, |output, (branch, head)| {
+            write_bytes(output, branch.as_bytes());
+            write_option(output, *head, |head, output| output.extend(head.0));
+        });
+    }
+
+    pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        let owner = u64::from_le_bytes(reader.read_array("lock owner")?);
+        let actions = [LockAction::Acquire, LockAction::Renew, LockAction::Release];
+        let action = read_choice(reader, "lock action", &actions)?;
+        let branches = read_list(reader, |reader| {
+            let branch = read_branch(reader)?;
+            Ok((
+                branch,
+                read_option(reader, |reader| reader.read_id("head"))?,
+            ))
+        })?;
+        FormatError::check_limit(
+            "locked branch count",
+            branches.len() as u64,
+            MAX_LOCK_BRANCH_COUNT,
+        )?;
+        Ok(Self {
+            owner,
+            action,
+            branches,
+        })
+    }
+}
+
+impl LockOutcome {
+    pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Applied(heads) => {
+                output.push(0);
+                write_list(output, heads, |output, head| output.extend(head.0));
+            }
+            Self::Taken(branch) => {
+                output.push(1);
+                write_bytes(output, branch.as_bytes());
+            }
+            Self::Protected(branch) => {
+                output.push(2);
+                write_bytes(output, branch.as_bytes());
+            }
+        }
+    }
+
+    pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        match reader.read_byte("lock outcome")? {
+            0 => read_list(reader, |reader| reader.read_id("head")).map(Self::Applied),
+            1 => read_branch(reader).map(Self::Taken),
+            2 => read_branch(reader).map(Self::Protected),
+            tag => Err(make_tag_error("lock outcome", tag)),
+        }
+    }
+}

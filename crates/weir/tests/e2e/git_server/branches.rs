@@ -1,0 +1,190 @@
+//! What a branch means after concurrent, forced, deleting and refused pushes.
+
+use std::fs;
+
+use super::{Person, Server, read_file, start_repository};
+use crate::support::{Cluster, collect_field, wait_until};
+
+fn list_open_heads(agent: &crate::support::Agent, branch: &str) -> Vec<String> {
+    agent.run_json(&["pull"]);
+    collect_field(
+        &agent.run_json(&["leaves", "--branch", branch, "--open"])["leaves"],
+        "id",
+    )
+}
+
+#[test]
+fn of_two_concurrent_pushes_through_two_servers_exactly_one_succeeds() {
+    let (cluster, agent, _server, person) = start_repository(3);
+    let other_server = Server::start(&cluster, "other-server");
+    let rival = Person::clone_from(&cluster, &other_server, "rival", [&[], &[]]);
+    // Each branch is created in one round, and advanced in the next.
+    for round in 0..6 {
+        let branch = format!("task-{}", round / 2);
+        for (name, person) in [("person", &person), ("rival", &rival)] {
+            person.commit_file(name, round.to_string());
+        }
+        let refspec = format!("HEAD:refs/heads/{branch}");
+        let results = std::thread::scope(|scope| {
+            [&person, &rival]
+                .map(|person| scope.spawn(|| person.try_git(&["push", "origin", &refspec])))
+                .map(|thread| thread.join().unwrap().exit_status == Some(0))
+        });
+        let (winner, loser) = match results {
+            [true, false] => (&person, &rival),
+            [false, true] => (&rival, &person),
+            _ => panic!("the pushes of round {round} succeeded as {results:?}"),
+        };
+        let expected = winner.run_git(&["rev-parse", "HEAD"]);
+        assert_eq!(winner.read_remote_ref(&branch), expected);
+        wait_until("both servers list the accepted commit", || {
+            loser.read_remote_ref(&branch) == expected
+        });
+        wait_until("the branch has one head", || {
+            list_open_heads(&agent, &branch).len() == 1
+        });
+        loser.run_git(&["fetch", "origin", &branch]);
+        loser.run_git(&["reset", "--hard", "FETCH_HEAD"]);
+    }
+}
+
+#[test]
+fn a_push_decides_what_a_branch_with_several_heads_means() {
+    let (cluster, _agent, _server, person) = start_repository(2);
+    person.run_git(&["checkout", "-b", "task"]);
+    let base_id = person.commit_file("task", "base");
+    person.run_git(&["push", "-u", "origin", "task"]);
+    let agents = ["first", "second"].map(|name| (name, cluster.clone_agent(name, &[])));
+    for (_, agent) in &agents {
+        agent.run_json(&["checkout", "task"]);
+    }
+    for (name, agent) in &agents {
+        agent.write_file("task", name);
+        let id = agent.commit_and_push(name);
+        wait_until("the server has the head", || {
+            person
+                .try_git(&["fetch", "origin", &format!("weir/{id}")])
+                .exit_status
+                == Some(0)
+        });
+    }
+
+    // The other head is newer than this fast-forward.
+    person.run_git(&["pull", "--ff-only"]);
+    let tree_id = person.run_git(&["rev-parse", "HEAD^{tree}"]);
+    let parent_id = person.run_git(&["rev-parse", "HEAD"]);
+    let identity = "A <a@example.com> 1000 +0000";
+    let object = format!(
+        "tree {tree_id}\nparent {parent_id}\nauthor {identity}\ncommitter {identity}\n\nOld\n"
+    );
+    let old_id = person.write_commit(&object);
+    person.run_git(&["push", "origin", &format!("{old_id}:task")]);
+    assert_eq!(person.read_remote_ref("task"), old_id);
+
+    person.run_git(&["push", "--force", "origin", &format!("{base_id}:task")]);
+    assert_eq!(person.read_remote_ref("task"), base_id);
+    wait_until("only the head that git never saw stays open", || {
+        list_open_heads(&agents[0].1, "task").len() == 2
+    });
+    person.run_git(&["push", "origin", ":task"]);
+    assert_eq!(person.list_remote_branches(), ["main"]);
+}
+
+#[test]
+fn a_refused_update_changes_no_branch_and_the_others_of_its_push_succeed() {
+    let (_cluster, agent, _server, person) = start_repository(2);
+    let base_id = person.commit_file("task", "base");
+    person.run_git(&["push", "origin", "main:task"]);
+    let next_id = person.commit_file("task", "next");
+    let object = person.run_git(&["cat-file", "commit", "HEAD"]) + "\n";
+    let repeated_parent = object.replacen("parent ", &format!("parent {base_id}\nparent "), 1);
+    let bad_id = person.write_commit(&repeated_parent);
+    let [branch, tag] = ["heads/task", "tags/v1"].map(|name| format!("{bad_id}:refs/{name}"));
+    person.expect_failure(
+        &["push", "origin", &branch, &tag, "main:other"],
+        "another git id",
+    );
+    assert_eq!(person.list_remote_branches(), ["main", "other", "task"]);
+    assert_eq!(person.read_remote_ref("task"), base_id);
+    assert_eq!(person.read_remote_ref("other"), next_id);
+    assert_eq!(read_file(&agent, "task", "task"), "base");
+
+    // Only the export shows that a commit without a message and its blank line changes.
+    let (headers, _) = object.split_once("\n\n").unwrap();
+    let bad_id = person.write_commit(&format!("{headers}\n"));
+    for branch in ["task", "new"] {
+        let refspec = format!("{bad_id}:refs/heads/{branch}");
+        person.expect_failure(&["push", "origin", &refspec], "another git id");
+    }
+    assert_eq!(person.list_remote_branches(), ["main", "other", "task"]);
+    assert_eq!(person.read_remote_ref("task"), base_id);
+}
+
+#[test]
+fn a_commit_that_the_policy_refused_is_not_served_as_the_protected_branch() {
+    let cluster = Cluster::start(2);
+    let server = Server::start(&cluster, "server");
+    let person = Person::clone_from(&cluster, &server, "person", [&[], &[]]);
+    cluster
+        .run_admin_command(&["branch", "protect", "main", "--allow-token", "other"])
+        .expect_json();
+    person.commit_file("file", "refused");
+    person.expect_failure(&["push", "origin", "main"], "rejected");
+    assert_eq!(person.run_git(&["ls-remote", "origin"]), "");
+    person.expect_failure(&["fetch", "origin", "main"], "couldn't find remote ref");
+}
+
+#[test]
+fn a_detached_head_can_be_pushed_to_a_protected_branch_by_its_short_name() {
+    let (_cluster, agent, _server, person) = start_repository(2);
+    agent.write_file("file", "second\n");
+    agent.commit_and_push("Move main");
+    person.run_git(&["checkout", "--detach"]);
+    person.commit_file("detached", "detached");
+    person.run_git(&["push", "origin", "HEAD:main"]);
+    assert_eq!(read_file(&agent, "main", "detached"), "detached");
+}
+
+#[test]
+fn each_branch_is_refused_or_listed() {
+    let (_cluster, agent, _server, person) = start_repository(2);
+    person.run_git(&["push", "origin", "main:rel", "main:team/task"]);
+    for name in ["rel/1", "team", "main/task"] {
+        let refspec = format!("main:refs/heads/{name}");
+        person.expect_failure(&["push", "origin", &refspec], "cannot hold it beside");
+    }
+    person.expect_failure(&["push", "origin", "main:refs/heads/HEAD"], "not allow");
+    let git_id = person.commit_file("tagged", "");
+    person.run_git(&["push", "origin", "main:refs/heads/tags/v1"]);
+    person.run_git(&["push", "origin", "main:refs/tags/v1"]);
+    assert_eq!(person.read_remote_ref("refs/heads/tags/v1"), git_id);
+
+    // An agent names its branch without asking a hub.
+    agent.run_json(&["checkout", "--new-branch", "rel/2"]);
+    agent.write_file("file", "release\n");
+    let id = agent.commit_and_push("Release");
+    wait_until("the server lists the branch by its manifest", || {
+        !person
+            .read_remote_ref(&format!("refs/weir/{id}"))
+            .is_empty()
+    });
+}
+
+#[test]
+fn a_fetch_fails_if_the_hubs_cannot_confirm_the_tips() {
+    let (cluster, _agent, _server, person) = start_repository(3);
+    cluster.kill_hub("hub-1");
+    cluster.kill_hub("hub-2");
+    person.expect_failure(&["fetch"], "503");
+    cluster.restart();
+    wait_until("a fetch succeeds", || {
+        person.try_git(&["fetch"]).exit_status == Some(0)
+    });
+}
+
+impl Person {
+    fn write_commit(&self, object: &str) -> String {
+        fs::write(self.directory.join("object"), object).unwrap();
+        self.run_git(&["hash-object", "-w", "--literally", "-t", "commit", "object"])
+    }
+}

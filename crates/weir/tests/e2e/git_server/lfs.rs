@@ -1,0 +1,116 @@
+//! Uploads of Git LFS objects, made with curl.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+
+use super::{Server, read_file, start_repository};
+use crate::support::CommandExt;
+
+const CONTENT: &str = "content";
+const HASH: &str = "ed7002b439e9ac845f22357d822bac1444730fbdb6016d3ec9432297b9ec9f73";
+
+fn build_request(server: &Server, token: &str, name: &str) -> Command {
+    let mut command = Command::new("curl");
+    command
+        .args([
+            "--disable",
+            "--silent",
+            "--fail",
+            "--noproxy",
+            "*",
+            "--cacert",
+        ])
+        .arg(&server.certificate_path)
+        .arg(format!(
+            "{}/info/lfs/objects/{name}",
+            server.format_url(token)
+        ));
+    command
+}
+
+fn build_object_request(server: &Server, token: &str) -> Command {
+    build_request(server, token, &format!("{HASH}/{}", CONTENT.len()))
+}
+
+fn upload_object(server: &Server, token: &str) {
+    build_object_request(server, token)
+        .args(["--upload-file", "-"])
+        .run_with_input(CONTENT.as_bytes())
+        .expect_success();
+}
+
+fn is_downloadable(server: &Server, token: &str) -> bool {
+    let objects = [serde_json::json!({"oid": HASH, "size": CONTENT.len()})];
+    let request = serde_json::json!({"operation": "download", "objects": objects});
+    let response = build_request(server, token, "batch")
+        .args(["--data-binary", &request.to_string()])
+        .run()
+        .expect_json();
+    response["objects"][0]["actions"]["download"].is_object()
+}
+
+#[test]
+#[ignore = "needs curl"]
+fn external_tools_an_acknowledged_upload_needs_nothing_of_its_server() {
+    let (cluster, _agent, mut server, person) = start_repository(2);
+    upload_object(&server, &person.token);
+    server.kill_process();
+    let other_server = Server::start(&cluster, "other-server");
+    assert!(is_downloadable(&other_server, &person.token));
+    let download = build_object_request(&other_server, &person.token).run();
+    assert_eq!(download.expect_success(), CONTENT);
+}
+
+#[test]
+#[ignore = "needs curl"]
+fn external_tools_a_pointer_is_refused_until_some_server_has_acknowledged_its_object() {
+    let (cluster, agent, _server, person) = start_repository(2);
+    let pointer = format!(
+        "version https://git-lfs.github.com/spec/v1\noid sha256:{HASH}\nsize {}\n",
+        CONTENT.len()
+    );
+    fs::write(
+        person.directory.join(".gitattributes"),
+        "*.bin filter=lfs\n",
+    )
+    .unwrap();
+    person.run_git(&["add", ".gitattributes"]);
+    let git_id = person.commit_file("model.bin", pointer);
+    person.expect_failure(&["push"], "git lfs push --all");
+
+    upload_object(&Server::start(&cluster, "other-server"), &person.token);
+    person.run_git(&["push"]);
+    assert_eq!(person.read_remote_ref("main"), git_id);
+    assert_eq!(read_file(&agent, "main", "model.bin"), CONTENT);
+}
+
+#[test]
+#[ignore = "needs curl"]
+fn external_tools_an_upload_that_was_opened_before_its_token_was_revoked_has_no_effect() {
+    let (cluster, _agent, server, person) = start_repository(2);
+    let mut upload = build_object_request(&server, &person.token)
+        .args([
+            "--verbose",
+            "--expect100-timeout",
+            "60",
+            "--upload-file",
+            "-",
+        ])
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    // The server asks for the body once it has accepted the token.
+    let mut lines = BufReader::new(upload.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("100 Continue")));
+    cluster
+        .run_admin_command(&["token", "revoke", "person"])
+        .expect_json();
+    let mut body = upload.stdin.take().unwrap();
+    body.write_all(CONTENT.as_bytes()).unwrap();
+    drop(body);
+    assert!(!upload.wait().unwrap().success());
+    let token = cluster.read_client_setting("token");
+    assert!(!is_downloadable(&server, &token));
+}
