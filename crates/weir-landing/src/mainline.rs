@@ -16,6 +16,8 @@ use crate::job::Context;
 const RETAINED_TIP_COUNT: i64 = 16_384;
 /// The manifests that one search may look up on the sequencer's thread: about 10 ms.
 const MAX_INLINE_LOOKUP_COUNT: usize = 4096;
+/// How many landings the search for a source's earlier ones finds before it stops.
+const MAX_CONTINUED_LANDING_COUNT: usize = 16;
 
 /// How a source is related to a tip.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,8 +34,9 @@ pub(crate) struct Divergence {
     pub(crate) commits: Vec<ManifestInfo>,
     /// The merge bases, sorted. Unrelated histories have none.
     pub(crate) bases: Vec<Id>,
-    /// The first mainline commit that contains each of `bases`.
-    pub(crate) base_landings: Vec<Id>,
+    /// The landings whose work the source continues: those that brought in a commit on which it builds, and the
+    /// earlier ones of its own branch.
+    pub(crate) continued_landings: Vec<Id>,
 }
 
 /// The first mainline commit that contains a manifest. Its `number` is one more than its first parent's.
@@ -180,27 +183,58 @@ impl MainlineIndex {
     ) -> Result<Option<Relation>, HistoryError> {
         let source_info = context.read_info(source)?;
         let mut queue = BinaryHeap::from([(source_info.generation, source)]);
+        let source_branch = source_info.branch.clone();
         let mut queued_infos = HashMap::from_iter([(source, source_info)]);
         let mut seen_ids = HashSet::from_iter([source]);
         let mut commits = Vec::new();
         let mut common_ancestors = Vec::new();
+        let mut continued_landings = Vec::new();
+        // The ancestors of common ancestors, which are no merge bases.
+        let mut earlier_ids = HashSet::default();
         while let Some((generation, id)) = queue.pop() {
             if !effort.try_spend() || !self.extend_to(context, generation, &mut effort)? {
                 return Ok(None);
             }
             let info = queued_infos.remove(&id).expect("each id is queued once");
-            match self.labels.get(&id) {
-                Some(label) if id == source => return Ok(Some(Relation::Landed(label.id))),
-                Some(&label) => common_ancestors.push((id, label)),
-                None => {
-                    for &parent in &info.parents {
-                        if seen_ids.insert(parent) {
-                            let parent_info = context.read_info(parent)?;
-                            queue.push((parent_info.generation, parent));
-                            queued_infos.insert(parent, parent_info);
-                        }
+            let Some(&label) = self.labels.get(&id) else {
+                for &parent in &info.parents {
+                    if seen_ids.insert(parent) {
+                        let parent_info = context.read_info(parent)?;
+                        queue.push((parent_info.generation, parent));
+                        queued_infos.insert(parent, parent_info);
                     }
-                    commits.push(info);
+                }
+                commits.push(info);
+                continue;
+            };
+            if id == source {
+                return Ok(Some(Relation::Landed(label.id)));
+            }
+            if !earlier_ids.contains(&id) {
+                common_ancestors.push((id, label));
+            }
+            let is_own_branch = info.branch == source_branch;
+            let earlier_parents = match &info.parents[..] {
+                // A source that starts at a landing continues its work only if it is on the same branch.
+                [_, landed_source] if id == label.id && !is_own_branch => {
+                    let is_continued = context.read_info(*landed_source)?.branch == source_branch;
+                    &info.parents[1..1 + usize::from(is_continued)]
+                }
+                _ if id == label.id => &[],
+                parents => {
+                    if !continued_landings.contains(&label.id) {
+                        continued_landings.push(label.id);
+                    }
+                    if is_own_branch { parents } else { &[] }
+                }
+            };
+            for &parent in earlier_parents {
+                if continued_landings.len() < MAX_CONTINUED_LANDING_COUNT && seen_ids.insert(parent)
+                {
+                    let parent_info = context.read_info(parent)?;
+                    queue.push((parent_info.generation, parent));
+                    queued_infos.insert(parent, parent_info);
+                    earlier_ids.insert(parent);
                 }
             }
         }
@@ -211,12 +245,10 @@ impl MainlineIndex {
             }
             bases = context.history.find_independent_heads(&bases)?;
         }
-        let labels = HashMap::from_iter(common_ancestors);
-        let base_landings = bases.iter().map(|base| labels[base].id).collect();
         Ok(Some(Relation::Diverged(Divergence {
             commits,
             bases,
-            base_landings,
+            continued_landings,
         })))
     }
 

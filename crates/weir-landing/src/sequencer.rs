@@ -103,6 +103,12 @@ impl Sequencer {
         run: &mut Run,
     ) -> Result<Decision, LandingError> {
         let was_protected = self.state != BranchState::Unprotected;
+        // A request without conditions keeps the present ones, so that repeating a plain `branch protect` is safe.
+        let policy = policy.map(|policy| match policy.allowed_tokens() {
+            _ if policy.is_empty() => self.policy.clone(),
+            [pattern] if pattern == "*" && policy.required_checks().is_empty() => Policy::default(),
+            _ => policy,
+        });
         match policy {
             Some(policy) if !was_protected || policy != self.policy => {
                 self.refuse_tag_name(run)?;

@@ -113,7 +113,7 @@ impl Tip {
             return Ok(self.advance(source, &chain, commits));
         }
         let history = context.history.with_repository(run.view.clone());
-        refuse_reverted_work(context, &history, &self.tree, branch, divergence)?;
+        refuse_reverted_work(&history, &self.tree, branch, divergence)?;
         let Some((source, mut merge)) = self.merge(context, landing, bases, run)? else {
             if let Some(prepared) = &landing.prepared_merge {
                 let paths = prepared.list_contended_paths(&self.tree);

@@ -16,6 +16,7 @@ mod replay;
 mod submodules;
 mod three_way;
 mod tree;
+mod undone;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,6 +1,5 @@
 //! The merge of a landing, whose cost follows the source's paths and not the tip's movement.
 
-use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::{Id, Record};
 
 use super::TreeMerge;
@@ -8,8 +7,7 @@ use super::content::{ContentAccess, MergeCache};
 use super::file::MergePurpose;
 use super::heads::HeadMerger;
 use super::output::build_output;
-use crate::text::{OverlapStyle, is_binary, merge_text};
-use crate::{Change, History, Result, Tree};
+use crate::{History, Result, Tree};
 
 /// What [`History::merge_paths`] merges.
 #[derive(Clone, Copy, Debug)]
@@ -34,30 +32,6 @@ pub struct PathMerge {
 }
 
 impl History {
-    /// Returns whether `tree` has none of `change`: its file is the old one, apart from edits to other lines.
-    /// Attributes and renames do not apply, because they settle overlaps that prove nothing here.
-    pub fn is_change_undone(&self, change: &Change, tree: &Tree) -> Result<bool> {
-        let current = tree.find_file(&change.path);
-        let (Some(old), Some(new), Some(file)) = (change.old, change.new, current) else {
-            return Ok(current == change.old);
-        };
-        if file == old {
-            return Ok(true);
-        }
-        if old.mode != new.mode || file.content == new.content {
-            return Ok(false);
-        }
-        let mut texts = Vec::new();
-        for version in [old, new, file] {
-            match self.read_content(version.content, MAX_TEXT_MERGE_BYTES)? {
-                Some(text) if !is_binary(&text) => texts.push(text),
-                _ => return Ok(false),
-            }
-        }
-        let reverted = merge_text(&texts[1], [&texts[2], &texts[0]], OverlapStyle::Markers);
-        Ok(!reverted.has_conflicts && reverted.content == texts[2])
-    }
-
     /// Merges a source into a tip, and stores nothing. The result is that of [`History::merge`], except that
     /// `merge=union` puts the tip's lines first.
     ///

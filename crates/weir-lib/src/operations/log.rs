@@ -135,7 +135,7 @@ impl Operation for LogRequest {
 
 /// Returns a page, and whether the list is truncated. A filtered list cannot be made from a part of the history, so a
 /// scoped leaf asks a hub for it.
-fn read_leaf_page(
+pub(super) fn read_leaf_page(
     query: &LogQuery,
     mut request: PageRequest,
     session: &Session,

@@ -4,9 +4,13 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Manifest};
+use weir_protocol::BranchRequest;
+use weir_sync::Request;
 use weir_worktree::Description;
 
-use super::history::run_with_history;
+use super::branch::is_ancestor;
+use super::history::{find_or_fetch_merge_bases, run_with_history};
+use super::log::read_leaf_page;
 use super::merge::{find_pending_outcome, require_commit};
 use super::outcome::CommitResult;
 use super::record::OperationRecord;
@@ -15,7 +19,7 @@ use super::revision::wait_for_revision;
 use super::{Access, Operation, check_message};
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::{ApiError, ApiResult, ErrorCode};
+use crate::{ApiError, ApiResult, ErrorCode, LogQuery, PageRequest};
 
 /// Commits the inverse of a revision's changes.
 pub type RevertRequest = PickRequest<true>;
@@ -124,24 +128,27 @@ impl<const REVERTS: bool> PickRequest<REVERTS> {
     }
 }
 
-/// Fails if `target` merged a protected branch into a task branch, as the commit after a conflicted `land` does.
+/// Fails if `target` merged landed work into a task branch, as the commit after a conflicted `land` does.
 /// Its revert undoes other agents' landings, and landing that would remove them from the protected branch.
 fn check_revert_target(target: &Manifest, session: &Session, context: &Context) -> ApiResult<()> {
-    let queries = &session.leaf.queries;
+    let leaf = session.leaf;
     let header = target.header();
-    if header.parents.len() < 2 || queries.is_protected(&header.branch)? {
+    if header.parents.len() < 2 || leaf.is_protected(&header.branch, context)? {
         return Ok(());
     }
     for &parent_id in &header.parents {
-        session.leaf.wait_until_visible(parent_id, context)?;
-        let parent = queries.history().read_manifest(parent_id)?;
-        let branch = &parent.header().branch;
-        // Any other head is a fork.
-        if let Some(tip) = queries.find_tip(branch)?
-            && (tip == parent_id || !queries.store().is_head(parent_id)?)
-        {
+        leaf.wait_until_visible(parent_id, context)?;
+    }
+    // The merge may have brought in landings of which this leaf has not heard.
+    let confirmation = leaf.run_request(Request::Branch(BranchRequest::ConfirmTips), context);
+    for record in leaf.list_known_records(None, context)? {
+        let Some(tip) = record.get_tip() else {
+            continue;
+        };
+        let branch = &record.branch;
+        if has_merged_landed_work(target, branch, tip, session, context)? {
             let message = format!(
-                "{:.12} merged {branch} into {}, so its revert would undo work that has landed on {branch}",
+                "{:.12} merged work that has landed on {branch} into {}, so landing its revert would remove that work",
                 target.id(),
                 header.branch
             );
@@ -152,5 +159,68 @@ fn check_revert_target(target: &Manifest, session: &Session, context: &Context) 
             )));
         }
     }
-    Ok(())
+    confirmation
+        .map(drop)
+        .map_err(|error| error.with_context("cannot tell whether the merge brought in landed work"))
+}
+
+/// Returns whether `merge` has an ancestor in `tip` that its mainline lacks, and that did not land with `merge` itself.
+fn has_merged_landed_work(
+    merge: &Manifest,
+    branch: &str,
+    tip: Id,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
+    session.leaf.wait_until_visible(tip, context)?;
+    let history = session.leaf.queries.history();
+    let mainline = history.list_mainline_parents(merge.header())?;
+    if mainline.is_empty() {
+        return Ok(false);
+    }
+    let has_landed = is_ancestor(merge.id(), tip, session, context)?;
+    for &parent_id in &merge.header().parents {
+        if mainline.contains(&parent_id) {
+            continue;
+        }
+        if has_landed {
+            // Every ancestor is in the tip by now, so only the commits of `branch` itself show others' work.
+            let query = LogQuery {
+                start: Some(parent_id),
+                exclude: Some(mainline[0]),
+                ..LogQuery::default()
+            };
+            if has_commit_on_branch(&query, branch, session, context)? {
+                return Ok(true);
+            }
+            continue;
+        }
+        for base in find_or_fetch_merge_bases([parent_id, tip], session, context)? {
+            let mut is_in_mainline = false;
+            for &id in &mainline {
+                is_in_mainline |= is_ancestor(base, id, session, context)?;
+            }
+            if !is_in_mainline {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+fn has_commit_on_branch(
+    query: &LogQuery,
+    branch: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
+    let mut request = PageRequest::default();
+    loop {
+        let (page, _) = read_leaf_page(query, request.clone(), session, context)?;
+        let is_found = page.manifests.iter().any(|commit| commit.branch == branch);
+        if is_found || page.next_cursor.is_none() {
+            return Ok(is_found);
+        }
+        request.cursor = page.next_cursor;
+    }
 }

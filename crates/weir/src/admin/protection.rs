@@ -26,7 +26,7 @@ pub(crate) struct ProtectionArguments {
 pub(crate) struct PolicyArguments {
     #[command(flatten)]
     protection: ProtectionArguments,
-    /// Let only tokens with a matching name land; may be repeated [default: every write token]
+    /// Let only tokens with a matching name land; may be repeated [without either option: the present policy, or every write token]
     #[arg(long = "allow-token", value_name = "GLOB")]
     allowed_tokens: Vec<String>,
     /// Land only commits on which this check has passed; may be repeated
@@ -97,12 +97,10 @@ pub(crate) fn set_protection(
         }
         Err(error) => return Err(error.into()),
     };
-    let tip = records
-        .iter()
-        .find(|record| record.branch == name)
-        .and_then(|record| record.get_tip());
+    let record = records.into_iter().find(|record| record.branch == name);
+    let tip = record.as_ref().and_then(|record| record.get_tip());
     let is_protected = policy.is_some();
-    let policy = policy.unwrap_or_default();
+    let policy = record.map(|record| record.policy).unwrap_or_default();
     let (allowed_tokens, required_checks) = (policy.allowed_tokens(), policy.required_checks());
     let mut document = json!({ "name": name, "protected": is_protected, "tip": tip });
     for (key, names) in [

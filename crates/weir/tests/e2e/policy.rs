@@ -60,9 +60,16 @@ fn only_an_allowed_token_lands() {
     releaser.run_json(&["checkout", &get_string(&commit, "id")]);
     assert_eq!(releaser.run_json(&["land"])["id"], commit["id"]);
 
-    cluster
-        .run_admin_command(&["branch", "protect", "main"])
-        .expect_json();
+    let protect = |options: &[&str]| {
+        let arguments = [&["branch", "protect", "main"], options].concat();
+        cluster.run_admin_command(&arguments).expect_json()
+    };
+    assert_eq!(protect(&[])["allowed_tokens"], json!(["release-*"]));
+    assert_eq!(
+        api.post_json("/v1/manifests", &manifest).expect_json()["landed"],
+        false
+    );
+    protect(&["--allow-token", "*"]);
     assert_eq!(
         api.post_json("/v1/manifests", &manifest).expect_json()["landed"],
         true

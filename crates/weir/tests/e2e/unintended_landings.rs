@@ -357,3 +357,138 @@ fn a_new_branch_or_file_name_with_a_credential_is_refused() {
     agent.run_json(&["merge", "names", "--no-commit"]);
     agent.run_json(&["commit"]);
 }
+
+fn land_new_file(agent: &Agent, name: &str) {
+    agent.run_json(&["pull"]);
+    agent.run_json(&["checkout", "main"]);
+    land_task(agent, name, name, name);
+}
+
+#[test]
+fn no_leaf_reverts_a_merge_that_brought_landed_work_into_a_task() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    let task_id = commit_task(&agent, "task", "ours", "ours");
+    commit_task(&founder, "early", "early", "early");
+    land_new_file(&founder, "landed");
+    commit_task(&founder, "late", "late", "late");
+    let idle = cluster.clone_agent(
+        "idle",
+        &["--branch", "none*", "--no-checkout", "--no-daemon"],
+    );
+    land_new_file(&founder, "newer");
+    agent.run_json(&["pull"]);
+    let merge_ids = ["main", "late", "early"].map(|revision| {
+        agent.run_json(&["checkout", &task_id]);
+        get_string(&agent.run_json(&["merge", revision, "--push"]), "id")
+    });
+    land_new_file(&founder, "newest");
+    let scoped = cluster.clone_agent("scoped", &["--branch", "task", "--depth", "1"]);
+    for leaf in [&agent, &scoped, &idle] {
+        for id in &merge_ids[..2] {
+            leaf.run_json(&["checkout", id]);
+            let outcome = leaf.try_json(&["revert", "HEAD"]);
+            outcome.expect_error(1, "invalid_state");
+        }
+        leaf.run_json(&["checkout", &merge_ids[2]]);
+        assert_eq!(leaf.run_json(&["revert", "HEAD"])["changed_file_count"], 1);
+    }
+}
+
+/// Lands a task that edits two lines of `code` and adds `feature`. Calls `change_main` with another agent at the tip,
+/// the task's agent and the landing. Returns whether a fix on the task is then refused as reverted work.
+fn is_fix_refused(change_main: impl FnOnce(&Agent, &Agent, &str)) -> bool {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let code: String = (0..60).map(|index| format!("line {index}.\n")).collect();
+    founder.write_file("code", &code);
+    founder.commit_and_push("Add the code");
+    let agent = cluster.clone_agent("agent", &[]);
+    let code = code
+        .replace("line 10.", "first")
+        .replace("line 30.", "second");
+    agent.write_file("code", code);
+    commit_task(&agent, "task", "feature", "feature\n");
+    let landing_id = get_string(&agent.run_json(&["land", "--no-checkout"]), "id");
+    founder.run_json(&["checkout", &landing_id]);
+    change_main(&founder, &agent, &landing_id);
+    commit_file(&agent, "fix", &[]);
+    let outcome = agent.try_json(&["land"]);
+    let is_refused = outcome.parse_json().get("error").is_some();
+    if is_refused {
+        let message = get_string(&outcome.expect_error(1, "invalid_state"), "message");
+        assert!(message.contains(&landing_id), "{message}");
+        for arguments in [&["pull"][..], &["merge", "main"], &["land"]] {
+            agent.run_json(arguments);
+        }
+    }
+    is_refused
+}
+
+fn rename_file(agent: &Agent, path: &str) {
+    let old_path = agent.directory.join(path);
+    std::fs::rename(&old_path, old_path.with_extension("renamed")).unwrap();
+    agent.commit_and_push("Rename");
+}
+
+fn replace_line(agent: &Agent, old_line: &str, new_line: &str) {
+    agent.write_file("code", agent.read_file("code").replace(old_line, new_line));
+    agent.commit_and_push("Edit");
+}
+
+#[test]
+fn fix_is_refused_if_its_task_was_reverted_after_it_merged_main() {
+    assert!(is_fix_refused(|founder, agent, landing_id| {
+        commit_file(agent, "draft", &[]);
+        land_new_file(founder, "other");
+        agent.run_json(&["pull"]);
+        agent.run_json(&["merge", "main"]);
+        founder.run_json(&["revert", landing_id, "--push"]);
+    }));
+}
+
+#[test]
+fn fix_is_refused_if_an_earlier_landing_of_its_task_was_reverted() {
+    assert!(is_fix_refused(|founder, agent, landing_id| {
+        commit_file(agent, "second-part", &[]);
+        agent.run_json(&["land", "--no-checkout"]);
+        founder.run_json(&["revert", landing_id, "--push"]);
+    }));
+}
+
+#[test]
+fn fix_is_refused_if_a_file_or_a_hunk_of_its_task_was_reverted() {
+    assert!(is_fix_refused(|founder, _, _| {
+        founder.run_json(&["restore", "feature", "--from", "HEAD~1"]);
+        founder.commit_and_push("Remove the feature");
+    }));
+    assert!(is_fix_refused(|founder, _, _| {
+        replace_line(founder, "second", "line 30.");
+    }));
+}
+
+#[test]
+fn fix_is_refused_if_a_rename_followed_the_revert_of_its_task() {
+    assert!(is_fix_refused(|founder, _, _| {
+        founder.run_json(&["restore", "code", "--from", "HEAD~1"]);
+        founder.commit_and_push("Undo");
+        rename_file(founder, "code");
+    }));
+}
+
+#[test]
+fn fix_lands_if_its_task_was_edited_renamed_or_restored() {
+    assert!(!is_fix_refused(|founder, _, _| {
+        replace_line(founder, "second", "improved");
+        rename_file(founder, "code");
+        rename_file(founder, "feature");
+    }));
+    assert!(!is_fix_refused(|founder, agent, landing_id| {
+        founder.run_json(&["revert", landing_id, "--push"]);
+        agent.run_json(&["pull"]);
+        agent.run_json(&["merge", "main"]);
+        agent.run_json(&["cherry-pick", landing_id]);
+        land_new_file(founder, "other");
+    }));
+}

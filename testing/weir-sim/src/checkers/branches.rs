@@ -296,7 +296,7 @@ fn check_succession(model: &Model, earlier: &BranchRecord, later: &BranchRecord)
     Ok(())
 }
 
-/// Whether a landing brought in an ancestor of `source`, and `tip`, which `source` lacks, has the earlier file at each
+/// Whether a landing brought in an ancestor of `source`, and `tip`, which `source` lacks, has the earlier file at a
 /// path that it changed, while `source` does not. The shared file is compared slot by slot.
 fn continues_undone_landing(model: &Model, source: Id, tip: Id) -> bool {
     let source_ancestors = model.list_ancestors(source);
@@ -307,24 +307,27 @@ fn continues_undone_landing(model: &Model, source: Id, tip: Id) -> bool {
                 .map(|id| model.get_tree(id).clone())
                 .unwrap_or_default();
             let new_tree = model.get_tree(landing);
-            let is_undone_in = |id| {
-                old_tree.keys().chain(new_tree.keys()).all(|path| {
-                    if path == SHARED_PATH
-                        && let Some(old) = parent.and_then(|parent| read_slots(model, parent))
-                        && let Some(new) = read_slots(model, landing)
-                        && let Some(current) = read_slots(model, id)
-                    {
-                        return (0..SLOT_COUNT)
-                            .all(|index| new[index] == old[index] || current[index] == old[index]);
-                    }
-                    [new_tree.get(path), model.get_tree(id).get(path)].contains(&old_tree.get(path))
-                })
-            };
+            let is_undone = old_tree.keys().chain(new_tree.keys()).any(|path| {
+                if path == SHARED_PATH
+                    && let [Some(old), Some(new), Some(ours), Some(theirs)] =
+                        [parent, Some(landing), Some(tip), Some(source)]
+                            .map(|id| read_slots(model, id?))
+                {
+                    return (0..SLOT_COUNT).any(|index| {
+                        new[index] != old[index]
+                            && ours[index] == old[index]
+                            && theirs[index] != old[index]
+                    });
+                }
+                let old = old_tree.get(path);
+                new_tree.get(path) != old
+                    && model.get_tree(tip).get(path) == old
+                    && model.get_tree(source).get(path) != old
+            });
             let earlier_ids = parent
                 .map(|id| model.list_ancestors(id))
                 .unwrap_or_default();
-            is_undone_in(tip)
-                && !is_undone_in(source)
+            is_undone
                 && !(&model.list_ancestors(landing) - &earlier_ids).is_disjoint(&source_ancestors)
         })
 }

@@ -16,7 +16,7 @@ pub(super) use self::pairing::find_renames;
 pub(super) use self::similarity::Signature;
 use super::content::{ContentAccess, ContentMerger, MergeCache};
 use super::tree::{Path, TreeDiff};
-use crate::{History, Result};
+use crate::{Change, History, Result};
 
 /// The renames of one side of a merge that affect the other side's changes.
 #[derive(Default)]
@@ -53,13 +53,23 @@ impl SideRenames {
 impl History {
     /// Returns the file of the manifest `old` that the manifest `new` has renamed to `path`.
     pub(crate) fn find_rename_source(&self, old: Id, new: Id, path: &[u8]) -> Result<Option<Path>> {
-        let changes = self.diff(Some(old), Some(new))?.into_iter();
+        let changes = self.diff(Some(old), Some(new))?;
+        let mut renames = self.detect_renames(changes, |_| true)?.into_iter();
+        Ok(renames.find_map(|(source, target)| (target == path).then_some(source)))
+    }
+
+    /// Returns the targets of the renames among `changes`, by source. It has at least those whose source `is_relevant`.
+    pub(super) fn detect_renames(
+        &self,
+        changes: Vec<Change>,
+        is_relevant: impl Fn(&[u8]) -> bool,
+    ) -> Result<BTreeMap<Path, Path>> {
         let diff = changes
+            .into_iter()
             .map(|change| (change.path, [change.old.into(), change.new.into()]))
             .collect();
         let mut cache = MergeCache::default();
         let mut contents = ContentMerger::new(self, &mut cache, ContentAccess::Serial);
-        let mut renames = find_renames(&diff, |_| true, &mut contents)?.into_iter();
-        Ok(renames.find_map(|(source, target)| (target == path).then_some(source)))
+        find_renames(&diff, is_relevant, &mut contents)
     }
 }
