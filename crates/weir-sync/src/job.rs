@@ -56,6 +56,7 @@ pub(crate) enum Output {
     BatchCopiesRead {
         connection: ConnectionId,
         batches: Vec<Batch>,
+        filter: crate::replication::DeltaFilter,
     },
 
     /// The reply to a fetch or a listing.

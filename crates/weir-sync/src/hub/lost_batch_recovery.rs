@@ -8,6 +8,7 @@
 //! appends what they have not sent again in the same way.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use weir_format::codec::{Reader, write_reference};
@@ -18,7 +19,7 @@ use super::HubOutput;
 use super::peers::Peers;
 use crate::Time;
 use crate::replica::Replica;
-use crate::replication::BatchRepair;
+use crate::replication::{BatchRepair, DestroyedBases, has_base};
 
 /// The note that lists the unreadable artifacts of batches that were replaced with empty ones.
 // Released stores contain this key.
@@ -38,7 +39,7 @@ pub(super) struct LostBatchRecovery {
     unread: Vec<Reference>,
     unreadable: BTreeSet<Reference>,
     /// The content of the note.
-    noted: BTreeSet<Reference>,
+    noted: Arc<BTreeSet<Reference>>,
     is_job_running: bool,
     next_pass_time: Time,
     /// The last time at which no batch was lost, or no peer could have supplied one.
@@ -112,7 +113,7 @@ impl LostBatchRecovery {
             std::iter::from_fn(|| reader.read_reference("artifact").ok()).collect();
         Self {
             unreadable: noted.clone(),
-            noted,
+            noted: Arc::new(noted),
             wait_start_time: replica.now,
             ..Self::default()
         }
@@ -124,6 +125,7 @@ impl LostBatchRecovery {
         peers: &Peers,
         batch_repair: &mut BatchRepair,
     ) {
+        self.give_up_bases(replica, peers, &mut batch_repair.destroyed_bases);
         if replica.store.list_lost_batches(1).is_empty()
             || !peers.list_members().any(|peer| peer.is_responsive(replica))
         {
@@ -141,6 +143,43 @@ impl LostBatchRecovery {
         if replica.now >= self.next_pass_time {
             self.begin_pass(replica, batch_repair);
         }
+    }
+
+    /// Notes the delta bases that no member has supplied, and the deltas that were left out for them.
+    fn give_up_bases(&mut self, replica: &mut Replica, peers: &Peers, bases: &mut DestroyedBases) {
+        bases.awaited.retain(|&id, _| !has_base(&replica.store, id));
+        let overdue = bases
+            .awaited
+            .extract_if(.., |_, time| peers.has_asked_every_member(replica, *time));
+        bases
+            .omitted
+            .extend(overdue.map(|(id, _)| Reference::blob(id)));
+        bases
+            .omitted
+            .retain(|reference| !self.noted.contains(reference));
+        if !bases.omitted.is_empty()
+            && self.save_note(replica, self.noted.union(&bases.omitted).copied().collect())
+        {
+            self.unreadable.append(&mut bases.omitted);
+        }
+        bases.given_up = self.noted.clone();
+    }
+
+    fn save_note(&mut self, replica: &mut Replica, references: BTreeSet<Reference>) -> bool {
+        let mut note = Vec::new();
+        for &reference in &references {
+            write_reference(&mut note, reference);
+        }
+        if !replica.set_metadata(METADATA_KEY, note) {
+            return false;
+        }
+        for reference in references.difference(&self.noted) {
+            replica.log_warning(format!(
+                "no hub has a readable copy of {reference}: replicating without it"
+            ));
+        }
+        self.noted = Arc::new(references);
+        true
     }
 
     fn spawn_job(
@@ -238,20 +277,8 @@ impl LostBatchRecovery {
         if !self.unreadable.is_subset(&self.noted) && !has_asked_every_member {
             return;
         }
-        if self.unreadable != self.noted {
-            let mut note = Vec::new();
-            for &reference in &self.unreadable {
-                write_reference(&mut note, reference);
-            }
-            if !replica.set_metadata(METADATA_KEY, note) {
-                return;
-            }
-            for reference in self.unreadable.difference(&self.noted) {
-                replica.log_warning(format!(
-                    "no hub has a readable copy of {reference}: replicating without it"
-                ));
-            }
-            self.noted = self.unreadable.clone();
+        if self.unreadable != *self.noted && !self.save_note(replica, self.unreadable.clone()) {
+            return;
         }
         self.batches.retain(|&(origin, sequence)| {
             batch_repair

@@ -224,6 +224,10 @@ impl Leaf {
                 request_id: fetch::POSITION_REQUEST_ID,
                 vector,
             } => self.overdue.handle_position(vector),
+            Message::Position {
+                request_id: relay::STALL_CHECK_REQUEST_ID,
+                vector,
+            } => self.relay.handle_position(&self.replica, vector),
             Message::Position { request_id, vector } => {
                 self.pulls.handle_position(request_id, vector)
             }
@@ -451,6 +455,8 @@ impl Leaf {
         }
         self.relay
             .update(&mut self.replica, self.feed.get_small_connection());
+        self.relay
+            .check_stall(&mut self.replica, self.hubs.get_readable_connection());
         let connections = self
             .relay
             .get_feed_connections()

@@ -9,6 +9,7 @@ use weir_format::{Lane, Origin};
 use weir_store::gate::Arrival;
 use weir_store::{StoreError, StoreWriter, VerifiedRecords};
 
+use super::DestroyedBases;
 use crate::job::Output;
 use crate::replica::{Replica, Role, compute_backoff, read_batches};
 use crate::{ConnectionId, Message, SyncError, Time};
@@ -30,6 +31,7 @@ pub(crate) struct BatchRepair {
     pub last_replacement_time: Time,
     /// Whether a [`Message::LostBatch`] has arrived, whose artifacts moved to another stream.
     pub has_received_lost_batch: bool,
+    pub destroyed_bases: DestroyedBases,
 }
 
 impl BatchRepair {
@@ -143,36 +145,40 @@ impl BatchRepair {
         self.last_replacement_time = replica.now;
         Ok(())
     }
-}
 
-pub(super) fn serve_batch_fetch(
-    replica: &mut Replica,
-    id: ConnectionId,
-    mut ranges: Vec<(Origin, u64, u64)>,
-) {
-    if ranges.len() > MAX_REQUESTED_BATCH_COUNT {
-        return replica.refuse_message(id);
-    }
-    let limit = replica.get_publisher(id).limit();
-    for (origin, _, last) in &mut ranges {
-        *last = limit.get(*origin).min(*last);
-    }
-    let budget_bytes = match replica.connections[&id].role {
-        // A slice of a catch-up may be larger here than on the peer that planned it.
-        Role::Peer => replica
-            .tuning
-            .bulk_threshold_bytes
-            .max(2 * replica.tuning.get_slice_bytes()),
-        _ => replica.tuning.bulk_threshold_bytes,
-    };
-    if replica.begin_reply(id) {
-        replica.spawn_job(move |store| {
-            let (batches, _) = read_batches(store, &ranges, budget_bytes);
-            Output::BatchCopiesRead {
-                connection: id,
-                batches,
-            }
-        });
+    pub(super) fn serve_batch_fetch(
+        &self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        mut ranges: Vec<(Origin, u64, u64)>,
+    ) {
+        if ranges.len() > MAX_REQUESTED_BATCH_COUNT {
+            return replica.refuse_message(id);
+        }
+        let limit = replica.get_publisher(id).limit();
+        for (origin, _, last) in &mut ranges {
+            *last = limit.get(*origin).min(*last);
+        }
+        let budget_bytes = match replica.connections[&id].role {
+            // A slice of a catch-up may be larger here than on the peer that planned it.
+            Role::Peer => replica
+                .tuning
+                .bulk_threshold_bytes
+                .max(2 * replica.tuning.get_slice_bytes()),
+            _ => replica.tuning.bulk_threshold_bytes,
+        };
+        if replica.begin_reply(id) {
+            let mut filter = self.destroyed_bases.create_filter();
+            replica.spawn_job(move |store| {
+                let (mut batches, _) = read_batches(store, &ranges, budget_bytes);
+                filter.rewrite_batches(store, &mut batches);
+                Output::BatchCopiesRead {
+                    connection: id,
+                    batches,
+                    filter,
+                }
+            });
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 pub(crate) mod absence;
 mod artifact_repair;
 mod batch_repair;
+mod destroyed_bases;
 mod digest;
 mod fetched_records;
 mod fetcher;
@@ -20,6 +21,7 @@ use weir_store::{StoreError, VerifiedRecords};
 
 use self::artifact_repair::ArtifactRepair;
 pub(crate) use self::batch_repair::BatchRepair;
+pub(crate) use self::destroyed_bases::{DeltaFilter, DestroyedBases};
 use self::digest::DigestChecker;
 pub(crate) use self::fetched_records::store_fetched;
 use self::missing_artifacts::MissingArtifactFetcher;
@@ -196,7 +198,9 @@ impl Replication {
             } if !replica.is_hub() && !is_client => {
                 self.receive_artifacts(replica, id, request_id, 1, patches, records)
             }
-            Message::FetchBatches(ranges) => batch_repair::serve_batch_fetch(replica, id, ranges),
+            Message::FetchBatches(ranges) => {
+                self.batch_repair.serve_batch_fetch(replica, id, ranges)
+            }
             Message::Ping { payload } => replica.send(id, &Message::Pong { payload }),
             Message::Pong { payload } if !is_client => {
                 replica.bulk_sender.finish_probe(replica.now, payload)
@@ -235,7 +239,12 @@ impl Replication {
             Output::BatchCopiesRead {
                 connection,
                 batches,
+                filter,
             } => {
+                if replica.is_hub() {
+                    let destroyed_bases = &mut self.batch_repair.destroyed_bases;
+                    destroyed_bases.finish_filter(replica.now, filter);
+                }
                 replica.cancel_reply(connection);
                 replica.send_batches(connection, &batches, &mut Default::default());
             }
@@ -364,6 +373,7 @@ impl Replication {
                 self.request_repairs(replica);
                 if !self.is_rebuilding {
                     self.missing_artifacts.begin_round(replica);
+                    self.receiver.request_blocked_batches(replica);
                 }
                 self.missing_artifacts.advance_client_sweeps(replica);
                 self.batch_repair.tick(replica);

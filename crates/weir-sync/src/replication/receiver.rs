@@ -13,17 +13,23 @@ use weir_store::{Presence, Store, StoreError, VerifiedRecords};
 
 use super::batch_repair::BatchRepair;
 use crate::job::Output;
-use crate::replica::Replica;
-use crate::{ConnectionId, NodeState, Time};
+use crate::replica::{Replica, Role};
+use crate::{ConnectionId, Message, NodeState, Time};
 
 /// How long a batch waits for another stream to bring a delta base, before that is fetched by id.
 const BASE_DELAY: Duration = Duration::from_millis(700);
 /// The same for a small batch, behind which every later push of its origin waits.
 const URGENT_BASE_DELAY: Duration = Duration::from_millis(100);
+/// How long a batch blocks its stream for a delta base before another copy is requested, and between such requests.
+const COPY_REQUEST_INTERVAL: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub(crate) struct Receiver {
     queues: BTreeMap<Origin, BTreeMap<u64, QueuedBatch>>,
+    /// The node that last sent a copy without a destroyed base, and when. Later versions of that file follow.
+    last_copy: Option<(Arc<str>, Time)>,
+    /// Rotates the node that is asked for a copy.
+    rotation: usize,
 }
 
 struct QueuedBatch {
@@ -33,6 +39,8 @@ struct QueuedBatch {
     body: Bytes,
     state: BatchState,
     receive_time: Time,
+    /// When a copy is requested next, once the batch has blocked its stream.
+    copy_request_time: Option<Time>,
 }
 
 enum BatchState {
@@ -84,6 +92,19 @@ impl Receiver {
         replica.record_data(id);
         replica.counters.received_batch_count += 1;
 
+        if let Some(queue) = self.queues.get_mut(&origin)
+            && let Some(queued) = queue.get(&sequence)
+            && matches!(queued.state, BatchState::MissingBase(_))
+            && queued.body != body
+        {
+            replica.consume_bytes(queued.connection, queued.body.len());
+            queue.remove(&sequence);
+            self.last_copy = Some((replica.connections[&id].name.clone(), replica.now));
+            // The next version of the file may be blocking another stream.
+            for mut head in self.queues.values_mut().filter_map(BTreeMap::first_entry) {
+                head.get_mut().copy_request_time = None;
+            }
+        }
         let is_queued = self
             .queues
             .get(&origin)
@@ -106,6 +127,7 @@ impl Receiver {
             body,
             state: BatchState::Verifying,
             receive_time: replica.now,
+            copy_request_time: None,
         };
         self.queues
             .entry(origin)
@@ -238,6 +260,39 @@ impl Receiver {
             .collect::<Vec<_>>()
         {
             self.verify_again(replica, origin, sequence);
+        }
+    }
+
+    /// Requests other copies of the batches that block their streams. See [`super::DestroyedBases`].
+    pub(super) fn request_blocked_batches(&mut self, replica: &mut Replica) {
+        self.last_copy
+            .take_if(|(_, time)| replica.get_age(*time) >= COPY_REQUEST_INTERVAL);
+        for (&origin, queue) in &mut self.queues {
+            let sequence = replica.storage.staged.get(origin) + 1;
+            let Some(queued) = queue.get_mut(&sequence) else {
+                continue;
+            };
+            let is_due = queued.copy_request_time.map(|time| time <= replica.now);
+            if !matches!(queued.state, BatchState::MissingBase(_)) || is_due == Some(false) {
+                continue;
+            }
+            queued.copy_request_time = Some(replica.now + COPY_REQUEST_INTERVAL);
+            let mut sources =
+                replica.list_connections(|role| matches!(role, Role::Peer | Role::Upstream));
+            sources.retain(|&id| {
+                let connection = &replica.connections[&id];
+                let is_last_source = |(name, _): &(Arc<str>, Time)| *name == connection.name;
+                connection.lane == origin.lane()
+                    && (is_due.is_some() || self.last_copy.as_ref().is_some_and(is_last_source))
+            });
+            if !sources.is_empty() {
+                self.rotation += 1;
+                let id = sources[self.rotation % sources.len()];
+                replica.send(
+                    id,
+                    &Message::FetchBatches(vec![(origin, sequence, sequence)]),
+                );
+            }
         }
     }
 

@@ -364,3 +364,30 @@ fn three_thousand_leaves_reconnect_at_once_with_a_backlog_in_both_directions() {
         "{counts:?}"
     );
 }
+
+#[test]
+fn a_leaf_leaves_a_relay_whose_disk_hangs_and_returns_afterwards() {
+    let tuning = weir_sync::Tuning {
+        window_bytes: [16 << 10; 2],
+        ..Default::default()
+    };
+    let mut cluster = Cluster::start_with(2, tuning);
+    cluster.start_leaf("relay", "hub-b");
+    cluster.network.add_node("reader").relay = Some("relay".to_owned());
+    cluster.start_leaf_with("reader", "hub-b", |options| options.use_relay = true);
+    cluster.wait_until(|cluster| cluster.get_status("reader").uses_relay);
+    cluster.network.get_node("relay").hung_job_kind = Some(weir_sync::JobKind::StoreFlush);
+    let blobs: Vec<_> = (0..8).map(|seed| make_blob(seed, 10_000)).collect();
+    let manifest = make_manifest("task", &[], None, &[blobs[7].reference()]);
+    for record in blobs.iter().chain([&manifest]) {
+        cluster
+            .push_to_hub("hub-a", std::slice::from_ref(record))
+            .unwrap();
+    }
+    assert!(cluster.wait_until_visible("reader", manifest.id) < seconds(15.0));
+    cluster.request("reader", weir_sync::Request::Pull).unwrap();
+    cluster.network.get_node("relay").hung_job_kind = None;
+    cluster.wait_until(|cluster| cluster.get_status("reader").uses_relay);
+    cluster.run_for(seconds(30.0));
+    assert_eq!(cluster.get_status("reader").counters.failover_count, 1);
+}

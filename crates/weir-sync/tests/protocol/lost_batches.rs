@@ -328,3 +328,55 @@ fn a_hub_without_its_log_files_recovers_until_it_holds_their_artifacts_again() {
     assert_eq!(verify_log(&disk).unwrap().violations, [""; 0]);
     assert!(cluster.network.now - start_time < seconds(5.0));
 }
+
+#[test]
+fn deltas_on_a_destroyed_blob_block_no_stream() {
+    for hub_count in [2, 3] {
+        let mut cluster = Cluster::start(hub_count);
+        let names: Vec<String> = cluster.hubs.iter().map(|hub| hub.name.clone()).collect();
+        let base = make_blob(1, 50_000);
+        cluster
+            .push_to_hub("hub-a", std::slice::from_ref(&base))
+            .unwrap();
+        // Each version is a delta on the one before, and they alternate between two streams.
+        let mut previous = base.clone();
+        let mut intact_ids = Vec::new();
+        for index in 0..40 {
+            let delta = make_delta(&previous, "edit");
+            let content = [&previous.payload, &b"edit"[..]].concat();
+            previous = Record::from_content(weir_format::Kind::Blob, content).unwrap();
+            let blob = make_blob(100 + index, 200);
+            let intact = make_manifest("intact", &[], None, &[blob.reference()]);
+            intact_ids.push(intact.id);
+            let edited = make_manifest("edited", &[], None, &[delta.reference()]);
+            cluster
+                .push_to_hub(&names[index as usize % 2], &[delta, edited, blob, intact])
+                .unwrap();
+            cluster.run_for(seconds(0.2));
+        }
+        let (empty_hub, damaged_hubs) = names.split_last().unwrap();
+        cluster.replace_machine(empty_hub);
+        let mut pattern = base.payload[..32].to_vec();
+        let disks = Vec::from_iter(
+            damaged_hubs
+                .iter()
+                .map(|hub| damage_hub(&mut cluster, hub, &[".log"], &[&pattern])),
+        );
+        names.iter().for_each(|hub| cluster.start_hub(hub));
+        cluster.wait_for_state(empty_hub, NodeState::Serving);
+        cluster.start_leaf("leaf", "hub-a");
+        cluster.request("leaf", weir_sync::Request::Pull).unwrap();
+        for name in [empty_hub, "leaf"] {
+            assert!(intact_ids.iter().all(|&id| cluster.is_visible(name, id)));
+            assert_eq!(cluster.get_store(name).get_status().deferred_count, 40);
+        }
+
+        cluster.network.kill("hub-a");
+        pattern[0] ^= 1;
+        flip_patterns(&disks[0], &[".log"], &[&pattern]);
+        cluster.start_hub("hub-a");
+        for name in [empty_hub, "leaf"] {
+            cluster.wait_until(|cluster| cluster.get_store(name).get_status().deferred_count == 0);
+        }
+    }
+}
