@@ -74,6 +74,8 @@ answering `open` would cost every search a round trip for each file. The server 
 
 ## Build directories
 
+The bind mounts of this section [lost writes, and were removed](mounted-build-directory-loses-writes.md).
+
 A bind mount has native speed, but the kernel refuses to remove or rename a mount point, which breaks `cargo clean` and `rm -rf build`.
 
 | Option | Verdict |

@@ -151,6 +151,7 @@ impl From<Error> for ApiError {
             // These are the errors of a mount whose server has been killed.
             Error::Io { source, .. } if matches!(source.kind(), ErrorKind::NotConnected | ErrorKind::ConnectionAborted) => create_error(ErrorCode::Unavailable, "run the command again"),
             Error::Io { source, .. } => inherit_cause(source.into()),
+            Error::IgnoreFileTooLarge(..) => create_error(ErrorCode::LimitExceeded, "shorten or delete that file"),
             Error::Format(cause) => cause.into(),
             Error::History(cause) => cause.into(),
         }

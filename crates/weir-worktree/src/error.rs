@@ -4,6 +4,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use weir_format::limits::MAX_IGNORE_FILE_BYTES;
 use weir_format::{FormatError, escape_path};
 use weir_history::{Conflict, HistoryError};
 
@@ -75,6 +76,9 @@ pub enum Error {
     /// The manifest has these files, and git ignores them and no longer tracks them.
     #[error("git no longer tracks these ignored files, and a commit would keep them: {}", list_paths(.0))]
     UntrackedByGit(Vec<Vec<u8>>),
+    /// The ignore file at the path has this size, and its rules are needed.
+    #[error("{}: ignore file size is {}, over the limit of {MAX_IGNORE_FILE_BYTES}", escape_path(.0), .1)]
+    IgnoreFileTooLarge(Vec<u8>, u64),
     /// The command would use this one of [`crate::Context::foreign_paths`].
     #[error("{} is mounted differently for this command and for the daemon", escape_path(.0))]
     ForeignPath(Vec<u8>),

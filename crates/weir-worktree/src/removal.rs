@@ -51,7 +51,7 @@ impl NestedContent {
         let mut subdirectories = Vec::new();
         for path in list_subdirectories(directory).at_path("list directory", directory)? {
             if is_mount_point(CWD, path.as_os_str().as_encoded_bytes()).at_path("stat", &path)?
-                && !is_own_bind_mount(root, &path).at_path("stat", &path)?
+                && !is_own_bind_mount(root, &path)?
             {
                 self.mount_points.push(path);
                 continue;

@@ -12,18 +12,13 @@ mod listener;
 mod protocol;
 mod server;
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::fs::File;
 use std::path::Path;
-
-use weir_os::files::allow_absence;
 
 use self::connection::ServerConnection;
 pub use self::content::ContentService;
 pub(crate) use self::files::MountedFiles;
 use self::protocol::ControlRequest;
-use self::server::BACKING_DIRECTORY;
 pub use self::server::{MountServer, check_mounting_is_permitted, find_dead_mount};
 use crate::Result;
 use crate::error::IoContext;
@@ -55,27 +50,9 @@ pub fn is_served(root: &Path) -> bool {
     ServerConnection::open(root).is_ok()
 }
 
-/// Returns whether the mount point `path` shows the `.weir` or a native directory of the mounted tree at `root`.
-pub(crate) fn is_own_bind_mount(root: &Path, path: &Path) -> io::Result<bool> {
-    let Some(entries) = allow_absence(fs::read_dir(
-        root.join(MOUNT_DIRECTORY).join(BACKING_DIRECTORY),
-    ))?
-    else {
-        return Ok(false);
-    };
-    let identify = |path: &Path| {
-        path.metadata()
-            .map(|metadata| (metadata.dev(), metadata.ino()))
-    };
-    for entry in entries {
-        let entry = entry?;
-        if entry.file_type()?.is_dir()
-            && allow_absence(identify(&entry.path()))? == Some(identify(path)?)
-        {
-            return Ok(true);
-        }
-    }
-    Ok(path == root.join(".weir"))
+/// Returns whether the mount point `path` is the `.weir` of a mounted tree at `root`.
+pub(crate) fn is_own_bind_mount(root: &Path, path: &Path) -> Result<bool> {
+    Ok(path == root.join(".weir") && is_mounted_tree(root)?)
 }
 
 /// Unmounts the tree at `root` if it is mounted, and returns when its server has stopped. Its edits stay.

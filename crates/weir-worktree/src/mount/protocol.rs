@@ -47,7 +47,7 @@ pub(super) enum ControlRequest {
 pub(super) struct Listing {
     /// None is below another.
     pub roots: Vec<Bytes>,
-    /// Every file and every empty, native, `.git` or `.weir` directory at and below `roots`. Only a stored file has a state.
+    /// Every file and every empty, `.git` or `.weir` directory at and below `roots`. Only a stored file has a state.
     pub files: Vec<(Bytes, Option<FileState>)>,
 }
 

@@ -9,16 +9,14 @@ use std::rc::Rc;
 use gix_ignore::glob::pattern::Case;
 use gix_ignore::glob::{Pattern, wildmatch};
 use weir_format::limits::MAX_IGNORE_FILE_BYTES;
-use weir_format::path::{iterate_ancestors, split_path, to_path};
-use weir_format::{FormatError, Mode, normalize_encoding};
+use weir_format::path::{IGNORE_FILE_NAMES, iterate_ancestors, split_path, to_path};
+use weir_format::{Mode, normalize_encoding};
 
-use crate::Result;
 use crate::disk::{DirectoryCursor, Disk, open_file};
 use crate::error::IoContext;
 use crate::git::{is_linked_git_worktree, read_local_excludes};
+use crate::{Error, Result};
 
-/// The ignore files of a directory. A rule in a later one takes precedence.
-const IGNORE_FILE_NAMES: [&[u8]; 2] = [b".gitignore", b".weirignore"];
 /// A directory below the root that holds this name is another working tree.
 const NESTED_TREE_MARKER: &[u8] = b".weir";
 /// A directory that holds this name is a git working tree, whose `info/exclude` precedes its ignore files.
@@ -80,7 +78,9 @@ pub(crate) fn read_ignore_file(
     let Some(mut file) = open_file(cursor, path)?.filter(|file| file.mode != Mode::Symlink) else {
         return Ok(None);
     };
-    FormatError::check_limit("ignore file size", file.stat.size, MAX_IGNORE_FILE_BYTES)?;
+    if file.stat.size > MAX_IGNORE_FILE_BYTES as u64 {
+        return Err(Error::IgnoreFileTooLarge(path.to_vec(), file.stat.size));
+    }
     let mut text = Vec::new();
     file.read_to_end(&mut text).in_operation("read", path)?;
     let version = IgnoreFileVersion::new(file.stat.inode, &text);
@@ -117,31 +117,6 @@ impl Rules {
         let mut chain = std::iter::successors(Some(self), |rules| rules.parent.as_deref());
         self.is_excluded || chain.find_map(find_match).unwrap_or(false)
     }
-}
-
-/// Whether the ignore files above the directory `path` match it or an ancestor. `read_file` returns one by its path.
-pub(crate) fn is_directory_ignored(
-    path: &[u8],
-    read_file: impl Fn(&[u8]) -> Option<bytes::Bytes>,
-) -> bool {
-    let mut parent = None;
-    for directory in iterate_ancestors(path).chain([path]) {
-        let prefix = split_path(directory).0;
-        let texts = IGNORE_FILE_NAMES
-            .iter()
-            .filter_map(|name| read_file(&[prefix, name].concat()));
-        let rules = Rules {
-            parent,
-            prefix_length: prefix.len(),
-            patterns: texts.flat_map(|text| parse_patterns(&text)).collect(),
-            is_excluded: false,
-        };
-        if rules.is_ignored(directory, true) {
-            return true;
-        }
-        parent = Some(Rc::new(rules));
-    }
-    false
 }
 
 /// Which rules a matcher applies.

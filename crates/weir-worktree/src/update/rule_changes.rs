@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
+use weir_format::Mode;
 use weir_format::limits::MAX_IGNORE_FILE_BYTES;
 use weir_format::path::{split_path, to_path};
-use weir_format::{FormatError, Mode};
 
 use super::plan::Plan;
 use crate::disk::list_subtree;
@@ -40,7 +40,7 @@ pub(crate) fn list_exposed_paths(
         }
         match read_ignore_file(&mut tree.disk.create_cursor(), &action.path) {
             // Its rules have never applied, and the update that wrote it excluded what the earlier ones ignored.
-            Err(Error::Format(FormatError::LimitExceeded { .. })) => {}
+            Err(Error::IgnoreFileTooLarge(..)) => {}
             old_file => {
                 let old_text = old_file?.map(|(text, _)| text).unwrap_or_default();
                 if may_ignore_less(&old_text, &new_text) {

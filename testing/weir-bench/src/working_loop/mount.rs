@@ -107,7 +107,6 @@ impl Benchmark<'_> {
         }
         for _ in 0..round_count {
             self.write_files("build", "a build directory")?;
-            self.write_files("scratch", "another directory")?;
         }
         Ok(())
     }

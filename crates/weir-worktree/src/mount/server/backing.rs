@@ -14,7 +14,7 @@ use weir_history::hash_file;
 use super::nodes::{Attributes, BackingId};
 use crate::disk::FileStat;
 
-pub(in crate::mount) const BACKING_DIRECTORY: &str = "files";
+pub(super) const BACKING_DIRECTORY: &str = "files";
 pub(super) const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
 pub(super) struct BackingFiles {
@@ -85,10 +85,6 @@ impl BackingFiles {
         };
         let content = content.map_err(io::Error::other)?;
         Ok(Some(FileState { mode, content }))
-    }
-
-    pub(super) fn is_empty_directory(&self, id: BackingId) -> io::Result<bool> {
-        Ok(fs::read_dir(self.get_path(id))?.next().is_none())
     }
 
     pub(super) fn set_owner(

@@ -91,13 +91,8 @@ fn list_files(
     };
     let mut pending_nodes = Vec::new();
     for path in &listing.roots {
-        match state.table.resolve_path(path) {
-            (id, true) => pending_nodes.push((path.clone(), id)),
-            (id, false) => {
-                if let Content::Native(_) = state.table.get(id)?.content {
-                    listing.files.push((path.clone(), None));
-                }
-            }
+        if let (id, true) = state.table.resolve_path(path) {
+            pending_nodes.push((path.clone(), id));
         }
     }
     while let Some((path, id)) = pending_nodes.pop() {
@@ -119,31 +114,24 @@ fn list_files(
 /// Returns the path that was not as expected, if there is one.
 fn run_update(shared: &Shared, request: &UpdateRequest) -> io::Result<Option<Bytes>> {
     let volume = &shared.volume;
-    let (stale_caches, unsettled_paths) = loop {
-        let inline_ids = write_inline_files(volume, request)?;
-        let mut state = volume.state.lock();
-        let result = state.run_transaction(|transaction| {
-            apply_changes(volume, transaction, request, &inline_ids)?;
-            Ok(StaleCaches::list(transaction))
-        });
-        match result {
-            Ok(stale_caches) => {
-                let unsettled_paths = stale_caches.take_unsettled_directories(&mut state);
-                break (stale_caches, unsettled_paths);
-            }
-            Err(error) => {
-                state.unused_backing_ids.extend(inline_ids.into_values());
-                drop(state);
-                match error {
-                    UpdateError::Conflict(path) => return Ok(Some(path)),
-                    UpdateError::NativeDirectory(id) => {
-                        shared.native_directories.demote_directory(shared, id)?
-                    }
-                    UpdateError::Io(error) => return Err(error),
-                }
-            }
+    let inline_ids = write_inline_files(volume, request)?;
+    let mut state = volume.state.lock();
+    let result = state.run_transaction(|transaction| {
+        apply_changes(volume, transaction, request, &inline_ids)?;
+        Ok(StaleCaches::list(transaction))
+    });
+    let stale_caches = match result {
+        Ok(stale_caches) => stale_caches,
+        Err(error) => {
+            state.unused_backing_ids.extend(inline_ids.into_values());
+            return match error {
+                UpdateError::Conflict(path) => Ok(Some(path)),
+                UpdateError::Io(error) => Err(error),
+            };
         }
     };
+    let unsettled_paths = stale_caches.take_unsettled_directories(&mut state);
+    drop(state);
     let (invalidated, synced) = run_concurrently(
         || stale_caches.invalidate(shared, unsettled_paths),
         || volume.sync_log(),

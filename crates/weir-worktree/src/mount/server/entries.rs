@@ -2,7 +2,6 @@
 //!
 //! The kernel has checked permissions, and types against its caches. An update may have changed the entries since.
 
-use std::fs;
 use std::io;
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
@@ -26,7 +25,6 @@ pub(super) struct NewNode {
 
 pub(super) enum NewNodeKind {
     Directory,
-    NativeDirectory,
     Symlink(PathBuf),
     /// A regular file, a FIFO or a socket.
     File(FileType),
@@ -57,10 +55,7 @@ pub(super) fn create_node(
     let inherited = volume.stat_node(&state.table, parent)?.attributes;
     if inherited.permissions & SET_GROUP_ID != 0 {
         new.group_id = inherited.group_id;
-        if matches!(
-            new.kind,
-            NewNodeKind::Directory | NewNodeKind::NativeDirectory
-        ) {
+        if matches!(new.kind, NewNodeKind::Directory) {
             new.permissions |= SET_GROUP_ID;
         }
     }
@@ -75,10 +70,6 @@ pub(super) fn create_node(
                     modified: transaction.time,
                     changed: transaction.time,
                 }),
-                NewNodeKind::NativeDirectory => {
-                    fs::create_dir(files.get_path(backing_id))?;
-                    Content::Native(backing_id)
-                }
                 NewNodeKind::Symlink(target) => {
                     symlink(target, files.get_path(backing_id))?;
                     Content::Edited(backing_id)
@@ -130,37 +121,27 @@ pub(super) fn remove_entry(
 ) -> io::Result<()> {
     let mut state = volume.state.lock();
     let id = state.table.find_child(parent, name).ok_or(Errno::NOENT)?;
-    check_is_removable(volume, &state.table, id, is_directory)?;
+    check_is_removable(&state.table, id, is_directory)?;
     state.record_change(parent, Some(name));
     state.run_transaction(|transaction| transaction.set_entry(parent, name, None))
 }
 
-fn check_is_removable(
-    volume: &Volume,
-    table: &NodeTable,
-    id: NodeId,
-    expects_directory: bool,
-) -> io::Result<()> {
+fn check_is_removable(table: &NodeTable, id: NodeId, expects_directory: bool) -> io::Result<()> {
     let node = table.get(id)?;
-    let is_empty = match node.content {
-        Content::Native(backing_id) => volume.files.is_empty_directory(backing_id)?,
-        _ => node.count_entries() == 0,
-    };
     match (node.content.is_directory(), expects_directory) {
         (true, false) => Err(Errno::ISDIR.into()),
         (false, true) => Err(Errno::NOTDIR.into()),
-        _ if is_empty => Ok(()),
+        _ if node.count_entries() == 0 => Ok(()),
         _ => Err(Errno::NOTEMPTY.into()),
     }
 }
 
-/// Returns the node that has moved.
 pub(super) fn rename_entry(
     volume: &Volume,
     (old_parent, old_name): (NodeId, &[u8]),
     (new_parent, new_name): (NodeId, &[u8]),
     flags: RenameFlags,
-) -> io::Result<NodeId> {
+) -> io::Result<()> {
     let mut state = volume.state.lock();
     let id = state
         .table
@@ -176,7 +157,7 @@ pub(super) fn rename_entry(
     } else if !flags.is_empty() {
         return Err(Errno::INVAL.into());
     } else if let Some(replaced_id) = replaced_id {
-        check_is_removable(volume, &state.table, replaced_id, content.is_directory())?;
+        check_is_removable(&state.table, replaced_id, content.is_directory())?;
         // As on ext4, a file that replaces another starts its writeback, so that a power loss rarely leaves it empty.
         if let Content::Edited(backing_id) = content
             && let Ok(file) = volume.files.open_file(backing_id, OFlags::RDONLY)
@@ -189,6 +170,5 @@ pub(super) fn rename_entry(
     state.run_transaction(|transaction| {
         transaction.set_entry(new_parent, new_name, Some(id))?;
         transaction.set_entry(old_parent, old_name, exchanged_id)
-    })?;
-    Ok(id)
+    })
 }

@@ -19,11 +19,10 @@ use rustix::fs::FileType;
 
 use super::Shared;
 use super::entries::{self, NewNode, NewNodeKind};
-use super::lookup::{list_directory, look_up_entry, select_time_to_live};
-use super::native::{is_entry_cacheable, promote_directory};
+use super::lookup::{list_directory, look_up_entry};
 use super::replies::{
-    TIME_TO_LIVE, reply_with_attributes, reply_with_data, reply_with_entry, reply_with_status,
-    to_errno, to_nanoseconds,
+    reply_with_attributes, reply_with_data, reply_with_entry, reply_with_status, to_errno,
+    to_nanoseconds,
 };
 use super::requester::Requester;
 use super::volume::AttributeChange;
@@ -61,31 +60,15 @@ impl RequestHandler {
         request: &Request,
         parent: INodeNo,
         name: &OsStr,
-        mut new: NewNode,
+        new: NewNode,
         reply: ReplyEntry,
     ) {
         let name = name.as_bytes().to_vec();
-        self.run_job(request, move |shared, requester| {
-            let Shared {
-                volume,
-                native_directories,
-                ..
-            } = shared;
-            if matches!(new.kind, NewNodeKind::Directory)
-                && native_directories.is_eligible(volume, requester, parent.0, &name)
-            {
-                new.kind = NewNodeKind::NativeDirectory;
-            }
-            let result = native_directories
-                .demote_directory(shared, parent.0)
-                .and_then(|()| entries::create_node(volume, parent.0, &name, new))
-                .map(|stat| {
-                    (
-                        stat,
-                        select_time_to_live(&volume.state.lock().table, &name, stat.id),
-                    )
-                });
-            reply_with_entry(reply, result);
+        self.run_job(request, move |shared, _| {
+            reply_with_entry(
+                reply,
+                entries::create_node(&shared.volume, parent.0, &name, new),
+            )
         });
     }
 }
@@ -258,32 +241,12 @@ impl Filesystem for RequestHandler {
     ) {
         let [old_name, new_name] = [old_name, new_name].map(|name| name.as_bytes().to_vec());
         let flags = rustix::fs::RenameFlags::from_bits_retain(flags.bits());
-        self.run_job(request, move |shared, requester| {
-            let Shared {
-                volume,
-                native_directories,
-                ..
-            } = shared;
-            let result = native_directories
-                .demote_directory(shared, new_parent.0)
-                .and_then(|()| {
-                    entries::rename_entry(
-                        volume,
-                        (old_parent.0, &old_name),
-                        (new_parent.0, &new_name),
-                        flags,
-                    )
-                });
-            if let Ok(id) = result {
-                let is_cached = is_entry_cacheable(&volume.state.lock().table, &old_name, id);
-                if !is_cached
-                    && native_directories.is_eligible(volume, requester, new_parent.0, &new_name)
-                    && let Err(error) = promote_directory(volume, id)
-                {
-                    tracing::warn!(%error, "cannot make a build directory native");
-                }
-            }
-            reply_with_status(reply, result.map(drop));
+        self.run_job(request, move |shared, _| {
+            let (old, new) = ((old_parent.0, &*old_name), (new_parent.0, &*new_name));
+            reply_with_status(
+                reply,
+                entries::rename_entry(&shared.volume, old, new, flags),
+            );
         });
     }
 
@@ -297,13 +260,8 @@ impl Filesystem for RequestHandler {
     ) {
         let name = name.as_bytes().to_vec();
         self.run_job(request, move |shared, requester| {
-            let result = shared
-                .native_directories
-                .demote_directory(shared, parent.0)
-                .and_then(|()| {
-                    entries::link_node(&shared.volume, requester, id.0, parent.0, &name)
-                });
-            reply_with_entry(reply, result.map(|stat| (stat, TIME_TO_LIVE)));
+            let result = entries::link_node(&shared.volume, requester, id.0, parent.0, &name);
+            reply_with_entry(reply, result);
         });
     }
 

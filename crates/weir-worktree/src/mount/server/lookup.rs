@@ -3,7 +3,6 @@
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::time::Duration;
 
 use fuser::{Generation, INodeNo, ReplyDirectoryPlus};
 use rustix::fs::FileType;
@@ -11,7 +10,6 @@ use rustix::fs::FileType;
 use super::Shared;
 use super::entries::check_name_length;
 use super::mounting::is_isolated_thread;
-use super::native::is_entry_cacheable;
 use super::nodes::{Attributes, Content, NodeId, NodeTable};
 use super::replies::{TIME_TO_LIVE, to_file_attributes};
 use super::requester::Requester;
@@ -34,39 +32,24 @@ const ABSENT_NODE: NodeStat = NodeStat {
     },
 };
 
-/// Returns the entry's node and its time to live.
 pub(super) fn look_up_entry(
     shared: &Shared,
     requester: Requester,
     parent: NodeId,
     name: &[u8],
-) -> io::Result<(NodeStat, Duration)> {
-    let Shared {
-        volume,
-        native_directories,
-        ..
-    } = shared;
+) -> io::Result<NodeStat> {
+    let volume = &shared.volume;
     check_name_length(name)?;
-    native_directories.demote_directory(shared, parent)?;
     let mut state = volume.lock_with_sizes(requester, |table| table.find_child(parent, name))?;
     // The server's own threads have finished with each answer before an update goes on.
-    let is_own_request = is_isolated_thread(requester);
-    if !is_own_request {
+    if !is_isolated_thread(requester) {
         state.unsettled_directories.record_answer(requester, parent);
     }
     let Some(id) = state.table.find_child(parent, name) else {
         state.table.get_mut(parent)?.has_cached_absence = true;
-        return Ok((ABSENT_NODE, TIME_TO_LIVE));
+        return Ok(ABSENT_NODE);
     };
-    let stat = volume.reference_node(&mut state.table, id)?;
-    if matches!(state.table.get(id)?.content, Content::Native(_)) && !is_own_request {
-        drop(state);
-        return Ok((
-            stat,
-            native_directories.handle_lookup(shared, requester, id, name),
-        ));
-    }
-    Ok((stat, select_time_to_live(&state.table, name, id)))
+    volume.reference_node(&mut state.table, id)
 }
 
 pub(super) fn list_directory(
@@ -77,7 +60,6 @@ pub(super) fn list_directory(
     reply: &mut ReplyDirectoryPlus,
 ) -> io::Result<()> {
     let volume = &shared.volume;
-    shared.native_directories.demote_directory(shared, id)?;
     let max_count = reply.remaining_capacity() / MIN_LISTED_ENTRY_BYTES;
     let list_entries = |table: &NodeTable| {
         let entries = table
@@ -106,7 +88,6 @@ pub(super) fn list_directory(
         }
     }
     for (offset, name, id) in list_entries(&state.table) {
-        let time_to_live = select_time_to_live(&state.table, &name, id);
         let name = OsStr::from_bytes(&name);
         let Ok(stat) = volume.stat_node(&state.table, id) else {
             let is_symlink = matches!(state.table.get(id)?.content, Content::Stored(file, _) if file.mode == weir_format::Mode::Symlink);
@@ -123,7 +104,7 @@ pub(super) fn list_directory(
         if reply.add(
             offset,
             name,
-            &time_to_live,
+            &TIME_TO_LIVE,
             &to_file_attributes(stat),
             Generation(0),
         ) {
@@ -132,12 +113,4 @@ pub(super) fn list_directory(
         state.table.get_mut(id)?.lookup_count += 1;
     }
     Ok(())
-}
-
-pub(super) fn select_time_to_live(table: &NodeTable, name: &[u8], id: NodeId) -> Duration {
-    if is_entry_cacheable(table, name, id) {
-        TIME_TO_LIVE
-    } else {
-        Duration::ZERO
-    }
 }

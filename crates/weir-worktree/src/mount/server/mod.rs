@@ -2,8 +2,8 @@
 //!
 //! | In `.weir/mount/` | Holds |
 //! |---|---|
-//! | `nodes` | The [`log`] of every inode and directory entry |
-//! | `files/NUMBER` | The [`backing`] file of an edit, or a [`native`] directory |
+//! | `nodes`, `nodes.copy` | The [`log`] of every inode and directory entry |
+//! | `files/NUMBER` | The [`backing`] file of an edit |
 //! | `control.sock` | The socket of [`control`] |
 //! | `server.pid` | The process id of the last server |
 //! | `staging` | The mount while it is being assembled |
@@ -38,14 +38,12 @@ use fuser::{BackgroundSession, Notifier, Session, SessionACL};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
 use weir_os::files::sync_directory;
 
-pub(super) use self::backing::BACKING_DIRECTORY;
-use self::backing::{get_descriptor_path, to_attributes};
+use self::backing::{BACKING_DIRECTORY, get_descriptor_path, to_attributes};
 use self::fuse::{RequestHandler, THREAD_COUNT};
 use self::log::NodeLog;
 pub(super) use self::mounting::detach_dead_mount;
 use self::mounting::{StagedMount, open_path, read_mount_id, run_isolated};
 pub use self::mounting::{check_mounting_is_permitted, find_dead_mount};
-use self::native::NativeDirectories;
 use self::nodes::{Content, METADATA_NODE, Operation, ROOT};
 use self::read_ahead::ReadAhead;
 use self::state::State;
@@ -66,7 +64,6 @@ const MAX_LOCK_ATTEMPT_COUNT: usize = 6000;
 
 struct Shared {
     volume: Volume,
-    native_directories: NativeDirectories,
     read_ahead: ReadAhead,
     writebacks: Writebacks,
     notifier: OnceLock<Notifier>,
@@ -122,7 +119,6 @@ impl MountServer {
         let (stop_sender, stop_receiver) = mpsc::channel();
         let shared = Arc::new(Shared {
             volume: Volume::new(state, files, StoreClient::new(leaf_directory, start_daemon)),
-            native_directories: NativeDirectories::default(),
             read_ahead: ReadAhead::default(),
             writebacks: Writebacks::default(),
             notifier: OnceLock::new(),
@@ -144,9 +140,6 @@ impl MountServer {
                 staging_path.join(METADATA_DIRECTORY),
             );
             run_isolated(move || Ok(mount_bind(source, target)?))?;
-            shared
-                .native_directories
-                .mount_all(&shared.volume, &staging_path);
             let mount_id = read_mount_id(&open_path(&staging_path)?)?;
             staged.move_to(root)?;
             let listener = Listener::start(

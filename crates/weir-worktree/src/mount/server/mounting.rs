@@ -6,7 +6,6 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
-use std::sync::mpsc::{self, Receiver};
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
@@ -26,7 +25,7 @@ use crate::{Error, Result};
 const DEVICE_PATH: &str = "/dev/fuse";
 const FILE_SYSTEM_TYPE: &str = "fuse.weir";
 
-/// The ids of the threads of [`start_isolated`].
+/// The ids of the threads of [`run_isolated`].
 static ISOLATED_THREAD_IDS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 
 /// Fails with [`Error::MountNotPermitted`] unless this process may use FUSE and bind mounts. It mounts nothing.
@@ -97,7 +96,7 @@ impl<'a> StagedMount<'a> {
 
     pub(super) fn move_to(self, root: &Path) -> io::Result<()> {
         mount_move(self.path, root)?;
-        // A sandbox whose mounts are slaves of these then sees the native directories that are made later.
+        // The staging mount was private. Other namespaces follow a shared one, as they follow any directory.
         Ok(mount_change(root, MountPropagationFlags::SHARED)?)
     }
 
@@ -173,29 +172,21 @@ fn is_disconnected<T>(result: rustix::io::Result<T>) -> bool {
 /// `work` must own none.
 ///
 /// A thread that waits for a request cannot be killed. If it held the connection, a killed server would never end.
-pub(super) fn start_isolated(
+pub(super) fn run_isolated(
     work: impl FnOnce() -> io::Result<()> + Send + 'static,
-) -> io::Result<Receiver<io::Result<()>>> {
-    let (sender, receiver) = mpsc::channel();
-    std::thread::Builder::new().spawn(move || {
+) -> io::Result<()> {
+    let thread = std::thread::Builder::new().spawn(move || {
         // SAFETY: the thread uses only descriptors that it opens.
-        if let Err(error) = unsafe { unshare_descriptors() } {
-            return drop(sender.send(Err(error)));
-        }
+        unsafe { unshare_descriptors() }?;
         let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
         ISOLATED_THREAD_IDS.lock().insert(thread_id);
         let result = work();
         ISOLATED_THREAD_IDS.lock().remove(&thread_id);
-        drop(sender.send(result));
+        result
     })?;
-    Ok(receiver)
-}
-
-/// As [`start_isolated`], and waits for the result.
-pub(super) fn run_isolated(
-    work: impl FnOnce() -> io::Result<()> + Send + 'static,
-) -> io::Result<()> {
-    start_isolated(work)?.recv().map_err(io::Error::other)?
+    thread
+        .join()
+        .map_err(|_| io::Error::other("an isolated thread panicked"))?
 }
 
 pub(super) fn is_isolated_thread(requester: Requester) -> bool {

@@ -39,7 +39,7 @@ pub(super) enum Content {
     Stored(FileState, Attributes),
     /// Anything but a directory. The backing file has its type, bytes and attributes.
     Edited(BackingId),
-    /// A directory on which its backing directory is mounted. It has no entries in the table.
+    /// A directory whose files are in its backing directory. It occurs only in a stored log, until that is loaded.
     Native(BackingId),
 }
 

@@ -28,11 +28,9 @@ pub(super) fn reply_with_status(reply: ReplyEmpty, result: io::Result<()>) {
     }
 }
 
-pub(super) fn reply_with_entry(reply: ReplyEntry, result: io::Result<(NodeStat, Duration)>) {
+pub(super) fn reply_with_entry(reply: ReplyEntry, result: io::Result<NodeStat>) {
     match result {
-        Ok((stat, time_to_live)) => {
-            reply.entry(&time_to_live, &to_file_attributes(stat), Generation(0))
-        }
+        Ok(stat) => reply.entry(&TIME_TO_LIVE, &to_file_attributes(stat), Generation(0)),
         Err(error) => reply.error(to_errno(error)),
     }
 }

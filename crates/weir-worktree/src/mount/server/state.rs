@@ -14,6 +14,7 @@ use weir_os::files::allow_absence;
 use super::backing::{BACKING_DIRECTORY, BackingFiles, to_nanoseconds};
 use super::invalidation::UnsettledDirectories;
 use super::log::NodeLog;
+use super::native::import_native_directories;
 use super::nodes::{Attributes, BackingId, Content, NodeId, NodeTable, Operation};
 use crate::scan::Scope;
 
@@ -67,7 +68,7 @@ impl State {
                 }
             }
         }
-        let state = Self {
+        let mut state = Self {
             table,
             log,
             unused_backing_ids: Vec::new(),
@@ -75,6 +76,7 @@ impl State {
             unreported_paths: Scope::default(),
             unreported_change_count: 0,
         };
+        import_native_directories(&mut state, &files)?;
         Ok((state, files))
     }
 

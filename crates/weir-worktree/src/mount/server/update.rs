@@ -22,8 +22,6 @@ pub(super) type InlineIds = HashMap<Bytes, BackingId>;
 pub(super) enum UpdateError {
     #[error("a path is not as expected")]
     Conflict(Bytes),
-    #[error("a path is at or below a native directory")]
-    NativeDirectory(NodeId),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -177,10 +175,7 @@ impl<'a> Updater<'a, '_> {
     }
 
     fn is_directory(&self, id: NodeId) -> Result<bool, UpdateError> {
-        match self.transaction.table.get(id)?.content {
-            Content::Native(_) => Err(UpdateError::NativeDirectory(id)),
-            content => Ok(content.is_directory()),
-        }
+        Ok(self.transaction.table.get(id)?.content.is_directory())
     }
 
     /// Returns the directory with `prefix`, or `None` if a file is in its way.

@@ -1,7 +1,7 @@
 //! Runs the tests that hold for both kinds of tree on mounted ones, and has those that only a mount needs.
 
+mod build_directories;
 mod differential;
-mod native_directories;
 mod recovery;
 mod updates;
 

@@ -76,6 +76,13 @@ fn an_oversized_ignore_file_does_not_land_and_a_tree_can_leave_it() {
         agent.run(&["checkout", &task]).exit_status == Some(0)
     });
     agent.write_file("untracked", "text");
+    let error = agent
+        .try_json(&["status"])
+        .expect_error(1, "limit_exceeded");
+    assert!(
+        get_string(&error, "message").starts_with(".gitignore:"),
+        "{error}"
+    );
     agent.run_json(&["checkout", &root]);
     assert_eq!(agent.read_file(".gitignore"), "target\n");
 }

@@ -199,8 +199,6 @@ fn make_and_cargo_rebuild_exactly_what_a_checkout_changed() {
     agent.run_json(&["worktree", "mount"]);
     assert_eq!(build(), "old\n");
 
-    let get_device = |path| agent.directory.join(path).metadata().unwrap().dev();
-    assert_eq!(get_device("target/debug"), get_device(".."));
     run_script(&agent, "cargo clean --offline; test ! -e target");
     assert_eq!(list_changed_paths(&agent), [""; 0]);
 }
