@@ -26,6 +26,10 @@ pub struct VerifyReport {
     pub visible_digest: [u8; 32],
     /// Manifests that lack a reference.
     pub deferred_count: u64,
+    /// The position after the last frame.
+    pub log_position: LogPosition,
+    /// The size of the frames, or `None` if some are lost.
+    pub log_bytes: Option<u64>,
     /// One sentence for each violation. The store is sound if there is none.
     pub violations: Vec<String>,
     damaged_frames: Vec<DamagedFrame>,
@@ -61,6 +65,7 @@ pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
             start,
             log_bytes: scanned.frame.header.get_extent(Part::Log).length,
         };
+        verifier.log_bytes += u64::from(frame.log_bytes);
         for entry in scanned.frame.parse_entries()? {
             entry
                 .get_records()
@@ -80,7 +85,7 @@ pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
             }
         }
     }
-    verifier.finish(&segments)
+    verifier.finish(&segments, scanner.cursor.position)
 }
 
 #[derive(Default)]
@@ -92,6 +97,7 @@ struct LogVerifier {
     /// Where both files have lost frames, and the positions of those that the node has replaced.
     gaps: Vec<Range<LogCursor>>,
     settled_ranges: Vec<Range<LogPosition>>,
+    log_bytes: u64,
     /// For each origin, the end of its contiguous prefix and the sequence numbers past a gap.
     streams: BTreeMap<Origin, (u64, BTreeSet<u64>)>,
     closure: Closure,
@@ -164,7 +170,12 @@ impl LogVerifier {
         }
     }
 
-    fn finish(self, segments: &Segments<&dyn Disk>) -> Result<VerifyReport, StoreError> {
+    fn finish(
+        self,
+        segments: &Segments<&dyn Disk>,
+        log_position: LogPosition,
+    ) -> Result<VerifyReport, StoreError> {
+        let log_bytes = self.gaps.is_empty().then_some(self.log_bytes);
         let mut violations = Vec::new();
         let mut damaged_frames = Vec::new();
         for (&reference, &frame) in &self.suspects {
@@ -206,6 +217,8 @@ impl LogVerifier {
             ..
         } = self.closure;
         Ok(VerifyReport {
+            log_position,
+            log_bytes,
             artifact_count: self.extents.len() as u64,
             visible_count: totals.count,
             visible_digest: totals.digest,

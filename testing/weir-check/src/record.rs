@@ -295,11 +295,8 @@ pub enum Event {
     Verified { node: String },
     /// Bytes of a stopped node's store were altered, after which its files lacked these manifests.
     Damaged { node: String, manifests: Vec<Id> },
-    /// A backup ended with these manifests in its files. `hubs` served both before and after it.
-    Backup {
-        hubs: Vec<String>,
-        manifests: Vec<Id>,
-    },
+    /// A backup ended with these manifests in its files.
+    Backup { manifests: Vec<Id> },
     /// A request for events ended. `premature` manifests came before a parent, and `received` is the digest of all
     /// since the last request for the whole timeline.
     Streamed {

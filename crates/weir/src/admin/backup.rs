@@ -10,28 +10,27 @@ use std::time::{Duration, Instant};
 
 use clap::Subcommand;
 use serde_json::json;
-use weir_lib::HubClient;
 use weir_lib::progress::{Progress, ProgressDeadline};
-use weir_lib::secrets::{IGNORE_FILE, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode, VisibleSummary};
 use weir_node::{
     ClientConfig, Connectivity, IoContext, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, LeafHandle,
-    NodeError, ScopeConfig, lock_directory, write_private_file,
+    ScopeConfig, lock_directory, write_private_file,
 };
 use weir_store::disk::FileDisk;
-use weir_store::{IntactFrames, VerifyReport, verify_log};
-use weir_sync::{HubAddress, NodeState, Request, TransferMeter};
+use weir_store::{IntactFrames, LogPosition, StoreStatus, VerifyReport, verify_log};
+use weir_sync::{Request, TransferMeter};
 
+use super::backup_pull::{
+    PROGRESS_INTERVAL, find_serving_hubs, pull_while_progressing, update_backup,
+};
 use super::directory::is_present;
 use super::hub::HubArguments;
-use super::status::{PROBE_TIMEOUT, map_hubs};
 use super::store_copy::{StoreCopy, check_log_files, create_not_empty_error, list_files};
 use crate::context::Context;
 use crate::output::{escape_local_path, format_count};
 
 /// Exists once a backup has finished. It holds the result of the latest `backup create`.
 const SUMMARY_FILE: &str = "backup.json";
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How often a restore prints its rate.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(30);
@@ -42,6 +41,20 @@ struct BackupSummary {
     visible_count: u64,
     deferred_count: u64,
     log_bytes: u64,
+    /// It is 0 in the backups of earlier releases.
+    #[serde(default)]
+    log_position: LogPosition,
+}
+
+impl From<&StoreStatus> for BackupSummary {
+    fn from(status: &StoreStatus) -> Self {
+        Self {
+            visible_count: status.visible_count,
+            deferred_count: status.deferred_count,
+            log_bytes: status.log_bytes,
+            log_position: status.durable_position,
+        }
+    }
 }
 
 // The subcommands of `backup`.
@@ -82,12 +95,9 @@ pub(super) fn run_backup_command(command: BackupCommand, context: &Context) -> A
     }
 }
 
-/// An acknowledged push is on two hubs, which need not include any given one, so this pulls from each, including
-/// those that have joined since `config` was written.
 fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) -> ApiResult<()> {
     config.token = context.environment.token.clone().unwrap_or(config.token);
-    let mut hub_names = find_serving_hubs(&config, &config.hubs)?;
-    let mut asked_hubs = config.hubs.clone();
+    find_serving_hubs(&config, &config.hubs)?;
     let _lock = lock_directory(directory, context.get_timeout())?;
     if is_present(&directory.join(LEAF_CONFIG_FILE))? {
         check_repository(directory, &config.repository)?;
@@ -104,44 +114,19 @@ fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) 
         scope: ScopeConfig::default(),
         ..config
     };
-    let (mut store_status, mut pulled_count) = (Default::default(), 0);
-    while let Some(name) = hub_names.get(pulled_count) {
-        let (preferred_hub, hubs) = (Some(name.clone()), asked_hubs.clone());
-        LeafHandle::create(
-            directory,
-            &ClientConfig {
-                token: String::new(),
-                preferred_hub,
-                hubs,
-                ..config.clone()
-            },
-        )?;
-        exclude_backup_from_commits(directory)?;
-        let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&config.token))?;
-        pull_while_progressing(&leaf, context)?;
-        store_status = leaf.store().get_status();
-        pulled_count += 1;
-
-        let mut new_hubs = leaf.get_config().hubs;
-        new_hubs.retain(|hub| asked_hubs.iter().all(|asked| asked.name != hub.name));
-        hub_names.extend(find_serving_hubs(&config, &new_hubs).unwrap_or_default());
-        // A new hub may have the address of a removed one.
-        asked_hubs.retain(|asked| new_hubs.iter().all(|hub| hub.address != asked.address));
-        asked_hubs.extend(new_hubs);
-    }
+    let mut backup = update_backup(directory, &config, context)?;
     let log_files = check_log_files(&directory.join(LEAF_STORE_DIRECTORY))?;
-    if store_status.damaged_count > 0
-        || !IntactFrames::is_whole_log(log_files, store_status.log_bytes)
+    if backup.status.damaged_count > 0
+        || !IntactFrames::is_whole_log(log_files, backup.status.log_bytes)
     {
-        verify_and_repair(
-            directory,
-            &config.token,
-            store_status.visible_count,
-            context,
-        )?;
+        let summary = BackupSummary::from(&backup.status);
+        verify_and_repair(directory, &config.token, &summary, context)?;
+        backup = update_backup(directory, &config, context)?;
     }
+    let (store_status, hub_names) = (backup.status, backup.hub_names);
     let mut document = json!(VisibleSummary::from(&store_status));
     document["log_bytes"] = json!(store_status.log_bytes);
+    document["log_position"] = json!(store_status.durable_position);
     document["hubs"] = json!(hub_names);
     document["time"] = json!(format!("{:.0}", jiff::Timestamp::now()));
     write_private_file(
@@ -158,73 +143,18 @@ fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) 
     })
 }
 
-/// Makes a working tree around `directory` ignore it, unless the backup has ignore rules already.
-fn exclude_backup_from_commits(directory: &Path) -> ApiResult<()> {
-    match list_files(directory)?.get(IGNORE_FILE) {
-        // An interrupted attempt may have left an empty file.
-        None | Some((0, _)) => exclude_from_commits(directory),
-        Some(_) => Ok(()),
-    }
-}
-
-/// Fails if none of `hubs` serves.
-fn find_serving_hubs(config: &ClientConfig, hubs: &[HubAddress]) -> ApiResult<Vec<String>> {
-    let results = map_hubs(hubs, |hub| {
-        HubClient::connect_to_address(config, hub.clone(), PROBE_TIMEOUT)?.get_status()
-    });
-    let serving = results
-        .iter()
-        .flatten()
-        .filter(|status| status.node.state == NodeState::Serving);
-    let names: Vec<_> = serving.map(|status| status.node.name.clone()).collect();
-    if names.is_empty() {
-        let error = results.into_iter().find_map(Result::err);
-        return Err(
-            error.unwrap_or_else(|| ApiError::new(ErrorCode::Unavailable, "no hub is serving"))
-        );
-    }
-    Ok(names)
-}
-
-/// The default timeout bounds a stall, and an explicit one the whole command.
-fn pull_while_progressing(leaf: &LeafHandle, context: &Context) -> ApiResult<()> {
-    let progress = Progress::start(context, "Copying megabytes");
-    let mut request = leaf.begin_request(Request::Pull);
-    let mut log_bytes = 0;
-    let mut deadline = ProgressDeadline::start(context.get_timeout(), context);
-    loop {
-        let detail = match request.wait(PROGRESS_INTERVAL) {
-            Err(NodeError::Timeout { detail, .. }) => detail,
-            result => return Ok(result.map(drop)?),
-        };
-        if std::mem::replace(&mut log_bytes, leaf.store().get_status().log_bytes) != log_bytes {
-            deadline.record_progress();
-        }
-        progress.update(log_bytes / 1_000_000, 0);
-        if deadline.get_remaining_time().is_zero() {
-            let cause = detail
-                .map(|detail| format!(": {detail}"))
-                .unwrap_or_default();
-            return Err(
-                ApiError::new(ErrorCode::Timeout, format!("the backup timed out{cause}"))
-                    .with_hint("run the same command again; it continues where it stopped"),
-            );
-        }
-    }
-}
-
 /// Rehashes the backup, and fetches again whatever is damaged.
 fn verify_and_repair(
     directory: &Path,
     token: &str,
-    expected_count: u64,
+    summary: &BackupSummary,
     context: &Context,
 ) -> ApiResult<()> {
     let disk = FileDisk::open(directory.join(LEAF_STORE_DIRECTORY))?;
     let mut previous_count = usize::MAX;
     loop {
         let report = verify_log(&disk)?;
-        let Err(error) = check_report(&report, expected_count) else {
+        let Err(error) = check_report(&report, summary) else {
             return Ok(());
         };
         if report.violations.len() >= previous_count {
@@ -259,17 +189,25 @@ fn wait_for_repairs(leaf: &LeafHandle, context: &Context) {
     }
 }
 
-/// Fails unless `report` is that of a sound backup with at least `expected_count` manifests.
-fn check_report(report: &VerifyReport, expected_count: u64) -> ApiResult<()> {
-    let violation = match report.violations.first() {
-        Some(violation) => violation.clone(),
-        None if report.visible_count < expected_count => {
-            format!(
-                "its log has {} manifests, and should have {expected_count}",
-                report.visible_count
-            )
-        }
-        None => return Ok(()),
+/// Fails unless `report` is that of a sound backup with at least what `summary` counts.
+fn check_report(report: &VerifyReport, summary: &BackupSummary) -> ApiResult<()> {
+    let sizes = [
+        (
+            "manifests",
+            Some(report.visible_count),
+            summary.visible_count,
+        ),
+        ("bytes", report.log_bytes, summary.log_bytes),
+        ("entries", Some(report.log_position), summary.log_position),
+    ];
+    let mut shortfalls = sizes.into_iter().filter_map(|(unit, actual, expected)| {
+        let actual = actual.filter(|&actual| actual < expected)?;
+        Some(format!(
+            "its log has {actual} {unit}, and should have {expected}"
+        ))
+    });
+    let Some(violation) = report.violations.first().cloned().or(shortfalls.next()) else {
+        return Ok(());
     };
     Err(ApiError::new(
         ErrorCode::VerificationFailed,
@@ -309,7 +247,7 @@ fn restore_backup(directory: &Path, hub: &HubArguments, context: &Context) -> Ap
     let log_files = copy.copy_files(create_restore_reporter(context))?;
     if !IntactFrames::is_whole_log(log_files, summary.log_bytes) {
         let report = verify_log(copy.get_disk())?;
-        if let Err(error) = check_report(&report, summary.visible_count) {
+        if let Err(error) = check_report(&report, &summary) {
             copy.discard()?;
             return Err(error);
         }

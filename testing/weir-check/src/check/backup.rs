@@ -1,4 +1,4 @@
-//! A backup holds every push that was acknowledged before it started, unless both hubs of the push were down.
+//! A backup holds every push that was acknowledged before it started.
 
 use std::collections::HashSet;
 
@@ -8,23 +8,11 @@ use crate::record::{Event, Id};
 
 pub(super) fn check_backups(history: &History, report: &mut Report) {
     for backup in &history.records {
-        let Event::Backup { hubs, manifests } = &backup.event else {
+        let Event::Backup { manifests } = &backup.event else {
             continue;
         };
         report.add_count("backups", 1);
         let manifests: HashSet<&Id> = manifests.iter().collect();
-        let mut serving_hubs: HashSet<&String> = hubs.iter().collect();
-        for record in &history.records {
-            if let Event::Failure { node, .. }
-            | Event::Fault {
-                node: Some(node), ..
-            } = &record.event
-                && !history.is_before(record.end, backup.start)
-                && !history.is_before(backup.end, record.start)
-            {
-                serving_hubs.remove(node);
-            }
-        }
         for record in history
             .records
             .iter()
@@ -35,11 +23,6 @@ pub(super) fn check_backups(history: &History, report: &mut Report) {
                 hubs,
                 is_visible: true,
             } = &record.event
-                && hubs
-                    .iter()
-                    .filter(|hub| !serving_hubs.contains(hub))
-                    .count()
-                    < 2
             {
                 report.add_count("acknowledgements_compared_with_backups", 1);
                 if !manifests.contains(id) {

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 
 use super::Session;
-use crate::client::{Cli, Hub, load_hubs};
+use crate::client::Cli;
 use crate::disk::read_manifests;
 use crate::record::{Event, Time};
 
@@ -22,28 +22,20 @@ pub(crate) fn run_backups(
     directory: &Path,
 ) -> Result<()> {
     let recorder = &session.recorder;
-    let is_serving = |hub: &Hub| hub.get_bytes("/healthz").is_ok();
     let mut interval = MIN_INTERVAL_MILLISECONDS;
     while session.sleep_until(recorder.get_time() + interval) {
-        let mut hubs = load_hubs(client_config)?;
         let start = recorder.get_time();
-        hubs.retain(is_serving);
         let paths = [client_config, directory].map(Path::to_string_lossy);
         match operator.run_command(
             BACKUP_TIMEOUT_SECONDS,
             &["backup", "create", &paths[0], &paths[1]],
         ) {
             Ok(_) => {
-                let hubs = hubs
-                    .into_iter()
-                    .filter(is_serving)
-                    .map(|hub| hub.name)
-                    .collect();
                 let search_start = recorder.get_time();
                 let (manifests, _) = read_manifests(directory)?;
                 interval = MIN_INTERVAL_MILLISECONDS
                     .max((recorder.get_time() - search_start) * SEARCH_SPACING);
-                recorder.record_since(start, Event::Backup { hubs, manifests });
+                recorder.record_since(start, Event::Backup { manifests });
             }
             Err(failure) => failure.record_as(recorder, start, &operator.node, "backup"),
         }

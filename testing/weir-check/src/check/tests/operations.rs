@@ -195,25 +195,17 @@ fn a_pull_brings_all_that_the_hub_showed_in_the_scope() {
 }
 
 #[test]
-fn a_backup_has_each_push_unless_both_its_hubs_were_down() {
-    let build_backup = |hubs: &[&str], manifests: &[Id]| {
-        (
-            50,
-            Event::Backup {
-                hubs: hubs.iter().map(|&hub| hub.into()).collect(),
-                manifests: manifests.into(),
-            },
-        )
+fn a_backup_has_each_push_even_if_its_hubs_were_down() {
+    let build_backup = |manifests: &[Id]| {
+        let manifests = manifests.into();
+        (50, Event::Backup { manifests })
     };
-    assert_violations([build_backup(&["hub-1"], &[ROOT, CHILD])], &[]);
-    assert_violations([build_backup(&["hub-1"], &[ROOT])], &["backup.incomplete"]);
-    assert_violations([build_backup(&["hub-3"], &[ROOT])], &[]);
+    assert_violations([build_backup(&[ROOT, CHILD])], &[]);
+    assert_violations([build_backup(&[ROOT])], &["backup.incomplete"]);
+    let failures = ["hub-1", "hub-2"].map(|hub| (50, build_failure(hub, "transport", true)));
     assert_violations(
-        [
-            build_backup(&["hub-1"], &[ROOT]),
-            (50, build_failure("hub-1", "transport", true)),
-        ],
-        &[],
+        failures.into_iter().chain([build_backup(&[ROOT])]),
+        &["backup.incomplete"],
     );
 }
 

@@ -1,0 +1,187 @@
+//! Pulling everything that the hubs have acknowledged into a backup.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use weir_format::Id;
+use weir_lib::progress::{Progress, ProgressDeadline};
+use weir_lib::secrets::{IGNORE_FILE, exclude_from_commits};
+use weir_lib::{ApiError, ApiResult, ErrorCode, HubClient};
+use weir_node::{ClientConfig, Connectivity, LeafHandle, NodeError};
+use weir_store::{Store, StoreStatus};
+use weir_sync::{HubAddress, NodeState, PeerStatus, Request, Status, list_tags, load_membership};
+
+use super::status::{PROBE_TIMEOUT, map_hubs};
+use super::store_copy::list_files;
+use crate::context::Context;
+
+pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+/// How often an update pulls from every hub, while each round brings a new tag ahead of its commit.
+const MAX_ROUND_COUNT: usize = 10;
+
+/// A backup that no leaf has open.
+pub(super) struct UpdatedBackup {
+    pub status: StoreStatus,
+    /// The hubs that answered a pull.
+    pub hub_names: Vec<String>,
+}
+
+/// Pulls every push that is acknowledged now, and the commit of every tag that comes with them.
+pub(super) fn update_backup(
+    directory: &Path,
+    config: &ClientConfig,
+    context: &Context,
+) -> ApiResult<UpdatedBackup> {
+    let mut earlier_targets = BTreeSet::new();
+    for _ in 0..MAX_ROUND_COUNT {
+        let (hub_names, known_hubs) = pull_from_serving_hubs(directory, config, context)?;
+        let leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
+        check_absent_hubs(leaf.store(), &known_hubs, &hub_names)?;
+        // A commit that is absent after a whole round is absent on the hubs too.
+        let targets = list_absent_tag_targets(leaf.store())?;
+        if targets.is_subset(&earlier_targets) {
+            let status = leaf.store().get_status();
+            return Ok(UpdatedBackup { status, hub_names });
+        }
+        earlier_targets = targets;
+    }
+    let message = format!("each of {MAX_ROUND_COUNT} pulls brought a new tag without its commit");
+    Err(ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again"))
+}
+
+/// An acknowledged push is on two hubs, which need not include any given one, so this pulls from each, including
+/// those that `config` does not list. Returns the names of the hubs that answered, and all hubs that it asked.
+fn pull_from_serving_hubs(
+    directory: &Path,
+    config: &ClientConfig,
+    context: &Context,
+) -> ApiResult<(Vec<String>, Vec<HubAddress>)> {
+    let mut pending_hubs = find_serving_hubs(config, &config.hubs)?;
+    let mut asked_hubs = config.hubs.clone();
+    let mut pulled_names = Vec::new();
+    while !pending_hubs.is_empty() {
+        let Status { name, peers, .. } = pending_hubs.remove(0);
+        let leaf_config = ClientConfig {
+            token: String::new(),
+            preferred_hub: Some(name),
+            hubs: asked_hubs.clone(),
+            ..config.clone()
+        };
+        LeafHandle::create(directory, &leaf_config)?;
+        exclude_backup_from_commits(directory)?;
+        let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&config.token))?;
+        pull_while_progressing(&leaf, context)?;
+        // The leaf fails over by itself, and may be returning to the preferred hub as its pull ends.
+        let hub = leaf.get_status()?.hub;
+        pull_while_progressing(&leaf, context)?;
+        if hub == leaf.get_status()?.hub {
+            pulled_names.extend(hub.filter(|name| !pulled_names.contains(name)));
+        }
+        leaf.begin_request(Request::Flush)
+            .wait(context.get_timeout())?;
+
+        let mut new_hubs = leaf.get_config().hubs;
+        for PeerStatus { name, address, .. } in peers {
+            if !address.is_empty() && new_hubs.iter().all(|hub| hub.name != name) {
+                new_hubs.push(HubAddress { name, address });
+            }
+        }
+        new_hubs.retain(|hub| asked_hubs.iter().all(|asked| asked.name != hub.name));
+        pending_hubs.extend(find_serving_hubs(config, &new_hubs).unwrap_or_default());
+        // A new hub may have the address of a removed one.
+        asked_hubs.retain(|asked| new_hubs.iter().all(|hub| hub.address != asked.address));
+        asked_hubs.extend(new_hubs);
+    }
+    Ok((pulled_names, asked_hubs))
+}
+
+/// Fails if two of `known_hubs`, without those that `store` has as removed, are not among `pulled_names`.
+fn check_absent_hubs(
+    store: &Store,
+    known_hubs: &[HubAddress],
+    pulled_names: &[String],
+) -> ApiResult<()> {
+    let membership = load_membership(store, known_hubs);
+    let mut names: Vec<_> = membership.list_peers().map(|hub| hub.name).collect();
+    names.retain(|name| !pulled_names.contains(name));
+    if names.len() < 2 {
+        return Ok(());
+    }
+    let message = format!(
+        "the hubs {} do not serve, and may hold the only copies of a push",
+        names.join(", ")
+    );
+    Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(
+        "run `weir cluster status`; start those hubs or remove them, then run the same command again",
+    ))
+}
+
+/// A page of tags does not reference their commits, so it can arrive first.
+fn list_absent_tag_targets(store: &Store) -> ApiResult<BTreeSet<Id>> {
+    let mut targets = BTreeSet::new();
+    for tag in list_tags(store)? {
+        if !store.is_visible(tag.target)? {
+            targets.insert(tag.target);
+        }
+    }
+    Ok(targets)
+}
+
+/// Makes a working tree around `directory` ignore it, unless the backup has ignore rules already.
+fn exclude_backup_from_commits(directory: &Path) -> ApiResult<()> {
+    match list_files(directory)?.get(IGNORE_FILE) {
+        // An interrupted attempt may have left an empty file.
+        None | Some((0, _)) => exclude_from_commits(directory),
+        Some(_) => Ok(()),
+    }
+}
+
+/// Returns the status of each of `hubs` that serves. Fails if none does.
+pub(super) fn find_serving_hubs(
+    config: &ClientConfig,
+    hubs: &[HubAddress],
+) -> ApiResult<Vec<Status>> {
+    let results = map_hubs(hubs, |hub| {
+        HubClient::connect_to_address(config, hub.clone(), PROBE_TIMEOUT)?.get_status()
+    });
+    let serving = results
+        .iter()
+        .flatten()
+        .filter(|status| status.node.state == NodeState::Serving);
+    let statuses: Vec<_> = serving.map(|status| status.node.clone()).collect();
+    if statuses.is_empty() {
+        let error = results.into_iter().find_map(Result::err);
+        return Err(
+            error.unwrap_or_else(|| ApiError::new(ErrorCode::Unavailable, "no hub is serving"))
+        );
+    }
+    Ok(statuses)
+}
+
+/// The default timeout bounds a stall, and an explicit one the whole command.
+pub(super) fn pull_while_progressing(leaf: &LeafHandle, context: &Context) -> ApiResult<()> {
+    let progress = Progress::start(context, "Copying megabytes");
+    let mut request = leaf.begin_request(Request::Pull);
+    let mut log_bytes = 0;
+    let mut deadline = ProgressDeadline::start(context.get_timeout(), context);
+    loop {
+        let detail = match request.wait(PROGRESS_INTERVAL) {
+            Err(NodeError::Timeout { detail, .. }) => detail,
+            result => return Ok(result.map(drop)?),
+        };
+        if std::mem::replace(&mut log_bytes, leaf.store().get_status().log_bytes) != log_bytes {
+            deadline.record_progress();
+        }
+        progress.update(log_bytes / 1_000_000, 0);
+        if deadline.get_remaining_time().is_zero() {
+            let cause = detail
+                .map(|detail| format!(": {detail}"))
+                .unwrap_or_default();
+            return Err(
+                ApiError::new(ErrorCode::Timeout, format!("the backup timed out{cause}"))
+                    .with_hint("run the same command again; it continues where it stopped"),
+            );
+        }
+    }
+}
