@@ -956,6 +956,7 @@ components:
         state: { $ref: "#/components/schemas/NodeState" }
         state_age_seconds: { type: number }
         detail: { type: [string, "null"], description: Why the hub is not serving. }
+        is_stalled: { type: boolean, description: Whether its disk blocks. It then acknowledges nothing. }
         waiting_for: { type: array, items: { type: string }, description: The peers that recovery waits for. }
         peers: { type: array, items: { $ref: "#/components/schemas/Peer" } }
         client_count: { type: integer }
@@ -1015,6 +1016,7 @@ components:
         awaited_hubs: { type: array, items: { type: string }, description: The hubs that it needs before it can vote. }
         has_reached_bound: { type: boolean, description: Whether it has caught up since its start. }
         needs_rebuild: { type: boolean, description: Whether too many voters have lost their logs. }
+        diverged_hubs: { type: array, items: { type: string }, description: The peers whose group has another history of landings. }
         flush_error: { type: [string, "null"], description: Why it cannot write its tip log. }
 
     Peer:

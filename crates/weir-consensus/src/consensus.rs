@@ -95,10 +95,7 @@ impl Consensus {
 
     /// Sets the hubs of the cluster. Call it before the first poll, and at each change.
     pub fn set_membership(&mut self, membership: Membership) {
-        let epoch = self
-            .replica
-            .as_ref()
-            .map(|replica| replica.node.get_epoch());
+        let epoch = self.get_epoch();
         if epoch.is_some_and(|epoch| epoch < membership.min_epoch) {
             self.abandon_group("an operator has requested a rebuild");
         }
@@ -216,6 +213,11 @@ impl Consensus {
         } else {
             self.tick_time
         }
+    }
+
+    /// Returns the epoch of the hub's log, if it has one.
+    pub fn get_epoch(&self) -> Option<u64> {
+        Some(self.replica.as_ref()?.node.get_epoch())
     }
 
     /// Returns the name of the leader, which may be this hub, if the hub is in contact with one.

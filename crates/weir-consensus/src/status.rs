@@ -63,6 +63,9 @@ pub struct ConsensusStatus {
     pub has_reached_bound: bool,
     /// Whether too many voters have lost their logs or were revoked for a leader ever to be elected.
     pub needs_rebuild: bool,
+    /// The peers that this hub refuses, because the later of their two groups started without a commit of the earlier.
+    #[serde(default)]
+    pub diverged_hubs: Vec<String>,
     /// Why the last flush of the log failed, until one succeeds.
     pub flush_error: Option<String>,
 }

@@ -5,7 +5,7 @@ use weir_format::limits::{MAX_BRANCH_BYTES, MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
 use weir_format::{FormatError, Id, Ledger, LedgerHead, Reference, validate_branch};
 
 use crate::Policy;
-use crate::codec::read_flag;
+use crate::codec::{read_flag, read_list, write_list};
 
 /// Is added to the state byte of a record that ends with a policy.
 const POLICY_FLAG: u8 = 0x80;
@@ -115,6 +115,32 @@ pub enum LandingOutcome {
     },
 }
 
+impl TipPosition {
+    /// Appends the wire encoding of `positions` to `output`.
+    pub fn write_list(output: &mut Vec<u8>, positions: &[Self]) {
+        write_list(output, positions, |output, position| {
+            position.write_to(output)
+        });
+    }
+
+    /// Reads what [`Self::write_list`] wrote.
+    pub fn read_list(reader: &mut Reader<'_>) -> Result<Vec<Self>, FormatError> {
+        read_list(reader, Self::read_from)
+    }
+
+    fn write_to(&self, output: &mut Vec<u8>) {
+        write_varint(output, self.epoch);
+        write_varint(output, self.index);
+    }
+
+    fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        Ok(Self {
+            epoch: reader.read_varint("epoch")?,
+            index: reader.read_varint("log index")?,
+        })
+    }
+}
+
 impl BranchRecord {
     /// Whether the branch is protected.
     pub fn is_protected(&self) -> bool {
@@ -168,8 +194,7 @@ impl BranchRecord {
     /// Appends the wire encoding to `output`.
     pub fn write_to(&self, output: &mut Vec<u8>) {
         write_bytes(output, self.branch.as_bytes());
-        write_varint(output, self.position.epoch);
-        write_varint(output, self.position.index);
+        self.position.write_to(output);
         let flag = if self.policy.is_empty() {
             0
         } else {
@@ -197,10 +222,7 @@ impl BranchRecord {
         let branch = reader
             .read_text("branch name length", MAX_BRANCH_BYTES)?
             .to_owned();
-        let position = TipPosition {
-            epoch: reader.read_varint("epoch")?,
-            index: reader.read_varint("log index")?,
-        };
+        let position = TipPosition::read_from(reader)?;
         let state_byte = reader.read_byte("branch state")?;
         let state = match state_byte & !POLICY_FLAG {
             0 => BranchState::Unprotected,

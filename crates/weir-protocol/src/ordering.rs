@@ -6,7 +6,7 @@ use weir_format::{FormatError, Id, VersionVector};
 
 use crate::branch::{read_records, write_records};
 use crate::codec::{read_error, write_error, write_list};
-use crate::{BranchRecord, BranchRequest, BranchResponse, SyncError};
+use crate::{BranchRecord, BranchRequest, BranchResponse, SyncError, TipPosition};
 
 /// A message between two hubs about the tip log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +52,8 @@ pub enum OrderingMessage {
     },
     /// Committed records that the sender has stored durably: all on a new connection, and then those that change.
     StoredRecords(Vec<BranchRecord>),
+    /// The greatest known position of each group, oldest first. It precedes the sender's first message of any group.
+    Lineage(Vec<TipPosition>),
 }
 
 impl OrderingMessage {
@@ -115,6 +117,10 @@ impl OrderingMessage {
                 output.push(9);
                 write_records(&mut output, records);
             }
+            Self::Lineage(positions) => {
+                output.push(10);
+                TipPosition::write_list(&mut output, positions);
+            }
         }
         output.into()
     }
@@ -150,6 +156,7 @@ impl OrderingMessage {
                 vector: VersionVector::read_from(&mut reader)?,
             },
             9 => Self::StoredRecords(read_records(&mut reader)?),
+            10 => Self::Lineage(TipPosition::read_list(&mut reader)?),
             tag => {
                 let reason = format!("unknown value {tag}");
                 return Err(FormatError::malformed("ordering message", reason));
@@ -193,6 +200,7 @@ mod tests {
             OrderingMessage::WatchVisible(vec![Id([1; 32]), Id([2; 32])]),
             OrderingMessage::Visible(vec![Id([3; 32])]),
             OrderingMessage::StoredRecords(Vec::new()),
+            OrderingMessage::Lineage(vec![TipPosition { epoch: 2, index: 3 }]),
             OrderingMessage::QueryVector { nonce: u64::MAX },
             OrderingMessage::DurableVector {
                 nonce: u64::MAX,

@@ -1,6 +1,7 @@
 //! What a state machine reports about itself.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::Duration;
 
@@ -23,6 +24,9 @@ pub struct Status {
     pub state_age_seconds: f64,
     /// One sentence on why the node is not serving, or on what last went wrong for a leaf.
     pub detail: Option<String>,
+    /// Whether a hub's disk blocks. It then acknowledges nothing, whatever `state` is.
+    #[serde(default)]
+    pub is_stalled: bool,
     /// The peers that a recovering hub is waiting for.
     pub waiting_for: Vec<String>,
     /// A hub's peers.
@@ -159,6 +163,7 @@ pub struct SharedState(Arc<SharedFields>);
 struct SharedFields {
     state: RwLock<NodeState>,
     membership: RwLock<Arc<Membership>>,
+    may_lack_revocations: AtomicBool,
     attempts: Mutex<HashMap<Reference, FetchAttempts>>,
 }
 
@@ -175,6 +180,11 @@ impl SharedState {
             .read()
             .unwrap_or_else(PoisonError::into_inner)
             .clone()
+    }
+
+    /// Whether a hub has lost data, and no peer has told it yet which tokens are revoked.
+    pub fn may_lack_revocations(&self) -> bool {
+        self.0.may_lack_revocations.load(Ordering::Acquire)
     }
 
     /// Returns the requests made since the start of the process for what the deferred `reference` lacks.
@@ -195,6 +205,10 @@ impl SharedState {
             .membership
             .write()
             .unwrap_or_else(PoisonError::into_inner) = membership;
+    }
+
+    pub(crate) fn set_may_lack_revocations(&self, value: bool) {
+        self.0.may_lack_revocations.store(value, Ordering::Release);
     }
 
     pub(crate) fn remove_attempts(&self, visible_ids: &[weir_format::Id]) {

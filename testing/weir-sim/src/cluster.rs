@@ -98,7 +98,10 @@ impl Cluster {
         let leaf_roles =
             leaves.map(|(kind, index)| (format!("leaf-{index}"), Role::Leaf(kind.clone())));
         let make_node = |(index, (name, role))| {
-            Node::new(index, name, role, hubs.clone(), scheduler.random.random())
+            let mut node = Node::new(index, name, role, hubs.clone(), scheduler.random.random());
+            // As after `weir cluster up`, the first hubs know that no others exist.
+            node.recorded_position = node.is_hub().then(Default::default);
+            node
         };
         Self {
             nodes: hub_roles

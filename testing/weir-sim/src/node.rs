@@ -71,7 +71,7 @@ impl DiskFaults {
 }
 
 /// How far the log of a store has come.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct DurablePosition {
     vector: VersionVector,
     log_position: LogPosition,

@@ -14,7 +14,9 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use weir_format::Id;
-use weir_protocol::{BranchRequest, BranchResponse, LandingOutcome, LandingRequest};
+use weir_protocol::{
+    ADMIN_TOKEN_NAME, BranchRequest, BranchResponse, LandingOutcome, LandingRequest,
+};
 use weir_store::disk::FileDisk;
 use weir_store::{Store, StoreError, StoreOptions, VerifiedRecords};
 use weir_sync::{
@@ -230,11 +232,17 @@ impl HubHandle {
 
     /// Returns the token whose secret is `secret`, unless it is unknown, revoked or expired.
     pub fn authenticate_token(&self, secret: &str) -> Result<Token, NodeError> {
-        Ok(self
-            .shared()
-            .get_membership()
-            .authenticate_token(secret, get_unix_time())?
-            .clone())
+        let may_lack_revocations = self.shared().may_lack_revocations();
+        let membership = self.shared().get_membership();
+        let token = membership.authenticate_token(secret, get_unix_time())?;
+        if may_lack_revocations && token.name != ADMIN_TOKEN_NAME {
+            let message = format!(
+                "{} has lost data, and does not know yet which tokens are revoked",
+                self.name
+            );
+            return Err(SyncError::new(ErrorCode::Unavailable, message).into());
+        }
+        Ok(token.clone())
     }
 
     /// Returns the hub's state, peers and counters.
@@ -242,6 +250,7 @@ impl HubHandle {
         let mut status = self.driver.get_status().await?;
         if let Err(error) = self.check_stall() {
             status.detail = Some(error.message);
+            status.is_stalled = true;
         }
         Ok(status)
     }

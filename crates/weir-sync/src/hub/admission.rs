@@ -12,7 +12,9 @@ use super::pushes::{AdmittedPush, Caller};
 use super::quotas::get_token_name;
 use crate::inbound::{PreparedPush, WirePush};
 use crate::replica::Role;
-use crate::{Access, AdminChange, ConnectionId, ErrorCode, Hello, Message, NodeState, SyncError};
+use crate::{
+    Access, AdminChange, ConnectionId, ErrorCode, Hello, Message, NodeState, Removal, SyncError,
+};
 
 /// An isolation shorter than this only delays pushes, since it is usually a burst of load.
 const ISOLATION_GRACE_PERIOD: Duration = Duration::from_millis(2500);
@@ -38,6 +40,8 @@ impl Hub {
             self.replica.send(id, &Message::RequestHubRecords);
             return Ok(());
         } else if !self.peers.get(name).is_some_and(Peer::may_connect) {
+            self.administration
+                .send_hub_revocation(&mut self.replica, id, name);
             format!("the hub {name:?} is not a member of this cluster")
         } else {
             self.replica
@@ -48,31 +52,42 @@ impl Hub {
         Err(SyncError::new(ErrorCode::Unauthenticated, reason))
     }
 
-    /// Whether every member that this hub knows may have been replaced, by hubs such as `name`. While it
-    /// reaches a member it learns from that one, because a revoked hub could withhold its revocation.
+    /// Whether `name` may have been added unknown to every member, or may have replaced them. A revoked hub could
+    /// withhold its revocation, so the members' records come first.
     fn should_request_hub_records(&self, name: &str) -> bool {
         let membership = &self.administration.membership;
         !membership.is_member(name)
             && membership.get_removal(name).is_none()
-            && self.peers.are_all_unreachable(&self.replica)
+            && (self.peers.are_all_unreachable(&self.replica)
+                || self.peers.list_members().all(|peer| peer.state.is_some()))
     }
 
-    /// Learns from an unknown hub how the membership has changed. The two then connect as usual.
+    /// Applies the signed records that another hub has sent. An unknown hub then connects again, as a member.
     pub(super) fn handle_hub_records(&mut self, id: ConnectionId, records: &[Bytes]) {
-        let name = self.replica.connections[&id].name.clone();
+        let connection = &self.replica.connections[&id];
+        let (name, role) = (connection.name.clone(), connection.role.clone());
+        if !matches!(role, Role::Peer | Role::Dialing | Role::UnknownHub) {
+            return self.replica.refuse_message(id);
+        }
+        let mut result = self.apply_signed_records(records);
+        if role == Role::UnknownHub {
+            self.peers.mark_self_introduced(&name);
+            let message = "the records are applied; connect again";
+            result = result.and(Err(SyncError::new(ErrorCode::Unavailable, message)));
+        }
+        if let Err(error) = result {
+            self.replica.refuse(id, error);
+        }
+    }
+
+    /// Applies `records` in memory, ahead of their copies in the store.
+    pub(super) fn apply_signed_records(&mut self, records: &[Bytes]) -> Result<(), SyncError> {
         let previous_changes = self.administration.membership.list_hub_changes();
         let result = records
             .iter()
             .try_for_each(|content| self.administration.apply_record(content));
         self.apply_membership(&previous_changes);
-        self.peers.mark_self_introduced(&name);
-        let error = result.err().unwrap_or_else(|| {
-            SyncError::new(
-                ErrorCode::Unavailable,
-                "the records are applied; connect again",
-            )
-        });
-        self.replica.refuse(id, error);
+        result
     }
 
     fn admit_client(
@@ -158,6 +173,10 @@ impl Hub {
         self.replica.shared.set_membership(membership.clone());
         self.branches.set_membership(&membership);
         self.peers.apply_membership(&self.replica, &membership);
+        self.recovery
+            .set_hub_records(self.administration.list_hub_records());
+        self.administration
+            .send_new_records(&mut self.replica, &self.peers);
         self.disconnect_invalid_clients();
         if membership.list_hub_changes() != previous_changes {
             for id in self.replica.list_connections(Role::is_established) {
@@ -327,6 +346,16 @@ impl Hub {
     }
 
     fn describe_recovery(&self) -> String {
+        let membership = &self.administration.membership;
+        if membership.get_removal(&self.replica.name) == Some(Removal::Revoked) {
+            return "it was removed from the cluster, and no member admits it".to_owned();
+        }
+        if let Some(peer) = self.branches.find_omitted_peer() {
+            return format!(
+                "its voters started without landings that {peer} has. To keep those, stop every hub that reports this, \
+                 and start them with empty data directories"
+            );
+        }
         match self.administration.get_unreadable_id() {
             Some(id) => {
                 format!("the admin record {id} is damaged, and is being fetched from a peer")

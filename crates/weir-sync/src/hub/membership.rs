@@ -1,22 +1,31 @@
 //! Applying admin records to a running hub, and draining a hub that has been removed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_format::{Id, Kind, Reference, VersionVector};
+use weir_format::{Id, Kind, Lane, Reference, VersionVector};
 
 use super::peers::Peers;
 use crate::replica::Replica;
-use crate::{AdminChange, ConnectionId, ErrorCode, Membership, Message, NodeState, SyncError};
+use crate::{
+    AdminChange, ConnectionId, ErrorCode, Membership, Message, NodeState, Removal, SyncError,
+};
 
 pub(super) struct Administration {
     public_key: [u8; 32],
     pub membership: Arc<Membership>,
     /// Damaged admin records. One may revoke a token, so the hub admits no client until they are repaired.
     unreadable_ids: Vec<Id>,
-    /// The content of the signed records that add or remove a hub.
+    configured_tokens: BTreeSet<Id>,
+    /// The content of the signed records that change a hub's configuration: its hubs, its tokens or the least epoch.
     hub_records: BTreeSet<Bytes>,
+    /// The same of those that revoke any other token.
+    token_revocations: BTreeSet<Bytes>,
+    /// The members of those two sets that the connected peers have not been sent.
+    unsent_records: Vec<Bytes>,
+    /// For each revoked hub, the record that revokes it.
+    hub_revocations: BTreeMap<String, Bytes>,
     drain: Drain,
 }
 
@@ -32,9 +41,16 @@ impl Administration {
     pub(crate) fn new(public_key: [u8; 32], configured: Membership) -> Self {
         Self {
             public_key,
+            configured_tokens: configured
+                .list_tokens()
+                .map(|(token, _)| token.hash)
+                .collect(),
             membership: Arc::new(configured),
             unreadable_ids: Vec::new(),
             hub_records: BTreeSet::new(),
+            token_revocations: BTreeSet::new(),
+            unsent_records: Vec::new(),
+            hub_revocations: BTreeMap::new(),
             drain: Drain::NotRemoved,
         }
     }
@@ -70,12 +86,28 @@ impl Administration {
 
     /// Applies the signed record `content`, in memory.
     pub(crate) fn apply_record(&mut self, content: &[u8]) -> Result<(), SyncError> {
+        if self.hub_records.contains(content) || self.token_revocations.contains(content) {
+            return Ok(());
+        }
         let change = self.verify_record(content)?;
-        if matches!(
-            change,
-            AdminChange::AddHub { .. } | AdminChange::RemoveHub { .. }
-        ) {
-            self.hub_records.insert(Bytes::copy_from_slice(content));
+        let content = Bytes::copy_from_slice(content);
+        if let AdminChange::RemoveHub {
+            name,
+            removal: Removal::Revoked,
+        } = &change
+        {
+            self.hub_revocations.insert(name.clone(), content.clone());
+        }
+        let records = match change {
+            AdminChange::AddToken(_) => None,
+            AdminChange::RevokeToken { hash } if !self.configured_tokens.contains(&hash) => {
+                Some(&mut self.token_revocations)
+            }
+            _ => Some(&mut self.hub_records),
+        };
+        if let Some(records) = records {
+            records.insert(content.clone());
+            self.unsent_records.push(content);
         }
         Arc::make_mut(&mut self.membership).apply_change(change);
         Ok(())
@@ -83,6 +115,32 @@ impl Administration {
 
     pub(crate) fn list_hub_records(&self) -> Vec<Bytes> {
         self.hub_records.iter().cloned().collect()
+    }
+
+    /// Tells the revoked hub `name` of its revocation, which it may have missed.
+    pub(crate) fn send_hub_revocation(&self, replica: &mut Replica, id: ConnectionId, name: &str) {
+        if let Some(record) = self.hub_revocations.get(name) {
+            replica.send(id, &Message::HubRecords(vec![record.clone()]));
+        }
+    }
+
+    /// Sends a new peer the records that it must apply before it catches up, which can take hours.
+    pub(crate) fn send_all_records(&self, replica: &mut Replica, id: ConnectionId) {
+        let records = self.hub_records.iter().chain(&self.token_revocations);
+        replica.send(id, &Message::HubRecords(records.cloned().collect()));
+    }
+
+    /// Sends the connected peers such records as were applied since the last call.
+    pub(crate) fn send_new_records(&mut self, replica: &mut Replica, peers: &Peers) {
+        if self.unsent_records.is_empty() {
+            return;
+        }
+        let message = Message::HubRecords(std::mem::take(&mut self.unsent_records));
+        for peer in peers.values() {
+            if let Some(id) = peer.get_connection(replica, Lane::Small) {
+                replica.send(id, &message);
+            }
+        }
     }
 
     pub(crate) fn send_hub_changes(&self, replica: &mut Replica, id: ConnectionId) {
@@ -122,7 +180,6 @@ impl Administration {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Removal;
     use crate::hub::fixture::{Fixture, create_membership};
     use crate::replica::fixture::append_blob;
 

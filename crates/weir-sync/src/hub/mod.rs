@@ -140,6 +140,11 @@ impl Hub {
             replication: Replication::default(),
         };
         hub.apply_admin_records(&hub.replica.store.list_admin_ids()?);
+        let hub_records = recovery::list_recorded_hub_records(options.recorded_position.as_deref());
+        if let Err(error) = hub.apply_signed_records(&hub_records) {
+            let message = format!("ignoring the hubs in the position file: {error}");
+            hub.replica.log_warning(message);
+        }
         hub.recovery.check_local_state(
             &mut hub.replica,
             &mut hub.peers,
@@ -204,9 +209,7 @@ impl Hub {
                 id,
                 &Message::HubRecords(self.administration.list_hub_records()),
             ),
-            Message::HubRecords(records) if connection.role == Role::UnknownHub => {
-                self.handle_hub_records(id, &records)
-            }
+            Message::HubRecords(records) => self.handle_hub_records(id, &records),
             Message::Branch(message) => self.branches.handle_branch_message(
                 replica,
                 &self.administration.membership,
@@ -287,7 +290,13 @@ impl Hub {
             Message::RecoveryTarget { request_id, vector } => {
                 recovery.handle_target(name, request_id, vector)
             }
-            Message::Ordering(body) => self.branches.handle_ordering_message(replica, id, &body),
+            Message::Ordering(body) => {
+                self.branches.handle_ordering_message(replica, id, &body);
+                if self.branches.find_omitted_peer().is_some() {
+                    recovery.record_omitted_landings(replica, peers);
+                    self.update_state();
+                }
+            }
             _ => replica.refuse_message(id),
         }
     }
@@ -300,6 +309,7 @@ impl Hub {
             return self.replica.refuse_message(id);
         }
         if connection.lane == Lane::Small {
+            self.administration.send_all_records(&mut self.replica, id);
             self.branches.attach_connection(&mut self.replica, id);
             self.lag_monitor.cancel_probe(&name);
         }
@@ -467,12 +477,8 @@ impl Hub {
         if !unreadable_ids.is_empty() {
             self.apply_admin_records(&unreadable_ids);
         }
-        let is_draining = self
-            .administration
-            .membership
-            .is_draining(&self.replica.name);
         self.peers.remove_revoked(&mut self.replica);
-        self.peers.dial(&mut self.replica, is_draining);
+        self.peers.dial(&mut self.replica);
         self.peers.record_absences(&self.replica);
         if !self.is_accepting_pushes(false) {
             let error = self.make_state_error();

@@ -14,11 +14,12 @@ use crate::{
 
 /// The first and the longest delay before a closed connection is made again.
 const REDIAL_DELAYS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(350));
-/// How long a draining hub waits for a member to connect, whose configuration may lack its address.
-const DRAINING_DIAL_DELAY: Duration = Duration::from_millis(700);
+/// How long a hub waits for a member to connect, which may lack its address, or may have revoked it. This is within
+/// the time for which a recovery waits for absent peers.
+const FALLBACK_DIAL_DELAY: Duration = Duration::from_millis(500);
 
 /// The silence after which a member may have been replaced, or may never have heard of this hub.
-const STALE_MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const STALE_MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A peer's standing in the membership.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -230,16 +231,14 @@ impl Peers {
 
     /// Connects to the peers whose names sort after this hub's. The others connect to it, and are
     /// dialed only if they do not.
-    pub(crate) fn dial(&mut self, replica: &mut Replica, is_draining: bool) {
+    pub(crate) fn dial(&mut self, replica: &mut Replica) {
         for (name, peer) in &mut self.by_name {
             let is_dialer = replica.name < *name;
             // A draining peer is included, because it may not have heard of its removal.
             let delay = if is_dialer && peer.may_connect() && !peer.address.address.is_empty() {
                 Duration::ZERO
-            } else if !is_dialer && peer.is_member() && is_draining {
-                DRAINING_DIAL_DELAY
             } else if !is_dialer && peer.is_member() {
-                STALE_MEMBERSHIP_TIMEOUT
+                FALLBACK_DIAL_DELAY
             } else {
                 continue;
             };

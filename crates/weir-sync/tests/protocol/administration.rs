@@ -3,8 +3,8 @@
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use weir_sync::{
-    Access, AdminChange, AdminKey, ErrorCode, Input, Membership, Message, NodeState, Removal,
-    Token, hash_token,
+    Access, AdminChange, AdminKey, ErrorCode, Input, JobKind, Membership, Message, NodeState,
+    Removal, Token, hash_token,
 };
 
 use crate::support::*;
@@ -190,9 +190,11 @@ fn an_operator_removes_the_peer_that_recovering_hubs_wait_for() {
         .unwrap_err();
     assert!(error.message.contains("hub-c"), "{error}");
     let removal = get_admin_key().sign_change(&make_removal("hub-c")).unwrap();
-    cluster
-        .push_from_client("operator", &[removal], false)
-        .unwrap();
+    // The hubs apply it, and then wait for any hub that their configuration lacks. The operator's command retries.
+    cluster.wait_until(|cluster| {
+        let records = std::slice::from_ref(&removal);
+        cluster.push_from_client("operator", records, false).is_ok()
+    });
     assert_eq!(cluster.get_status("hub-b").state, NodeState::Serving);
 }
 
@@ -364,5 +366,47 @@ fn a_hub_whose_known_peers_were_all_replaced_learns_of_the_new_ones() {
         cluster.wait_for_state("hub-a", NodeState::Serving);
         let peers = cluster.get_status("hub-a").peers;
         assert!(peers.iter().map(|peer| &peer.name).eq(["hub-d", "hub-e"]));
+    }
+}
+
+#[test]
+fn a_hub_that_cannot_write_applies_a_revocation_from_its_peers() {
+    let mut cluster = Cluster::start(3);
+    cluster.network.get_node("hub-c").hung_job_kind = Some(JobKind::StoreFlush);
+    let hash = hash_token(WRITE_TOKEN);
+    apply_change(&mut cluster, "hub-a", &AdminChange::RevokeToken { hash });
+    cluster.run_for(seconds(0.1));
+    let answer = cluster.connect_client("client", "hub-c", WRITE_TOKEN);
+    assert!(
+        matches!(&answer, Message::Refused(error) if error.message.contains("revoked")),
+        "{answer:?}"
+    );
+}
+
+#[test]
+fn revoked_hubs_that_reach_a_member_never_serve() {
+    for removed_hubs in [["hub-a", "hub-b"], ["hub-c", "hub-d"]] {
+        let mut cluster = Cluster::start(4);
+        removed_hubs
+            .iter()
+            .for_each(|hub| cluster.network.kill(hub));
+        let member = if removed_hubs[0] == "hub-a" {
+            "hub-c"
+        } else {
+            "hub-a"
+        };
+        for hub in removed_hubs {
+            apply_change(&mut cluster, member, &make_removal(hub));
+        }
+        cluster.run_for(seconds(1.0));
+        removed_hubs.iter().for_each(|hub| cluster.start_hub(hub));
+        let end_time = cluster.network.now + seconds(10.0);
+        cluster.wait_until(|cluster| {
+            for hub in removed_hubs {
+                let state = cluster.get_status(hub).state;
+                assert!(!matches!(state, NodeState::Serving | NodeState::Isolated));
+            }
+            cluster.network.now >= end_time
+        });
     }
 }

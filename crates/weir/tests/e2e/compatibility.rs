@@ -191,7 +191,23 @@ fn check_release(version: &str) {
     }
     let chunked_content = "a line of a file that is split into chunks\n".repeat(125_000);
     for (name, peer) in HUB_NAMES.into_iter().zip(HUB_NAMES.into_iter().rev()) {
-        let _hub = cluster.spawn_hub(name);
+        // Each hub forms a group with its empty peer, and two groups with landings never join. So this runs on copies.
+        let [data_directory, position_file] = ["data", "position"].map(|suffix| {
+            let copy = format!("copy-{name}.{suffix}");
+            std::process::Command::new("cp")
+                .args(["-a", &format!("{name}.{suffix}"), &copy])
+                .current_dir(cluster.get_directory())
+                .run()
+                .expect_success();
+            copy
+        });
+        let _hub = cluster.spawn_hub_variant(
+            name,
+            &[
+                ("data_directory", &data_directory),
+                ("position_file", &position_file),
+            ],
+        );
         let detail = cluster
             .wait_for_status(name, "has started", |_| true)
             .node

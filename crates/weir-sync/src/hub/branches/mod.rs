@@ -8,12 +8,14 @@ mod feed;
 mod forwarder;
 mod landing_host;
 mod leading;
+mod lineage;
 mod mesh;
 mod pages;
 mod records;
 mod replies;
 mod sources;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -21,13 +23,14 @@ use rand::Rng;
 use weir_consensus::{Consensus, ConsensusStatus, FlushResult, Leadership};
 use weir_format::{Id, Reference};
 use weir_history::History;
-use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, OrderingMessage};
+use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, OrderingMessage, TipPosition};
 use weir_store::disk::Disk;
 use weir_store::{LogPosition, StoreError};
 
 use self::feed::RecordFeed;
 use self::forwarder::Forwarder;
 use self::leading::{Leading, Origin};
+use self::lineage::{LaterGroup, Lineage};
 use self::mesh::Mesh;
 use self::records::HubRecords;
 use self::replies::{Caller, HeldReplies};
@@ -35,8 +38,8 @@ use self::sources::SourceWatches;
 use crate::job::Output;
 use crate::replica::{Replica, Role};
 use crate::{
-    Action, AdminChange, ConnectionId, Job, JobKind, ListingQuery, Membership, NodeState, Removal,
-    Time,
+    Action, AdminChange, ConnectionId, ErrorCode, Job, JobKind, ListingQuery, Membership,
+    NodeState, Removal, SyncError, Time,
 };
 
 /// A leader whose store's flush takes longer hands over its leadership.
@@ -53,6 +56,10 @@ pub(crate) enum BranchJobOutput {
 pub(super) struct Branches {
     consensus: Consensus,
     records: HubRecords,
+    lineage: Lineage,
+    /// The peers whose last connection was refused for its lineage.
+    diverged_peers: BTreeMap<Arc<str>, LaterGroup>,
+    min_epoch: u64,
     /// Outlives each leadership, for its cache of manifests.
     history: History,
     mesh: Mesh,
@@ -76,6 +83,7 @@ impl Branches {
             seed: replica.random.random(),
             tuning: replica.tuning.consensus.clone(),
         };
+        let records = HubRecords::load(replica)?;
         Ok(Self {
             consensus: Consensus::open(replica.now, options, disk).map_err(|error| {
                 StoreError::Io {
@@ -83,7 +91,10 @@ impl Branches {
                     reason: error.to_string(),
                 }
             })?,
-            records: HubRecords::load(replica)?,
+            lineage: Lineage::load(&replica.store, &records.list_stored())?,
+            records,
+            diverged_peers: BTreeMap::new(),
+            min_epoch: 0,
             history: History::new(Arc::new(replica.store.clone())),
             mesh: Mesh::default(),
             forwarder: Forwarder::new(replica),
@@ -119,6 +130,9 @@ impl Branches {
                 _ => continue,
             };
         }
+        self.min_epoch = group.min_epoch;
+        self.diverged_peers
+            .retain(|name, _| group.members.contains(&**name) || group.draining.contains(&**name));
         self.mesh
             .set_members(group.members.iter().cloned().collect());
         self.consensus.set_membership(group);
@@ -130,6 +144,8 @@ impl Branches {
         if connection.role == Role::Peer {
             let peer = connection.name.clone();
             self.mesh.attach_connection(peer.clone(), id);
+            let message = OrderingMessage::Lineage(self.lineage.list_positions());
+            self.mesh.send(replica, &peer, message);
             let message = OrderingMessage::StoredRecords(self.records.list_stored());
             self.mesh.send(replica, &peer, message);
         } else {
@@ -214,17 +230,19 @@ impl Branches {
         body: &Bytes,
     ) {
         let sender = replica.connections[&id].name.clone();
-        let result = OrderingMessage::decode(body).and_then(|message| {
-            if let OrderingMessage::StoredRecords(records) = &message
-                && self.mesh.mark_synchronized(id)
-                && replica.get_state() == NodeState::Recovering
-            {
-                self.records.require_for_recovery(records);
-            }
-            self.deliver(replica, sender, message)
-        });
+        let result = OrderingMessage::decode(body)
+            .map_err(SyncError::from)
+            .and_then(|message| {
+                if let OrderingMessage::StoredRecords(records) = &message
+                    && self.mesh.mark_synchronized(id)
+                    && replica.get_state() == NodeState::Recovering
+                {
+                    self.records.require_for_recovery(records);
+                }
+                self.deliver(replica, sender, message)
+            });
         if let Err(error) = result {
-            replica.refuse(id, error.into());
+            replica.refuse(id, error);
         }
     }
 
@@ -245,7 +263,14 @@ impl Branches {
 
     /// Whether the hub has its peers' tips (I11). It never waits for the consensus group.
     pub(super) fn has_recovered(&mut self, replica: &Replica) -> bool {
-        self.records.has_recovered(replica)
+        self.find_omitted_peer().is_none() && self.records.has_recovered(replica)
+    }
+
+    /// Returns a peer that has a commit without which this hub's group started.
+    pub(super) fn find_omitted_peer(&self) -> Option<&str> {
+        let mut peers = self.diverged_peers.iter();
+        let (name, _) = peers.find(|(_, group)| **group == LaterGroup::Own)?;
+        Some(name)
     }
 
     /// Does all that is due. A hub that `is_stopping` hands over its leadership.
@@ -287,7 +312,42 @@ impl Branches {
     }
 
     pub(super) fn get_status(&self) -> ConsensusStatus {
-        self.consensus.get_status()
+        ConsensusStatus {
+            diverged_hubs: self.diverged_peers.keys().map(Arc::to_string).collect(),
+            ..self.consensus.get_status()
+        }
+    }
+
+    /// Adopts the lineage of `peer`, or fails if the records of one hub would replace commits of the other.
+    fn merge_lineage(
+        &mut self,
+        replica: &mut Replica,
+        peer: Arc<str>,
+        positions: &[TipPosition],
+    ) -> Result<(), SyncError> {
+        let Some(later_group) = self.lineage.find_divergence(positions, self.min_epoch) else {
+            self.diverged_peers.remove(&peer);
+            self.lineage.add_positions(positions);
+            self.publish_lineage(replica);
+            return Ok(());
+        };
+        let (later, earlier) = match later_group {
+            LaterGroup::Own => (&replica.name, &peer),
+            LaterGroup::Peer => (&peer, &replica.name),
+        };
+        let message = format!("the voters of {later} started without landings that {earlier} has");
+        if self.diverged_peers.insert(peer, later_group).is_none() {
+            replica.log_warning(format!("refusing a peer: {message}"));
+        }
+        Err(SyncError::new(ErrorCode::Unavailable, message))
+    }
+
+    /// Stores and sends any change of the lineage. Call it before a record or message of a new group follows.
+    fn publish_lineage(&mut self, replica: &mut Replica) {
+        if self.lineage.save_changes(replica) {
+            let message = OrderingMessage::Lineage(self.lineage.list_positions());
+            self.mesh.broadcast(replica, &message);
+        }
     }
 
     /// Returns whether a flush of the store is overdue. A leader's heartbeats would go on, and no landing (I10).
@@ -303,7 +363,7 @@ impl Branches {
         replica: &mut Replica,
         sender: Arc<str>,
         message: OrderingMessage,
-    ) -> Result<(), weir_format::FormatError> {
+    ) -> Result<(), SyncError> {
         match message {
             OrderingMessage::Consensus(payload) => {
                 self.consensus
@@ -336,7 +396,12 @@ impl Branches {
                     }
                 }
             }
+            OrderingMessage::Lineage(positions) => {
+                self.merge_lineage(replica, sender, &positions)?
+            }
             OrderingMessage::StoredRecords(records) => {
+                self.lineage.add_records(&records);
+                self.publish_lineage(replica);
                 for record in records {
                     self.records.add_copy(&sender, record);
                 }
@@ -383,6 +448,11 @@ impl Branches {
         if let Err(error) = self.consensus.poll(replica.now, &host, &mut events) {
             replica.stop_if_failed(&error);
         }
+        if let Some(epoch) = self.consensus.get_epoch() {
+            self.lineage
+                .add_positions(&[TipPosition { epoch, index: 0 }]);
+            self.publish_lineage(replica);
+        }
         let mut has_work = false;
         for event in events {
             has_work |= !matches!(event, Event::Send { .. } | Event::Flush(_));
@@ -398,6 +468,7 @@ impl Branches {
                     replica.push_action(Action::RunJob(Job::new(JobKind::TipLogFlush, work)));
                 }
                 Event::Committed { term, records } => {
+                    self.lineage.add_records(&records);
                     for record in records {
                         if let Some(leading) = self.leading.as_mut().or(self.suspended.as_mut()) {
                             leading.handle_commit(

@@ -3,7 +3,7 @@
 //! A hub whose disk shows no loss may still have been rolled back with its whole machine. So it catches
 //! up with one peer, waits briefly for the others, and catches up with those that respond. One whose disk
 //! shows loss must catch up with every peer, since any one of them may hold the only other copy of a push
-//! that this hub confirmed.
+//! that this hub confirmed. Its position file names the peers that its configuration lacks.
 
 mod loss;
 mod position;
@@ -11,6 +11,7 @@ mod targets;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use weir_format::{Lane, Origin, VersionVector};
 use weir_store::{LogPosition, RecoveryReport};
 
@@ -18,9 +19,9 @@ use self::loss::{COMPLETE, INCOMPLETE, Loss, METADATA_KEY, RollbackDetector};
 use self::position::{PositionRecorder, RecordedPosition};
 use self::targets::Targets;
 use super::lost_batch_recovery::LostBatchRecovery;
-use super::peers::{Peer, Peers};
+use super::peers::{Peer, Peers, STALE_MEMBERSHIP_TIMEOUT};
 use crate::replica::Replica;
-use crate::{Action, ConnectionId, Message, PeerState, StopCause, Time};
+use crate::{Action, ConnectionId, Message, NodeState, PeerState, StopCause, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -53,6 +54,19 @@ pub(super) struct Recovery {
     target_requests: Vec<(ConnectionId, u64)>,
     rollbacks: RollbackDetector,
     recorder: PositionRecorder,
+    hub_records: Vec<Bytes>,
+    /// Whether the position file listed the changes to the configured hubs.
+    has_recorded_members: bool,
+    /// When a repair first had nothing but unknown members to wait for.
+    discovery_start_time: Option<Time>,
+}
+
+/// Returns the signed records about hubs in the bytes of a position file.
+pub(super) fn list_recorded_hub_records(recorded_position: Option<&[u8]>) -> Vec<Bytes> {
+    let position = recorded_position.and_then(|bytes| RecordedPosition::decode(bytes).ok());
+    position
+        .and_then(|position| position.hub_records)
+        .unwrap_or_default()
 }
 
 fn send_target(replica: &mut Replica, id: ConnectionId, request_id: u64) {
@@ -71,7 +85,26 @@ impl Recovery {
             target_requests: Vec::new(),
             rollbacks: RollbackDetector::new(replica),
             recorder: PositionRecorder::default(),
+            hub_records: Vec::new(),
+            has_recorded_members: false,
+            discovery_start_time: None,
         }
+    }
+
+    /// Sets the signed records about hubs, which the position file gets without delay.
+    pub(crate) fn set_hub_records(&mut self, hub_records: Vec<Bytes>) {
+        if hub_records != self.hub_records {
+            self.hub_records = hub_records;
+            self.recorder = PositionRecorder::default();
+        }
+    }
+
+    /// Makes this process and the next wait for every peer, because one has landings that this hub's group lacks.
+    pub(crate) fn record_omitted_landings(&mut self, replica: &mut Replica, peers: &Peers) {
+        if self.phase == Phase::Complete {
+            self.recorder.record(replica, peers, &self.hub_records);
+        }
+        self.record_loss(replica, Loss::OmittedLandings);
     }
 
     fn get_loss(&self) -> Option<Loss> {
@@ -94,6 +127,7 @@ impl Recovery {
     fn record_loss(&mut self, replica: &mut Replica, loss: Loss) {
         if !self.has_loss() {
             replica.set_metadata(METADATA_KEY, INCOMPLETE);
+            replica.shared.set_may_lack_revocations(true);
             self.set_phase(Phase::RepairingLoss(loss));
         }
     }
@@ -114,6 +148,11 @@ impl Recovery {
             self.record_loss(replica, loss);
         }
         if let Some(Ok(position)) = position {
+            self.has_recorded_members = position.hub_records.is_some();
+            // An empty store leaves only the configured tokens, whose revocations are in the position file.
+            if self.has_recorded_members && self.get_loss() == Some(Loss::EmptyDisk) {
+                replica.shared.set_may_lack_revocations(false);
+            }
             for (name, vector) in position.peer_vectors {
                 peers.restore_announced(&name, vector);
             }
@@ -176,7 +215,7 @@ impl Recovery {
         self.record_loss(replica, Loss::ProcessRollback);
         let position = RecordedPosition {
             vector,
-            ..RecordedPosition::capture(replica, peers)
+            ..RecordedPosition::capture(replica, peers, &self.hub_records)
         };
         replica.push_action(Action::RecordPosition(position.encode()));
         replica.stop(
@@ -270,6 +309,20 @@ impl Recovery {
             && !peers.has_asked_every_member(replica, self.start_time)
     }
 
+    /// Hubs that have all lost their disks and position files cannot tell a new cluster from one that has grown since
+    /// their configuration was written. So they give the added hubs time to connect.
+    fn is_waiting_for_unknown_members(&mut self, replica: &Replica, peers: &Peers) -> bool {
+        let is_recovering = |peer: &Peer| {
+            peer.state
+                .is_none_or(|state| state == NodeState::Recovering)
+        };
+        matches!(self.phase, Phase::RepairingLoss(_))
+            && !self.has_recorded_members
+            && peers.values().all(is_recovering)
+            && replica.get_age(*self.discovery_start_time.get_or_insert(replica.now))
+                < STALE_MEMBERSHIP_TIMEOUT
+    }
+
     fn has_caught_up_with(&self, replica: &Replica, name: &str) -> bool {
         let is_outdated = self.needs_renewed_targets() && self.targets.is_renewing(name);
         !is_outdated && self.targets.is_reached(replica, name)
@@ -310,6 +363,14 @@ impl Recovery {
         {
             self.first_catch_up_time = Some(replica.now);
         }
+        // A peer sends its revocations before its state.
+        if replica.shared.may_lack_revocations()
+            && (peers.values().any(Peer::can_confirm)
+                || peers.values().all(|peer| peer.state.is_some())
+                || self.phase == Phase::Complete)
+        {
+            replica.shared.set_may_lack_revocations(false);
+        }
         if self.phase == Phase::Complete {
             return true;
         }
@@ -319,7 +380,7 @@ impl Recovery {
             && replica.storage.is_gate_idle()
             && !replica.storage.has_stalled_promotion()
             && self.list_awaited_peers(replica, peers).is_empty();
-        if !is_caught_up {
+        if !is_caught_up || self.is_waiting_for_unknown_members(replica, peers) {
             return false;
         }
         match self.phase {
@@ -355,7 +416,7 @@ impl Recovery {
         is_stopping: bool,
     ) {
         if self.phase == Phase::Complete && (is_stopping || self.recorder.is_due(replica.now)) {
-            self.recorder.record(replica, peers);
+            self.recorder.record(replica, peers, &self.hub_records);
         }
     }
 
@@ -380,7 +441,9 @@ impl Recovery {
         let unreachable_names: Vec<&str> = unreachable.map(|(name, _)| &**name).collect();
         let suggest_command = |command: &str| match unreachable_names.join(" or ").as_str() {
             "" => String::new(),
-            names => format!(". If {names} is permanently lost, run `weir cluster {command}`"),
+            names => format!(
+                ". If {names} is permanently lost, run `weir cluster {command}` with `--force`"
+            ),
         };
         if replica.storage.get_fault() == Some(crate::NodeState::DiskFull) {
             "its disk is full, so it cannot catch up with its peers. Free space in its data directory".to_owned()
@@ -393,6 +456,8 @@ impl Recovery {
             "it is searching its log for artifacts whose batches are lost".to_owned()
         } else if names.is_empty() && !replica.storage.is_gate_idle() {
             "it is checking the references of large manifests".to_owned()
+        } else if names.is_empty() && self.discovery_start_time.is_some() {
+            "it is waiting a few seconds for any hub that its configuration lacks".to_owned()
         } else if names.is_empty() {
             "it is storing the tips that its peers show".to_owned()
         } else if let Some(loss) = self.get_loss() {
@@ -403,7 +468,7 @@ impl Recovery {
         } else if self.first_catch_up_time.is_none() && peers.are_all_unreachable(replica) {
             format!(
                 "only a peer can tell whether it was rolled back, and it reaches none of {names}. If all are \
-                 permanently lost, run `weir cluster replace-hub`"
+                 permanently lost, run `weir cluster replace-hub` with `--force`"
             )
         } else if self.first_catch_up_time.is_none() {
             format!(
@@ -421,7 +486,6 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::NodeState;
     use crate::hub::fixture::Fixture;
     use crate::replica::fixture::{advance_clock, flush, take_messages};
 

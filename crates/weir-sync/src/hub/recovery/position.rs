@@ -22,10 +22,12 @@ pub(super) struct RecordedPosition {
     pub log_position: LogPosition,
     /// What each peer has announced and this hub holds too. It reveals a rollback of that peer's whole machine.
     pub peer_vectors: BTreeMap<Arc<str>, VersionVector>,
+    /// The signed changes to the configured hubs and tokens. Without them, a hub that lost its disk would wait only for the configured peers.
+    pub hub_records: Option<Vec<Bytes>>,
 }
 
 impl RecordedPosition {
-    pub(crate) fn capture(replica: &Replica, peers: &Peers) -> Self {
+    pub(crate) fn capture(replica: &Replica, peers: &Peers, hub_records: &[Bytes]) -> Self {
         let vector = replica.storage.durable.clone();
         // A batch that only the peer held may be permanently lost after it has recovered from a loss.
         let peer_vectors = peers
@@ -36,6 +38,7 @@ impl RecordedPosition {
             vector,
             log_position: replica.store.get_status().durable_position,
             peer_vectors,
+            hub_records: Some(hub_records.to_vec()),
         }
     }
 
@@ -47,11 +50,25 @@ impl RecordedPosition {
             write_bytes(&mut output, name.as_bytes());
             vector.write_to(&mut output);
         }
+        if let Some(records) = &self.hub_records {
+            // An empty name ends the peers.
+            write_bytes(&mut output, b"");
+            for record in records {
+                write_bytes(&mut output, record);
+            }
+        }
         output.into()
     }
 
-    /// A file of 0.1.0 ends after the vector, and one of 0.2.0 after the log position.
+    /// A file of 0.1.0 ends after the vector, one of 0.2.0 after the log position, and a later one may end after the peers.
+    /// An empty file is that of a new cluster, whose configuration lists every hub.
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        if bytes.is_empty() {
+            return Ok(Self {
+                hub_records: Some(Vec::new()),
+                ..Self::default()
+            });
+        }
         let reader = &mut Reader::new(bytes);
         let mut position = Self {
             vector: VersionVector::read_from(reader)?,
@@ -61,10 +78,18 @@ impl RecordedPosition {
             position.log_position = reader.read_varint("log position")?;
         }
         while !reader.is_empty() {
-            let name = reader.read_text("peer name", usize::MAX)?;
-            position
-                .peer_vectors
-                .insert(name.into(), VersionVector::read_from(reader)?);
+            if let Some(records) = &mut position.hub_records {
+                let record = reader.read_bytes("hub record", usize::MAX)?;
+                records.push(Bytes::copy_from_slice(record));
+                continue;
+            }
+            match reader.read_text("peer name", usize::MAX)? {
+                "" => position.hub_records = Some(Vec::new()),
+                name => {
+                    let vector = VersionVector::read_from(reader)?;
+                    position.peer_vectors.insert(name.into(), vector);
+                }
+            }
         }
         Ok(position)
     }
@@ -82,9 +107,9 @@ impl PositionRecorder {
         now >= self.next_time
     }
 
-    pub(crate) fn record(&mut self, replica: &mut Replica, peers: &Peers) {
+    pub(crate) fn record(&mut self, replica: &mut Replica, peers: &Peers, hub_records: &[Bytes]) {
         self.next_time = replica.now + RECORD_INTERVAL;
-        let position = RecordedPosition::capture(replica, peers).encode();
+        let position = RecordedPosition::capture(replica, peers, hub_records).encode();
         if position != self.recorded {
             self.recorded = position.clone();
             replica.push_action(Action::RecordPosition(position));
@@ -125,5 +150,11 @@ mod tests {
         }
         assert_eq!(RecordedPosition::decode(&bytes).unwrap().encode(), bytes);
         assert!(RecordedPosition::decode(&bytes[..bytes.len() - 1]).is_err());
+        assert_eq!(RecordedPosition::decode(&bytes).unwrap().hub_records, None);
+
+        bytes.extend(b"\0\x06signed");
+        let position = RecordedPosition::decode(&bytes).unwrap();
+        assert_eq!(position.hub_records, Some(vec!["signed".into()]));
+        assert_eq!(position.encode(), bytes);
     }
 }

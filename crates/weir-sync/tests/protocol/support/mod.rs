@@ -109,7 +109,10 @@ impl Cluster {
             hubs,
             tuning,
         };
-        names.iter().for_each(|name| cluster.start_hub(name));
+        for name in &names {
+            cluster.network.add_node(name).recorded_position = Some(Default::default());
+            cluster.start_hub(name);
+        }
         names
             .iter()
             .for_each(|name| cluster.wait_for_state(name, NodeState::Serving));
