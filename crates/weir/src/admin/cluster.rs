@@ -15,7 +15,7 @@ use super::consensus::{rebuild_group, wait_for_leader, wait_until_stable};
 use super::directory::{ClusterDirectory, DirectoryOption};
 use super::process::{LocalHub, POLL_INTERVAL, find_free_addresses, stop_hub_processes};
 use super::reconfigure::{NewHub, Reconfiguration, parse_new_hub};
-use super::status::{ClusterStatus, HubState, map_hubs, report_hub};
+use super::status::{ClusterStatus, HubState, report_hubs};
 use crate::context::Context;
 use crate::output::escape_local_path;
 
@@ -91,7 +91,7 @@ pub(crate) struct RemovalArguments {
     #[command(flatten)]
     directory: DirectoryOption,
     /// Remove it although another hub is down or recovering, which can lose pushes that only those two hold, or
-    /// although the voters have no majority
+    /// although the voters have no majority, which can lose a landing
     #[arg(long)]
     force: bool,
 }
@@ -258,10 +258,20 @@ fn open_or_create_cluster(
             // A concurrent command created it first.
             Err(error)
                 if error.code == ErrorCode::AlreadyExists && ClusterDirectory::exists(path)? => {}
-            result => return result,
+            result => return result.and_then(write_first_positions),
         }
     }
     ClusterDirectory::open_locked(path, context)
+}
+
+/// Gives each hub an empty position file, which spares it the wait for hubs that its configuration lacks.
+fn write_first_positions(cluster: ClusterDirectory) -> ApiResult<ClusterDirectory> {
+    for hub in cluster.get_hubs() {
+        if let Some(config) = cluster.load_hub_config(&hub.name)? {
+            weir_node::write_private_file(&config.position_file, b"")?;
+        }
+    }
+    Ok(cluster)
 }
 
 /// Starts those of `hubs` that have no process. All must be loopback hubs.
@@ -314,9 +324,7 @@ pub(super) fn wait_until_serving(
     let (mut last_backlog, mut largest_backlog, mut last_copied_bytes) = (0, 0, 0);
     let mut remaining_hubs = hubs.to_vec();
     loop {
-        let mut reports = map_hubs(&remaining_hubs, |hub| report_hub(cluster, hub))
-            .into_iter()
-            .collect::<ApiResult<Vec<_>>>()?;
+        let mut reports = report_hubs(cluster, &remaining_hubs)?;
         reports.retain(|report| {
             !matches!(
                 report.state,

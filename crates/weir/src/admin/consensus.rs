@@ -7,7 +7,7 @@ use weir_consensus::{ConsensusStatus, MIN_VOTER_COUNT, Role};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::NodeError;
 use weir_protocol::{BranchRequest, BranchResponse};
-use weir_sync::{AdminChange, HubAddress, Membership, Removal};
+use weir_sync::{AdminChange, HubAddress, Membership};
 
 use super::cluster::CONTINUE_HINT;
 use super::directory::ClusterDirectory;
@@ -34,16 +34,15 @@ pub(super) enum VoterRemoval {
     Rebuild,
 }
 
-/// Polls `hubs` until `condition` holds or `timeout` has passed, and returns the last status.
+/// Calls `collect_status` until `condition` holds or `timeout` has passed, and returns the last status.
 fn poll_status(
-    cluster: &ClusterDirectory,
-    hubs: &[HubAddress],
+    collect_status: impl Fn() -> ApiResult<ClusterStatus>,
     timeout: Duration,
     condition: impl Fn(&ClusterStatus) -> bool,
 ) -> ApiResult<ClusterStatus> {
     let deadline = Instant::now() + timeout;
     loop {
-        let status = ClusterStatus::collect_from(cluster, hubs)?;
+        let status = collect_status()?;
         if condition(&status) || Instant::now() >= deadline {
             return Ok(status);
         }
@@ -57,9 +56,11 @@ pub(super) fn wait_for_leader(
     context: &Context,
 ) -> ApiResult<ClusterStatus> {
     let timeout = SETTLING_TIMEOUT.min(context.get_timeout());
-    let status = poll_status(cluster, cluster.get_hubs(), timeout, |status| {
-        status.describe_instability().is_none()
-    })?;
+    let status = poll_status(
+        || ClusterStatus::collect(cluster),
+        timeout,
+        |status| status.describe_instability().is_none(),
+    )?;
     if status.consensus.leader.is_none() {
         context.print_notice(&format!(
             "Landings wait, and pushes do not: {}",
@@ -80,8 +81,7 @@ pub(super) fn wait_until_stable(
             .or_else(|| status.describe_instability())
     };
     let status = poll_status(
-        cluster,
-        cluster.get_hubs(),
+        || ClusterStatus::collect(cluster),
         context.get_timeout(),
         |status| find_obstacle(status).is_none(),
     )?;
@@ -127,7 +127,7 @@ pub(super) fn plan_voter_removal(
     force: bool,
     context: &Context,
 ) -> ApiResult<VoterRemoval> {
-    if membership.get_removal(name) == Some(Removal::Revoked) {
+    if !membership.is_member(name) && !membership.is_draining(name) {
         return Ok(VoterRemoval::Revoke);
     }
     if has_majority(cluster, context)? {
@@ -140,15 +140,17 @@ pub(super) fn plan_voter_removal(
     {
         return Ok(VoterRemoval::Revoke);
     }
-    if status
-        .hubs
-        .iter()
-        .any(|hub| hub.awaited_peers.iter().any(|peer| peer == name))
-    {
+    let mut awaited_peers = status.hubs.iter().flat_map(|hub| &hub.awaited_peers);
+    if force && awaited_peers.any(|peer| peer == name) {
         return Ok(VoterRemoval::Rebuild);
     }
-    // Two voters can commit nothing without both, so the intact one replaces a revoked one alone.
-    if force || status.consensus.voters.len() == MIN_VOTER_COUNT {
+    // Two voters can commit nothing without both, so one that knows itself intact replaces a revoked one alone.
+    let is_intact_voter_of_two = |group: &ConsensusStatus| {
+        group.voters.len() == MIN_VOTER_COUNT
+            && group.has_reached_bound
+            && matches!(group.role, Role::Leader | Role::Follower)
+    };
+    if force || status.list_groups().any(is_intact_voter_of_two) {
         return Ok(VoterRemoval::Revoke);
     }
     let message = format!(
@@ -157,7 +159,7 @@ pub(super) fn plan_voter_removal(
     );
     Err(
         ApiError::new(ErrorCode::Unavailable, message).with_hint(format!(
-            "start the absent hubs; if {name} is lost permanently, add `--force`"
+            "start the absent hubs; if {name} is lost permanently, add `--force`, which gives up any landing that only it has"
         )),
     )
 }
@@ -182,7 +184,11 @@ pub(super) fn wait_until_voter_removed(
     } else {
         context.get_timeout()
     };
-    let status = poll_status(cluster, members, timeout, is_removed)?;
+    let status = poll_status(
+        || ClusterStatus::collect_from(cluster, members),
+        timeout,
+        is_removed,
+    )?;
     if force || is_removed(&status) {
         return Ok(());
     }
@@ -207,6 +213,15 @@ pub(super) fn make_rebuild_change(
     membership: &Membership,
 ) -> ApiResult<AdminChange> {
     let status = ClusterStatus::collect(cluster)?;
+    if !status.consensus.diverged_hubs.is_empty() {
+        let message = format!(
+            "a rebuild would drop the earlier of two histories: {}",
+            status.consensus.describe_outage()
+        );
+        return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
+            "stop the hubs of the history to give up, and start them with empty data directories",
+        ));
+    }
     let known_epochs = status.list_groups().map(|group| group.known_epoch);
     let known_epoch = known_epochs.fold(membership.get_min_epoch(), u64::max);
     let unix_milliseconds = jiff::Timestamp::now().as_millisecond().unsigned_abs();

@@ -19,6 +19,9 @@ pub(crate) struct GroupReport {
     pub awaited_hubs: BTreeSet<String>,
     /// Whether only `weir cluster rebuild` can bring a leader back.
     pub needs_rebuild: bool,
+    /// The hubs that refuse each other, because they have two histories of landings.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub diverged_hubs: BTreeSet<String>,
     /// The landings of about the last minute, through all hubs.
     pub landings_per_second: f64,
     /// An upper bound of their p99 latency on the slowest hub.
@@ -42,7 +45,12 @@ impl GroupReport {
         let followers = groups().filter(|group| {
             matches!(group.role, Role::Leader | Role::Follower) && group.leader == newest.leader
         });
-        let has_leader = newest.role == Role::Leader && 2 * followers.count() > newest.voters.len();
+        let diverged_hubs: BTreeSet<_> = groups()
+            .flat_map(|group| group.diverged_hubs.clone())
+            .collect();
+        let has_leader = diverged_hubs.is_empty()
+            && newest.role == Role::Leader
+            && 2 * followers.count() > newest.voters.len();
         let landings = hubs.iter().map(|hub| hub.recent_landings);
         Self {
             leader: if has_leader {
@@ -57,6 +65,7 @@ impl GroupReport {
                 .flat_map(|group| group.awaited_hubs.clone())
                 .collect(),
             needs_rebuild: !has_leader && groups().any(|group| group.needs_rebuild),
+            diverged_hubs,
             landings_per_second: landings.clone().map(|recent| recent.per_second).sum(),
             landing_p99_seconds: landings
                 .filter_map(|recent| recent.p99_seconds)
@@ -66,7 +75,10 @@ impl GroupReport {
 
     /// Says why there is no leader.
     pub(super) fn describe_outage(&self) -> String {
-        let cause = if self.needs_rebuild {
+        let cause = if !self.diverged_hubs.is_empty() {
+            let names = Vec::from_iter(self.diverged_hubs.iter().map(String::as_str));
+            format!("{} have two histories of landings", names.join(", "))
+        } else if self.needs_rebuild {
             "too many voters have lost their logs; run `weir cluster rebuild`".to_owned()
         } else if !self.awaited_hubs.is_empty() {
             let names = Vec::from_iter(self.awaited_hubs.iter().map(String::as_str));

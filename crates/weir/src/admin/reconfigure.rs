@@ -248,7 +248,15 @@ impl Reconfiguration {
         }
         if hub.is_none() && !is_draining {
             view.check_complete()?;
-            cluster.admin.client.find_hub(name)?;
+            // A restore can have lost every record of a hub whose certificate is still valid.
+            if !self.force && !matches!(cluster.load_hub_config(name), Ok(Some(_))) {
+                let hint = "to revoke the certificate of a former hub, add `--force`";
+                cluster
+                    .admin
+                    .client
+                    .find_hub(name)
+                    .map_err(|error| ApiError::from(error).with_hint(hint))?;
+            }
         }
         if remaining_hubs.len() < MIN_HUB_COUNT {
             let message =
@@ -256,20 +264,31 @@ impl Reconfiguration {
             return Err(ApiError::new(ErrorCode::InvalidState, message)
                 .with_hint("run `weir cluster replace-hub`"));
         }
-        let is_recovering =
-            |hub: &&HubAddress| view.states.get(&hub.name) == Some(&NodeState::Recovering);
+        let is_live = view.states.contains_key(name);
+        // The replacement of a dead hub has lost nothing, and waits for this removal.
+        let is_recovering = |hub: &&HubAddress| {
+            view.states.get(&hub.name) == Some(&NodeState::Recovering)
+                && (is_live
+                    || self
+                        .added
+                        .as_ref()
+                        .is_none_or(|added| added.name != hub.name))
+        };
         if let Some(recovering) = remaining_hubs
             .iter()
             .find(is_recovering)
-            .filter(|_| view.states.contains_key(name) && !self.force)
+            .filter(|_| !self.force)
         {
             let message = format!(
                 "{} is recovering, and {name} may hold the only copy of what it lost",
                 recovering.name
             );
-            return Err(
-                ApiError::new(ErrorCode::Recovering, message).with_hint("retry when it serves")
-            );
+            let hint = if is_live {
+                "retry when it serves".to_owned()
+            } else {
+                format!("start {name}; if it is lost permanently, add `--force`")
+            };
+            return Err(ApiError::new(ErrorCode::Recovering, message).with_hint(hint));
         }
         let names = members
             .iter()

@@ -9,7 +9,7 @@ use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::RecentRequests;
 use weir_os::threads::map_on_threads;
-use weir_sync::{HubAddress, NodeState, TokenActivity, select_busiest_tokens};
+use weir_sync::{HubAddress, NodeState, PeerStatus, TokenActivity, select_busiest_tokens};
 
 use super::directory::ClusterDirectory;
 use super::group_report::GroupReport;
@@ -32,7 +32,7 @@ pub(crate) struct ClusterStatus {
 }
 
 /// One hub of a [`ClusterStatus`].
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct HubReport {
     pub name: String,
     pub state: HubState,
@@ -53,6 +53,12 @@ pub(crate) struct HubReport {
     /// The peers that a recovering hub waits for (I9).
     #[serde(skip)]
     pub awaited_peers: Vec<String>,
+    /// The hub's peers whose addresses it knows.
+    #[serde(skip)]
+    pub peers: Vec<HubAddress>,
+    /// Whether its disk blocks, so that it acknowledges nothing whatever its state is.
+    #[serde(skip)]
+    pub is_stalled: bool,
     #[serde(skip)]
     pub recent_landings: RecentRequests,
     #[serde(skip)]
@@ -60,10 +66,11 @@ pub(crate) struct HubReport {
 }
 
 /// A hub's state as seen from outside.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum HubState {
     /// A loopback hub without a process.
+    #[default]
     Stopped,
     /// It did not answer.
     Unreachable,
@@ -73,22 +80,33 @@ pub(crate) enum HubState {
 }
 
 impl ClusterStatus {
-    /// Asks every hub of `cluster`, concurrently.
+    /// Asks every hub of `cluster`, and the peers that another copy of its directory has added.
     pub(super) fn collect(cluster: &ClusterDirectory) -> ApiResult<Self> {
-        Self::collect_from(cluster, cluster.get_hubs())
+        let mut reports = Vec::new();
+        let mut hubs = cluster.get_hubs().to_vec();
+        while !hubs.is_empty() {
+            reports.extend(report_hubs(cluster, &hubs)?);
+            hubs = reports.iter().flat_map(|hub| hub.peers.clone()).collect();
+            hubs.retain(|peer| reports.iter().all(|hub| hub.name != peer.name));
+            hubs.sort();
+            hubs.dedup_by(|a, b| a.name == b.name);
+        }
+        Ok(Self::new(cluster, reports))
     }
 
     pub(super) fn collect_from(cluster: &ClusterDirectory, hubs: &[HubAddress]) -> ApiResult<Self> {
-        let reports = map_hubs(hubs, |hub| report_hub(cluster, hub));
-        let hubs: Vec<_> = reports.into_iter().collect::<ApiResult<_>>()?;
-        Ok(Self {
+        Ok(Self::new(cluster, report_hubs(cluster, hubs)?))
+    }
+
+    fn new(cluster: &ClusterDirectory, hubs: Vec<HubReport>) -> Self {
+        Self {
             consensus: GroupReport::new(&hubs),
             busiest_tokens: select_busiest_tokens(
                 hubs.iter().flat_map(|hub| hub.busiest_tokens.clone()),
             ),
             hubs,
             client_config: escape_local_path(&cluster.get_client_config_path()),
-        })
+        }
     }
 
     /// Returns the view of the consensus group of each hub that answered.
@@ -110,12 +128,17 @@ impl ClusterStatus {
         })
     }
 
-    /// Describes the hubs that do not serve, if there are any.
+    /// Describes the hubs that do not serve, if there are any. It omits those that another copy of the directory has removed.
     pub(super) fn describe_absent_hubs(&self) -> Option<String> {
+        let is_serving = |hub: &HubReport| hub.state == HubState::Reported(NodeState::Serving);
+        let is_removed = |hub: &HubReport| {
+            let mut peers = self.hubs.iter().flat_map(|hub| &hub.peers);
+            self.hubs.iter().any(is_serving) && peers.all(|peer| peer.name != hub.name)
+        };
         let absent_hubs = self
             .hubs
             .iter()
-            .filter(|hub| hub.state != HubState::Reported(NodeState::Serving));
+            .filter(|hub| hub.is_stalled || !(is_serving(hub) || is_removed(hub)));
         absent_hubs
             .map(HubReport::describe_state)
             .reduce(|text, state| format!("{text}, {state}"))
@@ -134,6 +157,9 @@ impl ClusterStatus {
             };
             if !group.has_reached_bound || group.leader != self.consensus.leader {
                 return Some(format!("{} has not caught up with the leader", hub.name));
+            }
+            if let Some(error) = &group.flush_error {
+                return Some(format!("{} cannot write its tip log: {error}", hub.name));
             }
             let awaits_promotion = group.role == Role::Learner
                 && (voters.len() < MAX_VOTER_COUNT || voters.contains(&hub.name));
@@ -170,10 +196,11 @@ impl ClusterStatus {
             )
         };
         let mut table: String = self.hubs.iter().map(format_line).collect();
+        table += &format_busiest_tokens(&self.busiest_tokens);
         if self.list_groups().next().is_some() {
             table += &self.consensus.format_line();
         }
-        table + &format_busiest_tokens(&self.busiest_tokens)
+        table
     }
 }
 
@@ -198,7 +225,16 @@ pub(super) fn map_hubs<T: Send>(
     results
 }
 
-pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubReport> {
+/// Asks each of `hubs` for its status, concurrently.
+pub(super) fn report_hubs(
+    cluster: &ClusterDirectory,
+    hubs: &[HubAddress],
+) -> ApiResult<Vec<HubReport>> {
+    let reports = map_hubs(hubs, |hub| report_hub(cluster, hub));
+    reports.into_iter().collect()
+}
+
+fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubReport> {
     let config = cluster.load_hub_config(&hub.name)?;
     let process = config.as_ref().map_or(Ok(None), find_hub_process)?;
     let is_loopback = config
@@ -206,20 +242,13 @@ pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiRes
         .is_some_and(|config| config.listen.ip().is_loopback());
     let mut report = HubReport {
         name: hub.name.clone(),
-        state: HubState::Stopped,
-        detail: None,
-        backlog_batch_count: None,
-        catch_up: None,
         pid: process
             .and_then(HubProcess::get_pid)
             .map(|pid| pid.as_raw_pid()),
         api_url: format!("https://{}", hub.address),
         config: escape_local_path(&cluster.get_hub_config_path(&hub.name)),
         data_directory: config.map(|config| escape_local_path(&config.data_directory)),
-        consensus: None,
-        awaited_peers: Vec::new(),
-        recent_landings: RecentRequests::default(),
-        busiest_tokens: Vec::new(),
+        ..HubReport::default()
     };
     if is_loopback && process.is_none() {
         return Ok(report);
@@ -232,6 +261,12 @@ pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiRes
             report.catch_up = status.node.catch_up;
             report.consensus = status.node.consensus;
             report.awaited_peers = status.node.waiting_for;
+            report.is_stalled = status.node.is_stalled;
+            for PeerStatus { name, address, .. } in status.node.peers {
+                if !address.is_empty() {
+                    report.peers.push(HubAddress { name, address });
+                }
+            }
             report.recent_landings = status.recent_landings;
             report.busiest_tokens = status.node.busiest_tokens;
         }
@@ -245,4 +280,26 @@ pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiRes
         }
     }
     Ok(report)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stalled_hub_is_absent_although_it_serves() {
+        let make_report = |name: &str, is_stalled| HubReport {
+            name: name.to_owned(),
+            state: HubState::Reported(NodeState::Serving),
+            is_stalled,
+            ..HubReport::default()
+        };
+        let status = ClusterStatus {
+            hubs: vec![make_report("hub-1", false), make_report("hub-2", true)],
+            consensus: GroupReport::default(),
+            busiest_tokens: Vec::new(),
+            client_config: String::new(),
+        };
+        assert_eq!(status.describe_absent_hubs().unwrap(), "hub-2 is serving");
+    }
 }

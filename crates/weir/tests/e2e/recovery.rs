@@ -182,6 +182,9 @@ fn replacing_its_dead_peers_releases_the_last_hub() {
         }
         cluster
             .run_cluster_command(&["replace-hub", "hub-2", "hub-4"])
+            .expect_error(4, "recovering");
+        cluster
+            .run_cluster_command(&["replace-hub", "hub-2", "hub-4", "--force"])
             .expect_success();
         cluster.assert_converged(
             &["hub-1", "hub-4"],
@@ -205,6 +208,9 @@ fn removing_the_absent_peer_releases_a_hub_with_an_empty_disk() {
         .expect_error(4, "recovering");
     cluster
         .run_cluster_command(&["remove-hub", "hub-2"])
+        .expect_error(4, "recovering");
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-2", "--force"])
         .expect_success();
     cluster.assert_converged(
         &["hub-1", "hub-3"],

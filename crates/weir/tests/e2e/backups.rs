@@ -1,0 +1,152 @@
+//! A backup is whole, and a restored cluster shows nothing that the backup lacked.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+use weir_lib::HubClient;
+use weir_node::{AdminConfig, LeafHandle};
+use weir_sync::{NodeState, Removal, list_tags};
+
+use crate::support::hubs::generate_bytes;
+use crate::support::proxy::Proxy;
+use crate::support::{Cluster, CommandExt, Outcome, TEST_TIMEOUT, build_command, wait_until};
+
+fn run_backup(cluster: &Cluster, arguments: &[&str]) -> Outcome {
+    let mut command = build_command(["--json", "backup"]);
+    command
+        .args(arguments)
+        .current_dir(cluster.get_root())
+        .run()
+}
+
+fn create_backup(cluster: &Cluster) -> Outcome {
+    run_backup(cluster, &["create", "cluster/client.toml", "backup"])
+}
+
+/// Follows the runbook for the loss of every hub, on new machines.
+fn restore_cluster(cluster: &Cluster) {
+    cluster.stop();
+    for name in cluster.list_hub_names() {
+        fs::remove_dir_all(cluster.get_hub(&name).data_directory).unwrap();
+        fs::remove_file(cluster.get_directory().join(format!("{name}.position"))).unwrap();
+    }
+    run_backup(
+        cluster,
+        &["restore", "backup", "--config", "cluster/hub-1.toml"],
+    )
+    .expect_success();
+    cluster.restart();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+}
+
+#[test]
+fn backup_without_its_last_frames_is_not_restored_although_it_has_every_manifest() {
+    let cluster = Cluster::start(2);
+    let root = cluster.get_root();
+    cluster.push_check_in("hub-1", "saved");
+    create_backup(&cluster).expect_success();
+    Command::new("cp")
+        .args(["-a", "backup", "copy"])
+        .current_dir(root)
+        .run()
+        .expect_success();
+    cluster
+        .run_admin_command(&["branch", "protect", "release"])
+        .expect_success();
+    let summary = create_backup(&cluster).expect_json();
+
+    let mut earlier_release_summary = summary.clone();
+    earlier_release_summary
+        .as_object_mut()
+        .unwrap()
+        .remove("log_position");
+    for summary in [summary, earlier_release_summary] {
+        fs::write(root.join("copy/backup.json"), Value::to_string(&summary)).unwrap();
+        let options = [
+            "--config",
+            "cluster/hub-1.toml",
+            "--data-directory",
+            "restored",
+        ];
+        run_backup(&cluster, &[&["restore", "copy"], &options[..]].concat())
+            .expect_error(1, "verification_failed");
+        assert_eq!(fs::read_dir(root.join("restored")).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn backup_fails_while_both_holders_of_a_push_are_down() {
+    let cluster = Cluster::start(4);
+    let [holders, others] = [["hub-1", "hub-2"], ["hub-3", "hub-4"]];
+    others.iter().for_each(|name| cluster.kill_hub(name));
+    cluster.push_check_in("hub-1", "on two hubs");
+    holders.iter().for_each(|name| cluster.kill_hub(name));
+    let _others = others.map(|name| cluster.spawn_hub(name));
+    for name in others {
+        cluster.wait_for_state(name, NodeState::Serving);
+    }
+    let error = create_backup(&cluster).expect_error(4, "unavailable");
+    assert!(error.to_string().contains("hub-1, hub-2"), "{error}");
+    assert!(!cluster.get_root().join("backup/backup.json").exists());
+
+    let _holder = cluster.spawn_hub("hub-2");
+    cluster.wait_for_state("hub-2", NodeState::Serving);
+    assert_eq!(create_backup(&cluster).expect_json()["visible_count"], 1);
+}
+
+#[test]
+fn removal_that_came_after_the_backup_is_repeated_after_the_restore() {
+    let cluster = Cluster::start(4);
+    create_backup(&cluster).expect_success();
+    for name in ["hub-3", "hub-4"] {
+        cluster
+            .run_cluster_command(&["remove-hub", name])
+            .expect_success();
+    }
+    restore_cluster(&cluster);
+    let remove_hub =
+        |arguments: &[&str]| cluster.run_cluster_command(&[&["remove-hub"], arguments].concat());
+    remove_hub(&["hub-3"]).expect_success();
+    fs::remove_file(cluster.get_hub_config("hub-4")).unwrap();
+    remove_hub(&["hub-4"]).expect_error(1, "not_found");
+    remove_hub(&["hub-4", "--force"]).expect_success();
+    let admin = AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
+    let hub = HubClient::connect(&admin.client, "hub-2", TEST_TIMEOUT).unwrap();
+    let membership = hub.get_membership().unwrap();
+    for name in ["hub-3", "hub-4"] {
+        assert_eq!(membership.get_removal(name), Some(Removal::Revoked));
+    }
+}
+
+#[test]
+fn backup_has_the_commit_of_a_tag_that_was_made_while_it_ran() {
+    const FILE_BYTES: usize = 3 << 20;
+    let cluster = Cluster::start(2);
+    let root = cluster.get_root();
+    let agent = cluster.clone_agent("agent", &[]);
+    let commit_file = |name: &str| {
+        agent.write_file(name, generate_bytes(name, FILE_BYTES));
+        agent.commit_and_push(name)
+    };
+    commit_file("first");
+    let mut config = cluster.load_client_config();
+    let proxy = Proxy::start(&config.hubs[0].address);
+    proxy.set_rate(FILE_BYTES as u64 / 3);
+    config.hubs[0].address.clone_from(&proxy.address);
+    config.hubs[1].address = "127.0.0.1:1".to_owned();
+    config.save(&root.join("slow.toml")).unwrap();
+
+    std::thread::scope(|scope| {
+        let backup = scope.spawn(|| run_backup(&cluster, &["create", "slow.toml", "backup"]));
+        wait_until("the backup has begun", || {
+            root.join("backup/store").exists()
+        });
+        agent.run_json(&["tag", "release", &commit_file("second")]);
+        backup.join().unwrap().expect_success();
+    });
+    let leaf = LeafHandle::open_read_only(&root.join("backup"), None).unwrap();
+    for tag in list_tags(leaf.store()).unwrap() {
+        assert!(leaf.store().is_visible(tag.target).unwrap(), "{tag:?}");
+    }
+}

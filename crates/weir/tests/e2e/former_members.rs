@@ -1,0 +1,194 @@
+//! Hubs and cluster directories whose list of members is out of date.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use weir_lib::ErrorCode;
+use weir_sync::NodeState;
+
+use crate::support::hubs::{CheckIn, block_on, push_records};
+use crate::support::{Cluster, CommandExt, Outcome, build_command, collect_field, wait_until};
+
+const FIRST_HUBS: [&str; 2] = ["hub-1", "hub-2"];
+const ADDED_HUBS: [&str; 2] = ["hub-3", "hub-4"];
+
+/// Returns a cluster that has grown by [`ADDED_HUBS`], whose first hubs have their original configurations, and the
+/// tip of its `main`.
+fn start_grown_cluster() -> (Cluster, String) {
+    let cluster = Cluster::start(FIRST_HUBS.len());
+    let configs = FIRST_HUBS.map(|name| fs::read(cluster.get_hub_config(name)).unwrap());
+    for name in ADDED_HUBS {
+        cluster
+            .run_cluster_command(&["add-hub", name])
+            .expect_success();
+    }
+    for (name, config) in FIRST_HUBS.into_iter().zip(configs) {
+        fs::write(cluster.get_hub_config(name), config).unwrap();
+    }
+    let tip = land_commit(&cluster, "original");
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    for name in ADDED_HUBS {
+        let reader = cluster.clone_agent(&format!("reader-{name}"), &["--hub", name]);
+        assert_eq!(reader.run_json(&["pull"])["tips_confirmed"], true);
+    }
+    (cluster, tip)
+}
+
+fn land_commit(cluster: &Cluster, name: &str) -> String {
+    let agent = cluster.clone_agent(name, &[]);
+    agent.write_file(name, name);
+    let id = agent.commit_and_push(name);
+    agent.run_json(&["land"]);
+    id
+}
+
+fn get_confirmed_tip(cluster: &Cluster) -> Value {
+    let reader = cluster.clone_agent("last-reader", &[]);
+    assert_eq!(reader.run_json(&["pull"])["tips_confirmed"], true);
+    reader.run_json(&["branch", "list"])["branches"][0]["tip"].take()
+}
+
+fn remove_first_disks(cluster: &Cluster, keeps_position_files: bool) {
+    for name in FIRST_HUBS {
+        let hub = cluster.get_hub(name);
+        if hub.pid.is_some() {
+            cluster.kill_hub(name);
+        }
+        fs::remove_dir_all(hub.data_directory).unwrap();
+        if !keeps_position_files {
+            fs::remove_file(cluster.get_directory().join(format!("{name}.position"))).unwrap();
+        }
+    }
+}
+
+/// Returns once both first hubs are recovering, with a detail that contains `text`.
+fn wait_for_first_hubs(cluster: &Cluster, text: &str) {
+    wait_until(&format!("the first hubs report {text:?}"), || {
+        let status = cluster.run_cluster_command(&["status"]).expect_json();
+        let hubs = &status["hubs"].as_array().unwrap()[..FIRST_HUBS.len()];
+        hubs.iter()
+            .all(|hub| hub["state"] == "recovering" && hub["detail"].to_string().contains(text))
+    });
+}
+
+#[test]
+fn emptied_first_hubs_wait_for_the_added_hubs_in_their_position_files() {
+    let (cluster, tip) = start_grown_cluster();
+    cluster.stop();
+    remove_first_disks(&cluster, true);
+    let _hubs = FIRST_HUBS.map(|name| cluster.spawn_hub(name));
+    wait_for_first_hubs(&cluster, "waiting for hub-3, hub-4");
+    cluster.restart();
+    cluster.run_cluster_command(&["rebuild"]).expect_success();
+    assert_eq!(get_confirmed_tip(&cluster), tip);
+}
+
+#[test]
+fn first_hubs_on_new_machines_learn_of_the_added_hubs_before_they_serve() {
+    let (cluster, tip) = start_grown_cluster();
+    remove_first_disks(&cluster, false);
+    cluster.restart();
+    cluster.run_cluster_command(&["rebuild"]).expect_success();
+    assert_eq!(get_confirmed_tip(&cluster), tip);
+}
+
+#[test]
+fn second_cluster_stops_serving_when_it_meets_the_first_and_replaces_no_tip() {
+    let (cluster, tip) = start_grown_cluster();
+    cluster.stop();
+    remove_first_disks(&cluster, false);
+    let _first_hubs = FIRST_HUBS.map(|name| cluster.spawn_hub(name));
+    for name in FIRST_HUBS {
+        cluster.wait_for_state(name, NodeState::Serving);
+    }
+    land_commit(&cluster, "second");
+
+    let _added_hubs = ADDED_HUBS.map(|name| cluster.spawn_hub(name));
+    wait_for_first_hubs(&cluster, "started without landings");
+    cluster
+        .run_cluster_command(&["rebuild", "--force"])
+        .expect_error(1, "invalid_state");
+
+    remove_first_disks(&cluster, true);
+    cluster.restart();
+    cluster
+        .run_cluster_command(&["rebuild", "--force"])
+        .expect_success();
+    assert_eq!(get_confirmed_tip(&cluster), tip);
+}
+
+#[test]
+fn hubs_that_were_removed_while_down_acknowledge_nothing_when_they_return() {
+    // The hub with the lower name connects first, so each order takes another path.
+    for removed_hubs in [FIRST_HUBS, ADDED_HUBS] {
+        let cluster = Cluster::start(4);
+        let config = cluster.load_client_config();
+        removed_hubs.iter().for_each(|name| cluster.kill_hub(name));
+        for name in removed_hubs {
+            cluster
+                .run_cluster_command(&["remove-hub", name, "--force"])
+                .expect_success();
+        }
+        let _hubs = removed_hubs.map(|name| cluster.spawn_hub(name));
+        for name in removed_hubs {
+            let records = CheckIn::generate(name, 1).records;
+            wait_until("the removed hub says so", || {
+                block_on(push_records(&config, name, &records, true))
+                    .is_err_and(|error| error.to_string().contains("was removed"))
+            });
+        }
+    }
+}
+
+#[test]
+fn emptied_hub_gives_a_revoked_token_no_status() {
+    for keeps_position_files in [false, true] {
+        let cluster = Cluster::start(3);
+        cluster
+            .run_admin_command(&["token", "revoke", "default"])
+            .expect_success();
+        cluster.stop();
+        remove_first_disks(&cluster, keeps_position_files);
+        let _hubs = FIRST_HUBS.map(|name| cluster.spawn_hub(name));
+        wait_for_first_hubs(&cluster, "waiting for hub-3 (");
+        let result = cluster.connect_http("hub-1").unwrap().get_status();
+        assert_eq!(result.unwrap_err().code, ErrorCode::Recovering);
+    }
+}
+
+fn run_in_copy(cluster: &Cluster, arguments: &[&str]) -> Outcome {
+    build_command(["--json", "cluster"])
+        .args(arguments)
+        .arg("--directory")
+        .arg(cluster.get_root().join("copy"))
+        .run()
+}
+
+#[test]
+fn old_copy_of_the_directory_waits_for_added_hubs_and_not_for_removed_ones() {
+    let cluster = Cluster::start(3);
+    let copy = cluster.get_root().join("copy");
+    fs::create_dir(&copy).unwrap();
+    fs::copy(
+        cluster.get_directory().join("admin.toml"),
+        copy.join("admin.toml"),
+    )
+    .unwrap();
+    cluster
+        .run_cluster_command(&["replace-hub", "hub-1", "hub-4"])
+        .expect_success();
+    let status = run_in_copy(&cluster, &["wait"]).expect_json();
+    assert_eq!(
+        status["consensus"]["voters"],
+        json!(["hub-2", "hub-3", "hub-4"])
+    );
+
+    cluster.kill_hub("hub-4");
+    let error = run_in_copy(&cluster, &["wait", "--timeout", "0.2"]).expect_error(4, "timeout");
+    assert!(
+        error.to_string().contains("hub-4 is unreachable"),
+        "{error}"
+    );
+    let status = run_in_copy(&cluster, &["status"]).expect_json();
+    assert!(collect_field(&status["hubs"], "name").contains(&"hub-4".to_owned()));
+}
