@@ -119,7 +119,7 @@ impl GitDirectory {
         Ok(false)
     }
 
-    /// Whether the directory has been deleted or replaced, so that this handle must not be used.
+    /// Whether the directory has been deleted or replaced, or an invalidation has failed, so that this handle must not be used.
     pub fn is_replaced(&self) -> io::Result<bool> {
         let metadata = allow_absence(self.files.join(RECORD_FILE).metadata())?;
         Ok(metadata.map(get_file_version) != Some(self.record_version))
@@ -131,7 +131,9 @@ impl GitDirectory {
     /// or if the kernel refuses the leases, they fail.
     pub fn invalidate(&mut self, should_lease: bool) -> Result<()> {
         if self.barrier.is_none() {
-            self.barrier = Some(Barrier::install(&self.files, should_lease)?);
+            let barrier = Barrier::install(&self.files, should_lease);
+            // A failure may have left some placeholders, which only a new handle looks for.
+            self.barrier = Some(barrier.inspect_err(|_| self.record_version = Default::default())?);
         }
         Ok(())
     }

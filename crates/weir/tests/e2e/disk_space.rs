@@ -84,3 +84,21 @@ fn file_that_a_mount_replaces_is_reported_as_modified() {
     let status = run_on_tmpfs(&directory, "200m", script, &cluster).expect_json();
     assert_eq!(status["changes"][0]["path"], "directory/file");
 }
+
+#[test]
+fn commit_works_again_after_a_full_disk_interrupted_the_invalidation_of_git() {
+    let cluster = Cluster::start(2);
+    let Some(directory) = create_mount_point(&cluster) else {
+        return;
+    };
+    let script = r#""$WEIR" clone "$CONFIG" leaf >&2 && cd leaf && echo 0 > file && "$WEIR" commit -m Start --push >&2 || exit 9
+        trap '"$WEIR" daemon stop >&2' EXIT
+        for page_count in 1 2 3; do
+            git status >&2 && echo $page_count > file || exit 8
+            cat /dev/zero > ../filler; truncate -s -$((page_count * 4096)) ../filler
+            "$WEIR" commit -m Full >&2
+            rm ../filler; echo more >> file
+            "$WEIR" commit -m Free >&2 || exit 7
+        done"#;
+    run_on_tmpfs(&directory, "200m", script, &cluster).expect_success();
+}
