@@ -27,6 +27,8 @@ pub(crate) struct WrittenHistory {
     /// The tags, and the branches of the fork points, by full name.
     pub refs: BTreeMap<String, ObjectId>,
     pub lacks_history: bool,
+    /// The commit of each manifest in the history.
+    pub git_ids: HashMap<Id, ObjectId>,
 }
 
 pub(crate) struct CommitWriter<'a, 'b> {
@@ -35,6 +37,8 @@ pub(crate) struct CommitWriter<'a, 'b> {
     pub trees: &'a mut TreeBuilder<'b>,
     /// The commits that are present. New ones are appended.
     pub records: &'a mut Vec<CommitRecord>,
+    /// The content of the new ones.
+    pub new_commits: &'a mut HashMap<ObjectId, Vec<u8>>,
 }
 
 impl CommitWriter<'_, '_> {
@@ -67,7 +71,10 @@ impl CommitWriter<'_, '_> {
                 let mut parents = Vec::from_iter(find_nearest_ancestor(
                     history,
                     &manifest,
-                    earlier_commits.iter().copied(),
+                    earlier_commits
+                        .iter()
+                        .copied()
+                        .filter(|&(earlier_id, _)| earlier_id != id),
                 )?);
                 let tagged_ids = tags
                     .iter()
@@ -116,10 +123,12 @@ impl CommitWriter<'_, '_> {
             head_ids: head_ids.iter().map(|id| git_ids[id]).collect(),
             refs,
             lacks_history: plan.lacks_history,
+            git_ids,
         })
     }
 
-    /// Writes a commit whose real parents are left out. One that is present keeps its id, unless its nearest tag differs.
+    /// Writes a commit whose real parents are left out. One that is present keeps its id, unless its nearest tag differs,
+    /// or it is shallow and needs parents.
     fn write_boundary(
         &mut self,
         manifest: &Manifest,
@@ -130,7 +139,7 @@ impl CommitWriter<'_, '_> {
         let is_reusable = |record: &&CommitRecord| {
             record.manifest_id == manifest.id()
                 && (record.ancestry == ancestry
-                    || record.ancestry == Ancestry::Shallow && tagged_id.is_none())
+                    || record.ancestry == Ancestry::Shallow && parents.is_empty())
         };
         if let Some(record) = self.records.iter().find(is_reusable) {
             return Ok(record.git_id);
@@ -216,7 +225,9 @@ impl CommitWriter<'_, '_> {
             manifest_id: manifest.id(),
             parents,
             ancestry,
+            linked_parents: None,
         });
+        self.new_commits.insert(git_id, object.to_vec());
         Ok(git_id)
     }
 }
@@ -249,7 +260,8 @@ fn find_nearest_ancestor<T>(
         // The landings of a branch form one chain, which may be too long to walk, or absent from a scoped leaf.
         let is_earlier_in_chain =
             is_landed(candidate.header()) && time < manifest.header().time_microseconds;
-        if is_earlier_in_chain && manifest.header().get_landing_term().is_some() {
+        let term = manifest.header().get_landing_term();
+        if is_earlier_in_chain && term.is_some() && candidate.header().get_landing_term() <= term {
             return Ok(Some(value));
         }
         match history.find_independent_heads(&[id, manifest.id()]) {

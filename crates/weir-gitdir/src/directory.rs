@@ -218,7 +218,7 @@ impl GitDirectory {
                     return Err(Error::UnrelatedHead(commit));
                 }
                 position.parents = parents;
-            } else if head.merge_commits.is_empty() && graph.is_written(commit) {
+            } else if head.merge_commits.is_empty() && graph.find_record(commit).is_some() {
                 // git has aborted the revert or cherry-pick, if one was pending.
                 position.parents.dedup();
             }

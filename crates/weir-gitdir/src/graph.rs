@@ -28,9 +28,9 @@ impl<'a> CommitGraph<'a> {
         })
     }
 
-    /// Whether weir wrote the commit `id`.
-    pub(crate) fn is_written(&self, id: ObjectId) -> bool {
-        self.records.contains_key(&id)
+    /// Returns the commit `id`, if weir wrote it.
+    pub(crate) fn find_record(&self, id: ObjectId) -> Option<&'a CommitRecord> {
+        self.records.get(&id).copied()
     }
 
     /// Returns the nearest commits that weir wrote on each path from `start_ids`, in the order of first parents.
@@ -83,7 +83,7 @@ impl<'a> CommitGraph<'a> {
             .map(|object| object.data.to_vec()))
     }
 
-    fn require_object(&self, id: ObjectId) -> io::Result<Vec<u8>> {
+    pub(crate) fn require_object(&self, id: ObjectId) -> io::Result<Vec<u8>> {
         self.read_object(id)?
             .ok_or_else(|| io::Error::other(format!("the git object {id} is missing")))
     }
@@ -139,9 +139,9 @@ impl<'a> CommitGraph<'a> {
         let left_commits = self.find_reachable_commits(left);
         let mut commits = Vec::from_iter(self.find_reachable_commits(&[right]).into_values());
         commits.retain(|commit| left_commits.contains_key(&commit.git_id));
-        commits.sort_by_key(|commit| commit.git_id);
-        self.remove_ancestors(&mut commits);
-        commits.pop()
+        let ancestors = self.find_ancestors(&commits);
+        commits.retain(|commit| !ancestors.contains_key(&commit.git_id));
+        commits.into_iter().min_by_key(|commit| commit.git_id)
     }
 
     /// Returns the proper ancestors of `commits`, which weir wrote.
@@ -149,13 +149,16 @@ impl<'a> CommitGraph<'a> {
         &self,
         commits: &[&CommitRecord],
     ) -> HashMap<ObjectId, &'a CommitRecord> {
-        let mut stack: Vec<_> = commits.iter().flat_map(|commit| &commit.parents).collect();
+        let mut stack: Vec<_> = commits
+            .iter()
+            .flat_map(|commit| commit.get_visible_parents())
+            .collect();
         let mut ancestors = HashMap::default();
         while let Some(id) = stack.pop() {
             if let Some(&record) = self.records.get(id)
                 && ancestors.insert(*id, record).is_none()
             {
-                stack.extend(&record.parents);
+                stack.extend(record.get_visible_parents());
             }
         }
         ancestors
@@ -163,11 +166,13 @@ impl<'a> CommitGraph<'a> {
 
     /// Removes each of `bases` that is an ancestor of another, or has the manifest of an earlier one.
     pub(crate) fn remove_ancestors(&self, bases: &mut Vec<&CommitRecord>) {
-        let ancestors = self.find_ancestors(bases);
         let mut manifest_ids = HashSet::default();
-        bases.retain(|base| {
-            !ancestors.contains_key(&base.git_id) && manifest_ids.insert(base.manifest_id)
-        });
+        for &base in &*bases {
+            let ancestors = self.find_ancestors(&[base]).into_values();
+            let ancestor_ids = ancestors.map(|ancestor| ancestor.manifest_id);
+            manifest_ids.extend(ancestor_ids.filter(|&id| id != base.manifest_id));
+        }
+        bases.retain(|base| manifest_ids.insert(base.manifest_id));
     }
 
     /// Returns `root_ids` and the objects that they reach. An absent object reaches nothing.

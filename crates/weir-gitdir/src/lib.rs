@@ -15,6 +15,7 @@ mod files;
 mod graph;
 mod index;
 mod index_state;
+mod links;
 mod objects;
 mod pack;
 mod plan;
@@ -67,6 +68,8 @@ pub struct Target<'a> {
     pub history: &'a History,
     /// Makes a manifest visible, and returns whether it could.
     pub fetch_manifest: &'a (dyn Fn(Id) -> bool + Sync),
+    /// Returns the merge bases of two manifests, if the leaf or a hub can tell.
+    pub find_merge_bases: &'a (dyn Fn([Id; 2]) -> Option<Vec<Id>> + Sync),
     /// The directory through which the working trees of a leaf share packs. Its parent must exist.
     pub shared_pack_directory: &'a Path,
     /// The root of the working tree.

@@ -12,7 +12,7 @@ use weir_os::files::allow_absence;
 
 use crate::HASH_KIND;
 use crate::error::convert_error;
-use crate::files::{Files, PRIVATE_DIRECTORY};
+use crate::files::{Files, PRIVATE_DIRECTORY, delete_file};
 use crate::graph::CommitGraph;
 use crate::objects::ObjectCache;
 use crate::pack::Pack;
@@ -122,6 +122,9 @@ pub(crate) fn prune_packs(
         copy_live_entries(pack, live_ids, &mut objects)?;
     }
     let packs = objects.finish()?;
+    // `git gc` lists commits in these caches, and `git fsck` fails if one of them is gone.
+    delete_file(&files.join("objects/info/commit-graph"))?;
+    allow_absence(fs::remove_dir_all(files.join("objects/info/commit-graphs")))?;
     for old_pack in old_packs {
         // A pack is named by its content, so a new one can be an old one.
         if packs.iter().all(|pack| pack.path != old_pack.path) {

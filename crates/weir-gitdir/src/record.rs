@@ -38,9 +38,19 @@ pub(crate) struct Record {
 pub(crate) struct CommitRecord {
     pub git_id: ObjectId,
     pub manifest_id: Id,
-    /// The parents that git sees.
+    /// The parents in the commit, apart from those that `shallow` hides.
     pub parents: Vec<ObjectId>,
     pub ancestry: Ancestry,
+    /// The parents of its replacement, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub linked_parents: Option<Vec<ObjectId>>,
+}
+
+impl CommitRecord {
+    /// Returns the parents that git sees.
+    pub(crate) fn get_visible_parents(&self) -> &[ObjectId] {
+        self.linked_parents.as_ref().unwrap_or(&self.parents)
+    }
 }
 
 /// How a commit's parents relate to its manifest's.

@@ -24,7 +24,7 @@ use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::index_state::TreePath;
 use crate::objects::hash_object;
-use crate::record::Record;
+use crate::record::{Ancestry, CommitRecord, Record};
 use crate::tree::GitFile;
 
 const REFLOG_FILE: &str = "logs/HEAD";
@@ -41,6 +41,7 @@ pub(crate) struct ResetFile {
     old: Option<GitFile>,
     /// In the checked-out manifest.
     current: Option<GitFile>,
+    /// Whether any difference from `current` counts, since the index has the old version.
     is_old_staged: bool,
 }
 
@@ -68,7 +69,7 @@ fn parse_reflog_entry(line: &str) -> Option<ReflogEntry<'_>> {
 }
 
 /// Returns the paths at risk from the moves since weir last replaced the index, and from those that the private commits
-/// of `HEAD` followed.
+/// of `HEAD` followed or that they revert.
 pub(crate) fn list_reset_files(
     files: &Files,
     record: &Record,
@@ -116,12 +117,9 @@ pub(crate) fn list_reset_files(
                 let (base_files, new_files) =
                     (list_files(base.git_id)?, list_files(new_base.git_id)?);
                 let old_files = list_files(entry.old_id)?;
-                let added_paths = new_files
-                    .keys()
-                    .filter(|path| !base_files.contains_key(*path));
-                for path in base_files.keys().chain(added_paths) {
+                for path in list_changed_paths(&base_files, &new_files) {
                     let (old, current) = (old_files.get(path), current_files.get(path));
-                    if base_files.get(path) != new_files.get(path) && old != current {
+                    if old != current {
                         reset_files.push(ResetFile {
                             path: TreePath(path.clone()),
                             ancestor: base_files.get(path).copied(),
@@ -134,7 +132,61 @@ pub(crate) fn list_reset_files(
             }
         }
     }
+    for commit in list_reverted_boundaries(files, graph, &private_ids)? {
+        let list_files = |id| graph.list_files(id, b"");
+        let commit_files = list_files(Some(graph.find_tree(commit.git_id)?))?;
+        let parents = commit.get_visible_parents().iter().copied().map(Some);
+        for parent in parents.chain(commit.get_visible_parents().is_empty().then_some(None)) {
+            let parent_files = list_files(parent.map(|id| graph.find_tree(id)).transpose()?)?;
+            for path in list_changed_paths(&parent_files, &commit_files) {
+                reset_files.push(ResetFile {
+                    path: TreePath(path.clone()),
+                    ancestor: None,
+                    old: None,
+                    current: current_files.get(path).copied(),
+                    is_old_staged: true,
+                });
+            }
+        }
+    }
     Ok(reset_files)
+}
+
+fn list_changed_paths<'a>(
+    old_files: &'a BTreeMap<Vec<u8>, GitFile>,
+    new_files: &'a BTreeMap<Vec<u8>, GitFile>,
+) -> impl Iterator<Item = &'a Vec<u8>> {
+    let added_paths = new_files
+        .keys()
+        .filter(|path| !old_files.contains_key(*path));
+    let paths = old_files.keys().chain(added_paths);
+    paths.filter(|path| old_files.get(*path) != new_files.get(*path))
+}
+
+/// Returns the commits without their real parents that `private_ids` or an unfinished `git revert` revert. git has then
+/// also undone every commit between them and the parents that it sees.
+fn list_reverted_boundaries<'a>(
+    files: &Files,
+    graph: &CommitGraph<'a>,
+    private_ids: &foldhash::HashSet<ObjectId>,
+) -> io::Result<Vec<&'a CommitRecord>> {
+    let mut texts = Vec::from_iter(files.read_file("REVERT_HEAD")?);
+    for &id in private_ids {
+        let object = graph.read_object(id)?.unwrap_or_default();
+        texts.extend(
+            object
+                .split_str("This reverts commit ")
+                .skip(1)
+                .map(<[u8]>::to_vec),
+        );
+    }
+    let ids = texts
+        .iter()
+        .filter_map(|text| ObjectId::from_hex(text.get(..HASH_KIND.len_in_hex())?).ok());
+    let mut commits = Vec::from_iter(ids.filter_map(|id| graph.find_record(id)));
+    commits.retain(|commit| commit.ancestry != Ancestry::Complete);
+    commits.sort_by_key(|commit| commit.git_id);
+    Ok(commits)
 }
 
 impl ResetFile {

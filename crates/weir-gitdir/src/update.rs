@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use foldhash::HashMap;
 use gix_hash::ObjectId;
 use weir_os::files::allow_absence;
 
@@ -12,6 +13,7 @@ use crate::files::{Files, delete_file};
 use crate::graph::CommitGraph;
 use crate::index::build_index;
 use crate::index_state::SEQUENCE_DIRECTORIES;
+use crate::links::{KnownAncestry, is_own_replacement, write_replacements};
 use crate::objects::ObjectCache;
 use crate::pack::Pack;
 use crate::prune::{MAX_PACK_COUNT, find_live_ids, prune_packs};
@@ -52,23 +54,42 @@ pub(crate) fn prepare_update(
     let mut private_refs = refs.list_targets()?;
     private_refs.retain(|name, id| record.refs.get(name) != Some(id));
     let graph = CommitGraph::open(files, record)?;
+    let mut changes = BTreeMap::new();
+    for (name, &id) in &private_refs {
+        if is_own_replacement(name, id, &graph)? {
+            changes.insert(name.clone(), None);
+        }
+    }
+    private_refs.retain(|name, _| !changes.contains_key(name));
     let mut private_bases = graph.find_bases(&Vec::from_iter(private_refs.values().copied()))?;
     private_bases.extend(graph.find_ancestors(&private_bases).into_values());
-    let private_bases = private_bases
-        .iter()
-        .map(|base| (base.manifest_id, base.git_id))
-        .collect();
+    let private_bases = Vec::from_iter(
+        private_bases
+            .iter()
+            .map(|base| (base.manifest_id, base.git_id)),
+    );
+    let mut used_ids = Vec::from_iter(private_bases.iter().map(|&(id, _)| id));
     drop(graph);
 
     let mut objects = ObjectCache::open(files, target.shared_pack_directory)?;
     let mut trees = TreeBuilder::new(target.history);
+    let mut new_commits = HashMap::default();
     let mut writer = CommitWriter {
         target,
         objects: &mut objects,
         trees: &mut trees,
         records: &mut record.commits,
+        new_commits: &mut new_commits,
     };
     let mut written = writer.write_history(private_bases)?;
+    used_ids.extend(written.git_ids.keys());
+    let ancestry = KnownAncestry::build(target, &record.commits, &used_ids)?;
+    let link_commits = |record: &mut Record, objects: &mut ObjectCache<'_>| {
+        ancestry.link_commits(&mut record.commits, &written.git_ids);
+        let graph = CommitGraph::open(files, record)?;
+        write_replacements(&record.commits, &new_commits, &graph, objects)
+    };
+    let mut replacements = link_commits(record, &mut objects)?;
 
     let commits = record.index_commits();
     let is_private = |id: &ObjectId| !commits.contains_key(id);
@@ -85,7 +106,6 @@ pub(crate) fn prepare_update(
             None => written.refs.remove(&name),
         };
     }
-    let mut changes = BTreeMap::new();
     // While the tree has not moved, git may return to the branch that it has left.
     if has_moved {
         let unchanged_names = record
@@ -123,7 +143,6 @@ pub(crate) fn prepare_update(
     }
     let mut packs = objects.finish()?;
 
-    content.packed_refs = refs.apply_changes(&changes)?;
     files.update_optional_file(
         MERGE_HEAD_FILE,
         &encode_id_lines(head.merge_commits.iter().copied()),
@@ -142,16 +161,26 @@ pub(crate) fn prepare_update(
         record.last_reflog_entry = read_last_reflog_entry(files)?;
     }
     if let Some(index) = new_index.filter(|_| packs.len() > MAX_PACK_COUNT) {
-        let live_ids = find_live_ids(files, record, [&content.head, &content.packed_refs], &index)?;
+        // The replacements are no roots, since they link all commits.
+        let packed_refs = refs.apply_changes(&changes)?;
+        let live_ids = find_live_ids(files, record, [&content.head, &packed_refs], &index)?;
         packs = prune_packs(files, target.shared_pack_directory, packs, &live_ids)?;
         record
             .commits
             .retain(|commit| live_ids.contains(&commit.git_id));
+        let mut objects = ObjectCache::new(files, target.shared_pack_directory);
+        for pack in packs {
+            objects.add_pack(pack);
+        }
+        replacements = link_commits(record, &mut objects)?;
+        packs = objects.finish()?;
     }
+    changes.extend(replacements.into_iter().map(|(name, id)| (name, Some(id))));
+    content.packed_refs = refs.apply_changes(&changes)?;
     record.position = Some(target.position.clone());
     record.head = head;
     record.ref_version = target.ref_version.clone();
-    record.lacks_history = written.lacks_history;
+    record.lacks_history = written.lacks_history || ancestry.lacks_history;
     record.refs.extend(written.refs);
     record.pack_names = packs.iter().map(Pack::get_name).collect();
     write_derived_files(files, record)?;

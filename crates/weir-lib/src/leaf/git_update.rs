@@ -8,7 +8,7 @@ use weir_format::{Id, Ledger};
 use weir_gitdir::{GitDirectory, Position, RefVersion, Target};
 use weir_node::Connectivity;
 use weir_protocol::Tag;
-use weir_sync::Request;
+use weir_sync::{Request, Response};
 use weir_worktree::TreeState;
 
 use super::{Leaf, OutboxSink};
@@ -74,6 +74,7 @@ pub(super) fn update_git_directory(
     let target = Target {
         history,
         fetch_manifest: &|id| fetch_manifest(id, deadline, leaf),
+        find_merge_bases: &|heads| find_merge_bases(heads, deadline, leaf),
         shared_pack_directory: &leaf.directory.join(SHARED_PACK_DIRECTORY),
         tree_root,
         position: build_position(&status.state),
@@ -123,6 +124,25 @@ fn fetch_manifest(id: Id, deadline: Instant, leaf: &Leaf) -> bool {
             .begin_request(Request::WaitUntilVisible { id })
             .wait(timeout)
             .is_ok()
+}
+
+/// Returns the merge bases of `heads`, if this leaf has their history or a hub answers by `deadline`.
+fn find_merge_bases(heads: [Id; 2], deadline: Instant, leaf: &Leaf) -> Option<Vec<Id>> {
+    let history = leaf.queries.history();
+    if let Ok(bases) = history.find_nearby_merge_bases(heads[0], heads[1]) {
+        return Some(bases);
+    }
+    let timeout = deadline.saturating_duration_since(Instant::now());
+    if leaf.connectivity != Connectivity::Offline
+        && !leaf.is_stopping()
+        && let Ok(Response::MergeBases(bases)) = leaf
+            .node
+            .begin_request(Request::FindMergeBases { heads })
+            .wait(timeout)
+    {
+        return Some(bases);
+    }
+    history.find_merge_bases(heads[0], heads[1]).ok()
 }
 
 /// Returns a time after the timestamps of all earlier writes, and not after those of any later one. File systems use

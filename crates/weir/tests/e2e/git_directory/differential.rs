@@ -60,7 +60,7 @@ const REFUSALS: [&str; 7] = [
     "markers remain",
     "would hide changes",
     "no longer tracks",
-    "moved HEAD without the files",
+    "would undo the changes",
     "descends from no commit",
 ];
 

@@ -1,5 +1,6 @@
 //! The `.git` of a working tree, as stock git sees and changes it.
 
+mod ancestry;
 mod cache;
 mod differential;
 mod hooks;

@@ -1,0 +1,302 @@
+//! Gives git the true ancestry among the commits that weir wrote, through replacement refs.
+//!
+//! A commit's parents are fixed when it is written, and a later update can add one of its ancestors, or a second commit
+//! of its manifest. git would then merge or rebase from too old a base, and undo the changes in between.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bstr::ByteSlice;
+use foldhash::{HashMap, HashSet};
+use gix_hash::ObjectId;
+use gix_object::Kind;
+use weir_format::Id;
+
+use crate::graph::CommitGraph;
+use crate::objects::ObjectCache;
+use crate::record::{Ancestry, CommitRecord};
+use crate::{Result, Target};
+
+pub(crate) const REPLACEMENT_PREFIX: &str = "refs/replace/";
+/// The header that marks a replacement as weir's, and keeps it from being any other commit.
+const REPLACEMENT_HEADER: &str = "weir-replaces";
+
+/// Proper ancestors of each manifest that has a commit, from which all known ones are reachable.
+pub(crate) struct KnownAncestry {
+    ancestors: BTreeMap<Id, Vec<Id>>,
+    /// Whether a question about two manifests had no answer.
+    pub lacks_history: bool,
+}
+
+impl KnownAncestry {
+    /// Only the manifests that `used_ids` reach are worth a search of the history or a request to a hub.
+    pub(crate) fn build(
+        target: &Target<'_>,
+        records: &[CommitRecord],
+        used_ids: &[Id],
+    ) -> Result<Self> {
+        let mut known = Self {
+            ancestors: records
+                .iter()
+                .map(|record| (record.manifest_id, Vec::new()))
+                .collect(),
+            lacks_history: false,
+        };
+        let manifest_ids = HashMap::from_iter(
+            records
+                .iter()
+                .map(|record| (record.git_id, record.manifest_id)),
+        );
+        let mut boundary_ids = Vec::new();
+        for record in records {
+            let parents = record
+                .parents
+                .iter()
+                .chain(record.linked_parents.iter().flatten());
+            for &parent in parents.filter_map(|parent| manifest_ids.get(parent)) {
+                known.add_ancestor(record.manifest_id, parent);
+            }
+            if record.ancestry != Ancestry::Complete && !boundary_ids.contains(&record.manifest_id)
+            {
+                boundary_ids.push(record.manifest_id);
+            }
+        }
+        known.add_landings(target, &boundary_ids)?;
+        known.add_merge_bases(target, boundary_ids, used_ids);
+        Ok(known)
+    }
+
+    fn add_ancestor(&mut self, id: Id, ancestor: Id) {
+        if id != ancestor
+            && self.ancestors.contains_key(&ancestor)
+            && let Some(ancestors) = self.ancestors.get_mut(&id)
+            && !ancestors.contains(&ancestor)
+        {
+            ancestors.push(ancestor);
+        }
+    }
+
+    /// Adds what the headers show: their parents, and that the landings of a branch form one chain.
+    fn add_landings(&mut self, target: &Target<'_>, boundary_ids: &[Id]) -> Result<()> {
+        let (mut landings, mut parents) = (Vec::new(), Vec::new());
+        for &id in boundary_ids {
+            // A reclone may have dropped it.
+            if target.history.repository().get_graph_node(id)?.is_some() {
+                let manifest = target.history.read_manifest(id)?;
+                let header = manifest.header();
+                parents.extend(header.parents.iter().map(|&parent| (id, parent)));
+                if let Some(term) = header.get_landing_term() {
+                    landings.push((header.branch.clone(), header.time_microseconds, id, term));
+                }
+            }
+        }
+        landings.sort();
+        for [earlier, later] in landings.array_windows() {
+            // If the terms contradict the times, a leader's clock was wrong.
+            if earlier.0 == later.0
+                && earlier.3 <= later.3
+                && earlier.1 < later.1
+                && !self.find_reachable(&[earlier.2]).contains(&later.2)
+            {
+                self.add_ancestor(later.2, earlier.2);
+            }
+        }
+        for (id, parent) in parents {
+            self.add_ancestor(id, parent);
+        }
+        Ok(())
+    }
+
+    /// Asks for the merge bases of each boundary and the used manifests that are not known to be before or after it.
+    fn add_merge_bases(&mut self, target: &Target<'_>, mut boundary_ids: Vec<Id>, used_ids: &[Id]) {
+        let used_ids = self.find_reachable(used_ids);
+        let mut candidate_ids = used_ids.clone();
+        candidate_ids.extend(&boundary_ids);
+        boundary_ids.sort_by_cached_key(|&id| std::cmp::Reverse(self.find_reachable(&[id]).len()));
+        // Each manifest with a boundary whose merge bases with it are known, and those bases.
+        let mut answers: Vec<([Id; 2], Vec<Id>)> = Vec::new();
+        for boundary_id in boundary_ids {
+            let ancestors = self.find_reachable(&[boundary_id]);
+            let descendants = self.find_descendants(boundary_id);
+            let unrelated_ids = candidate_ids.iter().copied();
+            let unrelated_ids =
+                unrelated_ids.filter(|id| !ancestors.contains(id) && !descendants.contains(id));
+            let mut head_ids = Vec::from_iter(unrelated_ids);
+            head_ids.sort();
+            for head_id in self.remove_ancestors(head_ids) {
+                // What the head shares with this boundary, it also shares with any later one.
+                let is_answered = answers.iter().any(|([head, later], bases)| {
+                    *head == head_id
+                        && descendants.contains(later)
+                        && bases.iter().all(|base| ancestors.contains(base))
+                });
+                if is_answered {
+                    continue;
+                }
+                let Some(bases) = (target.find_merge_bases)([head_id, boundary_id]) else {
+                    self.lacks_history |= used_ids.contains(&head_id);
+                    continue;
+                };
+                for &base in &bases {
+                    self.add_ancestor(boundary_id, base);
+                }
+                answers.push(([head_id, boundary_id], bases));
+            }
+        }
+    }
+
+    fn get_ancestors(&self, id: Id) -> &[Id] {
+        self.ancestors.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns `ids` and their ancestors.
+    fn find_reachable(&self, ids: &[Id]) -> HashSet<Id> {
+        walk_graph(ids, |id| self.get_ancestors(id))
+    }
+
+    /// Returns `id` and its descendants.
+    fn find_descendants(&self, id: Id) -> HashSet<Id> {
+        let mut children: HashMap<Id, Vec<Id>> = HashMap::default();
+        for (&child, ancestors) in &self.ancestors {
+            for &ancestor in ancestors {
+                children.entry(ancestor).or_default().push(child);
+            }
+        }
+        walk_graph(&[id], |id| children.get(&id).map_or(&[], Vec::as_slice))
+    }
+
+    fn remove_ancestors(&self, mut ids: Vec<Id>) -> Vec<Id> {
+        let parents = ids.iter().flat_map(|&id| self.get_ancestors(id));
+        let ancestors = self.find_reachable(&Vec::from_iter(parents.copied()));
+        ids.retain(|id| !ancestors.contains(id));
+        ids
+    }
+
+    /// Sets the [`CommitRecord::linked_parents`] of `records`.
+    ///
+    /// One commit stands for each manifest: that of `current_ids`, or else the newest. The others become its children.
+    /// git ignores the replacement of a shallow commit, so that becomes a parent instead.
+    pub(crate) fn link_commits(
+        &self,
+        records: &mut [CommitRecord],
+        current_ids: &HashMap<Id, ObjectId>,
+    ) {
+        let (mut main_ids, mut shallow_ids) = (HashMap::default(), HashMap::default());
+        for record in &*records {
+            let id = record.manifest_id;
+            if record.ancestry == Ancestry::Shallow {
+                shallow_ids.insert(id, record.git_id);
+            } else if main_ids
+                .get(&id)
+                .is_none_or(|main_id| current_ids.get(&id) != Some(main_id))
+            {
+                main_ids.insert(id, record.git_id);
+            }
+        }
+        let get_git_id = |id: &Id| main_ids.get(id).or(shallow_ids.get(id)).copied();
+        let manifest_ids = HashMap::from_iter(
+            records
+                .iter()
+                .map(|record| (record.git_id, record.manifest_id)),
+        );
+        for record in records {
+            let id = record.manifest_id;
+            let parents = match record.ancestry {
+                Ancestry::Shallow => continue,
+                _ if main_ids[&id] != record.git_id => vec![main_ids[&id]],
+                Ancestry::Complete => record.parents.clone(),
+                Ancestry::Abridged { .. } => {
+                    // Pruning may have removed the commits of the nearest ancestors.
+                    let mut ancestor_ids = self.get_ancestors(id).to_vec();
+                    let other_ids = self.find_reachable(&ancestor_ids);
+                    let mut other_ids = Vec::from_iter(
+                        other_ids
+                            .into_iter()
+                            .filter(|other| !ancestor_ids.contains(other)),
+                    );
+                    other_ids.sort();
+                    ancestor_ids.extend(other_ids);
+                    ancestor_ids.retain(|id| get_git_id(id).is_some());
+                    let nearest_ids = self.remove_ancestors(ancestor_ids);
+                    let real_ids = Vec::from_iter(
+                        record
+                            .parents
+                            .iter()
+                            .filter_map(|parent| manifest_ids.get(parent)),
+                    );
+                    if !real_ids.contains(&&id)
+                        && nearest_ids.iter().all(|id| real_ids.contains(&id))
+                    {
+                        record.parents.clone()
+                    } else {
+                        nearest_ids.iter().filter_map(get_git_id).collect()
+                    }
+                }
+            };
+            let shallow_id = shallow_ids
+                .get(&id)
+                .filter(|_| main_ids[&id] == record.git_id);
+            let parents = Vec::from_iter(parents.into_iter().chain(shallow_id.copied()));
+            record.linked_parents = (parents != record.parents).then_some(parents);
+        }
+    }
+}
+
+fn walk_graph<'a>(start_ids: &[Id], get_edges: impl Fn(Id) -> &'a [Id]) -> HashSet<Id> {
+    let (mut stack, mut seen_ids) = (start_ids.to_vec(), HashSet::default());
+    while let Some(id) = stack.pop() {
+        if seen_ids.insert(id) {
+            stack.extend(get_edges(id));
+        }
+    }
+    seen_ids
+}
+
+/// Writes the replacement of each commit with linked parents, and returns its ref. `new_commits` are not readable yet.
+pub(crate) fn write_replacements(
+    records: &[CommitRecord],
+    new_commits: &HashMap<ObjectId, Vec<u8>>,
+    graph: &CommitGraph<'_>,
+    objects: &mut ObjectCache<'_>,
+) -> io::Result<BTreeMap<String, ObjectId>> {
+    let mut refs = BTreeMap::new();
+    for record in records {
+        let Some(parents) = &record.linked_parents else {
+            continue;
+        };
+        let original = match new_commits.get(&record.git_id) {
+            Some(object) => object.clone(),
+            None => graph.require_object(record.git_id)?,
+        };
+        let (headers, message) =
+            original.split_at(original.find(b"\n\n").unwrap_or(original.len()));
+        let mut lines = headers.split(|&byte| byte == b'\n');
+        let mut object = lines.next().unwrap_or_default().to_vec();
+        for parent in parents {
+            object.extend(format!("\nparent {parent}").as_bytes());
+        }
+        for line in lines.skip_while(|line| line.starts_with(b"parent ")) {
+            object.extend([b"\n", line].concat());
+        }
+        object.extend(format!("\n{REPLACEMENT_HEADER} {}", record.git_id).as_bytes());
+        object.extend(message);
+        let name = format!("{REPLACEMENT_PREFIX}{}", record.git_id);
+        refs.insert(name, objects.write_object(Kind::Commit, &object)?);
+    }
+    Ok(refs)
+}
+
+/// Whether the ref `name` is a replacement that weir wrote, or one whose object was lost with a pack.
+pub(crate) fn is_own_replacement(
+    name: &str,
+    id: ObjectId,
+    graph: &CommitGraph<'_>,
+) -> io::Result<bool> {
+    let Some(replaced_id) = name.strip_prefix(REPLACEMENT_PREFIX) else {
+        return Ok(false);
+    };
+    let header = format!("\n{REPLACEMENT_HEADER} {replaced_id}");
+    Ok(graph
+        .read_object(id)?
+        .is_none_or(|object| object.contains_str(header)))
+}

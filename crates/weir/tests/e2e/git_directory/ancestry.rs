@@ -1,0 +1,139 @@
+//! The merge bases that git finds among the commits that weir wrote.
+
+use std::fs;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::{GitUser, land_task, read_from_main, start_project, start_task};
+use crate::support::get_string;
+
+#[test]
+fn rebase_onto_a_main_that_git_read_before_the_task_replays_no_landing() {
+    let (cluster, alice) = start_project();
+    land_task(&alice, "addition", &["obsolete.txt"]);
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "");
+    alice.commit_and_push("Task");
+    start_task(&alice, "deletion");
+    fs::remove_file(alice.directory.join("obsolete.txt")).unwrap();
+    alice.commit_and_push("Deletion");
+    alice.run_json(&["land"]);
+
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.run_git("status");
+    bob.run_json(&["checkout", "task"]);
+    bob.run_json(&["merge", "main"]);
+    assert_eq!(
+        bob.run_git("log --no-merges --format=%s main..HEAD"),
+        "Task"
+    );
+    bob.run_git("rebase main");
+    assert_eq!(bob.run_git("diff --name-only main"), "task.txt");
+}
+
+#[test]
+fn merge_of_a_main_that_git_read_before_the_task_does_not_start_from_a_tag() {
+    let (cluster, alice) = start_project();
+    let land_setting = |branch, content| {
+        start_task(&alice, branch);
+        alice.write_file("library.txt", content);
+        alice.commit_and_push(branch);
+        alice.run_json(&["land"]);
+    };
+    land_setting("initial", "off\n");
+    alice.run_json(&["tag", "v1"]);
+    land_setting("enable", "on\n");
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "");
+    alice.commit_and_push("Task");
+    land_setting("disable", "off\n");
+
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.run_git("branch newest");
+    bob.run_json(&["checkout", "task"]);
+    bob.run_git("merge --no-edit newest");
+    bob.run_json(&["commit"]);
+    bob.run_json(&["land"]);
+    assert_eq!(read_from_main(&alice, "library.txt"), "off\n");
+}
+
+/// Every commit has other files, so a tree identifies a merge base.
+#[test]
+fn git_and_weir_find_the_same_merge_bases_in_any_order_of_checkouts() {
+    let seed_factor: u64 =
+        std::env::var("WEIR_SEED_FACTOR").map_or(1, |text| text.parse().unwrap());
+    for seed in 0..2 * seed_factor {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let (cluster, alice) = start_project();
+        let (mut ids, mut task_ids) = (Vec::new(), Vec::<String>::new());
+        for step in 0..24 {
+            let name = format!("step-{step}");
+            // A task is continued, also after it has landed.
+            match task_ids.choose(&mut random).filter(|_| random.random()) {
+                Some(id) => drop(alice.run_json(&["checkout", id, "--new-branch", &name])),
+                None => start_task(&alice, &name),
+            }
+            if random.random_ratio(1, 4) {
+                alice.run_json(&["merge", "main"]);
+            }
+            alice.write_file(&name, "");
+            task_ids.push(alice.commit_and_push(&name));
+            if random.random() {
+                ids.push(get_string(&alice.run_json(&["land"]), "id"));
+            }
+        }
+        ids.extend(task_ids);
+
+        let options = ["--branch", "main", "--depth", "1"];
+        let bob = cluster.clone_agent("bob", &options[..seed as usize % 2 * 4]);
+        let mut visits = Vec::new();
+        for step in 0..24 {
+            let id = ids.choose(&mut random).unwrap();
+            if random.random_ratio(1, 6) {
+                alice.run_json(&["tag", &format!("v{step}"), ids.choose(&mut random).unwrap()]);
+                bob.run_json(&["pull"]);
+            }
+            bob.run_json(&["checkout", id]);
+            bob.run_git(&format!("branch visit-{step}"));
+            visits.push((id, format!("visit-{step}")));
+            for _ in 0..4 {
+                let [left, right] = [(); 2].map(|()| visits.choose(&mut random).unwrap());
+                let list_files = |git_id| bob.run_git(&format!("ls-tree -r --name-only {git_id}"));
+                let git_bases = bob.run_git(&format!("merge-base --all {} {}", left.1, right.1));
+                let mut actual = Vec::from_iter(git_bases.split(' ').map(list_files));
+                let bases = alice.run(&["merge-base", left.0, right.0]).expect_success();
+                let mut expected = Vec::from_iter(bases.split_whitespace().map(|id| {
+                    crate::support::collect_field(&alice.run_json(&["files", id])["files"], "path")
+                        .join(" ")
+                }));
+                actual.sort();
+                expected.sort();
+                assert_eq!(
+                    actual, expected,
+                    "seed {seed}, step {step}: {left:?} {right:?}"
+                );
+            }
+        }
+        bob.run_git("gc --prune=now");
+        bob.run_git("fsck --strict");
+    }
+}
+
+#[test]
+fn revert_of_a_landing_in_git_undoes_no_other_landing() {
+    let (cluster, alice) = start_project();
+    land_task(&alice, "first", &["library.txt"]);
+    alice.run_json(&["tag", "v1"]);
+    land_task(&alice, "second", &["other.txt"]);
+    land_task(&alice, "third", &["library.txt"]);
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.run_git("revert --no-edit HEAD");
+    let error = bob
+        .try_json(&["commit", "-m", "Revert"])
+        .expect_error(1, "invalid_state");
+    assert!(
+        get_string(&error, "message").contains("other.txt"),
+        "{error}"
+    );
+}
