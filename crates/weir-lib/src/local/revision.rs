@@ -11,6 +11,8 @@ use crate::{ApiError, ApiResult, ErrorCode, Revision};
 
 /// How many candidates the error for an ambiguous prefix lists.
 const CANDIDATE_COUNT: usize = 10;
+/// A git id of SHA-256 has the length of a manifest's id.
+const SHA1_DIGIT_COUNT: usize = 40;
 
 impl LocalQueries {
     pub(super) fn find_revision(&self, revision: &str) -> ApiResult<Revision> {
@@ -37,7 +39,7 @@ impl LocalQueries {
                 Err(error)
                     if !matches!(
                         error.code,
-                        ErrorCode::NotFound | ErrorCode::AmbiguousRevision
+                        ErrorCode::NotFound | ErrorCode::UnknownId | ErrorCode::AmbiguousRevision
                     ) =>
                 {
                     Err(error)
@@ -166,6 +168,7 @@ impl LocalQueries {
                 .find_imported_by_prefix(&prefix, CANDIDATE_COUNT)?,
         );
         match candidates.first() {
+            None if text.len() == SHA1_DIGIT_COUNT => Err(create_unknown_git_id_error(text)),
             None => Err(create_unknown_prefix_error(text)),
             Some(&id) if candidates.len() == 1 => Ok(id),
             Some(_) => {
@@ -186,6 +189,11 @@ fn create_ambiguous_name_error(name: &str, candidates: [Id; 2]) -> ApiError {
     )
     .with_hint("pass one of the two ids")
     .with_detail("candidates", candidates)
+}
+
+fn create_unknown_git_id_error(git_id: &str) -> ApiError {
+    ApiError::new(ErrorCode::UnknownId, format!("the git commit {git_id} is not stored on this node"))
+        .with_hint("it may be in transit: retry. A commit that was made in weir is found only by its manifest's id")
 }
 
 fn create_unknown_prefix_error(prefix: &str) -> ApiError {

@@ -354,6 +354,8 @@ fn a_prefix_counts_deferred_manifests_too() {
         resolve(absent_parent.to_string()).unwrap_err().code,
         ErrorCode::UnknownId
     );
+    let git_id_error = resolve("f".repeat(40)).unwrap_err();
+    assert_eq!(git_id_error.code, ErrorCode::UnknownId);
     assert_eq!(
         resolve("no-such-branch".to_owned()).unwrap_err().code,
         ErrorCode::NotFound

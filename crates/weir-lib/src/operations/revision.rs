@@ -155,7 +155,10 @@ impl Resolver<'_> {
             return Err(error);
         }
         let revision = match self.queries.resolve_revision(name) {
-            Err(error) if error.code == ErrorCode::NotFound => {
+            Err(error)
+                if matches!(error.code, ErrorCode::NotFound | ErrorCode::UnknownId)
+                    && name.parse::<Id>().is_err() =>
+            {
                 self.resolve_prefix_on_hub(name).ok_or(error)??
             }
             result => result?,
