@@ -31,6 +31,11 @@ pub enum GitError {
         "git commit {0} was imported from a shallow clone without its parents, and a manifest cannot gain parents"
     )]
     ShallowImport(String),
+    /// The source lacks the parents of this commit, and weir may have them under other ids.
+    #[error(
+        "git commit {0} lacks its parents in this shallow clone, and they may be commits that were made in weir"
+    )]
+    ShallowBoundary(String),
     /// An option names a branch that does not exist.
     #[error("there is no branch {0:?}")]
     UnknownBranch(String),

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 
 use bstr::ByteSlice;
 use sha2::{Digest, Sha256};
-use weir_format::{ManifestHeader, Reference};
-use weir_history::{History, RecordSink};
+use weir_format::{FileState, Kind, ManifestHeader, Mode, Reference};
+use weir_history::{Change, GitAttributes, History, RecordSink, Tree};
 use weir_os::files::allow_absence;
 
 use crate::Result;
@@ -51,6 +51,52 @@ pub(crate) fn write_lfs_changes(header: &mut ManifestHeader, changes: &LfsChange
 /// Returns whether `content` is a pointer of any form.
 pub(crate) fn is_pointer(content: &[u8]) -> bool {
     content.len() < MAX_POINTER_BYTES && content.starts_with(POINTER_PREFIX.as_bytes())
+}
+
+/// Returns whether `git add` with Git LFS would replace `file` with a pointer.
+pub(crate) fn needs_lfs_pointer(
+    history: &History,
+    attributes: &mut GitAttributes,
+    tree: &Tree,
+    path: &[u8],
+    file: FileState,
+) -> Result<bool> {
+    if file.mode == Mode::Symlink || !attributes.uses_lfs(history, tree, path)? {
+        return Ok(false);
+    }
+    if file.content.kind != Kind::Blob {
+        return Ok(true);
+    }
+    let content = history.read_blob(file.content.id)?;
+    Ok(!content.is_empty() && !is_pointer(&content))
+}
+
+/// Returns the files of `tree` that lose the attribute `filter=lfs` by its `changes` from `old_tree`.
+pub(crate) fn list_files_leaving_lfs(
+    history: &History,
+    attributes: &mut GitAttributes,
+    [old_tree, tree]: [&Tree; 2],
+    changes: &[Change],
+) -> Result<Vec<(Vec<u8>, FileState)>> {
+    let mut prefixes: Vec<&[u8]> = changes
+        .iter()
+        .filter_map(|change| change.path.strip_suffix(b".gitattributes"))
+        .filter(|prefix| prefix.is_empty() || prefix.ends_with(b"/"))
+        .collect();
+    prefixes.sort_unstable();
+    prefixes.dedup_by(|prefix, outer_prefix| prefix.starts_with(outer_prefix));
+    let mut files = Vec::new();
+    for prefix in prefixes {
+        let directory = tree.iterate_files_from(prefix);
+        for (path, file) in directory.take_while(|(path, _)| path.starts_with(prefix)) {
+            if attributes.uses_lfs(history, old_tree, path)?
+                && !attributes.uses_lfs(history, tree, path)?
+            {
+                files.push((path.to_vec(), file));
+            }
+        }
+    }
+    Ok(files)
 }
 
 /// A pointer in the one form that follows from the content.

@@ -13,7 +13,7 @@ use super::ExportedRef;
 use super::plan::ExportPlan;
 use super::tags::{ExportedTags, write_tag_command};
 use crate::commit::{CommitText, format_identity, is_imported, parse_identity_time};
-use crate::lfs::{LfsStore, is_pointer, read_lfs_changes};
+use crate::lfs::{LfsStore, list_files_leaving_lfs, needs_lfs_pointer, read_lfs_changes};
 use crate::process::GitRepository;
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, Result, Warning, WarningKind};
@@ -297,6 +297,14 @@ impl<'a> StreamWriter<'a> {
                 .keys()
                 .filter_map(|path| Some((path, tree.find_file(path)?))),
         );
+        // git has pointers for these, which it would check out as they are.
+        let former_lfs_files = if is_imported(header) || self.destination.is_none() {
+            Vec::new()
+        } else {
+            let trees = [&history.load_tree(parent)?, &tree];
+            list_files_leaving_lfs(history, &mut self.attributes, trees, &changes)?
+        };
+        files.extend(former_lfs_files.iter().map(|(path, file)| (path, *file)));
 
         // Deletions come first, because `D` also removes a directory that has replaced a file.
         for change in changes.iter().filter(|change| change.new.is_none()) {
@@ -315,7 +323,7 @@ impl<'a> StreamWriter<'a> {
             let uses_lfs = if is_imported(header) {
                 lfs_changes.get(path) == Some(&true)
             } else {
-                self.needs_lfs_pointer(&tree, path, file)?
+                needs_lfs_pointer(history, &mut self.attributes, &tree, path, file)?
             };
             let lfs_store = match &self.destination {
                 Some(destination) if uses_lfs => Some(destination.lfs_store),
@@ -381,19 +389,6 @@ impl<'a> StreamWriter<'a> {
             }
         }
         Ok(commands)
-    }
-
-    /// Returns whether `git add` with Git LFS would replace `file` with a pointer.
-    fn needs_lfs_pointer(&mut self, tree: &Tree, path: &[u8], file: FileState) -> Result<bool> {
-        let history = self.bridge.history;
-        if file.mode == Mode::Symlink || !self.attributes.uses_lfs(history, tree, path)? {
-            return Ok(false);
-        }
-        if file.content.kind != Kind::Blob {
-            return Ok(true);
-        }
-        let content = history.read_blob(file.content.id)?;
-        Ok(!content.is_empty() && !is_pointer(&content))
     }
 
     fn write_lfs_pointer(&mut self, content: Reference, lfs_store: &LfsStore) -> Result<usize> {

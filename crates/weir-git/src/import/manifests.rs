@@ -3,14 +3,14 @@
 use std::collections::{BTreeSet, HashMap};
 
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
-use weir_history::{HistoryError, SubmoduleCache, Tree};
+use weir_history::{GitAttributes, HistoryError, SubmoduleCache, Tree};
 
 use super::tree_builder::{Snapshot, TreeBuilder};
 use super::{Commit, Item, Operation, ParsedStream, Revision};
 use crate::catalog::TimeQuery;
-use crate::commit::{ID_EXTENSION, list_git_parents};
+use crate::commit::{ID_EXTENSION, is_imported, list_git_parents};
 use crate::existing::ExistingCommits;
-use crate::lfs::{LfsChanges, write_lfs_changes};
+use crate::lfs::{LfsChanges, needs_lfs_pointer, read_lfs_changes, write_lfs_changes};
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
@@ -40,6 +40,7 @@ pub(super) fn build_manifests(
         existing,
         snapshots: Vec::new(),
         submodules: SubmoduleCache::new(&stream.ids_without_submodules),
+        attributes: GitAttributes::default(),
         new_ids: BTreeSet::new(),
         built: BuiltManifests::default(),
         warnings: &mut stream.warnings,
@@ -94,6 +95,7 @@ struct Builder<'a> {
     existing: &'a ExistingCommits,
     snapshots: Vec<Snapshot>,
     submodules: SubmoduleCache,
+    attributes: GitAttributes,
     new_ids: BTreeSet<Id>,
     built: BuiltManifests,
     warnings: &'a mut BTreeSet<Warning>,
@@ -155,6 +157,8 @@ impl Builder<'_> {
                 && header.extensions.get(TREES_EXTENSION) == commit.irregular_trees.as_ref()
                 && stored_tree.diff(&tree).is_empty()
                 && self.submodules.load_submodules(self.bridge.history, id)? == submodules
+                && (commit.git_id.is_none()
+                    || self.has_same_pointers(&stored_tree, &base.tree, &lfs_changes)?)
             {
                 self.built.ids.push(id);
                 self.built
@@ -207,6 +211,39 @@ impl Builder<'_> {
             self.built.new_manifests.push(manifest);
         }
         Ok(())
+    }
+
+    /// Returns whether an export of the manifest of `tree` has the pointers of a commit with the same files, whose
+    /// first parent has `base_tree`.
+    fn has_same_pointers(
+        &mut self,
+        tree: &Tree,
+        base_tree: &Tree,
+        changes: &LfsChanges,
+    ) -> Result<bool> {
+        let header = tree.layers()[0].header();
+        if is_imported(header) {
+            return Ok(read_lfs_changes(header) == *changes);
+        }
+        // The export of a merge may start from any parent. A stream of weir's commits has content for every pointer.
+        if header.parents.len() > 1 {
+            return Ok(true);
+        }
+        for (path, _) in changes.iter().filter(|(_, is_pointer)| **is_pointer) {
+            if let Some(file) = tree.find_file(path)
+                && (base_tree.find_file(path) == Some(file)
+                    || !needs_lfs_pointer(
+                        self.bridge.history,
+                        &mut self.attributes,
+                        tree,
+                        path,
+                        file,
+                    )?)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn load_snapshot(&mut self, id: Id) -> Result<Snapshot> {

@@ -7,6 +7,7 @@ mod commit_graph;
 mod manifests;
 mod parser;
 mod repository;
+mod shallow;
 mod tree_builder;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};

@@ -1,6 +1,6 @@
 //! The commands of a fast-import stream.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::BufRead;
 
 use bstr::ByteSlice;
@@ -51,6 +51,8 @@ pub(super) struct Parser<'a> {
     reader: StreamReader<'a>,
     blobs: BlobWriter<'a>,
     marks: HashMap<u64, Object>,
+    /// The marks of the blobs that no file command has named yet.
+    unused_marks: HashSet<u64>,
     stream: ParsedStream,
     /// The `original-oid` of the commit that is being parsed, in a repository's stream.
     current_git_id: Option<String>,
@@ -73,6 +75,7 @@ impl<'a> Parser<'a> {
             reader: StreamReader::new(input),
             blobs: BlobWriter::new(bridge, sink, lfs_store),
             marks: HashMap::new(),
+            unused_marks: HashSet::new(),
             source,
             stream: ParsedStream::default(),
             current_git_id: None,
@@ -98,8 +101,15 @@ impl<'a> Parser<'a> {
 
     fn parse_commands(&mut self) -> Result<()> {
         let mut needs_done = false;
+        let mut last_command = Vec::new();
+        let (mut has_blobs, mut ends_commits_with_blank_line) = (false, false);
         while let Some(line) = self.reader.read_line()? {
             let (command, argument) = line.split_once_str(" ").unwrap_or((&line, b""));
+            has_blobs |= command == b"blob";
+            ends_commits_with_blank_line |= command.is_empty() && last_command == b"commit";
+            if !command.is_empty() {
+                command.clone_into(&mut last_command);
+            }
             match (command, argument) {
                 (b"" | b"checkpoint" | b"progress" | b"option", _) => {}
                 (b"done", _) => return Ok(()),
@@ -126,10 +136,21 @@ impl<'a> Parser<'a> {
                 }
             }
         }
+        // An exporter writes a blob for a later commit, and ends each commit with a blank line.
+        let has_unused_blobs = !self.unused_marks.is_empty();
+        let is_incomplete = match &last_command[..] {
+            b"commit" if self.reader.is_after_blank_line => false,
+            b"commit" => has_unused_blobs || (has_blobs && ends_commits_with_blank_line),
+            b"blob" => true,
+            b"reset" => has_unused_blobs && self.stream.refs.is_empty(),
+            _ => false,
+        };
         if needs_done {
             Err(self
                 .reader
                 .make_error("the stream is cut off before `done`"))
+        } else if is_incomplete {
+            Err(self.reader.make_error("the stream is cut off before the end of a commit; if it is whole, end it with the line `done`"))
         } else {
             Ok(())
         }
@@ -143,6 +164,7 @@ impl<'a> Parser<'a> {
             .stream_data(|source, length| self.blobs.read_file(source, length))?;
         self.marks
             .extend(mark.map(|mark| (mark, Object::File(content))));
+        self.unused_marks.extend(mark);
         Ok(())
     }
 
@@ -365,6 +387,9 @@ impl<'a> Parser<'a> {
         let mode = self.check_syntax(parse_mode(mode))?;
         let path = self.check_syntax(parse_path(path))?;
         validate_path(&path).map_err(|error| self.reader.make_error(error))?;
+        if let Some(mark) = parse_mark(source) {
+            self.unused_marks.remove(&mark);
+        }
         let content = match (
             mode,
             parse_mark(source).and_then(|mark| self.marks.get(&mark)),

@@ -9,6 +9,7 @@ use weir_history::RecordSink;
 
 use super::commit_graph::{CommitGraph, GraphLoader};
 use super::parser::{Parser, StreamSource, decode_ref_name};
+use super::shallow::connect_shallow_commits;
 use super::{ImportOptions, ImportReport, ParsedStream, PreparedCommits, Revision};
 use crate::id_map::IdMap;
 use crate::lfs::LfsStore;
@@ -127,7 +128,7 @@ impl RepositoryImporter<'_> {
             }
         }
         stream.annotations = self.read_annotations(&refs)?;
-        self.connect_shallow_commits(&graph, &mut stream)?;
+        connect_shallow_commits(&self.bridge, self.id_map, &graph, &mut stream)?;
         let indexes: HashMap<&String, usize> = stream
             .commits
             .iter()
@@ -262,44 +263,6 @@ impl RepositoryImporter<'_> {
             }
         }
         Ok(join_lines(revisions))
-    }
-
-    /// Gives each new commit at the boundary of a shallow clone its parents, if they were imported before.
-    fn connect_shallow_commits(
-        &self,
-        graph: &CommitGraph,
-        stream: &mut ParsedStream,
-    ) -> Result<()> {
-        let mut boundary = Vec::new();
-        for commit in stream
-            .commits
-            .iter_mut()
-            .filter(|commit| commit.parents.is_empty())
-        {
-            if let Some(git_id) = &commit.git_id
-                && !graph.new_commits[git_id].parent_ids.is_empty()
-            {
-                boundary.push((git_id, &mut commit.parents));
-            }
-        }
-        for (git_id, parents) in boundary {
-            let parent_ids = &graph.new_commits[git_id].parent_ids;
-            let imported_ids = self.bridge.store.find_imported(parent_ids)?;
-            match imported_ids
-                .into_iter()
-                .map(|id| id.map(Revision::Existing))
-                .collect()
-            {
-                Some(existing_parents) => *parents = existing_parents,
-                None => {
-                    let message = "the clone is shallow and lacks its parents, so it is exported with another id";
-                    stream
-                        .warnings
-                        .insert(Warning::new(WarningKind::Commit, git_id, message));
-                }
-            }
-        }
-        Ok(())
     }
 }
 

@@ -177,3 +177,48 @@ fn a_corrupted_stream_is_imported_or_refused_whole() {
         }
     }
 }
+
+/// Returns `git fast-export` of commits that each add, change and delete files.
+fn export_stream_without_done() -> (Git, String) {
+    let git = Git::from_stream(String::from_iter((1..=4).map(|number| {
+        let commands = format!(
+            "D file{}\nM 644 inline other\ndata 2\n{number}\n",
+            number - 1
+        );
+        format_commit("main", number, &commands)
+    })));
+    let stream = git.run(&["fast-export", "--all"], "") + "\n\n";
+    (git, stream)
+}
+
+#[test]
+fn a_stream_from_git_that_is_cut_gives_no_commit_that_git_lacks() {
+    let (git, stream) = export_stream_without_done();
+    let commit_ids = git.run(&["rev-list", "main"], "");
+    let mut accepted_count = 0;
+    for (index, _) in stream.match_indices('\n') {
+        let leaf = Leaf::new();
+        if leaf.import_stream(&stream[..=index]).is_ok() {
+            let tip = leaf.export_stream().0.list_branches();
+            let tip = tip.split(' ').next().unwrap();
+            assert!(
+                !tip.is_empty() && commit_ids.contains(tip),
+                "{:?}",
+                &stream[..=index]
+            );
+            accepted_count += 1;
+        }
+    }
+    assert!(accepted_count >= 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stream that is cut after a whole commit is imported")]
+fn a_stream_without_done_that_is_cut_after_a_commit_is_refused() {
+    let (_git, stream) = export_stream_without_done();
+    let length = stream.find("\n\nblob\nmark :4").unwrap() + 2;
+    assert!(
+        Leaf::new().import_stream(&stream[..length]).is_err(),
+        "known issue: a stream that is cut after a whole commit is imported"
+    );
+}

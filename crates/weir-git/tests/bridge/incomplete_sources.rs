@@ -4,7 +4,7 @@ use std::fs;
 
 use weir_git::{GitError, ImportOptions, WarningKind};
 
-use crate::support::{Git, Leaf, format_commit, list_names};
+use crate::support::{Git, Leaf, commit_file, format_commit, list_names};
 
 fn create_repository(commit_count: usize) -> Git {
     Git::from_stream(String::from_iter(
@@ -109,7 +109,7 @@ fn a_commit_that_only_a_detached_head_reaches_is_reported() {
 #[test]
 fn a_branch_may_start_at_a_commit_that_came_from_a_stream() {
     let (leaf, git) = (Leaf::new(), create_repository(3));
-    leaf.import_stream(git.run(&["fast-export", "--all"], "") + "\n")
+    leaf.import_stream(git.run(&["fast-export", "--all"], "") + "\n\n")
         .unwrap();
     for (branch, number, parent) in [
         ("main", 4, "from refs/heads/main^0\n"),
@@ -118,4 +118,42 @@ fn a_branch_may_start_at_a_commit_that_came_from_a_stream() {
         git.import_stream(format_commit(branch, number, parent));
         assert_eq!(leaf.import_repository(&git).imported_count, 1);
     }
+}
+
+#[test]
+fn a_shallow_commit_continues_another_branch_of_the_same_clone() {
+    // git lists the two roots in one order or the other, by their times.
+    for number in [1, 9] {
+        let (leaf, git) = (Leaf::new(), Git::from_stream(format_commit("main", 5, "")));
+        git.import_stream(format_commit("ahead", number, "from refs/heads/main^0\n"));
+        let clone = clone_shallowly(&git, "1");
+        clone.run(
+            &["fetch", "--quiet", "--depth=1", "origin", "ahead:ahead"],
+            "",
+        );
+        assert_eq!(leaf.import_repository(&clone).warnings, []);
+        assert_eq!(
+            leaf.export_repository().0.list_branches(),
+            git.list_branches()
+        );
+    }
+}
+
+#[test]
+fn a_shallow_commit_whose_parent_may_have_been_made_in_weir_is_refused() {
+    let leaf = Leaf::new();
+    commit_file(&leaf, "main", &[], "base");
+    let (git, _) = leaf.export_repository();
+    git.import_stream(format_commit("main", 1, "from refs/heads/main^0\n"));
+    let clone = clone_shallowly(&git, "1");
+    let result =
+        leaf.get_bridge()
+            .import_repository(clone.0.path(), &ImportOptions::default(), &leaf.sink);
+    assert!(
+        matches!(result, Err(GitError::ShallowBoundary(_))),
+        "{result:?}"
+    );
+    clone.run(&["fetch", "--quiet", "--unshallow"], "");
+    let report = leaf.import_repository(&clone);
+    assert_eq!((report.imported_count, report.existing_count), (1, 1));
 }

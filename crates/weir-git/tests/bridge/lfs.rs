@@ -97,3 +97,35 @@ fn a_damaged_object_fails_the_import() {
     assert!(result.unwrap_err().to_string().contains("is damaged"));
     assert!(leaf.list_open_branches().is_empty());
 }
+
+#[test]
+fn a_file_that_an_agent_takes_out_of_lfs_is_exported_as_content() {
+    let (leaf, git) = (Leaf::new(), create_repository());
+    let tip = leaf.import_repository(&git).branches[0].id;
+    // The new file has no rule for `*.bin`.
+    commit_file(&leaf, "main", &[tip], ".gitattributes");
+    let (exported, _) = leaf.export_repository();
+    assert_eq!(exported.run(&["show", "main:a.bin"], ""), "present");
+    fs::remove_file(exported.0.path().join("weir-commits")).unwrap();
+    assert_eq!(leaf.import_repository(&exported).imported_count, 0);
+}
+
+#[test]
+fn a_commit_that_differs_from_an_earlier_one_only_in_a_pointer_keeps_its_id() {
+    let (leaf, git) = (Leaf::new(), create_repository());
+    for (branch, text) in [
+        ("plain", "present".to_owned()),
+        ("fixed", format_pointer("present")),
+    ] {
+        let commands = format!(
+            "from refs/heads/main^0\nM 644 inline c.bin\ndata {}\n{text}\n",
+            text.len()
+        );
+        git.import_stream(format_commit(branch, 7, &commands));
+        leaf.import_repository(&git);
+    }
+    assert_eq!(
+        leaf.export_repository().0.list_branches(),
+        git.list_branches()
+    );
+}

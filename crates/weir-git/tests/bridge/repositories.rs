@@ -134,7 +134,7 @@ fn later_imports_add_only_new_commits_however_refs_move() {
             git.import_stream(stream);
             let report = match uses_stream {
                 true => leaf
-                    .import_stream(git.run(&["fast-export", "--all"], "") + "\n")
+                    .import_stream(git.run(&["fast-export", "--all"], "") + "\n\n")
                     .unwrap(),
                 false => leaf.import_repository(&git),
             };
@@ -182,7 +182,7 @@ fn tags_notes_other_refs_and_submodules_are_listed_by_name() {
     );
     assert_eq!(leaf.list_open_branches(), ["main", "tags/only"]);
     let report = Leaf::new()
-        .import_stream(git.run(&["fast-export", "--all"], "") + "\n")
+        .import_stream(git.run(&["fast-export", "--all"], "") + "\n\n")
         .unwrap();
     assert_eq!(list_names(&report.warnings), expected);
     assert!(

@@ -172,7 +172,7 @@ fn a_file_that_becomes_a_directory_survives_the_command_order_of_git_fast_export
             + &format_commit("main", 2, "M 644 inline file1/below\ndata 0\n"),
     );
     let leaf = Leaf::new();
-    leaf.import_stream(git.run(&["fast-export", "--all"], "") + "\n")
+    leaf.import_stream(git.run(&["fast-export", "--all"], "") + "\n\n")
         .unwrap();
     assert_eq!(leaf.export_stream().0.list_branches(), git.list_branches());
 }

@@ -238,6 +238,7 @@ impl From<GitError> for ApiError {
         GitError::ShallowImport(_) => invalid_input.with_hint(
             "import the full history into a new cluster, or keep importing from the shallow clone",
         ),
+        GitError::ShallowBoundary(_) => invalid_input.with_hint("no commit was imported; run `git fetch --unshallow` first"),
         GitError::Process { .. } | GitError::Request(_) => invalid_input,
         GitError::Interrupted(message) => {
             ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again")
