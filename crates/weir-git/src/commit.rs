@@ -21,6 +21,8 @@ const MESSAGE_EXTENSION: &str = "git-message";
 pub(crate) const ID_EXTENSION: &str = ManifestHeader::GIT_ID_EXTENSION;
 /// Marks a manifest that only gives a branch a head, or closes one. In git it is its parent.
 pub(crate) const REF_EXTENSION: &str = "git-ref";
+/// Marks a commit that restores a submodule which its first parent still lists, although files replace it there.
+pub(crate) const RESTORED_EXTENSION: &str = "git-restores-submodule";
 
 /// A git commit without its tree and parents.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

@@ -83,9 +83,7 @@ impl Tree {
         changes: &[Change],
     ) -> Result<Manifest> {
         header.baseline = self.id();
-        if let Some(parent) = self.layers().first() {
-            inherit_submodules(&mut header, parent);
-        }
+        inherit_submodules(&mut header, self, changes)?;
         let delta = Manifest::build(&header, changes.iter().map(Change::to_entry))?;
         let chain = self.derive_tree(&delta).expect("the baseline is this tree");
         let entry_counts: Vec<usize> = chain

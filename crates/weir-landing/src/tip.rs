@@ -128,7 +128,8 @@ impl Tip {
             }));
         };
         let tip = self.get_manifest();
-        match history.merge_landing_submodules(bases, tip, &source, &mut merge.tree) {
+        let commit_ids = Vec::from_iter(commits.iter().map(|commit| commit.id));
+        match history.merge_landing_submodules(bases, &self.tree, &commit_ids, &mut merge.tree) {
             // A search starts once the tip is stored.
             Err(HistoryError::HistoryMissing { missing }) if missing == [tip.id()] => {
                 self.reservations.insert(landing.number, vec![Vec::new()]);

@@ -5,14 +5,17 @@ use std::io::{self, BufRead, Write};
 
 use bstr::ByteSlice;
 use gix_validate::path::component;
-use weir_format::path::iterate_ancestors;
 use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, Reference, escape_path};
-use weir_history::{Change, GitAttributes, SubmoduleCache, Tree, get_git_mode, quote_path};
+use weir_history::{
+    Change, GitAttributes, SubmoduleCache, Tree, get_git_mode, is_occupied, quote_path,
+};
 
 use super::ExportedRef;
 use super::plan::ExportPlan;
 use super::tags::{ExportedTags, write_tag_command};
-use crate::commit::{CommitText, format_identity, is_imported, parse_identity_time};
+use crate::commit::{
+    CommitText, RESTORED_EXTENSION, format_identity, is_imported, parse_identity_time,
+};
 use crate::lfs::{LfsStore, list_files_leaving_lfs, needs_lfs_pointer, read_lfs_changes};
 use crate::process::GitRepository;
 use crate::trees::TREES_EXTENSION;
@@ -310,7 +313,7 @@ impl<'a> StreamWriter<'a> {
         for change in changes.iter().filter(|change| change.new.is_none()) {
             commands += &format!("D {}\n", quote_path(&change.path));
         }
-        commands += &self.format_submodule_commands(id, &tree, parent)?;
+        commands += &self.format_submodule_commands(id, header, &tree, parent)?;
         let mut entries = Vec::new();
         let mut blob_ids = Vec::new();
         for (path, file) in files {
@@ -357,6 +360,7 @@ impl<'a> StreamWriter<'a> {
     fn format_submodule_commands(
         &mut self,
         id: Id,
+        header: &ManifestHeader,
         tree: &Tree,
         parent: Option<Id>,
     ) -> Result<String> {
@@ -384,7 +388,9 @@ impl<'a> StreamWriter<'a> {
             }
         }
         for (path, commit) in submodules.iter() {
-            if old_submodules.get(path) != Some(commit) && !is_occupied(tree, path) {
+            let is_changed = old_submodules.get(path) != Some(commit)
+                || header.extensions.contains_key(RESTORED_EXTENSION);
+            if is_changed && !is_occupied(tree, path) {
                 commands += &format!("M 160000 {commit} {}\n", quote_path(path));
             }
         }
@@ -459,14 +465,6 @@ fn describe_loss(id: Id, header: &ManifestHeader, text: &CommitText) -> Warning 
         name,
         "a stream cannot carry it exactly, so its id and its descendants' change; export to a repository",
     )
-}
-
-/// Returns whether `tree` has a file at, above or below `path`.
-fn is_occupied(tree: &Tree, path: &[u8]) -> bool {
-    iterate_ancestors(path)
-        .chain([path])
-        .any(|path| tree.find_file(path).is_some())
-        || tree.iterate_directory(path).next().is_some()
 }
 
 /// git refuses the names that mean `.git` on NTFS and HFS+, and a symlink named `.gitmodules`.

@@ -3,12 +3,12 @@
 use std::collections::{BTreeSet, HashMap};
 
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
-use weir_history::{GitAttributes, HistoryError, SubmoduleCache, Tree};
+use weir_history::{GitAttributes, HistoryError, SubmoduleCache, Tree, find_submodules};
 
 use super::tree_builder::{Snapshot, TreeBuilder};
 use super::{Commit, Item, Operation, ParsedStream, Revision};
 use crate::catalog::TimeQuery;
-use crate::commit::{ID_EXTENSION, is_imported, list_git_parents};
+use crate::commit::{ID_EXTENSION, RESTORED_EXTENSION, is_imported, list_git_parents};
 use crate::existing::ExistingCommits;
 use crate::lfs::{LfsChanges, needs_lfs_pointer, read_lfs_changes, write_lfs_changes};
 use crate::trees::TREES_EXTENSION;
@@ -156,7 +156,10 @@ impl Builder<'_> {
             if stored_parents == parents
                 && header.extensions.get(TREES_EXTENSION) == commit.irregular_trees.as_ref()
                 && stored_tree.diff(&tree).is_empty()
-                && self.submodules.load_submodules(self.bridge.history, id)? == submodules
+                && self
+                    .submodules
+                    .load_present_submodules(self.bridge.history, id)?
+                    == submodules
                 && (commit.git_id.is_none()
                     || self.has_same_pointers(&stored_tree, &base.tree, &lfs_changes)?)
             {
@@ -192,6 +195,17 @@ impl Builder<'_> {
                 .irregular_trees
                 .map(|trees| (TREES_EXTENSION.to_owned(), trees)),
         );
+        let parent_manifest = base.tree.layers().first();
+        let listed = parent_manifest.and_then(|parent| find_submodules(parent.header()));
+        if listed
+            .unwrap_or_default()
+            .keys()
+            .any(|path| submodules.contains_key(path) && !base.submodules.contains_key(path))
+        {
+            header
+                .extensions
+                .insert(RESTORED_EXTENSION.to_owned(), Vec::new());
+        }
         write_lfs_changes(&mut header, &lfs_changes);
         let parent_trees: Vec<Tree> = parent_snapshots
             .into_iter()
@@ -250,7 +264,7 @@ impl Builder<'_> {
         let history = self.bridge.history;
         Ok(Snapshot {
             tree: history.load_tree(id)?,
-            submodules: self.submodules.load_submodules(history, id)?,
+            submodules: self.submodules.load_present_submodules(history, id)?,
         })
     }
 }

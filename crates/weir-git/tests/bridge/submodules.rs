@@ -1,7 +1,10 @@
 //! Submodules through imports and merges.
 
+use weir_format::{Entry, Manifest, ManifestHeader};
 use weir_git::WarningKind;
-use weir_history::{Conflict, ConflictKind, MergeRequest, RecordSink};
+use weir_history::{
+    Conflict, ConflictKind, MergeRequest, RecordSink, encode_submodules, find_submodules,
+};
 
 use crate::support::{Git, Leaf, commit_file, format_commit, list_names};
 
@@ -80,4 +83,48 @@ fn a_merge_in_weir_keeps_the_submodule_changes_of_both_sides_and_names_conflicts
     );
     std::fs::remove_file(exported.0.path().join("weir-commits")).unwrap();
     assert_eq!(leaf.import_repository(&exported).imported_count, 0);
+}
+
+#[test]
+fn a_submodule_that_an_earlier_release_still_lists_below_files_can_be_restored() {
+    let leaf = Leaf::new();
+    let git = Git::from_stream(format_commit("main", 1, &format_submodule(1, "lib")));
+    let root = leaf
+        .history
+        .read_manifest(leaf.import_repository(&git).branches[0].id)
+        .unwrap();
+    let header = ManifestHeader {
+        parents: vec![root.id()],
+        baseline: Some(root.id()),
+        branch: "main".to_owned(),
+        extensions: [encode_submodules(&find_submodules(root.header()).unwrap())].into(),
+        ..ManifestHeader::default()
+    };
+    let file = leaf
+        .history
+        .load_tree(root.id())
+        .unwrap()
+        .find_file(b"file1");
+    let vendored = Manifest::build(
+        &header,
+        [Entry {
+            path: b"lib/code",
+            file,
+        }],
+    )
+    .unwrap();
+    leaf.sink.write_manifest(&vendored).unwrap();
+    leaf.sink.flush().unwrap();
+
+    let (git, _) = leaf.export_repository();
+    let commands = format!(
+        "from refs/heads/main^0\nD lib\n{}",
+        format_submodule(1, "lib")
+    );
+    git.import_stream(format_commit("main", 2, &commands));
+    leaf.import_repository(&git);
+    assert_eq!(
+        leaf.export_repository().0.list_branches(),
+        git.list_branches()
+    );
 }

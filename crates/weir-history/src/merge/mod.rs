@@ -33,7 +33,7 @@ pub use self::paths::{PathMerge, PathMergeRequest};
 use self::record::MergeRecord;
 pub(crate) use self::submodules::inherit_submodules;
 pub use self::submodules::{
-    SubmoduleCache, Submodules, encode_submodules, find_submodules, is_git_id,
+    SubmoduleCache, Submodules, encode_submodules, find_submodules, is_git_id, is_occupied,
 };
 use crate::{Change, History, HistoryError, RecordSink, Result};
 
@@ -147,7 +147,7 @@ impl History {
         if parents.len() > 1 {
             tree.record_automatic_merge();
             if let Some(submodules) = submodules {
-                submodules.add_to_tree(&mut tree);
+                submodules.add_to_tree(&self.load_tree(ours)?, &mut tree)?;
             }
         }
         Ok(Merge {

@@ -2,14 +2,17 @@
 //!
 //! An imported manifest lists its submodules, and its descendants repeat the list, so that a merge need not search the
 //! history. A manifest without a list has the submodules of its parent, or the merge of its parents'.
+//!
+//! A file at, above or below a submodule's path replaces the submodule. A list from an earlier release may still have it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 
+use weir_format::path::iterate_ancestors;
 use weir_format::{GIT_HEADERS_EXTENSION, Id, Manifest, ManifestHeader, validate_path};
 
-use super::{Conflict, ConflictKind, TreeMerge};
-use crate::{History, HistoryError, Result};
+use super::{Conflict, ConflictKind, PickDirection, TreeMerge};
+use crate::{Change, History, HistoryError, Result, Tree};
 
 /// Every submodule of the tree, as `COMMIT PATH` and a NUL byte.
 const SUBMODULES_EXTENSION: &str = "git-submodules";
@@ -52,17 +55,63 @@ pub fn find_submodules(header: &ManifestHeader) -> Option<Submodules> {
     )
 }
 
-/// Copies the list of `parent` to `header`, if that is its only parent and `header` is not imported.
-pub(crate) fn inherit_submodules(header: &mut ManifestHeader, parent: &Manifest) {
-    if let Some((name, list)) = parent
-        .header()
-        .extensions
-        .get_key_value(SUBMODULES_EXTENSION)
-        && header.parents == [parent.id()]
-        && find_submodules(header).is_none()
-    {
-        header.extensions.insert(name.clone(), list.clone());
+/// Copies the list of `parent` to `header`, if that is its only parent and `header` is not imported. Then removes the
+/// submodules that the files of `parent` with `changes` replace.
+pub(crate) fn inherit_submodules(
+    header: &mut ManifestHeader,
+    parent: &Tree,
+    changes: &[Change],
+) -> Result<()> {
+    if header.extensions.contains_key(GIT_HEADERS_EXTENSION) {
+        return Ok(());
     }
+    let inherited = parent
+        .layers()
+        .first()
+        .filter(|manifest| header.parents == [manifest.id()] && has_submodule_list(manifest));
+    let submodules = match (find_submodules(header), inherited) {
+        (Some(submodules), _) => Rc::new(submodules),
+        (None, Some(manifest)) => remove_replaced(
+            find_submodules(manifest.header())
+                .unwrap_or_default()
+                .into(),
+            parent,
+        ),
+        (None, None) => return Ok(()),
+    };
+    let submodules = if submodules.is_empty() {
+        submodules
+    } else {
+        remove_replaced(
+            submodules,
+            &parent.apply_changes(changes.iter().map(Change::to_entry))?,
+        )
+    };
+    header.extensions.extend([encode_submodules(&submodules)]);
+    Ok(())
+}
+
+/// Returns whether `tree` has a file at, above or below `path`.
+pub fn is_occupied(tree: &Tree, path: &[u8]) -> bool {
+    iterate_ancestors(path)
+        .chain([path])
+        .any(|path| tree.find_file(path).is_some())
+        || tree.iterate_directory(path).next().is_some()
+}
+
+fn remove_replaced(mut submodules: Rc<Submodules>, tree: &Tree) -> Rc<Submodules> {
+    if submodules.keys().any(|path| is_occupied(tree, path)) {
+        Rc::make_mut(&mut submodules).retain(|path, _| !is_occupied(tree, path));
+    }
+    submodules
+}
+
+/// Returns whether a search of the history is warranted. Without a list, `.gitmodules` is the sign of submodules.
+fn may_have_submodules(tree: &Tree) -> bool {
+    tree.layers()
+        .first()
+        .is_some_and(|manifest| has_submodule_list(manifest))
+        || tree.find_file(b".gitmodules").is_some()
 }
 
 fn has_submodule_list(manifest: &Manifest) -> bool {
@@ -101,10 +150,32 @@ impl SubmoduleMerge {
                 };
             }
         }
+        // Of a submodule and one below it, ours is kept.
+        let merged = self.submodules.clone();
+        for path in merged.keys() {
+            for outer_path in iterate_ancestors(path).filter(|path| merged.contains_key(*path)) {
+                let their_path = if ours.contains_key(path) {
+                    outer_path
+                } else {
+                    path
+                };
+                Rc::make_mut(&mut self.submodules).remove(their_path);
+                self.conflicted_paths.insert(their_path.to_vec());
+            }
+        }
     }
 
-    /// Adds the conflicts to `tree`, or the list to its extensions if there are none.
-    pub(super) fn add_to_tree(self, tree: &mut TreeMerge) {
+    /// Adds the conflicts to `tree`, whose changes apply to `ours`, or the list to its extensions if there are none.
+    /// A submodule conflicts with the merged files that would replace it.
+    pub(super) fn add_to_tree(mut self, ours: &Tree, tree: &mut TreeMerge) -> Result<()> {
+        if !self.submodules.is_empty() {
+            let files = ours.apply_changes(tree.changes.iter().map(Change::to_entry))?;
+            let replaced_paths = self
+                .submodules
+                .keys()
+                .filter(|path| is_occupied(&files, path));
+            self.conflicted_paths.extend(replaced_paths.cloned());
+        }
         let kind = ConflictKind::Submodule;
         let paths = self.conflicted_paths.into_iter();
         tree.conflicts
@@ -119,17 +190,36 @@ impl SubmoduleMerge {
         } else {
             tree.extensions.clear();
         }
+        Ok(())
     }
 }
 
 impl History {
-    /// Merges the submodules of `heads`. Returns `None` if no head has a list.
+    fn has_any_submodule_list(&self, ids: &[Id]) -> Result<bool> {
+        for &id in ids {
+            if has_submodule_list(&self.read_manifest(id)?) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn may_any_have_submodules(&self, ids: &[Id]) -> Result<bool> {
+        for &id in ids {
+            if may_have_submodules(&self.load_tree(id)?) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Merges the submodules of `heads`. Returns `None` if no head has a sign of any.
     pub(super) fn merge_head_submodules(
         &self,
         heads: &[Id],
         ours: Option<Id>,
     ) -> Result<Option<SubmoduleMerge>> {
-        if !self.read_manifests(heads)?.iter().any(has_submodule_list) {
+        if !self.may_any_have_submodules(heads)? {
             return Ok(None);
         }
         let mut heads = heads.to_vec();
@@ -140,28 +230,83 @@ impl History {
     }
 
     /// Adds the merge of the submodules to `tree`, which [`History::merge_paths`] returned for the same sides.
+    /// `commits` are the source and its ancestors that the tip lacks.
     ///
     /// Fails with `HistoryMissing` for the tip if its ancestors are needed and it is not stored yet.
     pub fn merge_landing_submodules(
         &self,
         bases: &[Id],
-        tip: &Manifest,
-        source: &Manifest,
+        tip: &Tree,
+        commits: &[Id],
         tree: &mut TreeMerge,
     ) -> Result<()> {
-        if !has_submodule_list(tip) && !has_submodule_list(source) {
+        if !may_have_submodules(tip)
+            && !self.may_any_have_submodules(&commits[..1])?
+            && !self.has_any_submodule_list(&commits[1..])?
+        {
             return Ok(());
         }
         let mut cache = SubmoduleCache::default();
-        if let Some(submodules) = find_submodules(tip.header()) {
-            cache.submodules.insert(tip.id(), Rc::new(submodules));
-        }
-        let mut merge = cache.merge_submodules(self, &[tip.id()])?;
-        let theirs = cache.load_submodules(self, source.id())?;
+        let manifest = &tip.layers()[0];
+        let ours = match find_submodules(manifest.header()) {
+            Some(submodules) => Rc::new(submodules),
+            None => cache.load_submodules(self, manifest.id())?,
+        };
+        let mut merge = SubmoduleMerge {
+            submodules: remove_replaced(ours, tip),
+            ..SubmoduleMerge::default()
+        };
+        let theirs = cache.load_present_submodules(self, commits[0])?;
         if theirs != merge.submodules {
             merge.apply_changes(&cache.merge_submodules(self, bases)?, &theirs);
         }
-        merge.add_to_tree(tree);
+        merge.add_to_tree(tip, tree)
+    }
+
+    /// Merges the submodules of `parents` for a merge whose files a client has chosen as `files`. The result has only
+    /// conflicts and extensions.
+    pub fn merge_parent_submodules(&self, parents: &[Id], files: &Tree) -> Result<TreeMerge> {
+        let mut tree = TreeMerge::default();
+        if let Some(merge) = self.merge_head_submodules(parents, None)? {
+            merge.add_to_tree(files, &mut tree)?;
+        }
+        Ok(tree)
+    }
+
+    /// Adds the changes of submodules to `tree`, which [`History::pick_changes`] returned for the same arguments. A
+    /// working tree cannot hold such a change, so it is a conflict unless `tree` is clean and `is_committed` at once.
+    pub fn pick_submodules(
+        &self,
+        [ours, target]: [Id; 2],
+        direction: PickDirection,
+        is_committed: bool,
+        tree: &mut TreeMerge,
+    ) -> Result<()> {
+        let mainline = self.list_mainline_parents(self.read_manifest(target)?.header())?;
+        if !self.may_any_have_submodules(&[&mainline[..], &[target]].concat())? {
+            return Ok(());
+        }
+        let mut cache = SubmoduleCache::default();
+        let before = cache.merge_submodules(self, &mainline)?;
+        let after = cache.merge_submodules(self, &[target])?;
+        let (base, theirs) = match direction {
+            PickDirection::Forward => (before, after.submodules),
+            PickDirection::Reverse => (after, before.submodules),
+        };
+        let mut merge = cache.merge_submodules(self, &[ours])?;
+        let unchanged = merge.submodules.clone();
+        merge.apply_changes(&base, &theirs);
+        if !is_committed || !tree.conflicts.is_empty() || !merge.conflicted_paths.is_empty() {
+            let paths = unchanged.keys().chain(merge.submodules.keys());
+            let changed_paths =
+                paths.filter(|path| unchanged.get(*path) != merge.submodules.get(*path));
+            merge.conflicted_paths.extend(changed_paths.cloned());
+        }
+        let is_changed = merge.submodules != unchanged;
+        merge.add_to_tree(&self.load_tree(ours)?, tree)?;
+        if !is_changed {
+            tree.extensions.remove(SUBMODULES_EXTENSION);
+        }
         Ok(())
     }
 }
@@ -185,7 +330,16 @@ impl SubmoduleCache {
         }
     }
 
-    /// Returns the submodules of the manifest `id`.
+    /// Returns the submodules of the manifest `id` that its files do not replace.
+    pub fn load_present_submodules(&mut self, history: &History, id: Id) -> Result<Rc<Submodules>> {
+        let submodules = self.load_submodules(history, id)?;
+        if submodules.is_empty() {
+            return Ok(submodules);
+        }
+        Ok(remove_replaced(submodules, &history.load_tree(id)?))
+    }
+
+    /// Returns the submodules of the manifest `id`, as its list has them if it has one.
     pub fn load_submodules(&mut self, history: &History, id: Id) -> Result<Rc<Submodules>> {
         let convert_error = |error| match error {
             HistoryError::NotVisible(id) => HistoryError::HistoryMissing { missing: vec![id] },
@@ -200,6 +354,8 @@ impl SubmoduleCache {
             if let Some(parents) = parents {
                 let merge = self.merge_submodules(history, &parents)?;
                 self.submodules.insert(id, merge.submodules);
+                let submodules = self.load_present_submodules(history, id)?;
+                self.submodules.insert(id, submodules);
                 if !merge.conflicted_paths.is_empty() {
                     self.conflicted_paths.insert(id, merge.conflicted_paths);
                 }
@@ -230,9 +386,9 @@ impl SubmoduleCache {
         let Some(&first_id) = ids.first() else {
             return Ok(merge);
         };
-        merge.submodules = self.load_submodules(history, first_id)?;
+        merge.submodules = self.load_present_submodules(history, first_id)?;
         for (index, &id) in ids.iter().enumerate().skip(1) {
-            let theirs = self.load_submodules(history, id)?;
+            let theirs = self.load_present_submodules(history, id)?;
             if theirs == merge.submodules {
                 continue;
             }

@@ -138,16 +138,25 @@ pub(crate) fn pick_changes(
     let ours = tree.state().id.ok_or(Error::NoCommit)?;
     let state = TreeState::new(Some(ours), tree.state().branch.clone());
     let output = MergeOutput::default();
-    let result = context
-        .history
-        .pick_changes(ours, target, direction, &output)?;
+    let history = context.history;
+    let mut result = history.pick_changes(ours, target, direction, &output)?;
+    history.pick_submodules(
+        [ours, target],
+        direction,
+        description.is_some(),
+        &mut result,
+    )?;
     let conflict_records = output.take_conflict_records(&result, context.sink)?;
     match description {
-        _ if result.changes.is_empty() && result.conflicts.is_empty() => {
+        _ if result.changes.is_empty()
+            && result.conflicts.is_empty()
+            && result.extensions.is_empty() =>
+        {
             Err(Error::NothingToCommit)
         }
         Some(description) if result.conflicts.is_empty() => {
-            let header = description.to_header(vec![ours], &state.branch)?;
+            let mut header = description.to_header(vec![ours], &state.branch)?;
+            header.extensions.append(&mut result.extensions);
             let entries = result.changes.iter().map(Change::to_entry);
             let manifest = context
                 .history

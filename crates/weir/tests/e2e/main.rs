@@ -41,6 +41,7 @@ mod socket_api;
 mod stale_membership;
 mod stalls;
 mod stores;
+mod submodules;
 mod support;
 mod tags;
 mod tls;

@@ -17,6 +17,7 @@ use weir_lib::{ApiResult, LocalQueries};
 use weir_store::gate::Lookup;
 
 use super::finish_file;
+use super::submodules::{check_unlisted_merges, merge_submodules};
 use crate::server::landings::WrittenManifest;
 use crate::server::request::create_input_error;
 
@@ -127,6 +128,7 @@ impl EncodedPush {
             push.add_manifest(manifest, queries)
                 .map_err(|error| error.with_context(format!("manifests[{index}]")))?;
         }
+        check_unlisted_merges(&push.manifests, queries)?;
         Ok(push)
     }
 
@@ -136,7 +138,8 @@ impl EncodedPush {
         queries: &LocalQueries,
     ) -> ApiResult<Self> {
         let mut push = Self::default();
-        push.add_manifest(document, queries).map(|()| push)
+        push.add_manifest(document, queries)?;
+        check_unlisted_merges(&push.manifests, queries).map(|()| push)
     }
 
     pub(crate) fn list_manifests(&self) -> Vec<WrittenManifest> {
@@ -191,6 +194,7 @@ impl EncodedPush {
                 entries,
             )?,
             Some(Baseline::Auto) => {
+                let mut header = header;
                 for &parent in &header.parents {
                     let result = queries.require_visible(parent);
                     result.map_err(|error| {
@@ -198,6 +202,11 @@ impl EncodedPush {
                     })?;
                 }
                 let first_parent = header.parents.first().copied();
+                if header.parents.len() > 1 {
+                    let base = queries.history().load_tree(first_parent)?;
+                    let files = base.apply_changes(entries.clone())?;
+                    header.extensions = merge_submodules(&header.parents, &files, queries)?;
+                }
                 queries
                     .history()
                     .build_manifest(header, first_parent, entries)?

@@ -1,6 +1,7 @@
 //! The routes that store artifacts. Each returns only once P1 holds.
 
 mod documents;
+mod submodules;
 mod writer;
 
 use serde::{Deserialize, Serialize};

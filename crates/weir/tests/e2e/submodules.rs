@@ -1,0 +1,184 @@
+//! Submodules through landings, commits of agents, reverts and HTTP writes.
+
+use serde_json::json;
+
+use crate::http::{Api, build_manifest};
+use crate::support::{Agent, Cluster, CommandExt, get_string, run_git};
+
+/// Imports a commit on `branch` that continues `parent` with the file `commands`. Returns its manifest.
+fn import_commit(agent: &Agent, branch: &str, parent: Option<&str>, commands: &str) -> String {
+    let parent = parent.map_or(String::new(), |name| format!("from refs/heads/{name}^0\n"));
+    let stream = format!(
+        "commit refs/heads/{branch}\ncommitter A <a> 1 +0000\ndata 0\n{parent}{commands}\n"
+    );
+    let mut command = agent.build_command(&["--json", "git", "import", "-", "--push"]);
+    let report = command.run_with_input(stream.as_bytes()).expect_json();
+    get_string(&report["branches"][0], "id")
+}
+
+fn format_submodule(number: usize) -> String {
+    format!("M 160000 {number:040} lib\n")
+}
+
+/// Returns the number of the commit of the submodule `lib` in an export of `branch`.
+fn read_submodule(agent: &Agent, branch: &str) -> Option<usize> {
+    agent.run_json(&["pull"]);
+    agent.run_json(&["git", "export", "../exported"]);
+    let listing = run_git(
+        &agent.directory.join("../exported"),
+        &["ls-tree", branch, "lib"],
+        b"",
+    );
+    Some(
+        listing.strip_prefix("160000 commit ")?[..40]
+            .parse()
+            .unwrap(),
+    )
+}
+
+fn start_repository(commands: &str) -> (Cluster, Agent) {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    import_commit(
+        &agent,
+        "main",
+        None,
+        &format!("M 644 inline file\ndata 0\n{commands}"),
+    );
+    (cluster, agent)
+}
+
+#[test]
+fn a_task_with_files_where_main_has_gained_a_submodule_conflicts() {
+    let (_cluster, agent) = start_repository("");
+    agent.run_json(&["checkout", "main", "--new-branch", "task"]);
+    agent.write_file("lib/notes", "notes");
+    agent.commit_and_push("Add notes");
+    import_commit(&agent, "main", Some("main"), &format_submodule(1));
+
+    agent.try_json(&["land"]).expect_error(3, "merge_conflict");
+    assert_eq!(read_submodule(&agent, "main"), Some(1));
+    std::fs::rename(agent.directory.join("lib"), agent.directory.join("docs")).unwrap();
+    agent.run_json(&["resolve", "lib"]);
+    agent.commit_and_push("Move the notes");
+    agent.run_json(&["land"]);
+    assert_eq!(read_submodule(&agent, "main"), Some(1));
+}
+
+#[test]
+fn a_submodule_that_an_agent_replaced_conflicts_with_its_update_and_can_be_restored() {
+    let (_cluster, agent) = start_repository(&format_submodule(1));
+    import_commit(&agent, "update", Some("main"), &format_submodule(2));
+    agent.run_json(&["checkout", "main"]);
+    agent.write_file("lib/code", "vendored");
+    agent.commit_and_push("Vendor lib");
+    assert_eq!(read_submodule(&agent, "main"), None);
+    agent
+        .try_json(&["merge", "update"])
+        .expect_error(3, "merge_conflict");
+    agent.run_json(&["merge", "--abort"]);
+
+    import_commit(
+        &agent,
+        "main",
+        Some("main"),
+        &format!("D lib\n{}", format_submodule(1)),
+    );
+    assert_eq!(read_submodule(&agent, "main"), Some(1));
+}
+
+#[test]
+fn revert_and_cherry_pick_change_submodules() {
+    let (_cluster, agent) = start_repository(&format_submodule(1));
+    let update_id = import_commit(&agent, "main", Some("main"), &format_submodule(2));
+    agent.run_json(&["checkout", "main"]);
+    agent.run_json(&["revert", &update_id, "--push"]);
+    assert_eq!(read_submodule(&agent, "main"), Some(1));
+    agent.run_json(&["cherry-pick", &update_id, "--push"]);
+    assert_eq!(read_submodule(&agent, "main"), Some(2));
+
+    import_commit(&agent, "main", Some("main"), &format_submodule(3));
+    agent.run_json(&["checkout", "main"]);
+    agent
+        .try_json(&["revert", &update_id])
+        .expect_error(3, "merge_conflict");
+}
+
+#[test]
+fn http_writes_do_not_hide_a_conflict_of_submodules() {
+    let (cluster, agent) = start_repository(&format_submodule(1));
+    let api = Api::connect(&cluster, "hub-1");
+    // A write with its own baseline has no list of submodules.
+    let write_file = |branch: &str, parent: &str| {
+        let mut document = build_manifest(
+            &[parent],
+            "Write",
+            json!([{"path": branch, "mode": "file", "text": ""}]),
+        );
+        document["branch"] = branch.into();
+        api.push_manifest(&document)
+    };
+    let task_id = import_commit(&agent, "task", Some("main"), &format_submodule(2));
+    let main_id = import_commit(&agent, "main", Some("main"), &format_submodule(3));
+
+    let mut merge = build_manifest(&[&task_id, &main_id], "Merge", json!([]));
+    for baseline in [task_id.as_str(), "auto"] {
+        merge["baseline"] = baseline.into();
+        let reply = api.post_json("/v1/manifests", &merge);
+        assert_eq!(reply.status, 400, "{}", reply.parse_json());
+        assert!(reply.parse_json().to_string().contains("submodule lib"));
+    }
+
+    let child = build_manifest(&[&task_id], "Write", json!([]));
+    let child_id = get_string(
+        &api.post_json("/v1/manifests?dry_run=true", &child)
+            .expect_json(),
+        "id",
+    );
+    let merge = build_manifest(&[&child_id, &main_id], "Merge", json!([]));
+    assert_eq!(
+        api.post_json("/v1/push", &json!({"manifests": [merge, child]}))
+            .status,
+        400
+    );
+
+    write_file("main", &main_id);
+    let request = json!({"source": write_file("task", &task_id), "branch": "main"});
+    let reply = api.post_json("/v1/landings", &request);
+    assert_eq!(
+        reply.parse_json()["error"]["code"],
+        "merge_conflict",
+        "{}",
+        reply.parse_json()
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deferred HTTP merge drops one side's submodule")]
+fn a_deferred_http_merge_with_a_conflict_of_submodules_does_not_replace_mains_commit() {
+    let (cluster, agent) = start_repository(&format_submodule(1));
+    let api = Api::connect(&cluster, "hub-1");
+    let task_id = import_commit(&agent, "task", Some("main"), &format_submodule(2));
+    let main_id = import_commit(&agent, "main", Some("main"), &format_submodule(3));
+    let mut child = build_manifest(&[&task_id], "Write", json!([]));
+    child["branch"] = "task".into();
+    let child_id = get_string(
+        &api.post_json("/v1/manifests?dry_run=true", &child)
+            .expect_json(),
+        "id",
+    );
+    let mut merge = build_manifest(&[&child_id, &main_id], "Merge", json!([]));
+    merge["branch"] = "task".into();
+    let merge_id = get_string(&api.post_json("/v1/manifests", &merge).parse_json(), "id");
+    api.push_manifest(&child);
+    agent.run_json(&["wait", &merge_id]);
+    api.post_json(
+        "/v1/landings",
+        &json!({"source": merge_id, "branch": "main"}),
+    );
+    assert_eq!(
+        read_submodule(&agent, "main"),
+        Some(3),
+        "known issue: a deferred HTTP merge drops one side's submodule"
+    );
+}
