@@ -171,6 +171,10 @@ impl GroupPlan {
             policy: Policy::default(),
         });
         for (branch, (record, _)) in self.records {
+            // A hub made it, to end a record that an earlier group had lost.
+            if record.position.index < FOUNDING_INDEX {
+                continue;
+            }
             let has_tip = record.get_tip().is_some();
             state.set_record(BranchRecord { position, ..record });
             // Lost tips and earlier forks stay forks.

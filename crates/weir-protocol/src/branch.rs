@@ -172,6 +172,17 @@ impl BranchRecord {
         }
     }
 
+    /// Whether the record has the name of a ledger. It is [`BranchState::Unprotected`] if a restore has lost that ledger.
+    pub fn is_ledger(&self) -> bool {
+        Self::is_ledger_name(&self.branch)
+    }
+
+    fn is_ledger_name(name: &str) -> bool {
+        [Ledger::Tags, Ledger::Checks]
+            .map(Self::get_ledger_name)
+            .contains(&name)
+    }
+
     /// Returns the head, if the record is that of a ledger.
     pub fn get_ledger_head(&self) -> Option<LedgerHead> {
         match self.state {
@@ -239,6 +250,7 @@ impl BranchRecord {
                     format!("it has the name {branch:?}"),
                 ));
             }
+            BranchState::Unprotected if Self::is_ledger_name(&branch) => {}
             _ => validate_branch(&branch)?,
         }
         let policy = match state_byte & POLICY_FLAG {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir_format::codec::{Reader, write_bytes, write_varint};
-use weir_format::limits::MAX_FRAME_BYTES;
+use weir_format::limits::{MAX_BRANCH_BYTES, MAX_FRAME_BYTES};
 use weir_format::{FormatError, Id, LedgerHead};
 
 use crate::branch::{make_tag_error, read_branch, read_message, read_records, write_records};
@@ -99,6 +99,14 @@ pub enum BranchMessage {
     /// From a hub: the records of the next pages of the requested chain, oldest first. It has none if the hub cannot
     /// read them.
     Pages(Bytes),
+    /// From a hub, after the handshake and for each new group. A record of an earlier group is lost unless it has
+    /// one of `names`.
+    Epoch {
+        /// The group's epoch.
+        epoch: u64,
+        /// The branches and ledgers of which the group has records.
+        names: Vec<String>,
+    },
 }
 
 impl BranchRequest {
@@ -311,6 +319,13 @@ impl BranchMessage {
                 output.push(5);
                 write_bytes(output, records);
             }
+            Self::Epoch { epoch, names } => {
+                output.push(6);
+                write_varint(output, *epoch);
+                write_list(output, names, |output, name| {
+                    write_bytes(output, name.as_bytes())
+                });
+            }
         }
     }
 
@@ -337,6 +352,14 @@ impl BranchMessage {
             5 => Ok(Self::Pages(Bytes::copy_from_slice(
                 reader.read_bytes("records", MAX_FRAME_BYTES)?,
             ))),
+            6 => Ok(Self::Epoch {
+                epoch: reader.read_varint("epoch")?,
+                names: read_list(reader, |reader| {
+                    Ok(reader
+                        .read_text("record name", MAX_BRANCH_BYTES)?
+                        .to_owned())
+                })?,
+            }),
             tag => Err(make_tag_error("branch message", tag)),
         }
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use weir_format::codec::Reader;
 use weir_format::{Artifact, Id, Ledger, LedgerHead, Reference};
 use weir_landing::LedgerHeads;
-use weir_protocol::{BranchRecord, Tag, TipPosition};
+use weir_protocol::{BranchRecord, BranchState, Policy, Tag, TipPosition};
 use weir_store::{LogPosition, Store, StoreError};
 
 use crate::replica::Replica;
@@ -51,7 +51,7 @@ pub fn read_branch_record(store: &Store, branch: &str) -> Result<Option<BranchRe
 /// Returns the records of the branches that the node of `store` shows, in order of name.
 pub fn list_branch_records(store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
     let mut records = list_shown_records(store)?;
-    records.retain(|record| record.get_ledger_head().is_none());
+    records.retain(|record| !record.is_ledger());
     Ok(records)
 }
 
@@ -96,6 +96,11 @@ pub fn is_landing_head(store: &Store, id: Id, branch: &str) -> Result<bool, Stor
     Ok(manifest.header().is_proposal(record.position.epoch))
 }
 
+/// Whether `record` stands for a ledger that a restore has lost, and must not be taken for a branch's.
+pub(crate) fn is_lost_ledger(record: &BranchRecord) -> bool {
+    record.is_ledger() && record.get_ledger_head().is_none()
+}
+
 fn encode_record(record: &BranchRecord) -> Vec<u8> {
     let mut value = vec![RECORD_VERSION];
     record.write_to(&mut value);
@@ -116,6 +121,9 @@ pub(crate) struct TipTable {
     branches: BTreeMap<String, BranchTips>,
     /// The branches that have a pending or a staged record.
     changing_branches: BTreeSet<String>,
+    /// The latest group whose records this process knows by name, and those names.
+    epoch: u64,
+    epoch_names: BTreeSet<String>,
 }
 
 /// The records of one branch. Positions increase from `durable` through `staged` to `pending`.
@@ -146,11 +154,43 @@ impl TipTable {
             stage,
             branches,
             changing_branches: BTreeSet::new(),
+            epoch: 0,
+            epoch_names: BTreeSet::new(),
         })
     }
 
+    /// Takes the names of all records of the group `epoch`. It has written each record that it kept again, so any
+    /// other of an earlier group was lost in a restore or a rebuild. Returns whether `epoch` is new.
+    pub(crate) fn set_epoch(&mut self, epoch: u64, names: &[String]) -> bool {
+        if epoch <= self.epoch {
+            return false;
+        }
+        (self.epoch, self.epoch_names) = (epoch, names.iter().cloned().collect());
+        let newest_records = self
+            .branches
+            .keys()
+            .filter_map(|name| self.get_newest(name));
+        for record in Vec::from_iter(newest_records.cloned()) {
+            self.offer(record);
+        }
+        true
+    }
+
+    /// Returns the arguments of the last [`Self::set_epoch`] with a new epoch.
+    pub(crate) fn get_epoch(&self) -> Option<(u64, Vec<String>)> {
+        (self.epoch > 0).then(|| (self.epoch, self.epoch_names.iter().cloned().collect()))
+    }
+
     /// Adds a committed record. Records may arrive in any order, and before their tips.
-    pub(crate) fn offer(&mut self, record: BranchRecord) {
+    pub(crate) fn offer(&mut self, mut record: BranchRecord) {
+        if record.position.epoch < self.epoch && !self.epoch_names.contains(&record.branch) {
+            // No entry has the index 0, so any real record of the group replaces this one.
+            record.position = TipPosition {
+                epoch: self.epoch,
+                index: 0,
+            };
+            (record.state, record.policy) = (BranchState::Unprotected, Policy::default());
+        }
         let tips = self.branches.entry(record.branch.clone()).or_default();
         if tips
             .get_stored()
@@ -225,6 +265,7 @@ impl TipTable {
         self.branches
             .keys()
             .filter_map(|branch| self.get_newest(branch).cloned())
+            .filter(|record| !is_lost_ledger(record))
             .collect()
     }
 
@@ -289,7 +330,6 @@ impl BranchTips {
 #[cfg(test)]
 mod tests {
     use weir_format::Id;
-    use weir_protocol::BranchState;
 
     use super::*;
 
@@ -307,6 +347,8 @@ mod tests {
             stage: RecordStage::Shown,
             branches: BTreeMap::new(),
             changing_branches: BTreeSet::new(),
+            epoch: 0,
+            epoch_names: BTreeSet::new(),
         }
     }
 
@@ -324,6 +366,25 @@ mod tests {
         table.offer(make_record(1, 900));
         assert_eq!(table.get_newest("main"), Some(&make_record(2, 1)));
         assert!(!table.includes(&make_record(1, 900)));
+    }
+
+    #[test]
+    fn a_record_that_a_later_group_lacks_ends_whenever_it_arrives() {
+        let expected = BranchRecord {
+            state: BranchState::Unprotected,
+            ..make_record(2, 0)
+        };
+        let (mut early, mut late, mut kept) = (make_table(), make_table(), make_table());
+        early.offer(make_record(1, 900));
+        early.set_epoch(2, &[]);
+        late.set_epoch(2, &[]);
+        late.offer(make_record(1, 900));
+        kept.offer(make_record(1, 900));
+        kept.set_epoch(2, &["main".to_owned()]);
+        assert_eq!(
+            [&early, &late, &kept].map(|table| table.get_newest("main").unwrap()),
+            [&expected, &expected, &make_record(1, 900)]
+        );
     }
 
     #[test]

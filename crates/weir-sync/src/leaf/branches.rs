@@ -9,7 +9,7 @@ use weir_store::{Store, StoreError};
 
 use super::tag_pages::TagPageFetcher;
 use crate::replica::{Replica, compute_backoff};
-use crate::tips::{RecordStage, TipTable};
+use crate::tips::{RecordStage, TipTable, is_lost_ledger};
 use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
 
 /// The first and the greatest delay before a rejected landing is requested again.
@@ -170,6 +170,7 @@ impl BranchClient {
     ) {
         match message {
             BranchMessage::Records(records) => self.add_records(replica, connection, &records),
+            BranchMessage::Epoch { epoch, names } => drop(self.tips.set_epoch(epoch, &names)),
             BranchMessage::Pages(records) => {
                 self.tag_pages.handle_pages(replica, connection, records)
             }
@@ -189,6 +190,9 @@ impl BranchClient {
                             || self.tips.get_durable(&record.branch).is_some()
                     }
                 });
+                if let BranchResponse::ConfirmedTips(records) = &response {
+                    awaited.extend(self.end_lost_records(records));
+                }
                 if let Some(request_id) = self.find_request_id(wire_id) {
                     self.requests.remove(&request_id);
                     self.reply_when_shown(request_id, awaited, Response::Branch(response));
@@ -206,6 +210,18 @@ impl BranchClient {
                 replica.refuse_message(connection)
             }
         }
+    }
+
+    /// Takes every record of a group, and returns the unshown records that end those which it has lost.
+    fn end_lost_records(&mut self, records: &[BranchRecord]) -> Vec<BranchRecord> {
+        let names: Vec<_> = records.iter().map(|record| record.branch.clone()).collect();
+        let epoch = records.first().map_or(0, |record| record.position.epoch);
+        self.tips.set_epoch(epoch, &names);
+        let unshown = self.tips.list_unshown();
+        unshown
+            .filter(|record| record.position.index == 0)
+            .cloned()
+            .collect()
     }
 
     fn find_request_id(&self, expected_wire_id: u64) -> Option<u64> {
@@ -290,7 +306,9 @@ impl BranchClient {
         for record in self.waiters.values().flat_map(|waiter| &waiter.records) {
             self.tips.offer(record.clone());
         }
-        self.tips.advance(replica)
+        let mut records = self.tips.advance(replica);
+        records.retain(|record| !is_lost_ledger(record));
+        records
     }
 
     /// Answers the requests whose records are shown. If the leaf `is_cut_off` from every serving hub, it

@@ -10,7 +10,9 @@ use weir_sync::{NodeState, Removal, list_tags};
 
 use crate::support::hubs::generate_bytes;
 use crate::support::proxy::Proxy;
-use crate::support::{Cluster, CommandExt, Outcome, TEST_TIMEOUT, build_command, wait_until};
+use crate::support::{
+    Agent, Cluster, CommandExt, Outcome, TEST_TIMEOUT, build_command, collect_field, wait_until,
+};
 
 fn run_backup(cluster: &Cluster, arguments: &[&str]) -> Outcome {
     let mut command = build_command(["--json", "backup"]);
@@ -148,5 +150,47 @@ fn backup_has_the_commit_of_a_tag_that_was_made_while_it_ran() {
     let leaf = LeafHandle::open_read_only(&root.join("backup"), None).unwrap();
     for tag in list_tags(leaf.store()).unwrap() {
         assert!(leaf.store().is_visible(tag.target).unwrap(), "{tag:?}");
+    }
+}
+
+#[test]
+fn leaves_forget_a_protection_and_a_tag_that_the_restore_has_lost() {
+    let cluster = Cluster::start(2);
+    let full = cluster.clone_agent("full", &[]);
+    full.write_file("README", "hello\n");
+    let id = full.commit_and_push("Start");
+    create_backup(&cluster).expect_success();
+    cluster
+        .run_admin_command(&["branch", "protect", "release"])
+        .expect_success();
+    full.run_json(&["tag", "lost", &id]);
+    let scoped = cluster.clone_agent("scoped", &["--depth", "1"]);
+    let list_names = |agent: &Agent| {
+        [
+            collect_field(&agent.run_json(&["branch", "list"])["branches"], "name"),
+            collect_field(&agent.run_json(&["tag", "--list"])["tags"], "name"),
+        ]
+        .concat()
+    };
+    let pull_names = |agent: &Agent| {
+        assert_eq!(agent.run_json(&["pull"])["tips_confirmed"], true);
+        list_names(agent)
+    };
+    for agent in [&full, &scoped] {
+        assert_eq!(pull_names(agent), ["main", "release", "lost"]);
+    }
+    full.kill_daemon();
+
+    restore_cluster(&cluster);
+    assert_eq!(pull_names(&full), ["main"]);
+    wait_until("the idle leaf has heard of it", || {
+        list_names(&scoped) == ["main"]
+    });
+    full.run_json(&["tag", "new", &id]);
+    cluster
+        .run_cluster_command(&["rebuild", "--force"])
+        .expect_success();
+    for agent in [&full, &scoped] {
+        assert_eq!(pull_names(agent), ["main", "new"]);
     }
 }

@@ -38,7 +38,10 @@ async fn send_until_closed(mut client: WireClient, frames: &[Bytes]) -> NodeErro
                     Message::Welcome { .. }
                         | Message::Progress(_)
                         | Message::HubChanges(_)
-                        | Message::Branch(weir_protocol::BranchMessage::Records(_))
+                        | Message::Branch(
+                            weir_protocol::BranchMessage::Records(_)
+                                | weir_protocol::BranchMessage::Epoch { .. }
+                        )
                 ),
                 "{message:?}"
             ),

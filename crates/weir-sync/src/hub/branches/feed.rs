@@ -26,6 +26,15 @@ struct Group {
     next_send_time: Time,
 }
 
+fn send_epoch(replica: &mut Replica, tips: &TipTable, ids: impl IntoIterator<Item = ConnectionId>) {
+    if let Some((epoch, names)) = tips.get_epoch() {
+        let frame = Message::Branch(BranchMessage::Epoch { epoch, names }).encode();
+        for id in ids {
+            replica.send_frames(id, frame.clone());
+        }
+    }
+}
+
 impl RecordFeed {
     /// Sends all records on a new connection, and from then on those that change.
     pub(super) fn attach_connection(
@@ -42,6 +51,7 @@ impl RecordFeed {
             id,
             &Message::Branch(BranchMessage::Records(tips.list_durable())),
         );
+        send_epoch(replica, tips, [id]);
         let index = if replica
             .connections
             .get(&id)
@@ -52,6 +62,12 @@ impl RecordFeed {
             SLOT_COUNT
         };
         self.groups[index].subscribers.insert(id);
+    }
+
+    /// Tells every client of a new group.
+    pub(super) fn announce_epoch(&self, replica: &mut Replica, tips: &TipTable) {
+        let ids = self.groups.iter().flat_map(|group| &group.subscribers);
+        send_epoch(replica, tips, ids.copied());
     }
 
     pub(super) fn detach_connection(&mut self, id: ConnectionId) {

@@ -60,6 +60,8 @@ pub(super) struct Branches {
     /// The peers whose last connection was refused for its lineage.
     diverged_peers: BTreeMap<Arc<str>, LaterGroup>,
     min_epoch: u64,
+    /// The group of the last committed records.
+    committed_epoch: u64,
     /// Outlives each leadership, for its cache of manifests.
     history: History,
     mesh: Mesh,
@@ -95,6 +97,7 @@ impl Branches {
             records,
             diverged_peers: BTreeMap::new(),
             min_epoch: 0,
+            committed_epoch: 0,
             history: History::new(Arc::new(replica.store.clone())),
             mesh: Mesh::default(),
             forwarder: Forwarder::new(replica),
@@ -469,6 +472,7 @@ impl Branches {
                 }
                 Event::Committed { term, records } => {
                     self.lineage.add_records(&records);
+                    self.begin_epoch(replica, &records);
                     for record in records {
                         if let Some(leading) = self.leading.as_mut().or(self.suspended.as_mut()) {
                             leading.handle_commit(
@@ -504,6 +508,17 @@ impl Branches {
             self.suspended = None;
         }
         has_work
+    }
+
+    /// Ends the records that a new group lacks. Its first committed `records` are all that it has.
+    fn begin_epoch(&mut self, replica: &mut Replica, records: &[BranchRecord]) {
+        let epoch = records.first().map_or(0, |record| record.position.epoch);
+        if epoch > self.committed_epoch {
+            self.committed_epoch = epoch;
+            let names: Vec<_> = records.iter().map(|record| record.branch.clone()).collect();
+            self.records.set_epoch(epoch, &names);
+            self.feed.announce_epoch(replica, self.records.shown());
+        }
     }
 
     fn change_leadership(&mut self, replica: &mut Replica, leadership: Option<Leadership>) {

@@ -54,6 +54,12 @@ impl HubRecords {
         records
     }
 
+    /// As [`TipTable::set_epoch`]. Every hub derives the same records from the group's, so they need no second copy.
+    pub(super) fn set_epoch(&mut self, epoch: u64, names: &[String]) {
+        self.stored.set_epoch(epoch, names);
+        self.shown.set_epoch(epoch, names);
+    }
+
     /// Adds a committed record, which the hub stores once its tip is visible.
     pub(super) fn add_committed(&mut self, record: BranchRecord) {
         self.stored.offer(record);

@@ -117,6 +117,11 @@ fn client_gets_all_records_after_the_welcome_and_then_few_messages_for_many_tips
     cluster.connect_client("client", "hub-b", READ_TOKEN);
     let expected = BranchMessage::Records(vec![cluster.get_shown_record("hub-b").unwrap()]);
     assert_eq!(cluster.receive("client", Some), Message::Branch(expected));
+    let expected = BranchMessage::Epoch {
+        epoch: cluster.get_shown_record("hub-b").unwrap().position.epoch,
+        names: vec!["main".to_owned()],
+    };
+    assert_eq!(cluster.receive("client", Some), Message::Branch(expected));
     let start_time = cluster.network.now;
     for _ in 0..50 {
         let source = cluster.push_task("hub-a", root);
