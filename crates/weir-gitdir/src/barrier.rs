@@ -193,8 +193,10 @@ impl Barrier {
             file.set_len(content.len() as u64)?;
             file.set_modified(time)
         };
-        // A blocked `open` has already resolved the placeholder's inode.
-        if let Some(file) = self.find_leased_file(guarded)? {
+        // A blocked `open` has already resolved the placeholder's inode. A copy from `cp -al` must keep the placeholder.
+        if let Some(file) = self.find_leased_file(guarded)?
+            && file.metadata()?.nlink() == 1
+        {
             return write(file)
                 .inspect_err(|_| drop(file.write_all_at(guarded.get_placeholder(), 0)));
         }

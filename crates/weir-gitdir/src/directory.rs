@@ -11,9 +11,10 @@ use crate::barrier::{Barrier, GuardedFile};
 use crate::files::{Files, PRIVATE_DIRECTORY};
 use crate::graph::CommitGraph;
 use crate::index_state::{IndexVersion, find_unfinished_command};
+use crate::links::REPLACEMENT_PREFIX;
 use crate::pack::{PACK_DIRECTORY, Pack};
 use crate::record::{RECORD_FILE, Record};
-use crate::refs::{BRANCH_PREFIX, GitHead, Refs};
+use crate::refs::{GitHead, Refs};
 use crate::update::{build_head, prepare_update};
 use crate::{Error, HASH_KIND, IndexState, Position, RefVersion, Result, Target};
 
@@ -87,6 +88,15 @@ impl GitDirectory {
     /// Whether weir made the git directory at `path`.
     pub fn exists(path: &Path) -> io::Result<bool> {
         Ok(allow_absence(path.join(RECORD_FILE).metadata())?.is_some())
+    }
+
+    /// Makes the next handle of the git directory at `path` report `HEAD` as changed, and returns its last branch.
+    pub fn forget_head(path: &Path) -> Result<Option<String>> {
+        let files = Files::open(path)?;
+        let mut record = Record::load(&files)?;
+        record.head = GitHead::default();
+        record.save(&files)?;
+        Ok(record.position.map(|position| position.branch))
     }
 
     /// Opens the git directory at the absolute `path`, if weir made it. `should_lease` is as for [`Self::invalidate`].
@@ -306,16 +316,28 @@ impl GitDirectory {
         })
     }
 
-    /// Returns the name of a branch or stash whose commit exists only in this directory.
+    /// Returns the name of a ref, or of the `HEAD` of a linked working tree, whose commit exists only in this directory.
     pub fn find_private_ref(&self) -> Result<Option<String>> {
         let packed_refs_path = match &self.barrier {
             Some(barrier) => barrier.locate_previous(GuardedFile::PackedRefs)?,
             None => self.files.join(GuardedFile::PackedRefs.get_name()),
         };
         let commits = self.record.index_commits();
-        let mut targets = Refs::open(&self.files, &packed_refs_path)?.list_targets()?;
+        let refs = Refs::open(&self.files, &packed_refs_path)?;
+        let mut targets = refs.list_targets()?;
+        for entry in allow_absence(self.files.join("worktrees").read_dir())?
+            .into_iter()
+            .flatten()
+        {
+            let name = Path::new("worktrees").join(entry?.file_name()).join("HEAD");
+            let commit = refs.read_head(&self.files.join(&name))?.commit;
+            targets.extend(commit.map(|id| (name.display().to_string(), id)));
+        }
+        // A remote has the commits of its refs.
         targets.retain(|name, id| {
-            (name.starts_with(BRANCH_PREFIX) || name == "refs/stash") && !commits.contains_key(id)
+            !name.starts_with("refs/remotes/")
+                && !name.starts_with(REPLACEMENT_PREFIX)
+                && !commits.contains_key(id)
         });
         Ok(targets.into_keys().next())
     }

@@ -5,6 +5,7 @@ use std::fs;
 
 use foldhash::HashMap;
 use gix_hash::ObjectId;
+use weir_format::path::is_within;
 use weir_os::files::allow_absence;
 
 use crate::barrier::{Barrier, GuardedContent, GuardedFile};
@@ -121,6 +122,14 @@ pub(crate) fn prepare_update(
             && old_head.get_ref_name().as_ref() != Some(name)
         {
             changes.insert(format!("{REPLACED_PREFIX}{old_id}"), Some(old_id));
+        }
+        // git cannot have both `NAME` and `NAME/PART`.
+        for (other_name, &old_id) in &private_refs {
+            let [name, other] = [name, other_name].map(String::as_bytes);
+            if name != other && (is_within(name, other) || is_within(other, name)) {
+                changes.insert(other_name.clone(), None);
+                changes.insert(format!("{REPLACED_PREFIX}{old_id}"), Some(old_id));
+            }
         }
     }
     let mut content = GuardedContent {

@@ -10,6 +10,7 @@ use weir_os::files::{allow_absence, unshare_files};
 use weir_worktree::{find_linked_leaf, is_linked_git_worktree};
 
 use crate::error::PathContext;
+use crate::leaf::restore_deleted_leaf;
 use crate::{ApiError, ApiResult, ErrorCode};
 
 const LOCK_FILE: &str = "daemon.lock";
@@ -32,10 +33,13 @@ impl Location {
         }
     }
 
-    /// Finds the innermost working tree that contains the canonical path `directory`.
+    /// Finds the innermost working tree that contains the canonical path `directory`. It restores a leaf that
+    /// `git clean` has deleted with unpushed commits.
     pub fn find(directory: &Path) -> ApiResult<Self> {
         for root in directory.ancestors() {
+            restore_deleted_leaf(root)?;
             if let Some(location) = Location::read(root)? {
+                restore_deleted_leaf(location.get_clone_root())?;
                 return Ok(location);
             }
             // A command would otherwise use the files of the tree around it.

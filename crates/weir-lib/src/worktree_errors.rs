@@ -100,8 +100,8 @@ impl From<Error> for ApiError {
             .with_detail("paths", escape_paths(&paths)),
             Error::StaleAfterGitReset(paths) => create_error(
                 ErrorCode::InvalidState,
-                "go back with `git reset --soft ORIG_HEAD`, since `weir commit` squashes git's commits itself. Or \
-                 run `weir restore PATH`, or `weir commit --allow PATH` if undoing them is intended",
+                "go back in git, since `weir commit` squashes git's commits itself, and use `weir merge` or `weir revert`. \
+                 Or run `weir restore PATH`, or `weir commit --allow PATH` if undoing them is intended",
             )
             .with_detail("paths", escape_paths(&paths)),
             Error::UntrackedByGit(paths) => create_error(

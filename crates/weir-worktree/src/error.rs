@@ -70,8 +70,8 @@ pub enum Error {
     /// git does not compare these paths with its index, and they have or would get a change.
     #[error("a sparse checkout, `--skip-worktree` or `--assume-unchanged` would hide changes to {}", list_paths(.0))]
     HiddenByGit(Vec<Vec<u8>>),
-    /// git moved `HEAD` to a newer commit, and these paths lack that commit's changes.
-    #[error("git moved HEAD without the files, so a commit would undo the changes of earlier commits to {}", list_paths(.0))]
+    /// git moved `HEAD` without the files, or reverted more than one commit, so these paths lack earlier changes.
+    #[error("after a reset, rebase or revert in git, a commit would undo the changes of earlier commits to {}", list_paths(.0))]
     StaleAfterGitReset(Vec<Vec<u8>>),
     /// The manifest has these files, and git ignores them and no longer tracks them.
     #[error("git no longer tracks these ignored files, and a commit would keep them: {}", list_paths(.0))]

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use gix_config::Source;
 use gix_config::file::{Metadata, includes, init};
 use gix_config::path::interpolate;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use weir_format::limits::MAX_IGNORE_FILE_BYTES;
 use weir_format::{FormatError, normalize_encoding};
 use weir_os::files::allow_absence;
@@ -66,7 +67,11 @@ pub fn protect_metadata_directory(tree_root: &Path) -> Result<()> {
         .is_dir()
         && tree_root.join(".git").exists()
     {
-        target.push(GUARD_REPOSITORY);
+        match move_info_directory(&tree_root.join(".weir").join(&target)) {
+            // This is the guard, and after `rm -rf .git && git init` the new repository.
+            Ok(()) => target.push("info/.."),
+            Err(_) => target.push(GUARD_REPOSITORY),
+        }
     }
     let link = tree_root.join(".weir/.git");
     match allow_absence(fs::read_link(&link)).at_path("read symlink", &link)? {
@@ -75,6 +80,28 @@ pub fn protect_metadata_directory(tree_root: &Path) -> Result<()> {
         None => {}
     }
     symlink(target, &link).at_path("create symlink", &link)
+}
+
+/// Moves `info` into the guard of `git_directory`, and leaves a symlink to it.
+fn move_info_directory(git_directory: &Path) -> io::Result<()> {
+    let target = Path::new(GUARD_REPOSITORY).join("info");
+    let (old_path, new_path) = (git_directory.join("info"), git_directory.join(&target));
+    if old_path.read_link().is_ok_and(|current| current == target) {
+        return Ok(());
+    }
+    if !old_path.symlink_metadata()?.is_dir() {
+        return Err(ErrorKind::NotADirectory.into());
+    }
+    if !new_path.is_symlink() {
+        symlink(&target, &new_path)?;
+    }
+    Ok(renameat_with(
+        CWD,
+        &old_path,
+        CWD,
+        &new_path,
+        RenameFlags::EXCHANGE,
+    )?)
 }
 
 /// Returns the directory in which git looks for the hooks of the working tree at `tree_root`.

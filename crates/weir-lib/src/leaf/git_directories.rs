@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use weir_gitdir::GitDirectory;
 use weir_worktree::mount::{is_mounted_tree, is_served};
-use weir_worktree::{TreeRegistry, find_git_directory};
+use weir_worktree::{TreeRegistry, find_git_directory, protect_metadata_directory};
 
 use super::Leaf;
 use super::git_update::{convert_git_error, count_tracked_files, update_git_directory};
@@ -37,7 +37,11 @@ impl GitEntry {
             return Ok(());
         }
         // Opening the files would wait for the old handle's leases.
-        *directory = None;
+        if directory.take().is_some()
+            && let Err(error) = protect_metadata_directory(&self.tree_root)
+        {
+            tracing::warn!(%error, "`git clean` may delete .weir");
+        }
         *directory = GitDirectory::open(&find_git_directory(&self.tree_root)?, self.should_lease)
             .map_err(|error| convert_git_error(error, &self.tree_root))?;
         Ok(())

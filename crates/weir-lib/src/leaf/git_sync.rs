@@ -6,15 +6,17 @@ use std::io::{self, Write};
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
+use weir_format::escape_path;
 use weir_gitdir::{GitDirectory, IndexState};
 use weir_history::{Conflict, ConflictKind};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::allow_absence;
 use weir_worktree::mount::is_mounted_tree;
-use weir_worktree::{GitState, HiddenKind, WorkingTree, protect_metadata_directory};
+use weir_worktree::{ChangeKind, GitState, HiddenKind, WorkingTree, protect_metadata_directory};
 
 use super::Session;
 use super::git_update::{build_position, convert_git_error, read_ref_version};
+use super::store_links::update_store_links;
 use crate::operations::branch::check_branch_choice;
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 
@@ -259,8 +261,27 @@ fn follow_git(
         .map_err(convert_error)
 }
 
-/// Fails if deleting the session's tree would lose a stash or a private branch.
-pub(crate) fn require_no_private_commits(session: &Session) -> ApiResult<()> {
+/// Fails if deleting the session's tree would lose a private commit, or an edit that git hides.
+pub(crate) fn require_no_private_commits(session: &Session, context: &Context) -> ApiResult<()> {
+    let mut hidden_changes = session.read_tree(context, |tree, tree_context| {
+        let Some(git) = tree_context.git.filter(|git| !git.hidden_paths.is_empty()) else {
+            return Ok(Vec::new());
+        };
+        let mut changes = tree
+            .get_status(weir_worktree::Context {
+                git: None,
+                ..tree_context
+            })?
+            .changes;
+        changes.retain(|change| git.hidden_paths.contains_key(&*change.path));
+        Ok(changes)
+    })?;
+    hidden_changes.retain(|change| change.kind != ChangeKind::Deleted);
+    if let Some(change) = hidden_changes.first() {
+        let message = format!("{} has an edit that git hides", escape_path(&change.path));
+        return Err(ApiError::new(ErrorCode::UncommittedChanges, message)
+            .with_hint("copy it out of the tree, and pass `--force`"));
+    }
     let entry = session.leaf.git_directories.get_entry(session.tree_root);
     let mut guard = entry.directory.lock();
     entry.refresh_handle(&mut guard)?;
@@ -283,6 +304,9 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
     let leaf = session.leaf;
     if leaf.write_access.is_err() {
         return;
+    }
+    if may_write && let Err(error) = update_store_links(leaf) {
+        tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits");
     }
     let invalidate_refs = || -> ApiResult<()> {
         let entry = leaf.git_directories.get_entry(session.tree_root);

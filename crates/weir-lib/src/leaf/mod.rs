@@ -6,6 +6,7 @@ mod git_sync;
 mod git_update;
 mod session;
 mod sink;
+mod store_links;
 mod trees;
 mod wait;
 
@@ -26,6 +27,7 @@ pub(crate) use self::git_sync::{
 };
 pub use self::session::Session;
 use self::sink::OutboxSink;
+pub(crate) use self::store_links::restore_deleted_leaf;
 use self::trees::TreeCache;
 pub(crate) use self::wait::WithoutMajority;
 use crate::context::Context;

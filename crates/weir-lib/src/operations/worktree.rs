@@ -297,7 +297,7 @@ fn remove_worktree(
     }
     check_nested_content(&root, &registry, may_discard)?;
     if !may_discard {
-        require_no_private_commits(&session)?;
+        require_no_private_commits(&session, context)?;
         require_clean_tree(
             &session,
             "commit them, or pass `--force` to discard them",

@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod cache;
+mod deletion;
 mod differential;
 mod hooks;
 mod index;

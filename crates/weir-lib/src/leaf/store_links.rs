@@ -1,0 +1,176 @@
+//! Keeps the commits that no hub has acknowledged through `git clean -ffdx`, which deletes everything but `.git`.
+//!
+//! While a leaf has such commits, its `.git` has hard links to the store's log. A command that finds those and no
+//! `.weir` makes a leaf of them. The token is left out, since a `.git` is copied where a `.weir` is not.
+
+use std::collections::BTreeSet;
+use std::fs::{self, DirEntry, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, DirEntryExt, MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+
+use weir_gitdir::GitDirectory;
+use weir_node::{ClientConfig, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
+use weir_os::files::{allow_absence, create_directory, sync_directory};
+use weir_worktree::WorkingTree;
+
+use super::Leaf;
+use super::git_update::convert_git_error;
+use crate::location::is_trusted_user;
+use crate::operations::DEFAULT_BRANCH;
+use crate::secrets::exclude_from_commits;
+use crate::{ApiResult, PathContext};
+
+/// The directory of weir's own files in a `.git`. Its lock guards the two below.
+const PARENT_DIRECTORY: &str = ".git/weir";
+const LINK_DIRECTORY: &str = ".git/weir/leaf";
+/// The root in which a `.weir` is built before it is moved into place.
+const STAGING_DIRECTORY: &str = ".git/weir/new-root";
+/// The log, and the commits that a `push` lands.
+const LINKED_DIRECTORIES: [&str; 4] = [
+    LEAF_STORE_DIRECTORY,
+    "unlanded",
+    "unlanded-imports",
+    "offline-commits",
+];
+
+/// Makes the links current, or deletes them if the hubs have every commit.
+pub(super) fn update_store_links(leaf: &Leaf) -> ApiResult<()> {
+    let Some(root) = leaf.directory.parent() else {
+        return Ok(());
+    };
+    let directory = root.join(LINK_DIRECTORY);
+    let Some(_lock) = lock_parent_directory(root).with_path(&directory)? else {
+        return Ok(());
+    };
+    if leaf.node.get_status()?.unacknowledged_count == 0 {
+        return delete_links(&directory).with_path(&directory);
+    }
+    for name in LINKED_DIRECTORIES {
+        link_files(&leaf.directory.join(name), &directory.join(name)).with_path(&directory)?;
+    }
+    // The configuration comes last, and so shows that the links are complete.
+    if !directory
+        .join(LEAF_CONFIG_FILE)
+        .try_exists()
+        .with_path(&directory)?
+    {
+        let mut config = ClientConfig::load(&leaf.directory.join(LEAF_CONFIG_FILE))?;
+        config.token.clear();
+        config.save(&directory.join(LEAF_CONFIG_FILE))?;
+    }
+    Ok(())
+}
+
+/// Gives `root` a `.weir` again, if it has none and its `.git` has the links.
+pub(crate) fn restore_deleted_leaf(root: &Path) -> ApiResult<()> {
+    let (directory, leaf_directory) = (root.join(LINK_DIRECTORY), root.join(LEAF_DIRECTORY));
+    let config_path = directory.join(LEAF_CONFIG_FILE);
+    let is_deleted =
+        || Ok::<_, io::Error>(allow_absence(leaf_directory.symlink_metadata())?.is_none());
+    // Another user's configuration could send the commits anywhere.
+    if !is_deleted().with_path(&leaf_directory)?
+        || !config_path
+            .metadata()
+            .is_ok_and(|metadata| is_trusted_user(metadata.uid()))
+    {
+        return Ok(());
+    }
+    let lock = lock_parent_directory(root).with_path(&directory)?;
+    if lock.is_none() || !is_deleted().with_path(&leaf_directory)? {
+        return Ok(());
+    }
+    let staging_root = root.join(STAGING_DIRECTORY);
+    let staged_directory = staging_root.join(LEAF_DIRECTORY);
+    allow_absence(fs::remove_dir_all(&staging_root)).with_path(&staging_root)?;
+    create_directory(&staged_directory, 0o700).with_path(&staged_directory)?;
+    LeafHandle::create(&staged_directory, &ClientConfig::load(&config_path)?)?;
+    exclude_from_commits(&staged_directory)?;
+    for name in LINKED_DIRECTORIES {
+        copy_files(&directory.join(name), &staged_directory.join(name)).with_path(&directory)?;
+    }
+    // The new tree has nothing checked out, until its first command follows git.
+    let branch = GitDirectory::forget_head(&root.join(".git"))
+        .map_err(|error| convert_git_error(error, root))?;
+    WorkingTree::create(
+        &staging_root,
+        branch.as_deref().unwrap_or(DEFAULT_BRANCH),
+        Default::default(),
+    )?;
+    fs::rename(&staged_directory, &leaf_directory)
+        .and_then(|()| sync_directory(root))
+        .and_then(|()| fs::remove_dir(&staging_root))
+        .with_path(&leaf_directory)
+}
+
+/// Returns `None` unless `root` has a `.git` that weir made and that is not inside `.weir`, as a mounted tree's is.
+fn lock_parent_directory(root: &Path) -> io::Result<Option<File>> {
+    let git_directory = root.join(".git");
+    if git_directory.is_symlink() || !GitDirectory::exists(&git_directory)? {
+        return Ok(None);
+    }
+    let file = File::open(root.join(PARENT_DIRECTORY))?;
+    file.lock()?;
+    Ok(Some(file))
+}
+
+fn delete_links(directory: &Path) -> io::Result<()> {
+    allow_absence(fs::remove_file(directory.join(LEAF_CONFIG_FILE)))?;
+    allow_absence(fs::remove_dir_all(directory)).map(drop)
+}
+
+/// Lists the entries of `directory`, apart from the store's index. A leaf rebuilds that from the log.
+fn list_entries(directory: &Path) -> io::Result<Vec<DirEntry>> {
+    let entries = allow_absence(fs::read_dir(directory))?
+        .into_iter()
+        .flatten();
+    let mut entries = entries.collect::<io::Result<Vec<_>>>()?;
+    if directory.ends_with(LEAF_STORE_DIRECTORY) {
+        entries.retain(|entry| {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            name.ends_with(".log")
+                || name.ends_with(".summary")
+                || name.starts_with("weir-store-format")
+        });
+    }
+    Ok(entries)
+}
+
+/// Makes `destination` hold a hard link to each entry of `source`, and nothing else.
+fn link_files(source: &Path, destination: &Path) -> io::Result<()> {
+    let identify = |entry: &DirEntry| (entry.file_name(), entry.ino());
+    let mut missing = BTreeSet::from_iter(list_entries(source)?.iter().map(identify));
+    for link in list_entries(destination)? {
+        if !missing.remove(&identify(&link)) {
+            fs::remove_file(link.path())?;
+        }
+    }
+    if !missing.is_empty() {
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(destination)?;
+    }
+    for (name, _) in missing {
+        allow_absence(fs::hard_link(source.join(&name), destination.join(&name)))?;
+    }
+    Ok(())
+}
+
+/// Copies and does not move, since the deleted leaf's daemon may still append to the log.
+fn copy_files(source: &Path, destination: &Path) -> io::Result<()> {
+    let mut paths: Vec<PathBuf> = list_entries(source)?.iter().map(DirEntry::path).collect();
+    // A summary must not have a frame that the copy of its log lacks.
+    paths.sort_by(|left, right| right.cmp(left));
+    create_directory(destination, 0o700)?;
+    for path in paths {
+        let new_path = destination.join(path.file_name().expect("an entry has a name"));
+        if path.is_symlink() {
+            symlink(path.read_link()?, new_path)?;
+        } else {
+            fs::copy(&path, &new_path)?;
+            File::open(new_path)?.sync_all()?;
+        }
+    }
+    sync_directory(destination)
+}

@@ -1,0 +1,146 @@
+//! Commands that delete or copy `.weir` or `.git` lose no commit.
+
+use std::fs;
+use std::process::Command;
+
+use super::{GitUser, land_task, list_changed_paths, read_from_main, start_project};
+use crate::support::{Agent, CommandExt, get_string, is_process_running, wait_until};
+
+#[test]
+fn unpushed_commit_survives_a_clean_that_deletes_nested_repositories() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    bob.run_json(&["worktree", "add", "../carol"]);
+    let carol = Agent::new(cluster.get_root().join("carol"), "carol");
+    let config = bob.read_file(".weir/config.toml");
+    let token = config
+        .lines()
+        .find(|line| line.starts_with("token"))
+        .unwrap();
+    bob.write_file("library.txt", "unpushed\n");
+    let id = get_string(&bob.run_json(&["commit", "-m", "Unpushed"]), "id");
+    bob.write_file("source/main.txt", "uncommitted\n");
+    assert!(!bob.read_file(".git/weir/leaf/config.toml").contains(token));
+
+    // A command in any tree of the leaf restores it.
+    for agent in [&bob, &carol] {
+        bob.run_git("clean -ffdx");
+        assert!(!bob.directory.join(".weir").exists());
+        assert_eq!(
+            agent.run(&["cat", &id, "library.txt"]).expect_success(),
+            "unpushed\n"
+        );
+        assert_eq!(bob.run_json(&["status"])["id"], *id);
+        assert_eq!(list_changed_paths(&bob), ["source/main.txt"]);
+    }
+    bob.write_file(".weir/config.toml", config);
+    bob.run_json(&["daemon", "stop"]);
+    bob.run_json(&["push"]);
+    assert_eq!(read_from_main(&alice, "library.txt"), "unpushed\n");
+    assert!(!bob.directory.join(".git/weir/leaf").exists());
+}
+
+#[test]
+fn commit_during_an_outage_survives_a_clean_under_a_running_daemon() {
+    let (cluster, alice) = start_project();
+    cluster.stop();
+    alice.write_file("library.txt", "unpushed\n");
+    let id = get_string(&alice.run_json(&["commit", "-m", "Unpushed"]), "id");
+    let pid = alice.get_daemon_pid().unwrap();
+    alice.run_git("clean -ffdx");
+    assert_eq!(alice.run_json(&["status"])["id"], *id);
+    wait_until("the deleted leaf's daemon has exited", || {
+        !is_process_running(pid)
+    });
+    let status = alice.run_json(&["status"]);
+    assert_eq!(
+        (&status["id"], &status["unlanded"][0]["id"]),
+        (&id.clone().into(), &id.into())
+    );
+}
+
+#[test]
+fn clean_in_a_repository_that_replaced_git_keeps_the_leaf() {
+    let (_cluster, alice) = start_project();
+    fs::remove_dir_all(alice.directory.join(".git")).unwrap();
+    for command_line in ["init", "add --all", "clean -fdx"] {
+        alice.run_git(command_line);
+    }
+    assert!(alice.directory.join(".weir/config.toml").exists());
+}
+
+#[test]
+fn tree_with_a_private_commit_on_any_ref_is_not_removed() {
+    let (cluster, alice) = start_project();
+    alice.run_json(&["worktree", "add", "../bob"]);
+    let bob = Agent::new(cluster.get_root().join("bob"), "bob");
+    bob.run_git("commit --allow-empty -m Private");
+    bob.run_git("checkout -b task origin/main");
+    bob.write_file("task.txt", "");
+    bob.commit_and_push("Task");
+    let name = bob.run_git("for-each-ref --format=%(refname) refs/weir/replaced");
+    let id = bob.run_git(&format!("rev-parse {name}"));
+    for (create, delete) in [
+        ("status".to_owned(), format!("update-ref -d {name}")),
+        (format!("tag kept {id}"), "tag --delete kept".to_owned()),
+        (
+            format!("worktree add --detach ../linked {id}"),
+            "worktree remove ../linked".to_owned(),
+        ),
+    ] {
+        bob.run_git(&create);
+        alice
+            .try_json(&["worktree", "remove", "../bob"])
+            .expect_error(1, "uncommitted_changes");
+        bob.run_git(&delete);
+    }
+    bob.run_git("update-index --skip-worktree library.txt");
+    bob.write_file("library.txt", "hidden\n");
+    alice
+        .try_json(&["worktree", "remove", "../bob"])
+        .expect_error(1, "uncommitted_changes");
+    bob.run_json(&["restore", "library.txt"]);
+    alice.run_json(&["worktree", "remove", "../bob"]);
+}
+
+#[test]
+fn hard_link_copy_does_not_get_the_originals_update() {
+    let (cluster, alice) = start_project();
+    land_task(&alice, "first", &["library.txt"]);
+    alice.run_json(&["worktree", "add", "../bob"]);
+    let [bob, copy] = ["bob", "copy"].map(|name| Agent::new(cluster.get_root().join(name), name));
+    bob.run_git("status");
+    bob.write_file("library.txt", "edited\n");
+    bob.run_json(&["restore", "library.txt"]);
+    Command::new("cp")
+        .arg("-al")
+        .args([&bob.directory, &copy.directory])
+        .run()
+        .expect_success();
+    land_task(&bob, "second", &["other.txt"]);
+    assert_eq!(bob.run_git("show HEAD:other.txt"), "second");
+    copy.run_json(&["status"]);
+    assert_eq!(copy.run_git("status --short --branch"), "## main");
+    assert_eq!(
+        copy.run_git("ls-files"),
+        ".gitignore library.txt source/main.txt"
+    );
+    copy.run_git("fsck --strict");
+}
+
+#[test]
+fn branch_whose_name_clashes_with_a_private_one_leaves_git_usable() {
+    let (_cluster, alice) = start_project();
+    for (private_name, name) in [("feature/part", "feature"), ("fix", "fix/part")] {
+        let id = alice.run_git("commit-tree -p HEAD -m Private HEAD^{tree}");
+        alice.run_git(&format!("branch {private_name} {id}"));
+        alice.write_file("library.txt", name);
+        alice.run_json(&["commit", "-m", "Task", "--branch", name]);
+        alice.run_git("commit --allow-empty -m Checkpoint");
+        alice.run_git("gc");
+        assert_eq!(
+            alice.run_git(&format!("rev-parse refs/weir/replaced/{id}")),
+            id
+        );
+    }
+}
