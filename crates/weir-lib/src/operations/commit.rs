@@ -7,7 +7,7 @@ use weir_format::Id;
 use weir_format::path::is_within;
 
 use super::branch::{check_branch_choice, check_branch_name};
-use super::history::load_merge_bases;
+use super::history::{load_merge_bases, use_tree_with_history};
 use super::new_directory::is_incomplete;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::record::{Attempt, OperationRecord};
@@ -164,7 +164,7 @@ fn commit_tree(
         paths,
         allowed_paths: &session.convert_paths(&request.allowed_paths, context)?,
     };
-    session.use_tree(context, "Reading files", |tree, tree_context| {
+    use_tree_with_history(session, context, "Reading files", |tree, tree_context| {
         tree.commit(tree_context, request)
     })
 }

@@ -4,14 +4,14 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use weir_format::Id;
+use weir_format::{Id, ManifestHeader};
 use weir_history::HistoryError;
-use weir_node::LEAF_DIRECTORY;
+use weir_node::{Connectivity, LEAF_DIRECTORY};
 use weir_os::files::{allow_absence, replace_file, sync_directory};
 use weir_sync::{Request, Response, Scope};
 use weir_worktree::{MergeOutcome, MergeRequest, WorkingTree};
 
-use crate::{ApiResult, Context, PathContext, Session};
+use crate::{ApiError, ApiResult, Context, PathContext, Session};
 
 /// How many generations a scoped leaf first fetches for a merge. Each further attempt fetches four times as many.
 const INITIAL_FETCH_DEPTH: u32 = 16;
@@ -140,6 +140,14 @@ pub(super) fn load_merge_bases(
     session: &Session,
     context: &Context,
 ) -> ApiResult<()> {
+    load_saved_merge_bases(session)?;
+    if let &[first, second] = parents {
+        prepare_merge_bases([first, second], session, context)?;
+    }
+    Ok(())
+}
+
+fn load_saved_merge_bases(session: &Session) -> ApiResult<()> {
     let path = get_state_directory(session).join(MERGE_BASES_FILE);
     if let Some(content) = allow_absence(fs::read(&path)).with_path(&path)? {
         let (heads, bases) = serde_json::from_slice(&content)
@@ -152,35 +160,78 @@ pub(super) fn load_merge_bases(
             .known_merge_bases()
             .insert(heads, bases);
     }
-    if let &[first, second] = parents {
-        prepare_merge_bases([first, second], session, context)?;
-    }
     Ok(())
 }
 
-/// Runs `operation`, and on a scoped leaf fetches the older history that it turns out to need.
-pub(super) fn run_with_history(
+/// Fetches the history that the commit of the pending merge of `parents` needs, so that it can run offline. The tree
+/// is at `base`.
+pub(super) fn fetch_merge_history(
+    parents: &[Id],
+    base: Option<Id>,
     session: &Session,
     context: &Context,
-    operation: impl Fn(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<MergeOutcome>,
-) -> ApiResult<MergeOutcome> {
+) -> ApiResult<()> {
+    load_saved_merge_bases(session)?;
+    let header = ManifestHeader {
+        parents: parents.to_vec(),
+        branch: super::DEFAULT_BRANCH.to_owned(),
+        ..ManifestHeader::default()
+    };
+    let history = session.leaf.queries.history();
+    fetch_missing_history(session, context, || {
+        match history.build_resolved_manifest(header.clone(), base, []) {
+            Err(HistoryError::HistoryMissing { missing }) => Ok(Err(missing)),
+            result => Ok(Ok(result.map(drop)?)),
+        }
+    })
+}
+
+/// Runs `operation`, and on a scoped leaf fetches the older history that it turns out to need.
+pub(super) fn run_with_history<T>(
+    session: &Session,
+    context: &Context,
+    operation: impl Fn(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<T>,
+) -> ApiResult<T> {
+    use_tree_with_history(session, context, "Writing files", operation)
+}
+
+/// Like [`run_with_history`], with another label for the progress.
+pub(super) fn use_tree_with_history<T>(
+    session: &Session,
+    context: &Context,
+    progress_label: &'static str,
+    operation: impl Fn(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<T>,
+) -> ApiResult<T> {
+    fetch_missing_history(session, context, || {
+        session.use_tree(
+            context,
+            progress_label,
+            |tree, tree_context| match operation(tree, tree_context) {
+                Err(weir_worktree::Error::History(HistoryError::HistoryMissing { missing })) => {
+                    Ok(Err(missing))
+                }
+                result => result.map(Ok),
+            },
+        )
+    })
+}
+
+/// Repeats `attempt` until it names no missing manifests, and fetches those that it names.
+fn fetch_missing_history<T>(
+    session: &Session,
+    context: &Context,
+    attempt: impl Fn() -> ApiResult<Result<T, Vec<Id>>>,
+) -> ApiResult<T> {
     let mut depth = INITIAL_FETCH_DEPTH;
     loop {
-        let result =
-            session.use_tree(
-                context,
-                "Writing files",
-                |tree, tree_context| match operation(tree, tree_context) {
-                    Err(weir_worktree::Error::History(HistoryError::HistoryMissing {
-                        missing,
-                    })) => Ok(Err(missing)),
-                    result => result.map(Ok),
-                },
-            )?;
-        let missing = match result {
+        let missing = match attempt()? {
             Ok(outcome) => return Ok(outcome),
             Err(missing) => missing,
         };
+        if session.leaf.connectivity == Connectivity::Offline {
+            return Err(ApiError::from(HistoryError::HistoryMissing { missing })
+                .with_hint("run `weir daemon start`, so that it can be fetched, and retry"));
+        }
         let scope = Scope {
             branches: Vec::new(),
             depth: Some(depth),

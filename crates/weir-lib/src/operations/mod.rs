@@ -49,6 +49,7 @@ use std::time::Instant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use weir_format::Id;
 use weir_node::Connectivity;
 
 pub use self::outcome::CommitResult;
@@ -129,6 +130,7 @@ fn run_with_repairs<R: Operation>(
     loop {
         let error = match request.run(session, context) {
             Err(error) if error.code == ErrorCode::Damaged => error,
+            Err(error) if fetch_tree_manifest(&error, session, context)? => continue,
             result => return result,
         };
         if session.leaf.connectivity == Connectivity::Offline {
@@ -140,6 +142,28 @@ fn run_with_repairs<R: Operation>(
             return Err(error);
         }
     }
+}
+
+/// Fetches the manifest that `error` names, and returns true, if the working tree is at it or is merging it.
+/// `reclone` drops those of a tree that was moved or copied, since it cannot find that tree.
+fn fetch_tree_manifest(error: &ApiError, session: &Session, context: &Context) -> ApiResult<bool> {
+    if error.code != ErrorCode::NotVisible || session.leaf.connectivity == Connectivity::Offline {
+        return Ok(false);
+    }
+    let parse_id = |error: &ApiError| error.details.get("id")?.as_str()?.parse::<Id>().ok();
+    let Some(id) = parse_id(error) else {
+        return Ok(false);
+    };
+    let is_needed = match session.get_tree_state(context) {
+        Ok(state) => state.merge.is_some_and(|merge| merge.parents.contains(&id)),
+        // Opening a tree reads the manifest that it is at.
+        Err(tree_error) => parse_id(&tree_error) == Some(id),
+    };
+    if !is_needed || session.leaf.node.store().is_visible(id)? {
+        return Ok(false);
+    }
+    session.leaf.wait_until_visible(id, context)?;
+    Ok(true)
 }
 
 /// Returns the error for parameters that are incomplete or contradict each other.

@@ -20,13 +20,14 @@ use weir_node::{
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_store::{Presence, Store};
 use weir_sync::{
-    EpochBoundary, NodeState, Request, list_branch_records, list_unresolvable_commits,
+    EpochBoundary, NodeState, Request, Scope, list_branch_records, list_unresolvable_commits,
     read_branch_record, read_scope_rules,
 };
 use weir_worktree::TreeRegistry;
 use weir_worktree::mount::is_mounted_tree;
 
 use self::own_commits::OwnCommits;
+use super::history::fetch_merge_history;
 use super::unlanded::UnlandedSet;
 use crate::location::LeafLock;
 use crate::{ApiError, ApiResult, Context, ErrorCode, Leaf, PathContext, Session};
@@ -140,7 +141,12 @@ fn open_new_leaf(old_leaf: &Leaf, lock: &LeafLock, context: &Context) -> ApiResu
     // The token may be one that is not to be stored.
     context.environment.token = Some(std::mem::take(&mut config.token));
     // Another hub may be behind what the leaf has shown.
-    config.preferred_hub = old_leaf.node.get_status()?.hub.or(config.preferred_hub);
+    let preferred_hub = old_leaf
+        .node
+        .get_status()?
+        .hub
+        .or(config.preferred_hub.take());
+    config.preferred_hub = preferred_hub.filter(|name| config.find_hub(name).is_ok());
     let rules = read_scope_rules(old_leaf.node.store())?.unwrap_or_default();
     config.scope = match rules.into_iter().next() {
         Some(rule) => ScopeConfig {
@@ -168,11 +174,14 @@ fn catch_up(
     })?;
     let old_store = old_leaf.node.store();
     for rule in read_scope_rules(old_store)?.into_iter().flatten().skip(1) {
-        new_leaf.widen_scope(rule, context)?;
+        repeat_widening(new_leaf, old_store, rule, context)?;
     }
     pull_until_current(new_leaf, old_leaf, context)?;
     for (_, id) in retained.manifests {
         fetch_retained_manifest(new_leaf, old_leaf, id, context)?;
+    }
+    for (root, base, parents) in retained.merges {
+        fetch_merge_history(&parents, base, &Session::new(new_leaf, &root), context)?;
     }
     let sink = Session::new(new_leaf, &new_leaf.directory).sink;
     let mut references = retained.contents;
@@ -192,6 +201,39 @@ fn catch_up(
     new_leaf.wait_until_durable(new_leaf.node.begin_request(Request::InheritCommits { ids }))
 }
 
+/// Whether the leaf of `store` got the manifest `id` before the hubs may have been restored from a backup.
+fn is_from_earlier_epoch(store: &Store, id: Id) -> ApiResult<bool> {
+    let info = store.get_manifest_info(id)?;
+    Ok(info.is_some_and(|info| EpochBoundary::load(store).is_from_earlier_epoch(&info)))
+}
+
+/// Adds `rule` to the scope of `new_leaf`, without the revisions that restored hubs have lost.
+fn repeat_widening(
+    new_leaf: &Leaf,
+    old_store: &Store,
+    mut rule: Scope,
+    context: &Context,
+) -> ApiResult<()> {
+    for id in std::mem::take(&mut rule.revisions) {
+        if is_from_earlier_epoch(old_store, id)? && !new_leaf.node.store().is_visible(id)? {
+            let revision_rule = Scope {
+                branches: Vec::new(),
+                depth: rule.depth,
+                revisions: vec![id],
+            };
+            match new_leaf.widen_scope(revision_rule, context) {
+                Err(error) if error.code == ErrorCode::UnknownId => continue,
+                result => result?,
+            }
+        }
+        rule.revisions.push(id);
+    }
+    if rule.branches.is_empty() && rule.revisions.is_empty() {
+        return Ok(());
+    }
+    new_leaf.widen_scope(rule, context)
+}
+
 /// Waits until `new_leaf` shows the manifest `id`. The error is final if the hubs have lost it.
 fn fetch_retained_manifest(
     new_leaf: &Leaf,
@@ -203,11 +245,8 @@ fn fetch_retained_manifest(
         return Ok(());
     };
     let old_store = old_leaf.node.store();
-    let boundary = EpochBoundary::load(old_store);
-    let may_be_lost = list_unresolvable_commits(old_store).contains(&id)
-        || old_store
-            .get_manifest_info(id)?
-            .is_some_and(|info| boundary.is_from_earlier_epoch(&info));
+    let may_be_lost =
+        list_unresolvable_commits(old_store).contains(&id) || is_from_earlier_epoch(old_store, id)?;
     let status = new_leaf.node.get_status()?;
     if !may_be_lost
         || error.code != ErrorCode::Timeout
@@ -273,6 +312,8 @@ struct RetainedSet {
     manifests: BTreeSet<(u64, Id)>,
     /// The results of pending merges, which `restore` reads, and the files that mounted trees have no copy of.
     contents: Vec<Reference>,
+    /// The root, the checked-out manifest and the merge's parents of each tree with a pending merge.
+    merges: Vec<(PathBuf, Option<Id>, Vec<Id>)>,
 }
 
 impl RetainedSet {
@@ -303,7 +344,10 @@ impl RetainedSet {
             }
             if let Some(merge) = state.merge {
                 retained.contents.extend(merge.list_contents());
-                ids.extend(merge.parents);
+                ids.extend(&merge.parents);
+                retained
+                    .merges
+                    .push((root.clone(), state.id, merge.parents));
             }
             for set in [
                 UnlandedSet::of_tree(&session),

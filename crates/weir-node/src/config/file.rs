@@ -76,6 +76,10 @@ pub fn update_configured_hubs(path: &Path, members: &[HubAddress]) -> Result<(),
     let build_table =
         |hub: HubAddress| Table::from_iter([("name", hub.name), ("address", hub.address)]);
     let hubs = keep_known_addresses(members.to_vec(), &configured.hubs);
+    let preferred_hub = document.get("preferred_hub").and_then(Item::as_str);
+    if preferred_hub.is_some_and(|name| hubs.iter().all(|hub| hub.name != name)) {
+        document.remove("preferred_hub");
+    }
     document["hubs"] = Item::ArrayOfTables(hubs.into_iter().map(build_table).collect());
     write_private_file(path, document.to_string().as_bytes())
 }

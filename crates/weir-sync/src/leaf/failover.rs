@@ -45,6 +45,8 @@ pub(super) struct HubUsage<'a> {
     pub oldest_pull_time: Option<Time>,
     /// Whether the hub seems to reach no majority of the voters.
     pub lacks_majority: bool,
+    /// Whether the hub withholds its feed or the answer to a query.
+    pub is_stalled: bool,
 }
 
 /// The leaf's connections to hubs.
@@ -249,7 +251,8 @@ impl HubLinks {
             || is_hedge_due
             || !self.is_hub_healthy(replica, usage)
             || self.is_awaited_hub_silent(replica, usage)
-            || usage.lacks_majority;
+            || usage.lacks_majority
+            || usage.is_stalled;
         for candidate in self
             .candidates
             .extract_if(.., |link| link.state.is_some())

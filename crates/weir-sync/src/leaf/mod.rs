@@ -18,6 +18,7 @@ mod push_hedge;
 mod pushes_in_flight;
 mod relay;
 mod scope;
+mod stalls;
 mod tag_pages;
 
 use std::time::Duration;
@@ -53,6 +54,8 @@ pub struct Leaf {
     overdue: fetch::OverdueManifests,
     pulls: pulls::Pulls,
     feed: feed::FeedSubscription,
+    feed_monitor: stalls::FeedMonitor,
+    query_monitor: stalls::QueryMonitor,
     loss_recovery: LossRecovery,
 }
 
@@ -91,6 +94,8 @@ impl Leaf {
             overdue: fetch::OverdueManifests::new(now),
             pulls: pulls::Pulls::default(),
             feed: feed::FeedSubscription::default(),
+            feed_monitor: stalls::FeedMonitor::default(),
+            query_monitor: stalls::QueryMonitor::default(),
             loss_recovery,
         })
     }
@@ -165,10 +170,11 @@ impl Leaf {
     }
 
     fn handle_message(&mut self, id: ConnectionId, message: Message) {
-        let Some(connection) = self.replica.connections.get(&id) else {
+        let Some(connection) = self.replica.connections.get_mut(&id) else {
             return;
         };
         let is_upstream = connection.role == Role::Upstream;
+        connection.record_answer(&message);
         match message {
             Message::Hello(hello) => {
                 if let Err(error) =
@@ -225,9 +231,9 @@ impl Leaf {
                 vector,
             } => self.overdue.handle_position(vector),
             Message::Position {
-                request_id: relay::STALL_CHECK_REQUEST_ID,
+                request_id: stalls::FEED_CHECK_REQUEST_ID,
                 vector,
-            } => self.relay.handle_position(&self.replica, vector),
+            } => self.feed_monitor.handle_position(&self.replica, vector),
             Message::Position { request_id, vector } => {
                 self.pulls.handle_position(request_id, vector)
             }
@@ -439,7 +445,9 @@ impl Leaf {
 
     /// Chooses the hub, and takes the feed from the relay if that is usable, or else from the hub.
     fn update_connections(&mut self) {
+        let is_stalled = self.check_stall();
         let usage = failover::HubUsage {
+            is_stalled,
             outbox: &self.outbox,
             feed_connection: self.feed.get_small_connection(),
             is_feed_awaited: self.is_feed_awaited(),
@@ -455,8 +463,6 @@ impl Leaf {
         }
         self.relay
             .update(&mut self.replica, self.feed.get_small_connection());
-        self.relay
-            .check_stall(&mut self.replica, self.hubs.get_readable_connection());
         let connections = self
             .relay
             .get_feed_connections()
@@ -466,6 +472,25 @@ impl Leaf {
         let is_active = is_feed_awaited || self.outbox.count_unacknowledged() > 0;
         self.feed.set_active(&mut self.replica, is_active);
         self.feed.update_pace(&mut self.replica, is_feed_awaited);
+    }
+
+    /// Leaves a relay that withholds data, and returns whether the hub does.
+    fn check_stall(&mut self) -> bool {
+        let [hub_connection, _] = self.hubs.get_connections();
+        if let Some(scope) = &self.scope {
+            return self
+                .query_monitor
+                .update(&self.replica, hub_connection, scope.is_busy());
+        }
+        let connections @ [feed_connection, _] = self.feed.get_connections();
+        let readable_connection = self.hubs.get_readable_connection();
+        let is_stalled =
+            self.feed_monitor
+                .update(&mut self.replica, connections, readable_connection);
+        if is_stalled && let Some(id) = feed_connection {
+            self.relay.handle_stall(&mut self.replica, id);
+        }
+        is_stalled && feed_connection == hub_connection
     }
 
     /// Whether a request or a relayed leaf may be waiting for the feed.

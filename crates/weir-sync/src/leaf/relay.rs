@@ -4,21 +4,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
-use weir_format::{Lane, VersionVector};
+use weir_format::Lane;
 
 use crate::replica::{Replica, Role};
-use crate::{
-    Access, ConnectionId, Endpoint, ErrorCode, Hello, Message, NodeState, SyncError, Time,
-};
+use crate::{Access, ConnectionId, Endpoint, ErrorCode, Hello, NodeState, SyncError, Time};
 
 /// The delay between two attempts to connect to the relay.
 const RECONNECT_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(2);
-/// How long the relay may deliver nothing of what the leaf's hub has.
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The delay before a leaf returns to a relay that stalled, whose heartbeats say nothing of that.
 const STALL_RECONNECT_DELAY: Duration = Duration::from_secs(30);
-/// The request id of the [`Message::Pull`] that checks for a stall. No request of the leaf's owner reaches it.
-pub(super) const STALL_CHECK_REQUEST_ID: u64 = u64::MAX - 2;
 
 /// Returns what a leaf sends to its relay in place of `token`. It proves that both have the same token,
 /// and no hub accepts it.
@@ -31,20 +25,6 @@ pub(super) struct RelayLink {
     state: RelayState,
     /// Why the last connections closed. Until the first attempt ends, the leaf does not take the feed from its hub.
     last_error: Option<SyncError>,
-    next_check_time: Time,
-    /// The vectors of the leaf's hub and of the leaf, at the last answer to a check.
-    checked_vectors: Option<[VersionVector; 2]>,
-}
-
-/// Whether some lane lacks batches of `target`, and none of the origins that it lacks has passed `previous`.
-fn is_stalled(current: &VersionVector, [target, previous]: &[VersionVector; 2]) -> bool {
-    let lacking = target.get_changes_since(current);
-    Lane::ALL.into_iter().any(|lane| {
-        let origins = lacking.iter().map(|(origin, _)| origin);
-        let mut origins = origins.filter(|origin| origin.lane() == lane).peekable();
-        origins.peek().is_some()
-            && origins.all(|origin| current.get(origin) == previous.get(origin))
-    })
 }
 
 #[derive(Clone, Copy)]
@@ -77,8 +57,6 @@ impl RelayLink {
         Self {
             state,
             last_error: None,
-            next_check_time: Time::ZERO,
-            checked_vectors: None,
         }
     }
 
@@ -165,40 +143,14 @@ impl RelayLink {
         }
     }
 
-    /// Leaves a relay that withholds what the hub on `hub_connection` has, as one with a hung disk does.
-    pub(super) fn check_stall(
-        &mut self,
-        replica: &mut Replica,
-        hub_connection: Option<ConnectionId>,
-    ) {
-        let RelayState::Ready {
-            connections: [small, _],
-            ..
-        } = self.state
-        else {
-            self.checked_vectors = None;
-            return self.next_check_time = replica.now + STALL_TIMEOUT;
-        };
-        if replica.now < self.next_check_time {
-            return;
-        }
-        self.next_check_time = replica.now + STALL_TIMEOUT;
-        if let Some(vectors) = self.checked_vectors.take()
-            && is_stalled(&replica.storage.staged, &vectors)
-        {
+    /// Leaves the relay for a while, if `feed_connection` is to it.
+    pub(super) fn handle_stall(&mut self, replica: &mut Replica, feed_connection: ConnectionId) {
+        if self.has_connection(feed_connection) {
             let reason = SyncError::new(ErrorCode::Unavailable, "the relay's feed has stalled");
-            self.handle_closed(replica, small, &reason);
+            self.handle_closed(replica, feed_connection, &reason);
             let next_dial_time = replica.now + STALL_RECONNECT_DELAY;
             self.state = RelayState::Disconnected { next_dial_time };
-        } else if let Some(id) = hub_connection {
-            let request_id = STALL_CHECK_REQUEST_ID;
-            replica.send(id, &Message::Pull { request_id });
         }
-    }
-
-    pub(super) fn handle_position(&mut self, replica: &Replica, vector: VersionVector) {
-        self.checked_vectors = Some([vector, replica.storage.staged.clone()]);
-        self.next_check_time = replica.now + STALL_TIMEOUT;
     }
 
     pub(super) fn handle_closed(

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_format::{Id, Lane, VersionVector};
+use weir_protocol::BranchMessage;
 
 use super::{FetchRequest, TICK_INTERVAL};
-use crate::{Access, Capabilities, Time, Tuning};
+use crate::{Access, Capabilities, ListingQuery, Message, Time, Tuning};
 
 /// The heartbeat interval of a hub or relay on a connection that carries no feed.
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -83,6 +84,8 @@ pub(crate) struct Connection {
     pub(super) returned_bytes: u64,
     /// This node's unanswered fetches.
     pub fetches: BTreeMap<u64, FetchRequest>,
+    /// When this node sent each unanswered query that a hub may not hold back: a listing by its request id, or tag pages.
+    pub queries: BTreeMap<Option<u64>, Time>,
     /// The other side's requests that jobs are answering.
     pub(super) pending_reply_count: usize,
 }
@@ -107,8 +110,35 @@ impl Connection {
             sent_bytes: 0,
             returned_bytes: 0,
             fetches: BTreeMap::new(),
+            queries: BTreeMap::new(),
             pending_reply_count: 0,
         }
+    }
+
+    /// Adds `message` to `queries`, if it is one.
+    pub(super) fn record_query(&mut self, now: Time, message: &Message) {
+        let request_id = match message {
+            Message::List {
+                query:
+                    ListingQuery::Timeline {
+                        should_wait: true, ..
+                    },
+                ..
+            } => return,
+            Message::List { request_id, .. } => Some(*request_id),
+            Message::Branch(BranchMessage::FetchPages { .. }) => None,
+            _ => return,
+        };
+        self.queries.insert(request_id, now);
+    }
+
+    /// Removes the query that `message` answers, if any.
+    pub(crate) fn record_answer(&mut self, message: &Message) {
+        match message {
+            Message::Listing { request_id, .. } => self.queries.remove(&Some(*request_id)),
+            Message::Branch(BranchMessage::Pages(_)) => self.queries.remove(&None),
+            _ => None,
+        };
     }
 
     /// Whether this is a client's first connection: each client has one in the small lane.

@@ -130,6 +130,11 @@ impl Replica {
         if !self.can_send(id, message) {
             return;
         }
+        if !self.is_hub()
+            && let Some(connection) = self.connections.get_mut(&id)
+        {
+            connection.record_query(self.now, message);
+        }
         match message {
             Message::Push { .. } | Message::Artifacts { .. }
                 if self.is_background_connection(id) =>

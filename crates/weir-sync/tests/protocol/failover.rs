@@ -391,3 +391,35 @@ fn a_leaf_leaves_a_relay_whose_disk_hangs_and_returns_afterwards() {
     cluster.run_for(seconds(30.0));
     assert_eq!(cluster.get_status("reader").counters.failover_count, 1);
 }
+
+#[test]
+fn leaves_move_away_from_a_hub_whose_reads_hang() {
+    let tuning = weir_sync::Tuning {
+        window_bytes: [4 << 10; 2],
+        ..Default::default()
+    };
+    let mut cluster = Cluster::start_with(3, tuning);
+    for name in ["pulling", "idle"] {
+        cluster.start_leaf_with(name, "hub-c", |options| {
+            options.scope = Some(weir_sync::Scope::default())
+        });
+        cluster.request(name, weir_sync::Request::Pull).unwrap();
+    }
+    cluster.run_for(seconds(2.0));
+    cluster.network.get_node("hub-c").hung_job_kind = Some(weir_sync::JobKind::Background);
+    let blobs = [1, 2, 3, 4].map(|seed| make_blob(seed, 300 << 10));
+    let manifest = make_manifest("task", &[], None, &[blobs[0].reference()]);
+    for record in [&manifest].into_iter().chain(&blobs) {
+        cluster
+            .push_to_hub("hub-a", std::slice::from_ref(record))
+            .unwrap();
+    }
+    cluster.run_for(seconds(1.0));
+    // The first batches have left the hub's cache, so the feed of a new leaf needs its log.
+    cluster.start_leaf("full", "hub-c");
+    for name in ["pulling", "full"] {
+        cluster.request(name, weir_sync::Request::Pull).unwrap();
+        assert!(cluster.is_visible(name, manifest.id), "{name}");
+    }
+    cluster.wait_until_visible("idle", manifest.id);
+}

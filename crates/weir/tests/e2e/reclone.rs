@@ -210,3 +210,70 @@ fn reclone_keeps_the_scope_after_a_widening_that_failed() {
         json!(["main"])
     );
 }
+
+#[test]
+fn merge_of_three_heads_is_finished_offline_after_a_reclone() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &SCOPE);
+    agent.write_file("file", "base\n");
+    agent.commit_and_push("Start");
+    for (branch, path) in [("left", "file"), ("right", "other")] {
+        agent.run_json(&["checkout", "main", "--new-branch", branch]);
+        for version in 0..3 {
+            commit_file(&agent, path, format!("{branch} {version}\n"));
+        }
+    }
+    // The tip's baselines must not reach the merge base.
+    agent.run_json(&["checkout", "main"]);
+    for version in 0..100 {
+        commit_file(&agent, "counter", version.to_string());
+    }
+    agent.run_json(&["push"]);
+    agent.run_json(&["checkout", "main", "--new-branch", "task"]);
+    commit_file(&agent, "file", "ours\n");
+    agent
+        .try_json(&["merge", "left", "right"])
+        .expect_error(3, "merge_conflict");
+    agent.write_file("file", "resolved\n");
+    agent.run_json(&["reclone"]);
+    agent.run_json(&["daemon", "stop"]);
+    let id = get_string(&agent.run_json(&["commit"]), "id");
+    assert_eq!(
+        agent.run(&["cat", &id, "other"]).expect_success(),
+        "right 2\n"
+    );
+}
+
+#[test]
+fn tree_that_was_moved_before_a_reclone_fetches_its_commit() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &SCOPE);
+    agent.write_file("file", "base");
+    agent.commit_and_push("Start");
+    agent.run_json(&["worktree", "add", "../linked"]);
+    let [linked, moved] =
+        ["linked", "moved"].map(|name| Agent::new(cluster.get_root().join(name), name));
+    linked.run_json(&["checkout", "--new-branch", "task"]);
+    let id = commit_file(&linked, "file", "committed");
+    linked.write_file("file", "edited");
+    std::fs::rename(&linked.directory, &moved.directory).unwrap();
+    agent.run_json(&["reclone"]);
+    let status = moved.run_json(&["status"]);
+    assert_eq!(status["id"], id);
+    assert_eq!(collect_field(&status["changes"], "path"), ["file"]);
+}
+
+#[test]
+fn clone_and_reclone_succeed_after_the_preferred_hub_is_removed() {
+    let cluster = Cluster::start(3);
+    let mut config = cluster.load_client_config();
+    config.preferred_hub = Some("hub-3".to_owned());
+    config.save(&cluster.get_client_config()).unwrap();
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-3"])
+        .expect_success();
+    agent.run_json(&["pull"]);
+    agent.run_json(&["reclone"]);
+    cluster.clone_agent("other", &["--no-daemon"]);
+}

@@ -10,6 +10,7 @@ mod pace;
 mod rules;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use weir_format::Id;
 use weir_protocol::{BranchRecord, TipPosition, find_depth};
@@ -34,6 +35,8 @@ use crate::{
 /// How many of the leaf's own latest commits each pull checks for retirement. The timeline does not
 /// report on those outside the scope, such as landed tasks. A change of hub checks all heads.
 const RECENT_COMMIT_COUNT: usize = 64;
+/// How long the hub may hold a query back. One that it must answer then shows whether it still can.
+const MAX_QUERY_WAIT: Duration = Duration::from_secs(20);
 
 pub(super) struct ScopedSync {
     rules: Rules,
@@ -80,6 +83,7 @@ struct PendingQuery {
     is_background: bool,
     /// Whether the hub may hold the answer back.
     may_wait: bool,
+    send_time: Time,
 }
 
 /// How far a request has come that waits until the leaf holds all that its scope has on the hub.
@@ -144,6 +148,17 @@ impl ScopedSync {
     /// Whether a request is waiting for the hub, or for the leaf's next flush.
     pub(super) fn has_requests(&self) -> bool {
         !self.barriers.is_empty() || !self.lookups.is_empty()
+    }
+
+    /// Whether more queries are about to follow.
+    pub(super) fn is_busy(&self) -> bool {
+        let has_reached_end = matches!(
+            self.stage,
+            Stage::Timeline {
+                has_reached_end: true
+            }
+        );
+        !has_reached_end || self.has_requests() || self.fetcher.closure.is_planning()
     }
 
     pub(super) fn is_fetching(&self) -> bool {
@@ -506,7 +521,9 @@ impl ScopedSync {
                     has_reached_end: true
                 }
             );
-        let may_wait = is_background && !self.heads.has_unchecked();
+        let has_waited = |query: PendingQuery| replica.get_age(query.send_time) >= MAX_QUERY_WAIT;
+        let may_wait =
+            is_background && !self.heads.has_unchecked() && !self.query.is_some_and(has_waited);
         // Only a query that the hub may hold back is replaced, and only by one that it may not.
         if self.query.is_some_and(|query| !query.may_wait || may_wait) {
             return;
@@ -537,6 +554,7 @@ impl ScopedSync {
             id,
             is_background,
             may_wait,
+            send_time: replica.now,
         });
         replica.send(
             connection,
