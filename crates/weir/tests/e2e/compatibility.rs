@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 use toml::Table;
 
 use crate::support::{
-    Agent, Cluster, CommandExt, build_command, collect_field, get_string, wait_until,
+    Agent, Cluster, CommandExt, build_command, can_mount_trees, collect_field, get_string, run_git,
+    wait_until,
 };
 
 const HUB_NAMES: [&str; 2] = ["hub-1", "hub-2"];
@@ -165,6 +166,11 @@ fn data_of_version_0_2_0_opens_whole_and_stays_usable() {
 #[test]
 fn data_of_version_0_3_0_opens_whole_and_stays_usable() {
     check_release("0.3.0");
+}
+
+#[test]
+fn data_of_version_0_4_0_opens_whole_and_stays_usable() {
+    check_release("0.4.0");
 }
 
 fn check_release(version: &str) {
@@ -413,7 +419,18 @@ fn unfinished_work_on_an_unprotected_main_lands_after_the_upgrade() {
 
 #[test]
 fn backup_of_an_unprotected_main_restores_a_cluster_that_lands() {
-    let cluster = unpack_release("0.3.0-unprotected", &[]);
+    let cluster = restore_backup("0.3.0-unprotected");
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("task", "task\n");
+    agent.run_json(&["commit", "-m", "Add a file", "--branch", "task"]);
+    agent.run_json(&["land"]);
+    assert_heads_are_landed(&cluster, &agent);
+    assert_eq!(agent.read_file("task"), "task\n");
+}
+
+/// Returns a running cluster that has only the backup of the archive `version`.
+fn restore_backup(version: &str) -> Cluster {
+    let cluster = unpack_release(version, &[]);
     let directory = cluster.get_directory();
     for name in HUB_NAMES {
         fs::remove_dir_all(directory.join(format!("{name}.data"))).unwrap();
@@ -431,10 +448,82 @@ fn backup_of_an_unprotected_main_restores_a_cluster_that_lands() {
     );
 
     cluster.restart();
-    let agent = cluster.clone_agent("agent", &[]);
-    agent.write_file("task", "task\n");
-    agent.run_json(&["commit", "-m", "Add a file", "--branch", "task"]);
-    agent.run_json(&["land"]);
-    assert_heads_are_landed(&cluster, &agent);
-    assert_eq!(agent.read_file("task"), "task\n");
+    cluster
+}
+
+/// Asserts that the hubs have the tips, the policy, the check and the tag of the archive `0.4.0-protected`.
+#[track_caller]
+fn assert_same_branch_records(cluster: &Cluster) {
+    let reader = cluster.clone_agent("reader", &[]);
+    assert_eq!(reader.run_json(&["pull"])["tips_confirmed"], true);
+    for (name, arguments) in [
+        ("branches", &["branch", "list"][..]),
+        ("tags", &["tag", "--list"]),
+        ("checks", &["check", "list", "release"]),
+    ] {
+        assert_contains(
+            &reader.run_json(arguments),
+            &read_expected(cluster, name),
+            name,
+        );
+    }
+}
+
+#[test]
+fn backup_of_version_0_4_0_restores_tips_policies_checks_and_tags() {
+    assert_same_branch_records(&restore_backup("0.4.0-protected"));
+}
+
+#[test]
+fn unfinished_work_of_version_0_4_0_lands_after_the_upgrade() {
+    if !can_mount_trees() {
+        return;
+    }
+    let leaf_names = ["full", "scoped", "mounted", "conflicted"];
+    let cluster = unpack_release("0.4.0-protected", &leaf_names);
+    let agents = leaf_names.map(|name| Agent::new(cluster.get_root().join(name), name));
+    for (agent, name) in agents.iter().zip(leaf_names) {
+        assert_contains(
+            &agent.run_json(&["status"]),
+            &read_expected(&cluster, &format!("{name}-status")),
+            name,
+        );
+        assert_contains(
+            &sort_manifests(agent.run_json(&["log", "--all"])),
+            &sort_manifests(read_expected(&cluster, &format!("{name}-log"))),
+            name,
+        );
+        agent.run_json(&["verify"]);
+    }
+
+    cluster.restart();
+    assert_same_branch_records(&cluster);
+    let [full, .., conflicted] = &agents;
+    conflicted.write_file("contested", "resolved\n");
+    assert_eq!(conflicted.run_json(&["commit", "--push"])["landed"], true);
+    for (agent, name) in agents[..3].iter().zip(leaf_names) {
+        agent.run_json(&["commit", "-m", "Commit the old edit"]);
+        agent.run_json(&["land"]);
+        assert_eq!(agent.read_file("build/deep/output"), format!("{name}\n"));
+    }
+    for agent in &agents {
+        agent.run_json(&["pull"]);
+        agent.run_json(&["checkout", "main"]);
+        assert_eq!(agent.read_file("contested"), "resolved\n");
+        for name in &leaf_names[..3] {
+            for state in ["unpushed", "uncommitted"] {
+                assert_eq!(
+                    agent.read_file(format!("{name}-{state}")),
+                    format!("{name}\n")
+                );
+            }
+        }
+        assert_eq!(run_git(&agent.directory, &["status", "--short"], b""), "");
+    }
+    let subjects = run_git(
+        &full.directory,
+        &["log", "-2", "--format=%s", "private"],
+        b"",
+    );
+    assert_eq!(subjects.trim(), "Private\nCommit while the hubs are down");
 }
