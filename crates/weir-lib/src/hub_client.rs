@@ -21,8 +21,9 @@ use weir_node::tls::{ClientTlsConfig, HTTP_PROTOCOL, build_client_config, connec
 use weir_sync::{HubAddress, Membership};
 
 use crate::{
-    ApiError, ApiResult, BlameResult, DeferredPage, DeferredQuery, ErrorCode, ErrorDocument,
-    FilesPage, HeadsPage, HeadsQuery, HubStatus, LogPage, LogQuery, PageRequest, Queries, Revision,
+    ApiError, ApiResult, BlameResult, BranchList, DeferredPage, DeferredQuery, ErrorCode,
+    ErrorDocument, FilesPage, HeadsPage, HeadsQuery, HubStatus, LogPage, LogQuery, PageRequest,
+    Queries, Revision,
 };
 
 type Connection = SendRequest<Empty<Bytes>>;
@@ -83,6 +84,11 @@ impl HubClient {
     /// Returns the hubs and tokens that the hub knows. It needs a write token, and a recovering hub answers too.
     pub fn get_membership(&self) -> ApiResult<Membership> {
         self.get_json("/v1/membership")
+    }
+
+    /// Lists the protected branches that the hub shows.
+    pub fn list_branches(&self) -> ApiResult<BranchList> {
+        self.get_json("/v1/branches")
     }
 
     /// Attributes each line of the file `path` in the manifest `id`, whose push may still be on its way.

@@ -145,12 +145,23 @@ pub(crate) fn publish_changes(
         }
     })?;
 
+    Ok(list_pending_hubs(cluster, hubs, |client| {
+        let membership = client.get_membership()?;
+        Ok(apply_changes(&membership, changes) == membership)
+    }))
+}
+
+/// Waits briefly until `is_applied` holds on each of `hubs`. Returns the names of the others.
+pub(super) fn list_pending_hubs(
+    cluster: &ClusterDirectory,
+    hubs: &[HubAddress],
+    is_applied: impl Fn(&HubClient) -> ApiResult<bool> + Sync,
+) -> Vec<String> {
     let wait_until_applied = |hub: &HubAddress| -> ApiResult<bool> {
         let client = connect_as_admin(cluster, hub)?;
         let deadline = Instant::now() + PROBE_TIMEOUT;
         while Instant::now() < deadline {
-            let membership = client.get_membership()?;
-            if apply_changes(&membership, changes) == membership {
+            if is_applied(&client)? {
                 return Ok(true);
             }
             std::thread::sleep(POLL_INTERVAL);
@@ -158,10 +169,10 @@ pub(crate) fn publish_changes(
         Ok(false)
     };
     let results = hubs.iter().zip(map_hubs(hubs, wait_until_applied));
-    Ok(results
+    results
         .filter(|(_, is_applied)| *is_applied != Ok(true))
         .map(|(hub, _)| hub.name.clone())
-        .collect())
+        .collect()
 }
 
 /// Returns `membership` as it is after `changes`.

@@ -1,5 +1,7 @@
 //! `weir branch protect` and `unprotect`.
 
+use std::collections::BTreeMap;
+
 use clap::Args;
 use serde_json::json;
 use weir_format::{FormatError, validate_branch};
@@ -10,7 +12,9 @@ use weir_protocol::{BranchRequest, BranchResponse, LandingOutcome, Policy};
 
 use super::consensus::ask_leader;
 use super::directory::{ClusterDirectory, DirectoryOption};
+use super::membership::list_pending_hubs;
 use super::status::ClusterStatus;
+use super::token::report_pending_hubs;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
@@ -102,7 +106,19 @@ pub(crate) fn set_protection(
     let is_protected = policy.is_some();
     let policy = record.map(|record| record.policy).unwrap_or_default();
     let (allowed_tokens, required_checks) = (policy.allowed_tokens(), policy.required_checks());
-    let mut document = json!({ "name": name, "protected": is_protected, "tip": tip });
+    // Each hub decides by its own record whether a write requests a landing.
+    let peers = status.hubs.iter().flat_map(|hub| &hub.peers);
+    let hubs: BTreeMap<_, _> = peers
+        .chain(cluster.get_hubs())
+        .map(|hub| (&hub.name, hub))
+        .collect();
+    let hubs = Vec::from_iter(hubs.into_values().cloned());
+    let pending_hubs = list_pending_hubs(&cluster, &hubs, |client| {
+        let branches = client.list_branches()?.branches;
+        Ok(branches.iter().any(|branch| branch.name == name) == is_protected)
+    });
+    report_pending_hubs(&pending_hubs, context);
+    let mut document = json!({ "name": name, "protected": is_protected, "tip": tip, "pending_hubs": pending_hubs });
     for (key, names) in [
         ("allowed_tokens", allowed_tokens),
         ("required_checks", required_checks),

@@ -267,7 +267,7 @@ fn revoke_token(name: &str, path: &Path, context: &Context) -> ApiResult<()> {
     context.print_result(&document, || format!("Revoked {}", escape_text(name)))
 }
 
-fn report_pending_hubs(names: &[String], context: &Context) {
+pub(super) fn report_pending_hubs(names: &[String], context: &Context) {
     if !names.is_empty() {
         context.print_notice(&format!(
             "These hubs apply the change when they catch up: {}",

@@ -468,7 +468,7 @@ fn administrator_alone_protects_and_unprotects_a_branch() {
             .expect_json();
         assert_eq!(
             document,
-            json!({"name": "release", "protected": true, "tip": head})
+            json!({"name": "release", "protected": true, "tip": head, "pending_hubs": []})
         );
     }
     assert_eq!(list_branches(), ["main", "release"]);
