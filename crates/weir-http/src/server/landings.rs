@@ -165,7 +165,15 @@ pub(super) async fn land_written_manifests(
             }
         }
         if !deferred.is_empty() {
-            let ids: Vec<Id> = deferred.iter().map(|manifest| manifest.id).collect();
+            let mut parents = HashSet::new();
+            for manifest in &deferred {
+                parents.extend(manifest.parents.iter().map(|&id| (id, &manifest.branch)));
+            }
+            let ids: Vec<Id> = deferred
+                .iter()
+                .filter(|manifest| !parents.contains(&(manifest.id, &manifest.branch)))
+                .map(|manifest| manifest.id)
+                .collect();
             hub.deferred_landings()
                 .add_manifests(&ids, token_hash)
                 .map_err(|error| {
@@ -269,6 +277,7 @@ pub(super) struct WrittenManifest {
     pub id: Id,
     pub branch: String,
     pub closed: bool,
+    pub parents: Vec<Id>,
 }
 
 /// Gives each of `manifests`, which has parents first, the outcome of the source that descends from it.

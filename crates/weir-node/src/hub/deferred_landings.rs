@@ -191,7 +191,8 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
     let store = hub.store().clone();
     let (visible, has_deferred) =
         run_blocking(hub, move |landings| landings.find_visible(&store)).await?;
-    for request in select_landing_sources(&visible) {
+    // Each is a write of its own, so it lands whatever becomes of its children.
+    for request in visible.chunks(1).flat_map(select_landing_sources) {
         // A landing would protect the branch again.
         let record = weir_sync::read_branch_record(hub.store(), &request.branch)?;
         if record.is_some_and(|record| !record.is_protected()) {

@@ -147,6 +147,7 @@ impl EncodedPush {
             id: manifest.id(),
             branch: manifest.header().branch.clone(),
             closed: manifest.header().closed,
+            parents: manifest.header().parents.clone(),
         };
         self.manifests.iter().map(describe).collect()
     }

@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use super::client::Reply;
 use super::events::EventStream;
 use super::{Api, build_manifest, hash_blob};
+use crate::support::proxy::Network;
 use crate::support::{Cluster, get_string, wait_until};
 
 /// Returns a manifest on `branch` whose message is `text`, and that writes `text` to `path`.
@@ -296,4 +297,63 @@ fn a_write_that_was_closed_through_another_hub_does_not_land() {
         api.push_manifest(&build_deferred(path));
     }
     assert_eq!(list_paths(), ["file", "open"]);
+}
+
+#[test]
+fn a_deferred_write_lands_although_a_later_child_conflicts() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let root = api.push_manifest(&build_commit("main", &[], "shared", "root"));
+    api.push_manifest(&build_commit("main", &[&root], "shared", "tip"));
+    let build_deferred = |path: &str| {
+        let entries = json!([{"path": path, "mode": "file", "id": hash_blob("late")}]);
+        build_manifest(&[&root], path, entries)
+    };
+    // Only the newest manifest of one request lands.
+    let together = build_deferred("together");
+    let child = build_commit("main", &[&compute_id(&api, &together)], "shared", "child");
+    api.post_json("/v1/push", &json!({"manifests": [together, child]}))
+        .expect_json();
+    let separate = api.push_manifest(&build_deferred("separate"));
+    api.push_manifest(&build_commit("main", &[&separate], "shared", "child"));
+    api.send("POST", "/v1/blobs", b"late").expect_json();
+
+    let get_file_status = |path: &str| {
+        let tip = get_string(&get_main(&api), "tip");
+        api.get(&format!("/v1/manifests/{tip}/files/{path}")).status
+    };
+    wait_until("the write has landed", || {
+        get_file_status("separate") == 200
+    });
+    assert_eq!(get_file_status("together"), 404);
+}
+
+#[test]
+fn protect_returns_once_each_hub_shows_it_or_names_the_hub() {
+    let cluster = Cluster::start(3);
+    let links = Network::interpose(&cluster);
+    let api = Api::connect(&cluster, "hub-1");
+    let root = api.push_manifest(&build_commit("release", &[], "file", "root"));
+    let lagging_api = Api::connect(&cluster, "hub-3");
+    lagging_api
+        .get(&format!("/v1/manifests/{root}?wait_seconds=30"))
+        .expect_json();
+    links.isolate_hub("hub-3");
+    let protect = || {
+        let mut result = Value::Null;
+        wait_until("the branch is protected", || {
+            let outcome = cluster.run_admin_command(&["branch", "protect", "release"]);
+            result = outcome.parse_json();
+            result["protected"] == true
+        });
+        result
+    };
+    assert_eq!(protect()["pending_hubs"], json!(["hub-3"]));
+
+    links.heal();
+    wait_until("no hub is pending", || {
+        protect()["pending_hubs"] == json!([])
+    });
+    let branches = lagging_api.get("/v1/branches").expect_json();
+    assert_eq!(branches["branches"][1]["name"], "release");
 }
