@@ -20,6 +20,7 @@ mod git_server;
 mod handoff;
 mod history_check;
 mod http;
+mod known_issues;
 mod landing;
 mod partitions;
 mod policy;
