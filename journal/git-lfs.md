@@ -16,4 +16,4 @@ Commit ids must survive, so only a pointer that follows from its content is repl
 commit: a matching file may have been committed without the filter. A commit that moves a file into or out of LFS changes nothing in weir's tree, so the header has both directions. Commits made in weir
 do follow the attribute.
 
-The price is that a manifest now depends on which objects the source had. An absent one stays a pointer for good, and the import says so. The bridge's tests build pointers and objects themselves, and the git server's run git-lfs.
+The price is that a manifest now depends on which objects the source had. An absent one would stay a pointer for good, so it [fails the import](absent-lfs-object-stays-pointer.md). The bridge's tests build pointers and objects themselves, and the git server's run git-lfs.

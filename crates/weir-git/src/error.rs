@@ -36,6 +36,11 @@ pub enum GitError {
         "git commit {0} lacks its parents in this shallow clone, and they may be commits that were made in weir"
     )]
     ShallowBoundary(String),
+    /// A new commit has a pointer at this path, and the source lacks its object.
+    #[error(
+        "the source lacks the Git LFS object of a version of {0}, so checkouts would have its pointer for good"
+    )]
+    AbsentLfsObject(String),
     /// An option names a branch that does not exist.
     #[error("there is no branch {0:?}")]
     UnknownBranch(String),

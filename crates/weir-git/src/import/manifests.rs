@@ -25,6 +25,8 @@ pub(super) struct BuiltManifests {
     /// By git id, the parsed commits that were stored already.
     pub existing_ids: HashMap<String, Id>,
     pub ids_without_lfs_objects: Vec<String>,
+    /// A path at which a new commit has a pointer whose object is absent.
+    pub absent_lfs_path: Option<Vec<u8>>,
 }
 
 /// Consumes the commits of `stream`, whose branches are `branches`.
@@ -175,11 +177,12 @@ impl Builder<'_> {
             }
         }
 
-        if commit.lacks_lfs_objects && tree.find_file(b".lfsconfig").is_none() {
+        if commit.absent_lfs_path.is_some() && tree.find_file(b".lfsconfig").is_none() {
             self.built
                 .ids_without_lfs_objects
                 .extend(commit.git_id.clone());
         }
+        self.built.absent_lfs_path = commit.absent_lfs_path.or(self.built.absent_lfs_path.take());
         let mut header = ManifestHeader {
             parents,
             branch: branch.to_owned(),

@@ -14,14 +14,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::BufRead;
 
 use serde::{Deserialize, Serialize};
-use weir_format::{FileState, Id, Manifest};
+use weir_format::{FileState, Id, Manifest, escape_path};
 use weir_history::{RecordSink, Tree};
 use weir_protocol::Tag;
 
 use self::parser::{Parser, StreamSource};
 use crate::commit::CommitText;
 use crate::tags::TAG_PREFIX;
-use crate::{Bridge, Result, Warning, WarningKind, skip_ref_manifests};
+use crate::{Bridge, GitError, Result, Warning, WarningKind, skip_ref_manifests};
 
 /// More skipped refs than this in one namespace get one warning.
 const MAX_LISTED_REF_COUNT: usize = 5;
@@ -31,6 +31,8 @@ const MAX_LISTED_REF_COUNT: usize = 5;
 pub struct ImportOptions {
     /// The git branch to import as `main`.
     pub main_branch: Option<String>,
+    /// Whether a Git LFS pointer whose object is absent is stored as the file. Otherwise it fails the import.
+    pub allow_lfs_pointers: bool,
 }
 
 /// What an import did.
@@ -95,8 +97,8 @@ struct Commit {
     operations: Vec<(u64, Operation)>,
     /// The paths at which `operations` have the content of a Git LFS pointer.
     lfs_paths: Vec<Vec<u8>>,
-    /// Whether `operations` have a pointer whose object is absent.
-    lacks_lfs_objects: bool,
+    /// A path at which `operations` have a pointer whose object is absent.
+    absent_lfs_path: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -144,6 +146,12 @@ impl Bridge<'_> {
     ) -> Result<PreparedCommits> {
         let plan = branches::assign_branches(&mut stream, options)?;
         let built = manifests::build_manifests(self, &mut stream, &plan.commit_branches)?;
+        if let Some(path) = built
+            .absent_lfs_path
+            .filter(|_| !options.allow_lfs_pointers)
+        {
+            return Err(GitError::AbsentLfsObject(escape_path(&path).to_string()));
+        }
         let get_id = |revision| match revision {
             Revision::Parsed(index) => built.ids[index],
             Revision::Existing(id) => id,

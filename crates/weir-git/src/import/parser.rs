@@ -232,7 +232,7 @@ impl<'a> Parser<'a> {
                 .then_some((line_number, Operation::DeleteAll)),
         );
         while self.parse_operation(&mut operations)? {}
-        let (lfs_paths, lacks_lfs_objects) = self.replace_lfs_pointers(&mut operations);
+        let (lfs_paths, absent_lfs_path) = self.replace_lfs_pointers(&mut operations);
 
         let object = if ref_name.starts_with("refs/notes/") {
             Object::Skipped
@@ -254,7 +254,7 @@ impl<'a> Parser<'a> {
                 parents,
                 operations,
                 lfs_paths,
-                lacks_lfs_objects,
+                absent_lfs_path,
             });
             Object::Commit(Revision::Parsed(self.stream.commits.len() - 1))
         };
@@ -266,12 +266,12 @@ impl<'a> Parser<'a> {
     }
 
     /// Replaces each Git LFS pointer whose object is present with that object, and returns their paths, and
-    /// whether an object is absent.
+    /// the path of one whose object is absent.
     fn replace_lfs_pointers(
         &mut self,
         operations: &mut [(u64, Operation)],
-    ) -> (Vec<Vec<u8>>, bool) {
-        let (mut paths, mut lacks_objects) = (Vec::new(), false);
+    ) -> (Vec<Vec<u8>>, Option<Vec<u8>>) {
+        let (mut paths, mut absent_path) = (Vec::new(), None);
         for (_, operation) in operations {
             let Operation::Set(path, Item::File(file)) = operation else {
                 continue;
@@ -285,7 +285,9 @@ impl<'a> Parser<'a> {
                     paths.push(path.clone());
                 }
                 Some(object) => {
-                    lacks_objects |= matches!(object, LfsObject::Absent);
+                    if matches!(object, LfsObject::Absent) {
+                        absent_path = Some(path.clone());
+                    }
                     let message = "a version is stored as its Git LFS pointer, because the source lacks its content";
                     self.stream.warnings.insert(Warning::new(
                         WarningKind::Lfs,
@@ -296,7 +298,7 @@ impl<'a> Parser<'a> {
                 None => {}
             }
         }
-        (paths, lacks_objects)
+        (paths, absent_path)
     }
 
     fn parse_commit_text(&mut self) -> Result<CommitText> {

@@ -179,11 +179,16 @@ impl PushImporter<'_> {
         updates: &[RefUpdate],
         outcomes: &mut [RefOutcome],
     ) -> Result<PreparedCommits> {
+        // An absent object refuses only the refs that reach it.
+        let options = ImportOptions {
+            allow_lfs_pointers: true,
+            ..ImportOptions::default()
+        };
         loop {
             let prepared = self.bridge.import_commits(
                 self.repository.0,
                 &self.mirror.id_map,
-                &ImportOptions::default(),
+                &options,
                 self.sink,
             )?;
             let reasons =

@@ -15,7 +15,7 @@ use crate::{Result, WarningKind};
 
 pub(super) const CHANGED_ID_REASON: &str =
     "weir would give this commit another git id; `weir git import` accepts that";
-const ABSENT_OBJECT_REASON: &str = "Git LFS objects are missing; run `git lfs push --all` first, or use `weir git import` if they are lost";
+const ABSENT_OBJECT_REASON: &str = "Git LFS objects are missing; run `git lfs push --all` first, or use `weir git import --allow-lfs-pointers` if they are lost";
 /// Bounds the arguments of one `git for-each-ref`. The caller repeats the search for the remaining updates.
 const MAX_SEARCHED_COMMIT_COUNT: usize = 256;
 

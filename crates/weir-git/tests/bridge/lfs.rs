@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use sha2::{Digest, Sha256};
-use weir_git::{ImportOptions, WarningKind};
+use weir_git::{GitError, ImportOptions, ImportReport, WarningKind};
 
 use crate::support::{Git, Leaf, commit_file, format_commit, list_names};
 
@@ -48,10 +48,43 @@ fn create_repository() -> Git {
     git
 }
 
+fn import_with_pointers(leaf: &Leaf, git: &Git) -> ImportReport {
+    let options = ImportOptions {
+        allow_lfs_pointers: true,
+        ..ImportOptions::default()
+    };
+    leaf.get_bridge()
+        .import_repository(git.0.path(), &options, &leaf.sink)
+        .unwrap()
+}
+
+#[test]
+fn an_import_fails_until_the_source_has_every_object() {
+    let (leaf, git) = (Leaf::new(), create_repository());
+    let result =
+        leaf.get_bridge()
+            .import_repository(git.0.path(), &ImportOptions::default(), &leaf.sink);
+    assert!(
+        matches!(&result, Err(GitError::AbsentLfsObject(path)) if path == "b.bin"),
+        "{result:?}"
+    );
+    assert!(leaf.list_open_branches().is_empty());
+
+    let path = get_object_path(&git, "absent");
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, "absent").unwrap();
+    let tree = leaf
+        .history
+        .load_tree(leaf.import_repository(&git).branches[0].id)
+        .unwrap();
+    let file = tree.find_file(b"b.bin").unwrap();
+    assert_eq!(leaf.history.read_blob(file.content.id).unwrap(), "absent");
+}
+
 #[test]
 fn content_is_imported_and_goes_back_to_git_as_pointers_and_objects() {
     let (leaf, git) = (Leaf::new(), create_repository());
-    let report = leaf.import_repository(&git);
+    let report = import_with_pointers(&leaf, &git);
     assert_eq!(list_names(&report.warnings), [(WarningKind::Lfs, "b.bin")]);
     let tip = report.branches[0].id;
     let file = leaf
@@ -101,7 +134,7 @@ fn a_damaged_object_fails_the_import() {
 #[test]
 fn a_file_that_an_agent_takes_out_of_lfs_is_exported_as_content() {
     let (leaf, git) = (Leaf::new(), create_repository());
-    let tip = leaf.import_repository(&git).branches[0].id;
+    let tip = import_with_pointers(&leaf, &git).branches[0].id;
     // The new file has no rule for `*.bin`.
     commit_file(&leaf, "main", &[tip], ".gitattributes");
     let (exported, _) = leaf.export_repository();
@@ -122,7 +155,7 @@ fn a_commit_that_differs_from_an_earlier_one_only_in_a_pointer_keeps_its_id() {
             text.len()
         );
         git.import_stream(format_commit(branch, 7, &commands));
-        leaf.import_repository(&git);
+        import_with_pointers(&leaf, &git);
     }
     assert_eq!(
         leaf.export_repository().0.list_branches(),

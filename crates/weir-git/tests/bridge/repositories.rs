@@ -166,6 +166,7 @@ fn tags_notes_other_refs_and_submodules_are_listed_by_name() {
         Leaf::new(),
         ImportOptions {
             main_branch: Some("master".to_owned()),
+            ..ImportOptions::default()
         },
     );
     let report = leaf

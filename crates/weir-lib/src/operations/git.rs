@@ -48,6 +48,8 @@ pub struct GitImportOptions {
     pub source: LocalPath,
     /// The git branch to import as `main`.
     pub main_branch: Option<String>,
+    /// Whether a Git LFS pointer whose object is absent is stored as the file.
+    pub allow_lfs_pointers: bool,
 }
 
 /// Imports a git repository or a fast-import stream. Commits that are already here are skipped.
@@ -62,6 +64,7 @@ pub fn import_history(
     let path = context.resolve_path(source);
     let options = ImportOptions {
         main_branch: options.main_branch.clone(),
+        allow_lfs_pointers: options.allow_lfs_pointers,
     };
     use_bridge(store, context, |bridge| {
         let result = if source != Path::new("-") && path.is_dir() {
@@ -239,6 +242,9 @@ impl From<GitError> for ApiError {
             "import the full history into a new cluster, or keep importing from the shallow clone",
         ),
         GitError::ShallowBoundary(_) => invalid_input.with_hint("no commit was imported; run `git fetch --unshallow` first"),
+        GitError::AbsentLfsObject(_) => invalid_input.with_hint(
+            "no commit was imported; run `git lfs fetch --all` and import the repository, or pass --allow-lfs-pointers if the object is lost",
+        ),
         GitError::Process { .. } | GitError::Request(_) => invalid_input,
         GitError::Interrupted(message) => {
             ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again")

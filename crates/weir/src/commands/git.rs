@@ -46,6 +46,9 @@ pub(crate) struct ImportArguments {
     /// Import the git branch NAME as `main`
     #[arg(long, value_name = "NAME")]
     main_branch: Option<String>,
+    /// Store a Git LFS pointer whose object is absent as the file, for good, instead of failing
+    #[arg(long)]
+    allow_lfs_pointers: bool,
     /// Wait until the import is acknowledged, and land what it adds to protected branches
     #[arg(long)]
     push: bool,
@@ -90,6 +93,7 @@ fn run_import(arguments: ImportArguments, client: &LeafClient, context: &Context
     let options = GitImportOptions {
         source: arguments.source.into(),
         main_branch: arguments.main_branch,
+        allow_lfs_pointers: arguments.allow_lfs_pointers,
     };
     let mut report = client.use_store(|store| import_history(&options, store, context))?;
     for request in split_tag_requests(std::mem::take(&mut report.new_tags)) {
