@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use weir_os::files::{allow_absence, sync_directory};
@@ -27,7 +27,7 @@ pub(crate) enum GuardedFile {
 }
 
 impl GuardedFile {
-    /// `packed-refs` is replaced first and restored last, since without it the placeholder of `HEAD` is valid.
+    /// `packed-refs` is replaced before `HEAD` and restored after it, since without it the placeholder of `HEAD` is valid.
     const ALL: [Self; 3] = [Self::PackedRefs, Self::Head, Self::Index];
 
     pub(crate) fn get_name(self) -> &'static str {
@@ -53,15 +53,19 @@ impl GuardedFile {
         files.join(format!("{PRIVATE_DIRECTORY}/saved-{}", self.get_name()))
     }
 
-    /// An empty file counts too, since a power loss can leave that of a placeholder.
     fn is_placeholder(self, files: &Files) -> io::Result<bool> {
-        let Some(file) = allow_absence(File::open(files.join(self.get_name())))? else {
+        self.is_placeholder_at(&files.join(self.get_name()))
+    }
+
+    /// A file that is empty or starts with a zero counts too, since a power loss can leave that of a placeholder.
+    fn is_placeholder_at(self, path: &Path) -> io::Result<bool> {
+        let Some(file) = allow_absence(File::open(path))? else {
             return Ok(false);
         };
         let mut prefix = Vec::new();
         file.take(self.get_placeholder().len() as u64)
             .read_to_end(&mut prefix)?;
-        Ok(prefix.is_empty() || prefix == self.get_placeholder())
+        Ok(matches!(prefix.first(), None | Some(0)) || prefix == self.get_placeholder())
     }
 }
 
@@ -101,6 +105,9 @@ impl Barrier {
             if !guarded.is_placeholder(files)? {
                 let saved = link_or_copy_file(&path, &guarded.get_saved_path(files));
                 has_saved_file |= allow_absence(saved)?.is_some();
+            } else if guarded.is_placeholder_at(&guarded.get_saved_path(files))? {
+                // git does not sync these files either.
+                delete_file(&guarded.get_saved_path(files))?;
             }
             let (file, temporary_path) = files.create_temporary_file("placeholder")?;
             if guarded == GuardedFile::Head {
@@ -173,9 +180,13 @@ impl Barrier {
         }
     }
 
-    /// Writes `content`, and lets the readers continue.
+    /// Deletes the last real index, so that the next update replaces it and `HEAD`, in whichever process.
+    pub(crate) fn discard_index(&self) -> io::Result<()> {
+        delete_file(&self.locate_previous(GuardedFile::Index)?)
+    }
+
+    /// Writes `content` durably, and lets the readers continue.
     pub(crate) fn publish(self, content: &GuardedContent) -> io::Result<()> {
-        self.write_file(GuardedFile::Index, &content.index, content.index_time)?;
         self.write_file(GuardedFile::Head, &content.head, SystemTime::now())?;
         delete_file(&self.files.join(PENDING_MARKER))?;
         self.write_file(
@@ -183,6 +194,8 @@ impl Barrier {
             &content.packed_refs,
             SystemTime::now(),
         )?;
+        // The index comes last. If the tree has moved, the next update after a crash then finds none, and starts again.
+        self.write_file(GuardedFile::Index, &content.index, content.index_time)?;
         // The two small ones stay, for a power loss that brings the placeholders back.
         delete_file(&GuardedFile::Index.get_saved_path(&self.files))
     }
@@ -191,7 +204,8 @@ impl Barrier {
         let write = |file: &File| {
             file.write_all_at(content, 0)?;
             file.set_len(content.len() as u64)?;
-            file.set_modified(time)
+            file.set_modified(time)?;
+            file.sync_data()
         };
         // A blocked `open` has already resolved the placeholder's inode. A copy from `cp -al` must keep the placeholder.
         if let Some(file) = self.find_leased_file(guarded)?

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use weir_os::files::allow_absence;
+use weir_os::files::{allow_absence, sync_directory};
 
 use crate::barrier::{Barrier, GuardedFile};
 use crate::files::{Files, PRIVATE_DIRECTORY};
@@ -73,16 +73,20 @@ fn get_file_version(metadata: Metadata) -> (u64, i64, i64) {
 }
 
 impl GitDirectory {
-    /// Fills the empty directory `path`. It writes no object, and leaves an update pending.
+    /// Fills the empty directory `path`, durably. It writes no object, and leaves an update pending.
     pub fn initialize(path: &Path) -> io::Result<()> {
         let files = Files::open(path)?;
         for name in INITIAL_DIRECTORIES {
             files.create_directory(name)?;
         }
         for (name, content) in INITIAL_FILES {
-            files.replace_without_sync(name, content.as_bytes())?;
+            files.replace_file(name, content.as_bytes())?;
         }
-        Barrier::install(&files, false).map(drop)
+        Barrier::install(&files, false)?;
+        for name in ["weir/guard", PRIVATE_DIRECTORY, "info", "refs", ""] {
+            sync_directory(&files.join(name))?;
+        }
+        Ok(())
     }
 
     /// Whether weir made the git directory at `path`.
@@ -154,6 +158,11 @@ impl GitDirectory {
             .barrier
             .as_ref()
             .expect("`invalidate` must precede `mark_moved`");
+        barrier.discard_index()?;
+        // Any other position shows the move by itself.
+        if self.record.position.as_ref() == Some(position) {
+            sync_directory(&self.files.join(PRIVATE_DIRECTORY))?;
+        }
         self.has_moved = true;
         let head = build_head(
             &position.branch,

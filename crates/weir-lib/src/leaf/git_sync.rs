@@ -10,7 +10,7 @@ use weir_format::escape_path;
 use weir_gitdir::{GitDirectory, IndexState};
 use weir_history::{Conflict, ConflictKind};
 use weir_node::LEAF_DIRECTORY;
-use weir_os::files::allow_absence;
+use weir_os::files::{allow_absence, sync_directory};
 use weir_worktree::mount::is_mounted_tree;
 use weir_worktree::{ChangeKind, GitState, HiddenKind, WorkingTree, protect_metadata_directory};
 
@@ -54,6 +54,7 @@ pub(crate) fn create_git_directory(session: &Session, context: &Context) -> ApiR
         } else {
             fs::rename(&staged_path, &path).with_path(&path)?;
         }
+        sync_directory(root).with_path(root)?;
     }
     protect_metadata_directory(root)?;
     invalidate_git_directory(session, context)

@@ -223,3 +223,35 @@ fn nearest_tag_describes_the_task_on_a_scoped_leaf() {
     assert_eq!(bob.run_git("describe --tags --abbrev=0"), "v2");
     assert_eq!(alice.run_git("describe --tags"), "v3");
 }
+
+#[test]
+fn placeholders_that_a_power_loss_zeroed_are_repaired() {
+    let (_cluster, alice) = start_project();
+    alice.run_git("branch private");
+    alice.run_git("pack-refs --all");
+    land_task(&alice, "first", &["library.txt"]);
+    alice.kill_daemon();
+    for name in ["HEAD", "index", "packed-refs"] {
+        let path = alice.directory.join(".git").join(name);
+        fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    }
+    alice.run_json(&["status"]);
+    assert_eq!(
+        alice.run_git("show HEAD:library.txt private:library.txt"),
+        "first old"
+    );
+}
+
+#[test]
+fn forced_checkout_discards_a_private_commit_even_if_the_daemon_is_killed() {
+    let (_cluster, alice) = start_project();
+    alice.write_file("library.txt", "discarded\n");
+    alice.run_git("commit --all -m Discarded");
+    alice.run_json(&["checkout", "HEAD", "--force"]);
+    alice.kill_daemon();
+    alice.run_json(&["status"]);
+    assert_eq!(
+        alice.run_git("show HEAD:library.txt :library.txt"),
+        "old old"
+    );
+}
