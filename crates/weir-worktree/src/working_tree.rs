@@ -11,7 +11,7 @@ use weir_format::{Id, Reference, validate_path};
 use weir_history::{Change, Conflict, PickDirection};
 use weir_os::files::allow_absence;
 
-use crate::disk::open_file;
+use crate::disk::{FileSystem, open_file};
 use crate::error::IoContext;
 use crate::flush::{FlushJob, FlushPriority};
 use crate::maintenance::{Schedule, run_maintenance};
@@ -53,13 +53,20 @@ pub(crate) struct Shared {
     repaired_file_count: AtomicUsize,
     /// The state at the end of the last command.
     last_state: Mutex<TreeState>,
+    /// Held during a flush.
+    flush_lock: Mutex<()>,
     pub schedule: Mutex<Schedule>,
     pub schedule_changed: Condvar,
 }
 
 impl Shared {
-    /// Syncs the files of all earlier commands, and saves the stat cache. Calls must not overlap.
+    /// Syncs the files of all earlier commands, and saves the stat cache.
     pub(crate) fn flush(&self) -> Result<()> {
+        self.run_flush(FlushPriority::Background)
+    }
+
+    fn run_flush(&self, priority: FlushPriority) -> Result<()> {
+        let _guard = self.flush_lock.lock();
         let Some(job) = FlushJob::begin(&mut self.tree.lock()) else {
             return Ok(());
         };
@@ -70,7 +77,7 @@ impl Shared {
             Schedule {
                 is_stopping: true, ..
             } => FlushPriority::Awaited,
-            _ => FlushPriority::Background,
+            _ => priority,
         })?;
         job.finish(&mut self.tree.lock(), outcome)
     }
@@ -97,6 +104,7 @@ impl WorkingTree {
             waiting_count: AtomicUsize::new(0),
             repaired_file_count: AtomicUsize::new(0),
             last_state: Mutex::default(),
+            flush_lock: Mutex::default(),
             schedule: Mutex::default(),
             schedule_changed: Condvar::new(),
         });
@@ -325,6 +333,15 @@ impl WorkingTree {
         if is_background {
             self.shared.schedule.lock().handle_command_finished(tree);
             self.shared.schedule_changed.notify_one();
+        }
+        // Where the next process cannot tell whether the page cache has survived, it would question the agent's edits.
+        let must_flush = is_background
+            && tree.disk.file_system != FileSystem::MountedTree
+            && tree.journal.cache_identity().superblock_id == 0
+            && !tree.journal.transitions().is_empty();
+        drop(guard);
+        if must_flush && let Err(error) = self.shared.run_flush(FlushPriority::Awaited) {
+            tracing::warn!(%error, "cannot sync the working tree");
         }
         result
     }

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use weir_format::path::{is_within, iterate_ancestors};
 use weir_format::{Id, Kind, Mode};
 
-use super::faults::{Fault, PAGE_BYTES};
+use super::faults::{FAULTS, Fault, PAGE_BYTES};
 use super::fixture::{Fixture, list_different_paths, make_files};
 use super::operation::get_seed_count;
 use super::simulation::Simulation;
@@ -97,6 +97,9 @@ fn edits_that_the_background_thread_saw_survive_a_power_loss() {
 #[test]
 fn a_journal_of_the_first_release_is_read() {
     let mut fixture = create_overwritten_tree(false);
+    // That release identified no superblock.
+    FAULTS.with_borrow_mut(|faults| faults.superblock_id = None);
+    fixture.reopen();
     // Both files then hold the finished transition.
     for _ in 0..2 {
         fixture.set_branch("main").unwrap();

@@ -157,8 +157,11 @@ pub(super) fn a_path_longer_than_path_max_allows_is_checked_out() {
     let id = fixture.store_files(None, &Files::new());
     assert_eq!(fixture.checkout(id).unwrap(), 1);
     assert_eq!(
-        fs::read_dir(&fixture.root).unwrap().count(),
-        1,
+        fs::read_dir(&fixture.root)
+            .unwrap()
+            .filter(|entry| entry.as_ref().unwrap().file_name() != ".weir")
+            .count(),
+        0,
         "only .weir is left"
     );
 }

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::faults::Fault;
+use super::faults::{FAULTS, Fault};
 use super::fixture::{assert_same_files, list_different_paths};
 use super::operation::get_seed_count;
 use super::simulation::Simulation;
@@ -13,14 +13,26 @@ use super::simulation::Simulation;
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Failure {
     Kill,
+    /// The file system is known to stay mounted, so the recovery relies on the log of writes.
+    KillWithIntactCache,
     PowerLoss,
     DiskFull,
 }
 
 fn check_every_step(failure: Failure) {
+    let prepare = |seed| {
+        let (mut simulation, command) = Simulation::prepare(seed);
+        if failure == Failure::KillWithIntactCache {
+            simulation.fixture.flush();
+            FAULTS.with_borrow_mut(|faults| faults.superblock_id = Some(1));
+            simulation.fixture.reopen();
+            simulation.fixture.get_state();
+        }
+        (simulation, command)
+    };
     let (mut undone_count, mut finished_count) = (0, 0);
     for seed in 0..get_seed_count(60) {
-        let (mut reference, command) = Simulation::prepare(seed);
+        let (mut reference, command) = prepare(seed);
         let before = reference.observe();
         if command.run(&mut reference.fixture).is_err() {
             continue;
@@ -29,7 +41,7 @@ fn check_every_step(failure: Failure) {
         for step in 0.. {
             let description = format!("seed {seed}, {failure:?} at step {step} of {command:?}");
             let mut random = ChaCha8Rng::seed_from_u64(seed << 16 | step as u64);
-            let (mut simulation, _) = Simulation::prepare(seed);
+            let (mut simulation, _) = prepare(seed);
             let fault = if failure == Failure::DiskFull {
                 Fault::DiskFull
             } else {
@@ -82,6 +94,11 @@ fn check_every_step(failure: Failure) {
 #[test]
 fn a_command_killed_at_any_step_is_finished_or_has_no_effect() {
     check_every_step(Failure::Kill);
+}
+
+#[test]
+fn the_log_of_writes_takes_no_step_of_a_killed_command_for_an_edit() {
+    check_every_step(Failure::KillWithIntactCache);
 }
 
 #[test]

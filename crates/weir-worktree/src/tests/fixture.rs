@@ -65,7 +65,10 @@ pub(crate) struct Fixture {
 
 impl Fixture {
     pub(crate) fn new(should_watch: bool) -> Self {
-        FAULTS.set(Faults::default());
+        FAULTS.set(Faults {
+            superblock_id: Some(1),
+            ..Faults::default()
+        });
         // Thousands of trees are created, which is far quicker in memory.
         let directory = tempfile::tempdir_in("/dev/shm")
             .or_else(|_| tempfile::tempdir())

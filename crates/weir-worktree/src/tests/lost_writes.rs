@@ -98,8 +98,8 @@ fn an_edit_of_a_damaged_file_is_kept_and_not_committed() {
 }
 
 #[test]
-fn edits_that_look_like_lost_writes_need_confirmation_only_if_the_cache_was_lost() {
-    for (superblock_id, needs_confirmation) in [(Some(1), false), (None, false), (Some(2), true)] {
+fn edits_that_look_like_lost_writes_need_confirmation_only_if_the_cache_may_be_lost() {
+    for (superblock_id, needs_confirmation) in [(Some(1), false), (None, true), (Some(2), true)] {
         let (mut fixture, _) = create_unsynced_tree();
         fixture.write("a", "old");
         fixture.write("b", "");
@@ -263,4 +263,83 @@ fn a_failed_writeback_of_one_of_many_files_is_repaired() {
         assert_eq!(fixture.get_status_lines(), NO_CHANGES);
         assert_eq!(fixture.read_disk(), files);
     }
+}
+
+/// Returns a tree in which a checkout was killed after it had written `a` to `c`, and before `e` and `f`.
+fn create_partly_updated_tree() -> Fixture {
+    for step in 0.. {
+        let mut fixture = Fixture::new(false);
+        FAULTS.with_borrow_mut(|faults| faults.superblock_id = Some(1));
+        let old_files = make_files(&[
+            ("a", "old"),
+            ("b", "old"),
+            ("d", "old"),
+            ("e", "old"),
+            ("f", "old"),
+        ]);
+        let mut new_files = make_files(&["a", "b", "c", "d", "e", "f"].map(|path| (path, "new")));
+        // A new mode makes the update replace the file.
+        new_files.insert(b"f".to_vec(), (Mode::Executable, b"new".to_vec()));
+        let [old_id, new_id] =
+            [&old_files, &new_files].map(|files| fixture.store_files(None, files));
+        fixture.checkout(old_id).unwrap();
+        fixture.flush();
+        FAULTS.with_borrow_mut(|faults| faults.scheduled = Some((step, Fault::Kill)));
+        assert!(catch_unwind(AssertUnwindSafe(|| fixture.checkout(new_id))).is_err());
+        if fs::read(fixture.get_path("d")).unwrap() == b"new" {
+            return fixture;
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn a_deletion_truncation_or_move_after_a_killed_update_is_kept() {
+    type Edit = fn(&mut Fixture);
+    let cases: [(Edit, &[&str]); 5] = [
+        (|fixture| fixture.write("a", ""), &["modified a"]),
+        (|fixture| fixture.write("b", "old"), &[]),
+        (|fixture| fixture.write("e", ""), &["modified e"]),
+        (|fixture| fixture.remove(b"c"), &[]),
+        (
+            |fixture| fs::rename(fixture.get_path("f"), fixture.get_path("g")).unwrap(),
+            &["deleted f", "added g"],
+        ),
+    ];
+    for (edit, expected) in cases {
+        let mut fixture = create_partly_updated_tree();
+        edit(&mut fixture);
+        fixture.reopen();
+        assert_eq!(fixture.get_status_lines(), expected);
+        assert_eq!(
+            fs::read(fixture.get_path("d")).unwrap(),
+            b"old",
+            "the update is undone"
+        );
+        assert!(!fixture.get_path("c").exists());
+    }
+}
+
+#[test]
+fn a_directory_that_was_moved_back_after_a_commit_is_not_repaired() {
+    let mut fixture = Fixture::with_files(false, &[("source/a", "old")]);
+    FAULTS.with_borrow_mut(|faults| faults.superblock_id = Some(1));
+    fixture.flush();
+    fixture.reopen();
+    let backup = tempfile::tempdir_in(fixture.root.parent().unwrap()).unwrap();
+    fs::write(backup.path().join("a"), "old").unwrap();
+    let wait_for_tick = |fixture: &Fixture| {
+        let read_clock = || fixture.tree.state_directory.read_clock().unwrap();
+        let start_time = read_clock();
+        while read_clock() <= start_time {}
+    };
+    wait_for_tick(&fixture);
+    fixture.write("source/a", "new");
+    fixture.commit(&[]).unwrap();
+    wait_for_tick(&fixture);
+    fs::remove_dir_all(fixture.get_path("source")).unwrap();
+    fs::rename(backup.path(), fixture.get_path("source")).unwrap();
+    fs::create_dir(fixture.get_path("source/cache")).unwrap();
+    fixture.reopen();
+    assert_eq!(fixture.get_status_lines(), ["modified source/a"]);
 }

@@ -53,7 +53,10 @@ impl Simulation {
             conflict_ids: BTreeSet::new(),
         };
         simulation.mark_journals_synced();
-        FAULTS.with_borrow_mut(|faults| faults.is_simulating = true);
+        FAULTS.with_borrow_mut(|faults| {
+            faults.is_simulating = true;
+            faults.superblock_id = None;
+        });
         simulation
     }
 

@@ -11,6 +11,7 @@ use weir_history::History;
 
 use super::plan::{PathState, Planner, inspect_path};
 use super::torn::{Tear, ZeroCheck, find_tear, has_zeroed_sector};
+use super::write_log::LoggedStates;
 use crate::Result;
 use crate::disk::{
     CacheState, DirectoryCursor, FileStat, FileSystem, Timestamp, evict_pages, open_for_reading,
@@ -118,6 +119,8 @@ pub(crate) fn collect_path_histories(
 pub(crate) struct DamageDetector<'a> {
     pub planner: &'a Planner<'a>,
     pub exposure: Exposure,
+    /// Empty if they may be wrong.
+    pub logged_states: LoggedStates,
 }
 
 impl DamageDetector<'_> {
@@ -186,6 +189,12 @@ impl DamageDetector<'_> {
         };
         match (tear, history.end_time) {
             (None, _) => self.classify_edit(cursor, path, history),
+            (Some(_), None) if self.logged_states.is_changed(path, found.get_file()) => {
+                match self.exposure.cache_state {
+                    CacheState::Intact => self.classify_edit(cursor, path, history),
+                    _ => Ok(Verdict::Ambiguous),
+                }
+            }
             (Some(Tear::AtSectors), None) if self.exposure.cache_state != CacheState::Lost => {
                 Ok(Verdict::Incomplete)
             }
@@ -213,8 +222,12 @@ impl DamageDetector<'_> {
         if is_absent && cache_state == CacheState::Intact {
             Ok(Verdict::Edited)
         } else if !has_metadata_changed(cursor, path, found, end_time)? {
+            let is_loss_known = cache_state == CacheState::Lost || has_failed_sync;
+            if !is_loss_known && may_have_moved(cursor, path, end_time)? {
+                return Ok(Verdict::Ambiguous);
+            }
             Ok(Verdict::Damaged)
-        } else if cache_state == CacheState::Lost || has_failed_sync && !is_absent {
+        } else if cache_state != CacheState::Intact || has_failed_sync && !is_absent {
             // A later ctime does not prove an edit: a `touch` can reach the disk before the data that it followed.
             Ok(Verdict::Ambiguous)
         } else {
@@ -266,6 +279,23 @@ fn has_metadata_changed(
         nearest_stat = Some(stat);
     }
     Ok(nearest_stat.is_some_and(|stat| stat.is_changed_since(end_time)))
+}
+
+/// Returns whether a directory above `path` has changed after `end_time`. A new entry hides an earlier rename of it.
+fn may_have_moved(
+    cursor: &mut DirectoryCursor<'_>,
+    path: &[u8],
+    end_time: Timestamp,
+) -> Result<bool> {
+    for ancestor in iterate_ancestors(path) {
+        if cursor
+            .stat(ancestor)?
+            .is_some_and(|stat| stat.changed > end_time)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// After a failed writeback that another process was told of, the cache has pages that the device lacks.

@@ -18,6 +18,7 @@ mod rule_changes;
 mod staged;
 mod torn;
 mod write;
+mod write_log;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,6 +39,8 @@ pub use self::staged::StagedCheckout;
 pub(crate) use self::staged::{adopt_checkout, remove_abandoned_staging_directory};
 pub(crate) use self::torn::{ZeroCheck, has_zeroed_sector};
 use self::write::{Outcome, Writer};
+use self::write_log::WriteLog;
+use crate::disk::FileSystem;
 use crate::flush::UnsyncedFile;
 use crate::journal::{Journal, Phase, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
@@ -113,6 +116,8 @@ pub(crate) struct PlannedUpdate<'a> {
     pub tag: UpdateTag,
     /// Empty, or the content of some actions of `plan`.
     prefetched: Vec<Option<Bytes>>,
+    /// `None` in a mounted tree, whose updates are atomic.
+    log: Option<WriteLog>,
 }
 
 /// Applies `update` whole, or leaves the tree as it was. Returns how many files were written or deleted.
@@ -175,6 +180,9 @@ pub(crate) fn apply_update(
         Some(_) => describe_transition(tree, tree.state().id, &[], &plan),
         None => describe_transition(tree, update.state.id, &update.changes, &plan),
     };
+    let log = (disk.file_system != FileSystem::MountedTree)
+        .then(|| WriteLog::create(&tree.state_directory.path, &plan))
+        .transpose()?;
     let tag = UpdateTag::generate();
     transition.progress = WriteProgress::Writing { tag };
     transition.conflict_records = conflict_records;
@@ -191,6 +199,7 @@ pub(crate) fn apply_update(
         history: &history,
         tag,
         prefetched,
+        log,
     };
     Arc::clone(&tree.kind).execute_update(tree, plain_context, planned)?;
     Ok(plan.count_changed_files())
@@ -208,6 +217,7 @@ pub(crate) fn write_update(
         history,
         tag,
         prefetched,
+        log,
     } = planned;
     let context = Context {
         history,
@@ -218,7 +228,9 @@ pub(crate) fn write_update(
         .measure("files", || {
             let detector = Mutex::new(&mut *tree.detector);
             let drain_events = || detector.lock().drain_events();
-            let writer = Writer::new(context, &disk).with_event_drain(&drain_events);
+            let writer = Writer::new(context, &disk)
+                .with_event_drain(&drain_events)
+                .with_log(log.as_ref());
             write_files(&writer, &mut tree.journal, plan, &prefetched)
         })
         .map_err(|error| undo_failed_update(tree, plain_context, error))?;

@@ -15,6 +15,7 @@ use super::damage::{DamageDetector, Exposure, PathHistory, Verdict, collect_path
 use super::plan::{Action, PathState, Plan, Planner};
 use super::report::report_repairs;
 use super::write::Writer;
+use super::write_log::{LoggedStates, WriteLog};
 use crate::disk::{CacheIdentity, CacheState, DirectoryCursor, mark_pages_dirty};
 use crate::error::IoContext;
 use crate::flush::{FlushPriority, SyncOutcome, UnsyncedFile, sync_files};
@@ -131,6 +132,13 @@ impl<'a> Recovery<'a> {
 
     fn repair_files(&mut self) -> Result<()> {
         let transitions = self.tree.journal.transitions();
+        // The log of a finished update must not be taken for that of the repairs.
+        if transitions
+            .iter()
+            .all(|transition| transition.progress.get_end_time().is_some())
+        {
+            WriteLog::delete(&self.tree.state_directory.path)?;
+        }
         let start_index = if self.should_verify {
             0
         } else {
@@ -175,13 +183,17 @@ impl<'a> Recovery<'a> {
             findings.repaired_file_count = Some(report_repairs(self.tree, self.context, actions)?);
         }
         self.tree.journal.add_findings(findings);
+        let mut log = None;
         if plan.count_changed_files() > 0 || exposure.has_failed_sync {
             let actions = plan.actions.iter().filter(|action| action.is_needed());
             self.tree
                 .journal
                 .begin_repairs(start_index, actions.map(|action| &*action.path))?;
+            log = Some(WriteLog::create(&self.tree.state_directory.path, &plan)?);
         }
-        let outcomes = Writer::new(context, &self.tree.disk).execute_plan(&plan, &[])?;
+        let outcomes = Writer::new(context, &self.tree.disk)
+            .with_log(log.as_ref())
+            .execute_plan(&plan, &[])?;
         if exposure.has_failed_sync {
             self.tree.disk.map_with_cursors(
                 &histories,
@@ -248,7 +260,15 @@ impl<'a> Recovery<'a> {
         exposure: Exposure,
         histories: &'path [(Vec<u8>, PathHistory)],
     ) -> Result<Assessment<'path>> {
-        let detector = DamageDetector { planner, exposure };
+        let mut logged_states = LoggedStates::default();
+        if exposure.cache_state != CacheState::Lost && !exposure.has_failed_sync {
+            logged_states = LoggedStates::load(&self.tree.state_directory.path)?;
+        }
+        let detector = DamageDetector {
+            planner,
+            exposure,
+            logged_states,
+        };
         let results = planner.disk.map_with_cursors(
             histories,
             PATHS_PER_THREAD,

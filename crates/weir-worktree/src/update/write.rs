@@ -16,6 +16,7 @@ use weir_format::{FileState, Kind, Mode};
 use weir_os::files::close_file;
 
 use super::plan::{Action, PathState, Plan};
+use super::write_log::WriteLog;
 use crate::caller::Umask;
 use crate::disk::{
     DirectoryCursor, Disk, FileStat, Fingerprint, is_page_cached, list_subtree,
@@ -60,6 +61,7 @@ pub(crate) struct Writer<'a> {
     system: &'a dyn System,
     umask: Umask,
     drain_events: &'a (dyn Fn() + Sync),
+    log: Option<&'a WriteLog>,
 }
 
 impl<'a> Writer<'a> {
@@ -71,6 +73,7 @@ impl<'a> Writer<'a> {
             system: disk.system,
             umask,
             drain_events: &|| {},
+            log: None,
         }
     }
 
@@ -80,6 +83,29 @@ impl<'a> Writer<'a> {
             drain_events,
             ..self
         }
+    }
+
+    /// Has every change recorded in `log`.
+    pub(crate) fn with_log(self, log: Option<&'a WriteLog>) -> Self {
+        Self { log, ..self }
+    }
+
+    /// Runs `write`, which carries out `action`.
+    fn run_logged(
+        &self,
+        action: &Action<'_>,
+        write: impl FnOnce() -> Result<Outcome>,
+    ) -> Result<Outcome> {
+        let Some(log) = self.log.filter(|_| action.is_needed()) else {
+            return write();
+        };
+        log.begin_write(&action.path)?;
+        let outcome = write()?;
+        let file = match outcome {
+            Outcome::InUse => action.found.get_file(),
+            _ => action.new,
+        };
+        log.end_write(&action.path, file).map(|()| outcome)
     }
 
     fn drain_events_if_due(&self, action_index: usize) {
@@ -117,10 +143,12 @@ impl<'a> Writer<'a> {
         self.disk
             .map_with_cursors(&deletions, FILES_PER_THREAD, |cursor, &(index, action)| {
                 self.drain_events_if_due(index);
-                match cursor.find(split_path(&action.path).0)? {
-                    Some(directory) => self.unlink_found_file(directory, action),
-                    None => Ok(()),
-                }
+                self.run_logged(action, || {
+                    if let Some(directory) = cursor.find(split_path(&action.path).0)? {
+                        self.unlink_found_file(directory, action)?;
+                    }
+                    Ok(Outcome::Done(None))
+                })
             })?;
         self.remove_directories(plan)?;
 
@@ -132,7 +160,11 @@ impl<'a> Writer<'a> {
             |cursor, &(index, action)| {
                 report_progress();
                 self.drain_events_if_due(index);
-                self.write_file(cursor, action, prefetched.get(index).cloned().flatten())
+                if action.new.is_none() {
+                    return Ok(Outcome::Done(None));
+                }
+                let blob = prefetched.get(index).cloned().flatten();
+                self.run_logged(action, || self.write_file(cursor, action, blob))
             },
         )
     }
@@ -141,7 +173,7 @@ impl<'a> Writer<'a> {
     pub(crate) fn replace_files(&self, actions: &[&Action<'_>]) -> Result<Vec<Outcome>> {
         actions
             .iter()
-            .map(|action| self.replace_file_atomically(action))
+            .map(|action| self.run_logged(action, || self.replace_file_atomically(action)))
             .collect()
     }
 
@@ -238,9 +270,6 @@ impl<'a> Writer<'a> {
         action: &Action<'_>,
         mut blob: Option<Bytes>,
     ) -> Result<Outcome> {
-        if action.new.is_none() {
-            return Ok(Outcome::Done(None));
-        }
         if let PathState::File { fingerprint, .. } = action.found
             && !action.is_needed()
         {

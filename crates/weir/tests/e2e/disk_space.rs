@@ -102,3 +102,17 @@ fn commit_works_again_after_a_full_disk_interrupted_the_invalidation_of_git() {
         done"#;
     run_on_tmpfs(&directory, "200m", script, &cluster).expect_success();
 }
+
+#[test]
+fn deletion_after_a_killed_daemon_needs_no_confirmation_on_overlayfs() {
+    let cluster = Cluster::start(2);
+    let Some(directory) = create_mount_point(&cluster) else {
+        return;
+    };
+    let script = r#"mkdir lower upper work merged &&
+        mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged && cd merged &&
+        "$WEIR" clone "$CONFIG" leaf >&2 && cd leaf && echo content > file && "$WEIR" commit -m Add >&2 &&
+        kill -KILL $(cat .weir/daemon.pid) && flock .weir/daemon.lock rm file && "$WEIR" --json commit -m Delete"#;
+    let commit = run_on_tmpfs(&directory, "200m", script, &cluster).expect_json();
+    assert_eq!(commit["changed_file_count"], 1);
+}

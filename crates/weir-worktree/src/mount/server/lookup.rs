@@ -10,7 +10,7 @@ use rustix::fs::FileType;
 use super::Shared;
 use super::entries::check_name_length;
 use super::mounting::is_isolated_thread;
-use super::nodes::{Attributes, Content, NodeId, NodeTable};
+use super::nodes::{Attributes, Content, METADATA_NODE, NodeId, NodeTable};
 use super::replies::{TIME_TO_LIVE, to_file_attributes};
 use super::requester::Requester;
 use super::volume::NodeStat;
@@ -66,8 +66,10 @@ pub(super) fn list_directory(
             .get(id)
             .into_iter()
             .flat_map(|node| node.iterate_entries_after(offset));
+        // `git clean -ffdx` would empty `.weir`, which here also holds `.git` and all edits.
         Vec::from_iter(
             entries
+                .filter(|entry| entry.node != METADATA_NODE)
                 .take(max_count)
                 .map(|entry| (entry.offset, entry.name.to_vec(), entry.node)),
         )

@@ -144,3 +144,15 @@ fn branch_whose_name_clashes_with_a_private_one_leaves_git_usable() {
         );
     }
 }
+
+#[test]
+fn clean_does_not_find_the_state_of_a_mounted_tree() {
+    if !crate::support::can_mount_trees() {
+        return;
+    }
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--mount"]);
+    bob.write_file("library.txt", "uncommitted\n");
+    assert_eq!(bob.run_git("clean -ffdx"), "");
+    assert_eq!(list_changed_paths(&bob), ["library.txt"]);
+}
