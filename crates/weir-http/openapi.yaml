@@ -962,6 +962,7 @@ components:
         client_count: { type: integer }
         unacknowledged_count: { type: integer }
         backlog_batch_count: { type: integer, description: Batches that a peer has and this hub lacks. }
+        sole_copy_batch_count: { type: integer, description: Batches that this hub has and no serving peer has reported. }
         catch_up:
           type: [object, "null"]
           description: The progress of a recovering hub that is far behind.
@@ -1016,6 +1017,8 @@ components:
         awaited_hubs: { type: array, items: { type: string }, description: The hubs that it needs before it can vote. }
         has_reached_bound: { type: boolean, description: Whether it has caught up since its start. }
         needs_rebuild: { type: boolean, description: Whether too many voters have lost their logs. }
+        lineage: { type: array, items: { type: array, items: { type: integer } }, description: Each epoch of its history with its greatest known log index. }
+        min_epoch: { type: integer, description: The least epoch that the last rebuild allows. }
         diverged_hubs: { type: array, items: { type: string }, description: The peers whose group has another history of landings. }
         flush_error: { type: [string, "null"], description: Why it cannot write its tip log. }
 

@@ -63,6 +63,12 @@ pub struct ConsensusStatus {
     pub has_reached_bound: bool,
     /// Whether too many voters have lost their logs or were revoked for a leader ever to be elected.
     pub needs_rebuild: bool,
+    /// Each epoch of this hub's history, with the greatest index of a known record.
+    #[serde(default)]
+    pub lineage: Vec<(u64, u64)>,
+    /// The epoch below which the last rebuild has given up every group, or 0.
+    #[serde(default)]
+    pub min_epoch: u64,
     /// The peers that this hub refuses, because the later of their two groups started without a commit of the earlier.
     #[serde(default)]
     pub diverged_hubs: Vec<String>,

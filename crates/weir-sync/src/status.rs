@@ -45,6 +45,9 @@ pub struct Status {
     pub unacknowledged_count: u64,
     /// Batches that another node is known to have and this one lacks. A scoped leaf counts artifacts.
     pub backlog_batch_count: u64,
+    /// Batches that a hub holds, and that no serving peer has reported.
+    #[serde(default)]
+    pub sole_copy_batch_count: u64,
     /// The progress of a recovering hub that is far behind.
     pub catch_up: Option<crate::TransferProgress>,
     /// Whether another node has the same vector and a different visible set. A reconciliation is then running.

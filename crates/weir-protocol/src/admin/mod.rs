@@ -23,6 +23,9 @@ pub struct Membership {
     tokens: BTreeMap<Id, Token>,
     revoked_tokens: BTreeSet<Id>,
     min_epoch: u64,
+    /// The addresses in this node's configuration, which may be those of gateways.
+    #[serde(skip)]
+    configured_addresses: BTreeMap<String, String>,
 }
 
 impl Membership {
@@ -30,6 +33,9 @@ impl Membership {
     pub fn new(hubs: &[HubAddress], tokens: &[Token]) -> Self {
         let mut membership = Self::default();
         for hub in hubs {
+            membership
+                .configured_addresses
+                .insert(hub.name.clone(), hub.address.clone());
             membership.apply_change(AdminChange::AddHub {
                 hub: hub.clone(),
                 generation: 0,
@@ -108,11 +114,7 @@ impl Membership {
             .filter(|name| self.is_draining(name))
             .map(|name| HubAddress {
                 name: name.clone(),
-                address: self
-                    .added_hubs
-                    .get(name)
-                    .map(|(_, address)| address.clone())
-                    .unwrap_or_default(),
+                address: self.find_address(name).cloned().unwrap_or_default(),
             });
         self.list_hubs().into_iter().chain(draining_hubs)
     }
@@ -120,13 +122,22 @@ impl Membership {
     /// Returns the current members, sorted by name.
     pub fn list_hubs(&self) -> Vec<HubAddress> {
         self.added_hubs
-            .iter()
-            .filter(|(name, _)| self.is_member(name))
-            .map(|(name, (_, address))| HubAddress {
+            .keys()
+            .filter(|name| self.is_member(name))
+            .map(|name| HubAddress {
                 name: name.clone(),
-                address: address.clone(),
+                address: self.find_address(name).cloned().unwrap_or_default(),
             })
             .collect()
+    }
+
+    /// A hub has one address for life, so a configured one wins. Only earlier releases could remove a name and add it again.
+    fn find_address(&self, name: &str) -> Option<&String> {
+        let (generation, address) = self.added_hubs.get(name)?;
+        let has_moved =
+            *generation > 1 || matches!(self.get_removal(name), Some(Removal::UpToGeneration(_)));
+        let configured_address = self.configured_addresses.get(name).filter(|_| !has_moved);
+        configured_address.or(Some(address))
     }
 
     /// Returns the changes that turn the configured list of hubs into the current one. Configured addresses are left

@@ -29,6 +29,7 @@ use weir_store::disk::Disk;
 use weir_store::{Published, RecoveryReport, Store, StoreError, StoreWriter};
 
 pub(crate) use self::branches::BranchJobOutput;
+pub use self::branches::continues_records;
 use self::lost_batch_recovery::{LostBatchRecovery, LostBatchRecoveryStep};
 use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
@@ -140,8 +141,11 @@ impl Hub {
             replication: Replication::default(),
         };
         hub.apply_admin_records(&hub.replica.store.list_admin_ids()?);
-        let hub_records = recovery::list_recorded_hub_records(options.recorded_position.as_deref());
-        if let Err(error) = hub.apply_signed_records(&hub_records) {
+        let recorded = recovery::RecordedCluster::decode(options.recorded_position.as_deref())
+            .unwrap_or_default();
+        hub.branches.set_recorded_commit(recorded.last_commit);
+        hub.recovery.set_last_commit(recorded.last_commit);
+        if let Err(error) = hub.apply_signed_records(&recorded.hub_records) {
             let message = format!("ignoring the hubs in the position file: {error}");
             hub.replica.log_warning(message);
         }
@@ -532,6 +536,8 @@ impl StateMachine for Hub {
         let Self { replica, peers, .. } = self;
         if is_tick || self.is_stopping {
             self.recovery
+                .set_last_commit(self.branches.get_last_commit());
+            self.recovery
                 .record_position(replica, peers, self.is_stopping);
         }
         self.rebuild.poll(replica, peers);
@@ -568,6 +574,7 @@ impl StateMachine for Hub {
             unacknowledged_count: self.pushes.count_pending() as u64,
             consensus: Some(self.branches.get_status()),
             backlog_batch_count: peers.count_backlog(replica),
+            sole_copy_batch_count: peers.count_sole_copies(replica),
             catch_up: self.rebuild.get_progress(),
             ..replica.get_status(now)
         };

@@ -416,6 +416,13 @@ impl Peers {
         highest.count_batches_ahead_of(&replica.storage.durable)
     }
 
+    /// Returns how many batches would be lost with this hub's disk.
+    pub(crate) fn count_sole_copies(&self, replica: &Replica) -> u64 {
+        let holders = self.values().filter(|peer| peer.can_confirm());
+        let held: VersionVector = holders.flat_map(|peer| peer.durable.iter()).collect();
+        replica.storage.durable.count_batches_ahead_of(&held)
+    }
+
     pub(crate) fn list_statuses(&self, replica: &Replica, now: Time) -> Vec<PeerStatus> {
         let get_status = |peer: &Peer| PeerStatus {
             name: peer.address.name.clone(),

@@ -3,8 +3,8 @@
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use weir_sync::{
-    Access, AdminChange, AdminKey, ErrorCode, Input, JobKind, Membership, Message, NodeState,
-    Removal, Token, hash_token,
+    Access, AdminChange, AdminKey, ErrorCode, HubAddress, Input, JobKind, Membership, Message,
+    NodeState, Removal, Token, hash_token,
 };
 
 use crate::support::*;
@@ -409,4 +409,20 @@ fn revoked_hubs_that_reach_a_member_never_serve() {
             cluster.network.now >= end_time
         });
     }
+}
+
+#[test]
+fn a_configured_address_outlasts_the_record_of_its_hub() {
+    let gateway = HubAddress {
+        address: "gateway:1".to_owned(),
+        ..make_address("hub-a")
+    };
+    let mut membership = Membership::new(std::slice::from_ref(&gateway), &[]);
+    let addition = AdminChange::AddHub {
+        hub: make_address("hub-a"),
+        generation: 1,
+    };
+    membership.apply_change(addition.clone());
+    assert_eq!(membership.list_hubs(), [gateway]);
+    assert_eq!(membership.list_hub_changes(), [addition]);
 }

@@ -8,10 +8,15 @@ use weir_format::Id;
 use weir_lib::progress::{Progress, ProgressDeadline};
 use weir_lib::secrets::{IGNORE_FILE, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode, HubClient};
-use weir_node::{ClientConfig, Connectivity, LeafHandle, NodeError};
+use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, LeafHandle, NodeError};
+use weir_protocol::BranchRecord;
 use weir_store::{Store, StoreStatus};
-use weir_sync::{HubAddress, NodeState, PeerStatus, Request, Status, list_tags, load_membership};
+use weir_sync::{
+    HubAddress, NodeState, PeerStatus, Request, Status, continues_records, list_shown_records,
+    list_tags, load_membership,
+};
 
+use super::directory::is_present;
 use super::status::{PROBE_TIMEOUT, map_hubs};
 use super::store_copy::list_files;
 use crate::context::Context;
@@ -33,9 +38,10 @@ pub(super) fn update_backup(
     config: &ClientConfig,
     context: &Context,
 ) -> ApiResult<UpdatedBackup> {
+    let records = list_stored_records(directory, config)?;
     let mut earlier_targets = BTreeSet::new();
     for _ in 0..MAX_ROUND_COUNT {
-        let (hub_names, known_hubs) = pull_from_serving_hubs(directory, config, context)?;
+        let (hub_names, known_hubs) = pull_from_serving_hubs(directory, config, &records, context)?;
         let leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
         check_absent_hubs(leaf.store(), &known_hubs, &hub_names)?;
         // A commit that is absent after a whole round is absent on the hubs too.
@@ -50,26 +56,49 @@ pub(super) fn update_backup(
     Err(ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again"))
 }
 
+/// Returns the tips, policies and ledgers of the backup in `directory`, which may be new.
+fn list_stored_records(directory: &Path, config: &ClientConfig) -> ApiResult<Vec<BranchRecord>> {
+    if !is_present(&directory.join(LEAF_CONFIG_FILE))? {
+        return Ok(Vec::new());
+    }
+    let leaf = LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?;
+    Ok(list_shown_records(leaf.store())?)
+}
+
 /// An acknowledged push is on two hubs, which need not include any given one, so this pulls from each, including
 /// those that `config` does not list. Returns the names of the hubs that answered, and all hubs that it asked.
 fn pull_from_serving_hubs(
     directory: &Path,
     config: &ClientConfig,
+    records: &[BranchRecord],
     context: &Context,
 ) -> ApiResult<(Vec<String>, Vec<HubAddress>)> {
     let mut pending_hubs = find_serving_hubs(config, &config.hubs)?;
     let mut asked_hubs = config.hubs.clone();
     let mut pulled_names = Vec::new();
     while !pending_hubs.is_empty() {
-        let Status { name, peers, .. } = pending_hubs.remove(0);
+        let Status {
+            name,
+            peers,
+            consensus,
+            ..
+        } = pending_hubs.remove(0);
         let leaf_config = ClientConfig {
             token: String::new(),
-            preferred_hub: Some(name),
+            preferred_hub: Some(name.clone()),
             hubs: asked_hubs.clone(),
             ..config.clone()
         };
         LeafHandle::create(directory, &leaf_config)?;
         exclude_backup_from_commits(directory)?;
+        if !continues_records(&consensus.unwrap_or_default(), records) {
+            let message = format!(
+                "{name} has lost landings that this backup holds, and an update would replace them"
+            );
+            return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
+                "restore this backup; to back up the hubs as they are, use a new directory",
+            ));
+        }
         let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&config.token))?;
         pull_while_progressing(&leaf, context)?;
         // The leaf fails over by itself, and may be returning to the preferred hub as its pull ends.

@@ -1,5 +1,7 @@
 //! Administration of the group that orders landings: waiting for it, asking its leader, and rebuilding it.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -70,15 +72,30 @@ pub(super) fn wait_for_leader(
     Ok(status)
 }
 
-/// `weir cluster wait`: returns once any one hub may be stopped.
+/// `weir cluster wait`: returns once any one hub may be stopped, or may lose its disk.
 pub(super) fn wait_until_stable(
     cluster: &ClusterDirectory,
     context: &Context,
 ) -> ApiResult<ClusterStatus> {
+    // Under load a hub is often the only holder of its newest batch, so each need be seen without one only once.
+    let replicated_hubs = RefCell::new(BTreeSet::new());
     let find_obstacle = |status: &ClusterStatus| {
+        let mut replicated_hubs = replicated_hubs.borrow_mut();
+        if let Some(description) = status.describe_absent_hubs() {
+            replicated_hubs.clear();
+            return Some(description);
+        }
+        let mut sole_holder = None;
+        for hub in &status.hubs {
+            if hub.sole_copy_batch_count == 0 {
+                replicated_hubs.insert(hub.name.clone());
+            } else if !replicated_hubs.contains(&hub.name) {
+                sole_holder = Some(&hub.name);
+            }
+        }
         status
-            .describe_absent_hubs()
-            .or_else(|| status.describe_instability())
+            .describe_instability()
+            .or(sole_holder.map(|name| format!("{name} has the only copy of a push")))
     };
     let status = poll_status(
         || ClusterStatus::collect(cluster),

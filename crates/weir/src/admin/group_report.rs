@@ -79,7 +79,7 @@ impl GroupReport {
             let names = Vec::from_iter(self.diverged_hubs.iter().map(String::as_str));
             format!("{} have two histories of landings", names.join(", "))
         } else if self.needs_rebuild {
-            "too many voters have lost their logs; run `weir cluster rebuild`".to_owned()
+            "too many voters have lost their logs; run `weir cluster rebuild`, or restore a backup if every hub has lost its disk".to_owned()
         } else if !self.awaited_hubs.is_empty() {
             let names = Vec::from_iter(self.awaited_hubs.iter().map(String::as_str));
             format!("the hubs wait for {}", names.join(", "))

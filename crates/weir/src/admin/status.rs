@@ -56,6 +56,8 @@ pub(crate) struct HubReport {
     /// The hub's peers whose addresses it knows.
     #[serde(skip)]
     pub peers: Vec<HubAddress>,
+    #[serde(skip)]
+    pub sole_copy_batch_count: u64,
     /// Whether its disk blocks, so that it acknowledges nothing whatever its state is.
     #[serde(skip)]
     pub is_stalled: bool,
@@ -261,6 +263,7 @@ fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubRepo
             report.catch_up = status.node.catch_up;
             report.consensus = status.node.consensus;
             report.awaited_peers = status.node.waiting_for;
+            report.sole_copy_batch_count = status.node.sole_copy_batch_count;
             report.is_stalled = status.node.is_stalled;
             for PeerStatus { name, address, .. } in status.node.peers {
                 if !address.is_empty() {

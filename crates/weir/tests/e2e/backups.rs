@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use weir_lib::HubClient;
 use weir_node::{AdminConfig, LeafHandle};
 use weir_sync::{NodeState, Removal, list_tags};
@@ -26,13 +26,19 @@ fn create_backup(cluster: &Cluster) -> Outcome {
     run_backup(cluster, &["create", "cluster/client.toml", "backup"])
 }
 
-/// Follows the runbook for the loss of every hub, on new machines.
-fn restore_cluster(cluster: &Cluster) {
+fn remove_disks(cluster: &Cluster, keeps_position_files: bool) {
     cluster.stop();
     for name in cluster.list_hub_names() {
         fs::remove_dir_all(cluster.get_hub(&name).data_directory).unwrap();
-        fs::remove_file(cluster.get_directory().join(format!("{name}.position"))).unwrap();
+        if !keeps_position_files {
+            fs::remove_file(cluster.get_directory().join(format!("{name}.position"))).unwrap();
+        }
     }
+}
+
+/// Follows the runbook for the loss of every hub, on new machines.
+fn restore_cluster(cluster: &Cluster) {
+    remove_disks(cluster, false);
     run_backup(
         cluster,
         &["restore", "backup", "--config", "cluster/hub-1.toml"],
@@ -192,5 +198,52 @@ fn leaves_forget_a_protection_and_a_tag_that_the_restore_has_lost() {
         .expect_success();
     for agent in [&full, &scoped] {
         assert_eq!(pull_names(agent), ["main", "new"]);
+    }
+}
+
+#[test]
+fn hubs_that_start_empty_replace_neither_the_backup_nor_its_restored_tips() {
+    for keeps_position_files in [true, false] {
+        let cluster = Cluster::start(2);
+        let agent = cluster.clone_agent("agent", &[]);
+        agent.write_file("README", "hello\n");
+        let tip = agent.commit_and_push("Start");
+        drop(agent);
+        cluster
+            .run_admin_command(&["branch", "protect", "main", "--require-check", "unit"])
+            .expect_success();
+        create_backup(&cluster).expect_success();
+        remove_disks(&cluster, keeps_position_files);
+        cluster.restart();
+        create_backup(&cluster).expect_error(1, "invalid_state");
+
+        let empty_hub = |name: &str| {
+            cluster.kill_hub(name);
+            fs::remove_dir_all(cluster.get_hub(name).data_directory).unwrap();
+        };
+        empty_hub("hub-1");
+        run_backup(
+            &cluster,
+            &["restore", "backup", "--config", "cluster/hub-1.toml"],
+        )
+        .expect_success();
+        let _hub = cluster.spawn_hub("hub-1");
+        if !keeps_position_files {
+            wait_until("the hubs refuse each other", || {
+                let status = cluster.run_cluster_command(&["status"]).expect_json();
+                status["consensus"]["diverged_hubs"] == json!(["hub-1", "hub-2"])
+            });
+            empty_hub("hub-2");
+        }
+        cluster.restart();
+        cluster.run_cluster_command(&["wait"]).expect_success();
+        let reader = cluster.clone_agent("reader", &[]);
+        assert_eq!(reader.run_json(&["pull"])["tips_confirmed"], true);
+        let main = reader.run_json(&["branch", "list"])["branches"][0].take();
+        assert_eq!(
+            (&main["tip"], &main["required_checks"]),
+            (&json!(tip), &json!(["unit"]))
+        );
+        create_backup(&cluster).expect_success();
     }
 }

@@ -6,7 +6,8 @@ use serde_json::{Value, json};
 use weir_lib::ErrorCode;
 use weir_sync::NodeState;
 
-use crate::support::hubs::{CheckIn, block_on, push_records};
+use crate::support::hubs::{CheckIn, block_on, generate_bytes, push_records};
+use crate::support::proxy::Network;
 use crate::support::{Cluster, CommandExt, Outcome, build_command, collect_field, wait_until};
 
 const FIRST_HUBS: [&str; 2] = ["hub-1", "hub-2"];
@@ -191,4 +192,26 @@ fn old_copy_of_the_directory_waits_for_added_hubs_and_not_for_removed_ones() {
     );
     let status = run_in_copy(&cluster, &["status"]).expect_json();
     assert!(collect_field(&status["hubs"], "name").contains(&"hub-4".to_owned()));
+}
+
+#[test]
+fn wait_lasts_until_the_pushes_of_a_removed_hub_have_a_second_copy() {
+    let cluster = Cluster::start(3);
+    let network = Network::interpose(&cluster);
+    network.set_rates(20_000, |_, receiver| receiver == "hub-3");
+    let agent = cluster.clone_agent("agent", &["--hub", "hub-1"]);
+    agent.write_file("large", generate_bytes("large", 3 << 20));
+    agent.run_json(&["commit", "-m", "Add a file", "--branch", "task", "--push"]);
+    cluster.kill_hub("hub-1");
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1"])
+        .expect_success();
+    wait_until("only the copy is awaited", || {
+        let error = cluster
+            .run_cluster_command(&["wait", "--timeout", "1"])
+            .expect_error(4, "timeout");
+        error.to_string().contains("hub-2 has the only copy")
+    });
+    network.heal();
+    cluster.run_cluster_command(&["wait"]).expect_success();
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use weir_consensus::ConsensusStatus;
 use weir_format::codec::Reader;
 use weir_protocol::{BranchRecord, BranchState, TipPosition};
 use weir_store::{Store, StoreError};
@@ -94,13 +95,40 @@ impl Lineage {
                 std::cmp::Ordering::Equal => return None,
                 std::cmp::Ordering::Greater => (&peer, self, LaterGroup::Own),
             };
-        let (epoch, index) = earlier.indexes.iter().rfind(|&(_, &index)| index > 0)?;
-        (*epoch >= min_epoch && later.indexes.get(epoch) < Some(index)).then_some(later_group)
+        let TipPosition { epoch, index } = earlier.find_last_commit()?;
+        (epoch >= min_epoch && later.indexes.get(&epoch) < Some(&index)).then_some(later_group)
+    }
+
+    /// Returns the newest position of a record that a new cluster would not have.
+    pub(super) fn find_last_commit(&self) -> Option<TipPosition> {
+        let (&epoch, &index) = self.indexes.iter().rfind(|&(_, &index)| index > 0)?;
+        Some(TipPosition { epoch, index })
+    }
+
+    pub(super) fn list_indexes(&self) -> Vec<(u64, u64)> {
+        self.indexes.clone().into_iter().collect()
     }
 
     fn get_latest_epoch(&self) -> u64 {
         self.indexes.last_key_value().map_or(0, |(&epoch, _)| epoch)
     }
+}
+
+/// Whether the hub that reports `group` is in the group of `records`, or in one that has started from them or follows a rebuild.
+pub fn continues_records(group: &ConsensusStatus, records: &[BranchRecord]) -> bool {
+    let hub = Lineage {
+        indexes: group.lineage.iter().copied().collect(),
+        has_changes: false,
+    };
+    let mut own = Lineage::default();
+    own.add_records(records);
+    own.find_last_commit()
+        .is_none_or(|TipPosition { epoch, .. }| {
+            (epoch < group.min_epoch || hub.indexes.contains_key(&epoch))
+                && own
+                    .find_divergence(&hub.list_positions(), group.min_epoch)
+                    .is_none()
+        })
 }
 
 #[cfg(test)]

@@ -30,6 +30,7 @@ use weir_store::{LogPosition, StoreError};
 use self::feed::RecordFeed;
 use self::forwarder::Forwarder;
 use self::leading::{Leading, Origin};
+pub use self::lineage::continues_records;
 use self::lineage::{LaterGroup, Lineage};
 use self::mesh::Mesh;
 use self::records::HubRecords;
@@ -60,6 +61,8 @@ pub(super) struct Branches {
     /// The peers whose last connection was refused for its lineage.
     diverged_peers: BTreeMap<Arc<str>, LaterGroup>,
     min_epoch: u64,
+    /// The last commit in the position file at the start.
+    recorded_commit: TipPosition,
     /// The group of the last committed records.
     committed_epoch: u64,
     /// Outlives each leadership, for its cache of manifests.
@@ -97,6 +100,7 @@ impl Branches {
             records,
             diverged_peers: BTreeMap::new(),
             min_epoch: 0,
+            recorded_commit: TipPosition::default(),
             committed_epoch: 0,
             history: History::new(Arc::new(replica.store.clone())),
             mesh: Mesh::default(),
@@ -269,6 +273,16 @@ impl Branches {
         self.find_omitted_peer().is_none() && self.records.has_recovered(replica)
     }
 
+    pub(super) fn set_recorded_commit(&mut self, position: TipPosition) {
+        self.recorded_commit = position;
+    }
+
+    /// Returns the newest position of a tip, policy or ledger that this machine has known, on any disk.
+    pub(super) fn get_last_commit(&self) -> TipPosition {
+        let position = self.lineage.find_last_commit();
+        position.unwrap_or(self.recorded_commit)
+    }
+
     /// Returns a peer that has a commit without which this hub's group started.
     pub(super) fn find_omitted_peer(&self) -> Option<&str> {
         let mut peers = self.diverged_peers.iter();
@@ -317,6 +331,8 @@ impl Branches {
     pub(super) fn get_status(&self) -> ConsensusStatus {
         ConsensusStatus {
             diverged_hubs: self.diverged_peers.keys().map(Arc::to_string).collect(),
+            lineage: self.lineage.list_indexes(),
+            min_epoch: self.min_epoch,
             ..self.consensus.get_status()
         }
     }
@@ -447,6 +463,7 @@ impl Branches {
         let host = ConsensusHost {
             closures: &replica.closures,
             records: &self.records,
+            recorded_commit: self.recorded_commit,
         };
         if let Err(error) = self.consensus.poll(replica.now, &host, &mut events) {
             replica.stop_if_failed(&error);
@@ -543,6 +560,7 @@ impl Branches {
 struct ConsensusHost<'a> {
     closures: &'a crate::replica::ClosureLookups,
     records: &'a HubRecords,
+    recorded_commit: TipPosition,
 }
 
 impl weir_consensus::Host for ConsensusHost<'_> {
@@ -554,5 +572,24 @@ impl weir_consensus::Host for ConsensusHost<'_> {
 
     fn list_stored_records(&self) -> Vec<BranchRecord> {
         self.records.list_stored()
+    }
+
+    /// A hub with an empty disk reports the commit in its position file, so that no first group forms without it.
+    fn get_stored_position(&self) -> TipPosition {
+        let positions = self
+            .records
+            .list_stored()
+            .into_iter()
+            .map(|record| record.position);
+        positions
+            .max()
+            .unwrap_or_else(|| match self.recorded_commit {
+                position @ TipPosition { index: 0, .. } => position,
+                // The founding records are stored only once the next entry has committed.
+                TipPosition { epoch, index } => TipPosition {
+                    epoch,
+                    index: index.max(2),
+                },
+            })
     }
 }

@@ -13,9 +13,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_format::{Lane, Origin, VersionVector};
+use weir_protocol::TipPosition;
 use weir_store::{LogPosition, RecoveryReport};
 
 use self::loss::{COMPLETE, INCOMPLETE, Loss, METADATA_KEY, RollbackDetector};
+pub(super) use self::position::RecordedCluster;
 use self::position::{PositionRecorder, RecordedPosition};
 use self::targets::Targets;
 use super::lost_batch_recovery::LostBatchRecovery;
@@ -54,19 +56,11 @@ pub(super) struct Recovery {
     target_requests: Vec<(ConnectionId, u64)>,
     rollbacks: RollbackDetector,
     recorder: PositionRecorder,
-    hub_records: Vec<Bytes>,
+    cluster: RecordedCluster,
     /// Whether the position file listed the changes to the configured hubs.
     has_recorded_members: bool,
     /// When a repair first had nothing but unknown members to wait for.
     discovery_start_time: Option<Time>,
-}
-
-/// Returns the signed records about hubs in the bytes of a position file.
-pub(super) fn list_recorded_hub_records(recorded_position: Option<&[u8]>) -> Vec<Bytes> {
-    let position = recorded_position.and_then(|bytes| RecordedPosition::decode(bytes).ok());
-    position
-        .and_then(|position| position.hub_records)
-        .unwrap_or_default()
 }
 
 fn send_target(replica: &mut Replica, id: ConnectionId, request_id: u64) {
@@ -85,7 +79,7 @@ impl Recovery {
             target_requests: Vec::new(),
             rollbacks: RollbackDetector::new(replica),
             recorder: PositionRecorder::default(),
-            hub_records: Vec::new(),
+            cluster: RecordedCluster::default(),
             has_recorded_members: false,
             discovery_start_time: None,
         }
@@ -93,16 +87,21 @@ impl Recovery {
 
     /// Sets the signed records about hubs, which the position file gets without delay.
     pub(crate) fn set_hub_records(&mut self, hub_records: Vec<Bytes>) {
-        if hub_records != self.hub_records {
-            self.hub_records = hub_records;
+        if hub_records != self.cluster.hub_records {
+            self.cluster.hub_records = hub_records;
             self.recorder = PositionRecorder::default();
         }
+    }
+
+    /// Sets the position for the next write of the position file.
+    pub(crate) fn set_last_commit(&mut self, position: TipPosition) {
+        self.cluster.last_commit = position;
     }
 
     /// Makes this process and the next wait for every peer, because one has landings that this hub's group lacks.
     pub(crate) fn record_omitted_landings(&mut self, replica: &mut Replica, peers: &Peers) {
         if self.phase == Phase::Complete {
-            self.recorder.record(replica, peers, &self.hub_records);
+            self.recorder.record(replica, peers, &self.cluster);
         }
         self.record_loss(replica, Loss::OmittedLandings);
     }
@@ -148,7 +147,7 @@ impl Recovery {
             self.record_loss(replica, loss);
         }
         if let Some(Ok(position)) = position {
-            self.has_recorded_members = position.hub_records.is_some();
+            self.has_recorded_members = position.cluster.is_some();
             // An empty store leaves only the configured tokens, whose revocations are in the position file.
             if self.has_recorded_members && self.get_loss() == Some(Loss::EmptyDisk) {
                 replica.shared.set_may_lack_revocations(false);
@@ -215,7 +214,7 @@ impl Recovery {
         self.record_loss(replica, Loss::ProcessRollback);
         let position = RecordedPosition {
             vector,
-            ..RecordedPosition::capture(replica, peers, &self.hub_records)
+            ..RecordedPosition::capture(replica, peers, &self.cluster)
         };
         replica.push_action(Action::RecordPosition(position.encode()));
         replica.stop(
@@ -416,7 +415,7 @@ impl Recovery {
         is_stopping: bool,
     ) {
         if self.phase == Phase::Complete && (is_stopping || self.recorder.is_due(replica.now)) {
-            self.recorder.record(replica, peers, &self.hub_records);
+            self.recorder.record(replica, peers, &self.cluster);
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::{FormatError, VersionVector};
+use weir_protocol::TipPosition;
 use weir_store::LogPosition;
 
 use crate::hub::peers::Peers;
@@ -22,12 +23,51 @@ pub(super) struct RecordedPosition {
     pub log_position: LogPosition,
     /// What each peer has announced and this hub holds too. It reveals a rollback of that peer's whole machine.
     pub peer_vectors: BTreeMap<Arc<str>, VersionVector>,
-    /// The signed changes to the configured hubs and tokens. Without them, a hub that lost its disk would wait only for the configured peers.
-    pub hub_records: Option<Vec<Bytes>>,
+    pub cluster: Option<RecordedCluster>,
+}
+
+/// What keeps hubs that have lost their disks from starting as a new cluster.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct RecordedCluster {
+    /// The newest position of a tip, policy or ledger that the hub has known.
+    pub last_commit: TipPosition,
+    /// The signed changes to the configured hubs and tokens.
+    pub hub_records: Vec<Bytes>,
+}
+
+impl RecordedCluster {
+    /// Returns that part of the bytes of a position file, if it has one.
+    pub(crate) fn decode(recorded_position: Option<&[u8]>) -> Option<Self> {
+        RecordedPosition::decode(recorded_position?).ok()?.cluster
+    }
+
+    fn write_to(&self, output: &mut Vec<u8>) {
+        write_varint(output, self.last_commit.epoch);
+        write_varint(output, self.last_commit.index);
+        for record in &self.hub_records {
+            write_bytes(output, record);
+        }
+    }
+
+    fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        let last_commit = TipPosition {
+            epoch: reader.read_varint("epoch")?,
+            index: reader.read_varint("log index")?,
+        };
+        let mut hub_records = Vec::new();
+        while !reader.is_empty() {
+            let record = reader.read_bytes("hub record", usize::MAX)?;
+            hub_records.push(Bytes::copy_from_slice(record));
+        }
+        Ok(Self {
+            last_commit,
+            hub_records,
+        })
+    }
 }
 
 impl RecordedPosition {
-    pub(crate) fn capture(replica: &Replica, peers: &Peers, hub_records: &[Bytes]) -> Self {
+    pub(crate) fn capture(replica: &Replica, peers: &Peers, cluster: &RecordedCluster) -> Self {
         let vector = replica.storage.durable.clone();
         // A batch that only the peer held may be permanently lost after it has recovered from a loss.
         let peer_vectors = peers
@@ -38,7 +78,7 @@ impl RecordedPosition {
             vector,
             log_position: replica.store.get_status().durable_position,
             peer_vectors,
-            hub_records: Some(hub_records.to_vec()),
+            cluster: Some(cluster.clone()),
         }
     }
 
@@ -50,12 +90,10 @@ impl RecordedPosition {
             write_bytes(&mut output, name.as_bytes());
             vector.write_to(&mut output);
         }
-        if let Some(records) = &self.hub_records {
+        if let Some(cluster) = &self.cluster {
             // An empty name ends the peers.
             write_bytes(&mut output, b"");
-            for record in records {
-                write_bytes(&mut output, record);
-            }
+            cluster.write_to(&mut output);
         }
         output.into()
     }
@@ -65,7 +103,7 @@ impl RecordedPosition {
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         if bytes.is_empty() {
             return Ok(Self {
-                hub_records: Some(Vec::new()),
+                cluster: Some(RecordedCluster::default()),
                 ..Self::default()
             });
         }
@@ -78,13 +116,8 @@ impl RecordedPosition {
             position.log_position = reader.read_varint("log position")?;
         }
         while !reader.is_empty() {
-            if let Some(records) = &mut position.hub_records {
-                let record = reader.read_bytes("hub record", usize::MAX)?;
-                records.push(Bytes::copy_from_slice(record));
-                continue;
-            }
             match reader.read_text("peer name", usize::MAX)? {
-                "" => position.hub_records = Some(Vec::new()),
+                "" => position.cluster = Some(RecordedCluster::read_from(reader)?),
                 name => {
                     let vector = VersionVector::read_from(reader)?;
                     position.peer_vectors.insert(name.into(), vector);
@@ -107,9 +140,14 @@ impl PositionRecorder {
         now >= self.next_time
     }
 
-    pub(crate) fn record(&mut self, replica: &mut Replica, peers: &Peers, hub_records: &[Bytes]) {
+    pub(crate) fn record(
+        &mut self,
+        replica: &mut Replica,
+        peers: &Peers,
+        cluster: &RecordedCluster,
+    ) {
         self.next_time = replica.now + RECORD_INTERVAL;
-        let position = RecordedPosition::capture(replica, peers, hub_records).encode();
+        let position = RecordedPosition::capture(replica, peers, cluster).encode();
         if position != self.recorded {
             self.recorded = position.clone();
             replica.push_action(Action::RecordPosition(position));
@@ -150,11 +188,15 @@ mod tests {
         }
         assert_eq!(RecordedPosition::decode(&bytes).unwrap().encode(), bytes);
         assert!(RecordedPosition::decode(&bytes[..bytes.len() - 1]).is_err());
-        assert_eq!(RecordedPosition::decode(&bytes).unwrap().hub_records, None);
+        assert_eq!(RecordedPosition::decode(&bytes).unwrap().cluster, None);
 
-        bytes.extend(b"\0\x06signed");
+        bytes.extend(b"\0\x02\x03\x06signed");
         let position = RecordedPosition::decode(&bytes).unwrap();
-        assert_eq!(position.hub_records, Some(vec!["signed".into()]));
+        let expected = RecordedCluster {
+            last_commit: TipPosition { epoch: 2, index: 3 },
+            hub_records: vec!["signed".into()],
+        };
+        assert_eq!(position.cluster, Some(expected));
         assert_eq!(position.encode(), bytes);
     }
 }
