@@ -59,8 +59,8 @@ impl History {
     /// Lists those of `heads` and their ancestors that change one of `paths`, which are files or directories.
     /// An empty `paths` selects every manifest.
     ///
-    /// As in `git log -- PATH`, a merge that takes the paths unchanged from one parent is left out, and only that
-    /// parent is followed.
+    /// As in `git log -- PATH`, a merge that takes the paths unchanged from one parent is left out, and only the first
+    /// such parent is followed.
     pub fn iterate_path_log(&self, heads: &[Id], paths: Vec<Vec<u8>>) -> Result<Log> {
         self.iterate_filtered_log(heads, paths, LogFilter::default())
     }
@@ -179,10 +179,39 @@ impl History {
         self.compare_with_parents(manifest, paths)
     }
 
+    /// Returns an ancestor along first parents, on the way from which only paths with an entry in `manifest` changed.
+    /// A baseline may be reached through the other parent of a merge, whose history of a path is a different one.
+    pub(super) fn find_first_parent_skip(&self, manifest: &Manifest) -> Result<Option<Id>> {
+        if let Some(baseline) = find_mainline_skip_target(manifest) {
+            return Ok(Some(baseline));
+        }
+        let Some(baseline) = find_skip_target(manifest) else {
+            return Ok(None);
+        };
+        let [mut id] = manifest.header().parents[..] else {
+            return match self.find_first_parent(manifest.header()) {
+                Err(HistoryError::HistoryMissing { .. }) => Ok(None),
+                result => Ok(result?.filter(|&parent| parent == baseline)),
+            };
+        };
+        // Up to the first merge there is only one way.
+        while id != baseline
+            && let Some(node) = self.repository().get_graph_node(id)?
+            && let [parent] = node.parents[..]
+        {
+            id = parent;
+        }
+        Ok(Some(id))
+    }
+
     fn compare_with_parents(&self, manifest: &Manifest, paths: &[Vec<u8>]) -> Result<PathEffect> {
         let tree = self.load_tree(manifest.id())?;
         let mut effect = PathEffect::Changed;
-        for &parent in &manifest.header().parents {
+        let parents = match self.order_parents(manifest.header()) {
+            Err(HistoryError::HistoryMissing { .. }) => manifest.header().parents.clone(),
+            result => result?,
+        };
+        for parent in parents {
             if self.repository().get_graph_node(parent)?.is_none() {
                 effect = PathEffect::Unknown;
             } else if !has_changes(&self.load_tree(parent)?, &tree, paths) {
@@ -316,20 +345,16 @@ impl Log {
         }
         let span = self.history.spans.get(time_microseconds, id);
         if let Some(span) = &span
-            && (span.is_mainline || !self.filter.first_parent)
-            && self.skip_to(span.start, rank, |path| span.may_touch(path))?
+            && self.is_untouched(|path| span.may_touch(path))
+            && self.enqueue(span.start, rank)?
         {
             self.has_crossed_full_manifest = true;
             return Ok(None);
         }
         let manifest = self.history.read_manifest(id)?;
-        let skip_target = if self.filter.first_parent {
-            find_mainline_skip_target(&manifest)
-        } else {
-            find_skip_target(&manifest)
-        };
-        if let Some(baseline) = skip_target
-            && self.skip_to(baseline, rank, |path| touches_path(&manifest, path))?
+        if self.is_untouched(|path| touches_path(&manifest, path))
+            && let Some(ancestor) = self.history.find_first_parent_skip(&manifest)?
+            && self.enqueue(ancestor, rank)?
         {
             return Ok(None);
         }
@@ -349,17 +374,9 @@ impl Log {
         Ok(is_changed.then_some(id))
     }
 
-    /// Queues `ancestor` unless `may_touch` one of the log's paths, or it is on the other side of a gap in the history.
-    fn skip_to(
-        &mut self,
-        ancestor: Id,
-        rank: i64,
-        may_touch: impl Fn(&[u8]) -> bool,
-    ) -> Result<bool> {
-        if self.paths.is_empty() || self.paths.iter().any(|path| may_touch(path)) {
-            return Ok(false);
-        }
-        self.enqueue(ancestor, rank)
+    /// Returns whether the log has paths, and `may_touch` none of them.
+    fn is_untouched(&self, may_touch: impl Fn(&[u8]) -> bool) -> bool {
+        !self.paths.is_empty() && !self.paths.iter().any(|path| may_touch(path))
     }
 
     /// Queues the parent from which `manifest` has the log's paths, or else all, and returns whether it changes them.

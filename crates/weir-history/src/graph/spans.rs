@@ -10,19 +10,16 @@ use parking_lot::Mutex;
 use weir_format::path::iterate_ancestors;
 use weir_format::{Id, Manifest};
 
-use crate::baseline::{find_mainline_skip_target, find_skip_target};
-use crate::{History, Result};
+use crate::{History, HistoryError, Result};
 
 /// The memory for summaries, of which the oldest are dropped first. A changed path takes about 5 bytes.
 const MAX_CACHE_BYTES: usize = 64 << 20;
 /// The estimated size of a summary without its keys.
 const SPAN_BYTES: usize = 160;
 
-/// The paths that changed on the way from the full manifest `start` to a later one.
+/// The paths that changed along first parents from the full manifest `start` to a later one.
 pub(super) struct Span {
     pub(super) start: Id,
-    /// Whether the way is along first parents.
-    pub(super) is_mainline: bool,
     /// Sorted hashes of the paths, and of their directories.
     keys: Box<[u32]>,
 }
@@ -66,7 +63,7 @@ impl SpanCache {
         self.0.lock().by_end.get(&(time_microseconds, id)).cloned()
     }
 
-    /// Summarizes the way to the full manifest `end`, unless its first parent's chain is absent or has a gap.
+    /// Summarizes the way to the full manifest `end`, unless its first parent's chain is absent or leaves first parents.
     pub(super) fn add_span(&self, history: &History, end: &Manifest) -> Result<()> {
         let Some(span) = build_span(history, end)? else {
             return Ok(());
@@ -87,8 +84,10 @@ impl SpanCache {
 }
 
 fn build_span(history: &History, end: &Manifest) -> Result<Option<Span>> {
-    let Some(&parent) = end.header().parents.first() else {
-        return Ok(None);
+    let parent = match history.find_first_parent(end.header()) {
+        Ok(Some(parent)) => parent,
+        Ok(None) | Err(HistoryError::HistoryMissing { .. }) => return Ok(None),
+        Err(error) => return Err(error),
     };
     if history.repository().get_graph_node(parent)?.is_none() {
         return Ok(None);
@@ -98,8 +97,10 @@ fn build_span(history: &History, end: &Manifest) -> Result<Option<Span>> {
         .layers()
         .split_last()
         .expect("a manifest is a layer");
-    if deltas.iter().any(|delta| find_skip_target(delta).is_none()) {
-        return Ok(None);
+    for delta in deltas {
+        if history.find_first_parent_skip(delta)? != delta.header().baseline {
+            return Ok(None);
+        }
     }
     let changes = parent_tree.diff(&history.load_tree(end.id())?);
     let delta_paths = deltas
@@ -120,10 +121,6 @@ fn build_span(history: &History, end: &Manifest) -> Result<Option<Span>> {
     keys.sort_unstable();
     Ok(Some(Span {
         start: start.id(),
-        is_mainline: end.header().has_ordered_parents()
-            && deltas
-                .iter()
-                .all(|delta| find_mainline_skip_target(delta).is_some()),
         keys,
     }))
 }

@@ -172,3 +172,42 @@ fn a_restarted_log_repeats_a_bounded_part_of_its_walk() {
         assert_eq!(actual, expected);
     }
 }
+
+#[test]
+fn path_log_follows_the_first_parent_that_has_the_path_whichever_is_the_baseline() {
+    for seed in 0..20 {
+        let fixture = Fixture::new();
+        let random = &mut make_random(seed);
+        let contents = [fixture.write_text("0"), fixture.write_text("1")];
+        let mut ids = vec![fixture.commit(&[], &[("constant", contents[0])])];
+        for _ in 0..300 {
+            let path = format!("file-{}", random.random_range(0..8));
+            let file = contents[random.random_range(0..2)];
+            let [first, second] =
+                [(); 2].map(|()| ids[random.random_range(ids.len().saturating_sub(6)..ids.len())]);
+            if first == second || random.random_bool(0.7) {
+                ids.push(fixture.commit(&[first], &[(&path, file)]));
+                continue;
+            }
+            let mut header = fixture.make_header("main", &[first, second]);
+            header.mark_landing(LandingTerm { epoch: 1, term: 1 });
+            let base = if random.random() { first } else { second };
+            let entry = Entry {
+                path: path.as_bytes(),
+                file,
+            };
+            let history = &fixture.history;
+            let merge = history.build_manifest(header, Some(base), [entry]).unwrap();
+            fixture.repository.write_manifest(&merge).unwrap();
+            ids.push(merge.id());
+        }
+        let tip = ids[ids.len() - 1];
+        for path in (0..8).map(|index| format!("file-{index}")) {
+            let mut log = start_log(&fixture.history, &[tip], Some(&path), false);
+            let mut actual = list_ids(&mut log, usize::MAX);
+            actual.sort();
+            let expected = list_changes_naively(&fixture.history, tip, &path, false);
+            assert_eq!(actual, expected, "seed {seed}, {path}");
+        }
+    }
+}
