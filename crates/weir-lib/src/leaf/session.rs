@@ -242,6 +242,10 @@ impl<'a> Session<'a> {
 
     /// Converts arguments to paths from the tree's root, which is itself the empty path.
     pub fn convert_paths(&self, paths: &[LocalPath], context: &Context) -> ApiResult<Vec<Vec<u8>>> {
+        if paths.iter().any(|path| path.as_os_str().is_empty()) {
+            return Err(ApiError::new(ErrorCode::Usage, "a path is empty")
+                .with_hint("the current directory is `.`"));
+        }
         let convert = |path: &LocalPath| to_tree_path(self.tree_root, &context.resolve_path(path));
         paths.iter().map(convert).collect()
     }

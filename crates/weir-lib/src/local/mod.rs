@@ -21,7 +21,7 @@ use weir_sync::SharedState;
 use self::cursor::{decode_cursor, encode_cursor};
 pub use self::log::TimelinePosition;
 pub use self::review::{BlameResult, LineRecord, MergeBaseResult};
-pub(crate) use self::tags::strip_branch_prefix;
+pub(crate) use self::tags::{is_qualified_tag, strip_branch_prefix};
 use crate::{
     ApiError, ApiResult, BranchList, DeferredPage, DeferredQuery, ErrorCode, FileRecord, FilesPage,
     HeadsPage, HeadsQuery, LogPage, LogQuery, PageRequest, Queries, Revision, TagList,
@@ -92,7 +92,9 @@ impl LocalQueries {
     /// Returns the target, which need not be visible, if `revision` means a tag. Any token can push to any branch, so
     /// only a protected branch takes precedence over a tag.
     pub fn find_tagged_id(&self, revision: &str) -> ApiResult<Option<Id>> {
-        if revision.parse::<Id>().is_ok() || self.is_protected(revision)? {
+        if revision.parse::<Id>().is_ok()
+            || (!is_qualified_tag(revision) && self.is_protected(revision)?)
+        {
             return Ok(None);
         }
         tags::find_target(&self.store, revision)

@@ -29,6 +29,7 @@ impl LocalQueries {
             return Ok(head);
         }
         if revision.parse::<Id>().is_err()
+            && !super::is_qualified_tag(revision)
             && let Some(head) = self.find_branch_head(revision)?
         {
             // Commands refuse to create such a branch, but an import or an HTTP write may.

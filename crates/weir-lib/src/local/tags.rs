@@ -17,6 +17,11 @@ pub(crate) fn strip_branch_prefix(revision: &str) -> Option<&str> {
     revision.strip_prefix(BRANCH_PREFIX)
 }
 
+/// Returns whether `revision` has the prefix of a tag, and so never means a branch.
+pub(crate) fn is_qualified_tag(revision: &str) -> bool {
+    revision.starts_with(TAG_PREFIX)
+}
+
 pub(super) fn find_target(store: &Store, revision: &str) -> ApiResult<Option<Id>> {
     let name = revision.strip_prefix(TAG_PREFIX).unwrap_or(revision);
     Ok(weir_sync::find_tag(store, name)?.map(|tag| tag.target))

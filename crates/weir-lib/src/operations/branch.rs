@@ -13,6 +13,7 @@ use weir_protocol::BranchRecord;
 use super::history::find_or_fetch_merge_bases;
 use super::revision::{CURRENT_REVISION, split_ancestor_suffix};
 use super::{Access, DEFAULT_BRANCH, Operation};
+use crate::local::{is_qualified_tag, strip_branch_prefix};
 use crate::text::{escape_text, format_count};
 use crate::{ApiError, ApiResult, BranchList, Context, ErrorCode, PathContext, Session};
 
@@ -301,6 +302,10 @@ fn check_new_name(branch: &str) -> ApiResult<()> {
         "as a revision it means a manifest, not a branch"
     } else if split_ancestor_suffix(branch).0 != branch {
         "as a revision it means an ancestor, not a branch"
+    } else if branch.contains("..") {
+        "as a revision it means a range, not a branch"
+    } else if strip_branch_prefix(branch).is_some() || is_qualified_tag(branch) {
+        "as a revision it means the branch or tag without that prefix"
     } else if branch.len() >= MIN_ID_PREFIX_LENGTH
         && branch.bytes().all(|byte| byte.is_ascii_hexdigit())
     {

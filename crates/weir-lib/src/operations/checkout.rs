@@ -63,6 +63,9 @@ impl Operation for CheckoutRequest {
         let new_branch = self.new_branch.as_deref();
 
         let Some(revision_text) = &self.revision else {
+            if self.force {
+                return Err(build_usage_error("`force` requires `revision`"));
+            }
             let branch = new_branch
                 .ok_or_else(|| build_usage_error("`revision` or `new_branch` is required"))?;
             check_branch_choice(branch, session.get_current_id(context)?, session, context)?;

@@ -10,6 +10,7 @@ use super::branch::{check_branch_choice, check_branch_name};
 use super::history::{load_merge_bases, use_tree_with_history};
 use super::new_directory::is_incomplete;
 use super::outcome::{CommitOutcome, CommitResult};
+use super::pick_description::PickDescription;
 use super::record::{Attempt, OperationRecord};
 use super::repeat::{is_result_in_use, load_outcome};
 use super::status::ChangeRecord;
@@ -149,7 +150,7 @@ fn commit_tree(
     session: &Session,
     context: &Context,
 ) -> ApiResult<weir_worktree::Commit> {
-    let message = select_message(request, session, context)?;
+    let (author, message) = select_description(request, session, context)?;
     // The commit would be a new root with none of the repository's files, and the newest head of its branch.
     if session.get_current_id(context)?.is_none() && is_incomplete(session.tree_root)? {
         return Err(ApiError::new(
@@ -159,7 +160,10 @@ fn commit_tree(
         .with_hint("run the `weir clone` or `weir worktree add` that was interrupted again"));
     }
     let request = weir_worktree::CommitRequest {
-        description: attempt.describe_commit(&message, context),
+        description: weir_worktree::Description {
+            author: &author,
+            ..attempt.describe_commit(&message, context)
+        },
         branch: request.branch.as_deref(),
         paths,
         allowed_paths: &session.convert_paths(&request.allowed_paths, context)?,
@@ -169,21 +173,35 @@ fn commit_tree(
     })
 }
 
-fn select_message(
+/// Returns the author and the message of the next commit.
+fn select_description(
     request: &CommitRequest,
     session: &Session,
     context: &Context,
-) -> ApiResult<String> {
-    if let Some(message) = request.message.clone() {
-        return Ok(message);
+) -> ApiResult<(String, String)> {
+    match (session.get_tree_state(context)?.merge, &request.message) {
+        (Some(merge), _) => describe_resolution(request, &merge.parents, session, context),
+        (None, Some(message)) => Ok((context.environment.author.clone(), message.clone())),
+        (None, None) => Err(ApiError::new(ErrorCode::Usage, "a commit needs a message")
+            .with_hint("run `weir commit -m MESSAGE`")),
     }
-    let merge = session.get_tree_state(context)?.merge;
-    merge
-        .map(|merge| format_resolution_message(&merge.parents))
-        .ok_or_else(|| {
-            ApiError::new(ErrorCode::Usage, "a commit needs a message")
-                .with_hint("run `weir commit -m MESSAGE`")
-        })
+}
+
+/// Returns the author and the message of a commit with `parents` that concludes a merge, a revert or a cherry-pick.
+fn describe_resolution(
+    request: &CommitRequest,
+    parents: &[Id],
+    session: &Session,
+    context: &Context,
+) -> ApiResult<(String, String)> {
+    let (author, default_message) = match PickDescription::find(parents, session)? {
+        Some(pick) => (pick.author, pick.message),
+        None => (None, format_resolution_message(parents)),
+    };
+    Ok((
+        author.unwrap_or_else(|| context.environment.author.clone()),
+        request.message.clone().unwrap_or(default_message),
+    ))
 }
 
 /// Returns the default message of the commit that concludes a merge or a revert.
@@ -209,11 +227,9 @@ fn find_repeated_commit(
     let history = session.leaf.queries.history();
     let manifest = history.read_manifest(id)?;
     let header = manifest.header();
-    let message = request
-        .message
-        .clone()
-        .unwrap_or_else(|| format_resolution_message(&header.parents));
-    if (&header.author, &header.message) != (&context.environment.author, &message)
+    let (author, message) = describe_resolution(request, &header.parents, session, context)?;
+    if header.message != message
+        || ![&author, &context.environment.author].contains(&&header.author)
         || request
             .branch
             .as_ref()

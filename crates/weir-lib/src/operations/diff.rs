@@ -57,14 +57,14 @@ impl DiffRequest {
         let queries = &session.leaf.queries;
         let resolve = |text| ApiResult::Ok(resolve_revision(text, queries, session, context)?.id);
         if let (Some(text), None) = (&self.old_revision, &self.new_revision) {
-            if let Some([old, new]) = split_range(text, "...", queries)? {
+            if let Some([old, new]) = split_range(text, "...", queries, session, context)? {
                 let heads = [resolve(old)?, resolve(new)?];
                 return Ok((
                     Some(find_merge_base(heads, session, context)?.id),
                     Some(heads[1]),
                 ));
             }
-            if let Some([old, new]) = split_range(text, "..", queries)? {
+            if let Some([old, new]) = split_range(text, "..", queries, session, context)? {
                 return Ok((Some(resolve(old)?), Some(resolve(new)?)));
             }
         }

@@ -8,7 +8,8 @@ const MAX_ASKED_HUB_COUNT: usize = 3;
 /// How long a hub may be silent about a question that needs little work.
 pub(super) const HUB_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Runs `query` on the leaf's own hub, and on others after a retryable error. Each may be silent for `default_timeout`.
+/// Runs `query` on the leaf's own hub, and on others after a retryable error. Each may be silent for `default_timeout`,
+/// or for its share of an explicit timeout if that is longer, but not past the end of that timeout.
 pub(super) fn ask_hubs<T>(
     session: &Session,
     context: &Context,
@@ -28,12 +29,18 @@ pub(super) fn ask_hubs<T>(
     config
         .hubs
         .sort_by_key(|hub| Some(&hub.name) != own_hub.as_ref());
-    let timeout = context.explicit_timeout.unwrap_or(default_timeout);
+    config.hubs.truncate(MAX_ASKED_HUB_COUNT);
     let mut result = Err(ApiError::new(
         ErrorCode::Unavailable,
         "this leaf knows no hub",
     ));
-    for hub in config.hubs.iter().take(MAX_ASKED_HUB_COUNT) {
+    for (index, hub) in config.hubs.iter().enumerate() {
+        let mut timeout = default_timeout;
+        if context.explicit_timeout.is_some() {
+            let remaining_time = context.get_timeout();
+            let share = remaining_time / (config.hubs.len() - index) as u32;
+            timeout = timeout.max(share).min(remaining_time);
+        }
         result = HubClient::connect(&config, &hub.name, timeout).and_then(|client| query(&client));
         if !result.as_ref().is_err_and(|error| error.retryable) {
             break;

@@ -4,7 +4,8 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
-use weir_protocol::{BranchRecord, LandingOutcome, LandingRequest, RefusalReason};
+use weir_protocol::{BranchRecord, BranchRequest, LandingOutcome, LandingRequest, RefusalReason};
+use weir_sync::Request;
 use weir_worktree::{MergeCommit, MergeRequest};
 
 use super::branch::{check_branch_name, is_in_protected_branch, release_branch_name};
@@ -178,7 +179,8 @@ impl LandRequest {
 }
 
 /// Returns the source of an interrupted `land`, if the tree has moved to a commit that is in `branch` already.
-/// Landing that commit would return another agent's landing.
+/// Landing that commit would return another agent's landing. Fails, and deletes the record, if that source has been
+/// closed or continued instead of landing.
 fn find_earlier_source(
     record: &OperationRecord,
     current_id: Id,
@@ -194,11 +196,27 @@ fn find_earlier_source(
     if queries.history().read_manifest(current_id)?.header().branch != branch {
         return Ok(None);
     }
-    let is_landed = is_in_protected_branch(current_id, branch, session, context)?;
-    if is_landed {
-        session.leaf.wait_until_visible(source, context)?;
+    if !is_in_protected_branch(current_id, branch, session, context)? {
+        return Ok(None);
     }
-    Ok(is_landed.then_some(source))
+    // Another agent may have landed or closed the source.
+    session.leaf.pull(context, || Ok(()))?;
+    session
+        .leaf
+        .run_request(Request::Branch(BranchRequest::ConfirmTips), context)?;
+    session.leaf.wait_until_visible(source, context)?;
+    if queries.store().is_head(source)? || is_in_protected_branch(source, branch, session, context)?
+    {
+        return Ok(Some(source));
+    }
+    record.remove_attempt()?;
+    let message = format!(
+        "an interrupted run of this command chose {source:.12}, which has not landed and has been closed or \
+         continued since, so nothing was done"
+    );
+    Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
+        "to land that commit, run `weir checkout {source:.12}` first; to land the current one, run the same command again"
+    )))
 }
 
 /// Lands the checked-out, pushed commit. If it conflicts, the tip is merged into the working tree, and the

@@ -1,14 +1,10 @@
 //! Keeps the message of a `land` that had conflicts, for the landing of the commit that resolves them.
 
-use std::fs;
-use std::io::{self, Write};
-
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
-use weir_node::LEAF_DIRECTORY;
-use weir_os::files::{allow_absence, replace_file, sync_directory};
 
-use crate::{ApiResult, PathContext, Session};
+use super::state_file::{read_state_file, remove_state_file, write_state_file};
+use crate::{ApiResult, Session};
 
 /// The file, in a tree's `.weir`, with the [`LandingMessage`] of the latest conflicted `land`.
 const LANDING_MESSAGE_FILE: &str = "landing-message";
@@ -27,23 +23,15 @@ pub(super) fn save_landing_message(
     message: Option<&str>,
     session: &Session,
 ) -> ApiResult<()> {
-    let directory = session.tree_root.join(LEAF_DIRECTORY);
-    let path = directory.join(LANDING_MESSAGE_FILE);
     let Some(message) = message else {
-        allow_absence(fs::remove_file(&path)).with_path(&path)?;
-        return Ok(());
+        return remove_state_file(LANDING_MESSAGE_FILE, session);
     };
-    let content = serde_json::to_vec(&LandingMessage {
+    let saved = LandingMessage {
         merge_parents: merge_parents.to_vec(),
         branch: branch.to_owned(),
         message: message.to_owned(),
-    })
-    .expect("ids and strings serialize");
-    replace_file(&path, &path.with_extension("new"), 0o600, |file| {
-        file.write_all(&content)
-    })
-    .with_path(&path)?;
-    sync_directory(&directory).with_path(&directory)
+    };
+    write_state_file(LANDING_MESSAGE_FILE, &saved, session)
 }
 
 /// Returns the saved message if `source` resolves the conflicts of a `land` on `branch`.
@@ -52,14 +40,9 @@ pub(super) fn find_landing_message(
     branch: &str,
     session: &Session,
 ) -> ApiResult<Option<String>> {
-    let directory = session.tree_root.join(LEAF_DIRECTORY);
-    let path = directory.join(LANDING_MESSAGE_FILE);
-    let Some(content) = allow_absence(fs::read(&path)).with_path(&path)? else {
+    let Some::<LandingMessage>(saved) = read_state_file(LANDING_MESSAGE_FILE, session)? else {
         return Ok(None);
     };
-    let saved: LandingMessage = serde_json::from_slice(&content)
-        .map_err(io::Error::other)
-        .with_path(&path)?;
     let manifest = session.leaf.queries.history().read_manifest(source)?;
     let parents = &manifest.header().parents;
     let is_resolution = saved.merge_parents.iter().all(|id| parents.contains(id));

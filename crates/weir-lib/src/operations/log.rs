@@ -1,8 +1,13 @@
 //! `log`.
 
+mod cursor;
+mod scoped_range;
+
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path};
 
+use self::cursor::LogCursor;
+use self::scoped_range::ScopedRange;
 use super::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use super::merge_base::split_range;
 use super::revision::resolve_revision;
@@ -35,7 +40,7 @@ pub struct LogRequest {
     pub author: Option<String>,
     /// The most records in the page.
     pub limit: Option<usize>,
-    /// The `next_cursor` of the previous page.
+    /// The `next_cursor` of the previous page. It continues the same list, whatever `revision` means by now.
     pub cursor: Option<String>,
     /// The hub that answers, instead of this leaf.
     pub hub: Option<String>,
@@ -47,10 +52,10 @@ pub struct LogResult {
     /// The manifests.
     #[serde(flatten)]
     pub page: LogPage,
-    /// Where the list starts. Pass its id as the `revision` of later pages.
+    /// Where the list starts.
     #[serde(flatten)]
     pub revision: Option<Revision>,
-    /// The first side of a range. Pass `EXCLUDED_ID..ID` as the `revision` of later pages.
+    /// The first side of a range.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub excluded_id: Option<Id>,
     /// Whether the list lacks commits that are outside this leaf's scope.
@@ -69,9 +74,15 @@ impl Operation for LogRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<LogResult> {
         let queries = session.open_queries(self.hub.as_deref(), context)?;
         let resolve = |text| resolve_revision(text, &*queries, session, context);
-        let mut excluded_id = None;
+        let cursor = self.cursor.as_deref().map(LogCursor::decode);
+        let mut excluded_id = cursor.as_ref().and_then(|cursor| cursor.excluded_id);
+        let start_id = cursor.as_ref().and_then(|cursor| cursor.start_id);
         let revision = match &self.revision {
-            Some(text) => match split_range(text, "..", &*queries)? {
+            _ if start_id.is_some() => start_id.map(|id| Revision {
+                id,
+                head_count: None,
+            }),
+            Some(text) => match split_range(text, "..", &*queries, session, context)? {
                 Some(_) if text.contains("...") => {
                     return Err(
                         ApiError::new(ErrorCode::InvalidInput, "log has no range A...B")
@@ -116,7 +127,7 @@ impl Operation for LogRequest {
                 None => read_leaf_page(&query, request, session, context),
             }
         };
-        let (mut page, mut truncated) = read_page(self.cursor.clone())?;
+        let (mut page, mut truncated) = read_page(cursor.map(|cursor| cursor.position))?;
         while page.manifests.is_empty() && page.next_cursor.is_some() {
             session.leaf.check_caller(context)?;
             (page, truncated) = read_page(page.next_cursor)?;
@@ -124,6 +135,14 @@ impl Operation for LogRequest {
         if page.manifests.is_empty() && self.cursor.is_none() {
             session.refuse_patterns(&paths)?;
         }
+        page.next_cursor = page.next_cursor.map(|position| {
+            let cursor = LogCursor {
+                start_id: query.start,
+                excluded_id,
+                position,
+            };
+            cursor.encode()
+        });
         Ok(LogResult {
             page,
             revision,
@@ -171,6 +190,17 @@ pub(super) fn read_leaf_page(
         }
     }
     let mut local = queries.read_log_page(query, &request)?;
+    if lacks_history
+        && let (Some(start), Some(exclude)) = (query.start, query.exclude)
+        && !queries.has_complete_history(exclude)?
+    {
+        let range = ScopedRange::find(start, exclude, session, context)?;
+        let manifests = &mut local.page.manifests;
+        manifests.retain(|manifest| range.ids.contains(&manifest.id));
+        // A commit cannot be compared with a parent that the leaf lacks, even if that parent is excluded.
+        local.is_truncated = range.is_truncated
+            || (local.is_truncated && query.path.is_some() && range.has_absent_parent);
+    }
     if lacks_history && let Some(cursor) = &mut local.page.next_cursor {
         cursor.insert_str(0, LOCAL_CURSOR_PREFIX);
     }

@@ -6,7 +6,7 @@ use weir_format::Id;
 use super::history::find_or_fetch_merge_bases;
 use super::revision::{CURRENT_REVISION, resolve_revision};
 use super::{Access, Operation};
-use crate::{ApiResult, Context, ErrorCode, MergeBaseResult, Queries, Session};
+use crate::{ApiResult, Context, ErrorCode, MergeBaseResult, Queries, Revision, Session};
 
 /// Finds the best common ancestors of two revisions. A scoped leaf asks its hub if it lacks history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,31 +41,35 @@ pub(super) fn find_merge_base(
     session.leaf.queries.describe_merge_bases(heads, bases)
 }
 
-/// Splits a range at `separator`, unless all of `text` names a branch. An empty side is `HEAD`.
+/// Splits a range at `separator`. An empty side is `HEAD`. An import or an HTTP write may give a branch such a name,
+/// which means that branch only if a side names nothing.
 pub(super) fn split_range<'a>(
     text: &'a str,
     separator: &str,
     queries: &dyn Queries,
+    session: &Session,
+    context: &Context,
 ) -> ApiResult<Option<[&'a str; 2]>> {
     let Some((first, second)) = text.split_once(separator) else {
         return Ok(None);
     };
-    match queries.resolve_revision(text) {
-        Ok(_) => Ok(None),
-        Err(error)
-            if matches!(
-                error.code,
-                ErrorCode::NotFound | ErrorCode::InvalidInput | ErrorCode::UnknownId
-            ) =>
-        {
-            Ok(Some([first, second].map(|side| {
-                if side.is_empty() {
-                    CURRENT_REVISION
-                } else {
-                    side
-                }
-            })))
+    let sides = [first, second].map(|side| match side {
+        "" => CURRENT_REVISION,
+        side => side,
+    });
+    let is_found = |result: ApiResult<Revision>| match result {
+        Ok(_) => Ok(true),
+        Err(error) => match error.code {
+            ErrorCode::NotFound | ErrorCode::InvalidInput | ErrorCode::UnknownId => Ok(false),
+            _ => Err(error),
+        },
+    };
+    if is_found(queries.resolve_revision(text))? {
+        for side in sides {
+            if !is_found(resolve_revision(side, queries, session, context))? {
+                return Ok(None);
+            }
         }
-        Err(error) => Err(error),
     }
+    Ok(Some(sides))
 }

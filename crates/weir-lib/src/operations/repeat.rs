@@ -69,6 +69,10 @@ pub(super) fn classify_repeat(
         };
         if id == current_id || !may_be_new && is_result_in_use(id, command.push, session, context)?
         {
+            if !command.is_merge && is_changed_since(&attempt, id, current_id, session, context)? {
+                record.remove_attempt()?;
+                return Err(build_changed_result_error(id));
+            }
             context.report_notice("an interrupted run of this command has made its commit already");
             return Ok(Repeat::Finish(attempt, id));
         }
@@ -78,6 +82,37 @@ pub(super) fn classify_repeat(
     }
     record.remove_attempt()?;
     Err(build_ambiguity_error(&attempt, result_id))
+}
+
+/// Returns whether `current_id` descends from `id`, which `attempt` has committed, and differs from it in a file that
+/// it changed. That may have undone the attempt.
+fn is_changed_since(
+    attempt: &Attempt,
+    id: Id,
+    current_id: Id,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
+    let queries = &session.leaf.queries;
+    let Some(start_id) = attempt.start_id.filter(|_| id != current_id) else {
+        return Ok(false);
+    };
+    session.leaf.wait_until_visible(start_id, context)?;
+    let tree = queries.load_tree(current_id)?;
+    let changes = queries.history().diff(Some(start_id), Some(id))?;
+    Ok(changes
+        .iter()
+        .any(|change| tree.find_file(&change.path) != change.new)
+        && is_ancestor(id, current_id, session, context)?)
+}
+
+fn build_changed_result_error(id: Id) -> ApiError {
+    let message = format!(
+        "an interrupted run of this command committed {id:.12}, whose files have changed since, so nothing was done"
+    );
+    ApiError::new(ErrorCode::InvalidState, message)
+        .with_hint("to make another commit, run the same command again")
+        .with_detail("id", id)
 }
 
 /// Returns whether the tree is still on the branch of the commit `id`, and either contains it or is to land it.

@@ -13,6 +13,7 @@ use super::history::{find_or_fetch_merge_bases, run_with_history};
 use super::log::read_leaf_page;
 use super::merge::{find_pending_outcome, require_commit};
 use super::outcome::CommitResult;
+use super::pick_description::PickDescription;
 use super::record::OperationRecord;
 use super::repeat::{Repeat, ResolvedCommand, classify_repeat, load_outcome};
 use super::revision::wait_for_revision;
@@ -81,13 +82,23 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
         if REVERTS {
             check_revert_target(&target, session, context)?;
         }
+        let author = (!REVERTS).then_some(&target.header().author);
+        // With a merge pending the pick fails, and must leave that merge's description alone.
+        let state = session.get_tree_state(context)?;
+        if let (Some(parent), None) = (state.id, state.merge) {
+            let description = PickDescription {
+                parent,
+                author: author.cloned(),
+                message: message.clone(),
+            };
+            description.save(session)?;
+        }
         let outcome = record.run_attempt(&[target_id], session, context, |attempt| {
             let description = attempt.describe_commit(&message, context);
             run_with_history(session, context, |tree, tree_context| {
-                if REVERTS {
+                let Some(author) = author else {
                     return tree.revert(tree_context, target_id, Some(description));
-                }
-                let author = &target.header().author;
+                };
                 let description = Description {
                     author,
                     ..description
@@ -109,6 +120,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
         })?;
         let commit = require_commit(outcome, start_time, self.push)?;
         record.record_result(commit.id)?;
+        PickDescription::remove(session)?;
         commit.finish(self.push, session, context)
     }
 }
@@ -128,14 +140,16 @@ impl<const REVERTS: bool> PickRequest<REVERTS> {
     }
 }
 
-/// Fails if `target` merged landed work into a task branch, as the commit after a conflicted `land` does.
+/// Fails if `target` merged landed work into a task or into an old tip, as the commit after a conflicted `land` does.
 /// Its revert undoes other agents' landings, and landing that would remove them from the protected branch.
 fn check_revert_target(target: &Manifest, session: &Session, context: &Context) -> ApiResult<()> {
     let leaf = session.leaf;
     let header = target.header();
-    if header.parents.len() < 2 || leaf.is_protected(&header.branch, context)? {
+    // A landing's first parent has all that had landed before it.
+    if header.parents.len() < 2 || header.get_landing_term().is_some() {
         return Ok(());
     }
+    let is_protected = leaf.is_protected(&header.branch, context)?;
     for &parent_id in &header.parents {
         leaf.wait_until_visible(parent_id, context)?;
     }
@@ -146,7 +160,10 @@ fn check_revert_target(target: &Manifest, session: &Session, context: &Context) 
             continue;
         };
         let branch = &record.branch;
-        if has_merged_landed_work(target, branch, tip, session, context)? {
+        if is_protected && *branch != header.branch {
+            continue;
+        }
+        if has_merged_landed_work(target, tip, session, context)? {
             let message = format!(
                 "{:.12} merged work that has landed on {branch} into {}, so landing its revert would remove that work",
                 target.id(),
@@ -167,7 +184,6 @@ fn check_revert_target(target: &Manifest, session: &Session, context: &Context) 
 /// Returns whether `merge` has an ancestor in `tip` that its mainline lacks, and that did not land with `merge` itself.
 fn has_merged_landed_work(
     merge: &Manifest,
-    branch: &str,
     tip: Id,
     session: &Session,
     context: &Context,
@@ -178,21 +194,11 @@ fn has_merged_landed_work(
     if mainline.is_empty() {
         return Ok(false);
     }
-    let has_landed = is_ancestor(merge.id(), tip, session, context)?;
+    let Some(tip) = find_tip_without(merge.id(), tip, session, context)? else {
+        return Ok(false);
+    };
     for &parent_id in &merge.header().parents {
         if mainline.contains(&parent_id) {
-            continue;
-        }
-        if has_landed {
-            // Every ancestor is in the tip by now, so only the commits of `branch` itself show others' work.
-            let query = LogQuery {
-                start: Some(parent_id),
-                exclude: Some(mainline[0]),
-                ..LogQuery::default()
-            };
-            if has_commit_on_branch(&query, branch, session, context)? {
-                return Ok(true);
-            }
             continue;
         }
         for base in find_or_fetch_merge_bases([parent_id, tip], session, context)? {
@@ -208,18 +214,48 @@ fn has_merged_landed_work(
     Ok(false)
 }
 
-fn has_commit_on_branch(
-    query: &LogQuery,
-    branch: &str,
+/// Returns the newest commit along the first parents of `tip`, itself included, that does not descend from `id`.
+fn find_tip_without(
+    id: Id,
+    tip: Id,
     session: &Session,
     context: &Context,
-) -> ApiResult<bool> {
+) -> ApiResult<Option<Id>> {
+    let contains_id = |commit_id| {
+        session.leaf.wait_until_visible(commit_id, context)?;
+        is_ancestor(id, commit_id, session, context)
+    };
+    if !contains_id(tip)? {
+        return Ok(Some(tip));
+    }
+    let query = LogQuery {
+        start: Some(tip),
+        first_parent: true,
+        ..LogQuery::default()
+    };
     let mut request = PageRequest::default();
     loop {
-        let (page, _) = read_leaf_page(query, request.clone(), session, context)?;
-        let is_found = page.manifests.iter().any(|commit| commit.branch == branch);
-        if is_found || page.next_cursor.is_none() {
-            return Ok(is_found);
+        let (page, is_truncated) = read_leaf_page(&query, request.clone(), session, context)?;
+        let mut commits = &page.manifests[..];
+        if let Some(oldest) = commits.last()
+            && !contains_id(oldest.id)?
+        {
+            while commits.len() > 1 {
+                let (newer, older) = commits.split_at(commits.len() / 2);
+                let is_in_newer = contains_id(newer[newer.len() - 1].id)?;
+                commits = if is_in_newer { older } else { newer };
+            }
+            return Ok(Some(commits[0].id));
+        }
+        if is_truncated {
+            let message =
+                "cannot tell whether the merge brought in landed work: no hub lists the landings";
+            return Err(
+                ApiError::new(ErrorCode::Unavailable, message).with_hint("run the command again")
+            );
+        }
+        if page.next_cursor.is_none() {
+            return Ok(None);
         }
         request.cursor = page.next_cursor;
     }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
-use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use weir_lib::location::{FileIdentity, Location, is_trusted_user};
 use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneResult, StagedStore};
@@ -184,6 +185,7 @@ impl RequestHandler {
             return Ok(encode_status());
         }
         if request.operation == RECLONE_OPERATION {
+            call.parse_parameters::<NoParameters>()?;
             call.check_token()?;
             let (_, context) = call.describe_caller(true)?;
             let staged = StagedStore::download(leaf, &context)?;
@@ -213,16 +215,7 @@ impl OperationVisitor for OperationCall<'_> {
     type Output = ApiResult<Box<RawValue>>;
 
     fn visit<R: Operation>(self) -> Self::Output {
-        let parameters = self
-            .request
-            .parameters
-            .as_deref()
-            .map_or("{}", RawValue::get);
-        let deserializer = &mut serde_json::Deserializer::from_str(parameters);
-        let operation: R = serde_path_to_error::deserialize(deserializer).map_err(|error| {
-            let message = format!("invalid parameters of `{}`: {error}", R::NAME);
-            ApiError::new(ErrorCode::Usage, message)
-        })?;
+        let operation: R = self.parse_parameters()?;
         // A query uses no token, or asks a hub with the caller's own if the daemon has been given it.
         if operation.get_access() != Access::Query || self.request.token_hash.is_some() {
             self.check_token()?;
@@ -245,7 +238,21 @@ impl OperationVisitor for OperationCall<'_> {
     }
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NoParameters {}
+
 impl OperationCall<'_> {
+    fn parse_parameters<T: DeserializeOwned>(&self) -> ApiResult<T> {
+        let request = self.request;
+        let parameters = request.parameters.as_deref().map_or("{}", RawValue::get);
+        let deserializer = &mut serde_json::Deserializer::from_str(parameters);
+        serde_path_to_error::deserialize(deserializer).map_err(|error| {
+            let message = format!("invalid parameters of `{}`: {error}", request.operation);
+            ApiError::new(ErrorCode::Usage, message)
+        })
+    }
+
     /// Returns the request's working tree and its context.
     fn describe_caller(&self, needs_write: bool) -> ApiResult<(PathBuf, Context)> {
         let Some(tree) = self.request.tree.as_ref().filter(|path| path.is_absolute()) else {

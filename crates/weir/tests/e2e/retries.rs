@@ -410,3 +410,38 @@ fn retried_commit_is_recognized_although_a_hook_edited_its_message() {
     let outcome = agent.try_json(&["commit", "-m", "Other", "--push"]);
     outcome.expect_error(1, "nothing_to_commit");
 }
+
+#[test]
+fn land_does_not_finish_an_attempt_whose_source_has_been_closed() {
+    let cluster = Cluster::start(3);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_file(&agent, "root", "root");
+    agent.run_json(&["checkout", "--new-branch", "task"]);
+    commit_file(&agent, "task", "task");
+    cluster.stop();
+    let outcome = agent.try_json(&["land", "--timeout", "1"]);
+    outcome.expect_error(4, "outcome_unknown");
+    agent.run_json(&["daemon", "stop"]);
+    cluster.restart();
+    agent.run_json(&["close", "task", "--push"]);
+    agent.run_json(&["checkout", "main"]);
+    let id = commit_file(&agent, "later", "later");
+    agent.try_json(&["land"]).expect_error(1, "invalid_state");
+    assert_eq!(agent.run_json(&["land"])["id"], id);
+    assert_eq!(crate::landing::list_main_files(&agent), ["later", "root"]);
+}
+
+#[test]
+fn revert_does_not_return_an_earlier_commit_whose_changes_have_been_undone() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_file(&agent, "root", "root");
+    let id = commit_file(&agent, "feature", "feature");
+    let arguments = ["revert", &id, "--push"];
+    run_and_lose_outcome(&agent, &arguments);
+    agent.run_json(&["cherry-pick", &id, "--push"]);
+    commit_file(&agent, "later", "later");
+    agent.try_json(&arguments).expect_error(1, "invalid_state");
+    agent.run_json(&arguments);
+    assert_eq!(crate::landing::list_main_files(&agent), ["later", "root"]);
+}

@@ -1,5 +1,7 @@
 //! What a reviewer or a release manager uses: ranges, merge bases, statistics and `cherry-pick`.
 
+mod ranges;
+
 use serde_json::json;
 
 use crate::http::Api;
@@ -190,4 +192,33 @@ fn a_scoped_leaf_and_the_http_api_answer_as_a_full_leaf_does() {
     scoped
         .try_json(&["blame", "binary"])
         .expect_error(1, "invalid_input");
+}
+
+#[test]
+fn conflicted_cherry_pick_and_revert_keep_their_author_and_message() {
+    let cluster = Cluster::start(2);
+    let founder = crate::landing::start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    let picked_id = crate::landing::commit_task(&founder, "fix", "config", "fixed\n");
+    let picked = founder.run_json(&["log", "--limit", "1"])["manifests"][0].clone();
+    let own_id = crate::landing::commit_task(&agent, "task", "config", "task\n");
+    let read_head = || agent.run_json(&["log", "--limit", "1"])["manifests"][0].clone();
+    let own = read_head();
+    assert_ne!(own["author"], picked["author"]);
+    let resolve = |arguments: &[&str], commit_options: &[&str]| {
+        agent.try_json(arguments).expect_error(3, "merge_conflict");
+        agent.write_file("config", arguments.concat());
+        let commit = [&["commit", "--push"], commit_options].concat();
+        assert_eq!(agent.run_json(&commit)["id"], agent.run_json(&commit)["id"]);
+        let head = read_head();
+        (head["author"].clone(), get_string(&head, "message"))
+    };
+    let message = format!("fix\n\nThis repeats {picked_id}.");
+    let actual = resolve(&["cherry-pick", &picked_id], &[]);
+    assert_eq!(actual, (picked["author"].clone(), message));
+    let message = format!("Revert \"task\"\n\nThis reverts {own_id}.");
+    let actual = resolve(&["revert", &own_id], &[]);
+    assert_eq!(actual, (own["author"].clone(), message));
+    let actual = resolve(&["cherry-pick", &picked_id], &["-m", "Reworded"]);
+    assert_eq!(actual, (picked["author"].clone(), "Reworded".to_owned()));
 }

@@ -86,6 +86,15 @@ fn invalid_request_gets_an_error_that_names_the_cause_and_leaves_the_connection_
         (build_request("checkout", json!({})), "`revision`"),
         (build_request("merge", json!({})), "`revisions`"),
         (build_request("restore", json!({})), "`paths`"),
+        (build_request("restore", json!({ "paths": [""] })), "empty"),
+        (
+            build_request("reclone", json!({ "dry_run": true })),
+            "`dry_run`",
+        ),
+        (
+            build_request("checkout", json!({ "new_branch": "task", "force": true })),
+            "`force`",
+        ),
     ] {
         let reply = client.send_request(&request);
         let message = get_string(&reply["error"], "message");

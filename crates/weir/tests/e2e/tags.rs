@@ -118,3 +118,23 @@ fn a_restored_backup_keeps_tags_policy_and_check_results() {
         .try_json(&["tag", "v1"])
         .expect_error(1, "already_exists");
 }
+
+#[test]
+fn qualified_tag_name_never_means_a_branch() {
+    let cluster = Cluster::start(2);
+    let agent = crate::landing::start_repository(&cluster);
+    let tagged_id = get_string(&agent.run_json(&["tag", "v1"]), "id");
+    let api = Api::connect(&cluster, "hub-1");
+    for name in ["refs/tags/v1", "refs/tags/v2"] {
+        let mut manifest = crate::http::build_manifest(&[&tagged_id], name, json!([]));
+        manifest["branch"] = name.into();
+        let id = api.push_manifest(&manifest);
+        api.post_json("/v1/landings", &json!({"source": id, "branch": name}));
+        let revision = api.get(&format!("/v1/revision?name=refs/heads/{name}"));
+        assert_eq!(revision.expect_json()["id"], id);
+    }
+    agent.run_json(&["pull"]);
+    assert_eq!(agent.run_json(&["log", "refs/tags/v1"])["id"], tagged_id);
+    let outcome = agent.try_json(&["log", "refs/tags/v2"]);
+    outcome.expect_error(1, "not_found");
+}

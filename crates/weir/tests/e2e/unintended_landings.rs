@@ -492,3 +492,51 @@ fn fix_lands_if_its_task_was_edited_renamed_or_restored() {
         land_new_file(founder, "other");
     }));
 }
+
+#[test]
+fn merge_on_an_old_tip_is_reverted_only_if_it_brought_in_no_landed_work() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_task(&founder, "early", "early", "early");
+    land_new_file(&founder, "landed");
+    commit_task(&founder, "late", "late", "late");
+    agent.run_json(&["pull"]);
+    let old_tip = get_string(&agent.run_json(&["status"]), "id");
+    agent.run_json(&["merge", "late", "-m", "Merge"]);
+    for _ in 0..2 {
+        let outcome = agent.try_json(&["revert", "HEAD", "--push"]);
+        outcome.expect_error(1, "invalid_state");
+        agent.run_json(&["push"]);
+    }
+    assert_eq!(list_main_files(&founder), ["config", "landed", "late"]);
+
+    agent.run_json(&["checkout", &old_tip]);
+    agent.run_json(&["merge", "early", "--push"]);
+    agent.run_json(&["revert", "HEAD", "--push"]);
+    assert_eq!(list_main_files(&founder), ["config", "landed", "late"]);
+}
+
+#[test]
+fn landed_merge_of_a_task_is_reverted_only_if_that_task_landed_with_it() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    let root_id = get_string(&founder.run_json(&["status"]), "id");
+    let unlanded_id = commit_task(&founder, "draft", "draft", "draft");
+    founder.run_json(&["checkout", &root_id]);
+    let landed_id = commit_task(&founder, "library", "library", "library");
+    commit_task(&agent, "task", "ours", "ours");
+    founder.run_json(&["land"]);
+    let merge_ids =
+        [landed_id, unlanded_id].map(|id| get_string(&agent.run_json(&["merge", &id]), "id"));
+    agent.run_json(&["land", "--no-checkout"]);
+    land_new_file(&founder, "later");
+    let scoped = cluster.clone_agent("scoped", &["--branch", "main", "--depth", "1"]);
+    for leaf in [&agent, &scoped] {
+        let outcome = leaf.try_json(&["revert", &merge_ids[0]]);
+        outcome.expect_error(1, "invalid_state");
+        let revert = leaf.run_json(&["revert", &merge_ids[1]]);
+        assert_eq!(revert["changed_file_count"], 1);
+    }
+}

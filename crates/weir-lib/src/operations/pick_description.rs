@@ -1,0 +1,35 @@
+//! Keeps the author and the message of a `cherry-pick` or a `revert`, for the commit that resolves its conflicts.
+
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+
+use super::state_file::{read_state_file, remove_state_file, write_state_file};
+use crate::{ApiResult, Session};
+
+/// The file, in a tree's `.weir`, with the [`PickDescription`] of the latest pick, unless that made its own commit.
+const PICK_DESCRIPTION_FILE: &str = "pick-description";
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PickDescription {
+    /// The commit that was checked out.
+    pub parent: Id,
+    /// The author of a cherry-picked commit. A revert has the author who commits it.
+    pub author: Option<String>,
+    pub message: String,
+}
+
+impl PickDescription {
+    pub(super) fn save(&self, session: &Session) -> ApiResult<()> {
+        write_state_file(PICK_DESCRIPTION_FILE, self, session)
+    }
+
+    pub(super) fn remove(session: &Session) -> ApiResult<()> {
+        remove_state_file(PICK_DESCRIPTION_FILE, session)
+    }
+
+    /// Returns the saved description if it is for a commit with `parents`.
+    pub(super) fn find(parents: &[Id], session: &Session) -> ApiResult<Option<Self>> {
+        let saved: Option<Self> = read_state_file(PICK_DESCRIPTION_FILE, session)?;
+        Ok(saved.filter(|saved| parents == [saved.parent]))
+    }
+}
