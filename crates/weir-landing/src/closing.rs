@@ -11,7 +11,7 @@ use weir_protocol::LandingOutcome;
 use weir_store::{ManifestInfo, VerifiedRecords};
 
 use crate::error::make_storage_error;
-use crate::heads::{find_merged_heads, list_open_heads};
+use crate::heads::{find_merged_heads, is_abandoned, list_open_heads};
 use crate::job::{Context, Output};
 use crate::mainline::{MainlineIndex, Relation};
 use crate::{Answer, Host, Job};
@@ -112,8 +112,8 @@ struct Closings {
     records: Vec<VerifiedRecords>,
     /// The closing manifest of each landed source that has one.
     closing_ids: BTreeMap<Id, Id>,
-    /// The commits on protected branches that only a deposed leader's proposal has as its source.
-    retired_forks: Vec<ManifestInfo>,
+    /// The commits on protected branches that only a deposed leader's proposal has as its source, each with its pusher.
+    retired_forks: Vec<(ManifestInfo, Option<String>)>,
     backlog: Backlog,
 }
 
@@ -239,7 +239,21 @@ impl Closer {
         }
         let had_failed = std::mem::replace(&mut self.has_failed, result.is_err());
         match result {
-            Ok((_, retired_forks)) => return retired_forks,
+            Ok((_, retired_forks)) => {
+                let mut forks = Vec::new();
+                for (fork, pusher) in retired_forks {
+                    // Nothing lands for a token after its revocation, so its commit becomes a fork again.
+                    if pusher.is_some_and(|name| host.is_token_revoked(&name)) {
+                        self.recovered_forks.push(RecoveredFork {
+                            id: fork.id,
+                            is_landed: false,
+                        });
+                    } else {
+                        forks.push(fork);
+                    }
+                }
+                return forks;
+            }
             Err(_) if had_failed => {}
             Err(error) => host.log_warning(format!(
                 "closing landed sources failed, and will be retried: {error}"
@@ -256,7 +270,7 @@ struct Search<'a> {
     /// The closing manifest of each closed head.
     closing_ids: BTreeMap<Id, Id>,
     records: Vec<Record>,
-    retired_forks: Vec<ManifestInfo>,
+    retired_forks: Vec<(ManifestInfo, Option<String>)>,
 }
 
 impl Search<'_> {
@@ -401,7 +415,7 @@ impl Search<'_> {
         {
             run_length += 1;
             let source = self.context.read_info(source)?;
-            if self.is_open_source(&source)? && self.is_proposal(landing.id)? {
+            if self.is_open_source(&source)? && self.is_earlier_landing(landing.id)? {
                 open_sources.push(source);
                 run_length = 0;
             }
@@ -411,6 +425,18 @@ impl Search<'_> {
             self.close_head(source, true)?;
         }
         Ok(())
+    }
+
+    /// Whether an earlier leader, of any epoch, wrote `id` as a landing.
+    fn is_earlier_landing(&self, id: Id) -> Result<bool, HistoryError> {
+        let term = self
+            .context
+            .history
+            .read_manifest(id)?
+            .header()
+            .get_landing_term();
+        let own = self.context.term;
+        Ok(term.is_some_and(|term| (term.epoch, term.term) < (own.epoch, own.term)))
     }
 
     /// Whether a leader of an earlier term of this epoch proposed `id`.
@@ -463,12 +489,15 @@ impl Search<'_> {
         } else {
             let fork_ids = forks.iter().map(|fork| fork.id).collect();
             backlog.open_proposals.insert(head.id, fork_ids);
-            self.retired_forks.extend(forks);
+            for fork in forks {
+                let pusher = context.store.find_pusher(fork.id)?;
+                self.retired_forks.push((fork, pusher));
+            }
         }
         Ok(())
     }
 
-    /// Returns the sources, on the branch of `tip`, of the uncommitted proposals up to `head`, oldest first.
+    /// Returns the open commits on the branch of `tip` that the uncommitted proposals up to `head` retired, oldest first.
     fn list_retired_forks(
         &self,
         tip: Id,
@@ -481,14 +510,21 @@ impl Search<'_> {
         else {
             return Ok(forks);
         };
+        let unlanded_ids = BTreeSet::from_iter(divergence.commits.iter().map(|commit| commit.id));
         for commit in divergence.commits.iter().rev() {
-            if let [_, source] = commit.parents[..]
-                && commit.branch == head.branch
-                && self.is_proposal(commit.id)?
-            {
-                let source = context.read_info(source)?;
-                if source.branch == head.branch {
-                    forks.push(source);
+            let [previous_tip, source] = commit.parents[..] else {
+                continue;
+            };
+            if commit.branch != head.branch || !self.is_proposal(commit.id)? {
+                continue;
+            }
+            // The previous tip may be the source of an uncommitted fast-forward.
+            let is_fork =
+                unlanded_ids.contains(&previous_tip) && !self.is_proposal(previous_tip)?;
+            for id in is_fork.then_some(previous_tip).into_iter().chain([source]) {
+                let fork = context.read_info(id)?;
+                if fork.branch == head.branch && !is_abandoned(context, &fork)? {
+                    forks.push(fork);
                 }
             }
         }

@@ -16,6 +16,13 @@ pub(crate) enum LandingError {
     Unreadable(HistoryError),
 }
 
+impl LandingError {
+    pub(crate) fn from_unrelated_source(source: weir_format::Id, branch: &str) -> Self {
+        let message = format!("{source:.12} and {branch} have no common ancestor");
+        Self::Refused(RefusalReason::UnrelatedHistories, message)
+    }
+}
+
 impl From<HistoryError> for LandingError {
     fn from(error: HistoryError) -> Self {
         match error {

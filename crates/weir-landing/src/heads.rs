@@ -19,6 +19,26 @@ pub(crate) fn list_open_heads(context: &Context, branch: &str) -> Result<Vec<Id>
     Ok(heads.into_iter().map(|head| head.id).collect())
 }
 
+/// Returns whether someone has closed `commit` without landing it.
+pub(crate) fn is_abandoned(context: &Context, commit: &ManifestInfo) -> Result<bool, HistoryError> {
+    if context.store.is_head(commit.id)? {
+        return Ok(false);
+    }
+    let query = HeadQuery {
+        branch: Some(&commit.branch),
+        ..HeadQuery::default()
+    };
+    for head in context.store.list_heads(query, usize::MAX)? {
+        if head.closed && context.read_info(head.id)?.parents == [commit.id] {
+            let manifest = context.history.read_manifest(head.id)?;
+            if manifest.header().get_landed_source().is_none() {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
 /// Returns those of `heads` that are proper ancestors of `tip`, in one walk down to the least of their generations.
 pub(crate) fn find_merged_heads(
     context: &Context,

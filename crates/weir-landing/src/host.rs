@@ -18,6 +18,8 @@ pub trait Host {
     /// Returns whether the manifest `id` is visible. If that is not known without waiting for the disk, it returns
     /// false, and the host polls again later.
     fn is_visible(&self, id: Id) -> Result<bool, StoreError>;
+    /// Returns whether a token of this name has been revoked.
+    fn is_token_revoked(&self, name: &str) -> bool;
     /// Runs `job` on another thread, and passes its output to [`crate::Leader::finish_job`].
     fn run_job(&mut self, job: Job);
     /// Appends `records` to a replicated stream, as pushed by `token_name`. They are readable when this returns.

@@ -63,9 +63,14 @@ impl Leader {
             next_tick_time: Duration::ZERO,
         };
         for branch in adopting_branches {
-            leader.activate_queue(branch).begin_adoption();
+            leader.begin_adoption(branch);
         }
         leader
+    }
+
+    /// Gives the protected `branch` its first tip if it has none, and lands its other open heads.
+    pub fn begin_adoption(&mut self, branch: &str) {
+        self.activate_queue(branch).begin_adoption();
     }
 
     /// Queues a landing whose source is visible on this hub.
@@ -127,7 +132,9 @@ impl Leader {
                 .queues
                 .get_mut(branch)
                 .expect("an active branch has a queue");
-            if let Err(error) = queue.advance(ledgers, host) {
+            // A tag and a first tip of one name exclude each other, and each is checked against committed state.
+            let is_paused = self.ledger_queues[Ledger::Tags as usize].is_creating_tag(branch);
+            if let Err(error) = queue.advance(ledgers, is_paused, host) {
                 result = Err(error);
             }
             self.closer.add_landed_sources(queue.take_landed_sources());
@@ -164,7 +171,12 @@ impl Leader {
         let store = &self.context.store;
         for queue in &mut self.ledger_queues {
             queue.propose_page(store, host)?;
-            if queue.can_start_job() {
+            let is_becoming_protected = |name: &str| {
+                let entry = self.queues.get(name);
+                entry.is_some_and(|(queue, _)| queue.is_becoming_protected())
+            };
+            if queue.can_start_job() && !queue.iterate_queued_tag_names().any(is_becoming_protected)
+            {
                 queue.start_job(store, heads, list_protected_branches(&self.records), host);
             }
         }

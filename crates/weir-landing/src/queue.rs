@@ -184,10 +184,17 @@ impl Queue {
         self.send_answers(host);
     }
 
-    /// Proposes what has become visible, and starts the jobs that are due.
+    /// Whether the branch is unprotected, and tasks that may change that have started.
+    pub(crate) fn is_becoming_protected(&self) -> bool {
+        self.get_committed_state() == BranchState::Unprotected
+            && (matches!(self.sequencer, SequencerSlot::Running) || self.count_steps() > 0)
+    }
+
+    /// Proposes what has become visible, and starts the jobs that are due. With `is_paused`, no further task starts.
     pub(crate) fn advance(
         &mut self,
         ledgers: LedgerHeads,
+        is_paused: bool,
         host: &mut dyn Host,
     ) -> Result<(), StoreError> {
         if let Err(error) = &self.writer {
@@ -198,7 +205,9 @@ impl Queue {
         }
         self.propose_steps(host)?;
         self.send_answers(host);
-        self.start_sequencer(ledgers, host);
+        if !is_paused {
+            self.start_sequencer(ledgers, host);
+        }
         if let Ok(writer) = &mut self.writer {
             writer.start_job(&self.context, &self.branch, host);
         }

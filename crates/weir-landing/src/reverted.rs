@@ -2,17 +2,18 @@
 //!
 //! That work is in the merge base, so the merge would take only what the source added to it.
 
-use weir_format::escape_path;
-use weir_history::{History, Tree};
+use weir_format::{Id, escape_path};
+use weir_history::{History, Tree, UndoneQuery};
 use weir_protocol::RefusalReason;
 
 use crate::error::LandingError;
 use crate::mainline::Divergence;
 
-/// `history` also has the landings that are not stored yet.
+/// `history` also has the landings that are not stored yet. `stored_tip` is the newest tip that is.
 pub(crate) fn refuse_reverted_work(
     history: &History,
     tip: &Tree,
+    stored_tip: Id,
     branch: &str,
     divergence: &Divergence,
 ) -> Result<(), LandingError> {
@@ -25,16 +26,32 @@ pub(crate) fn refuse_reverted_work(
     for &base in &divergence.bases {
         own_trees.push(history.load_tree(base)?);
     }
+    let query = UndoneQuery {
+        tree: tip,
+        other_trees: &own_trees,
+        recent_range: [divergence.bases[0], stored_tip],
+    };
+    let mut reverts = Vec::new();
     for &landing in &divergence.continued_landings {
         let parent = history.find_first_parent(history.read_manifest(landing)?.header())?;
         let trees = [&history.load_tree(parent)?, &history.load_tree(landing)?];
-        if let Some(path) = history.find_undone_path(trees, tip, &own_trees)? {
-            let message = format!(
-                "{source:.12} continues work that landed as {landing:.12} and was reverted in {}; to restore it, run `weir checkout {branch} --new-branch NAME && weir cherry-pick {landing} && weir merge {source}`",
-                escape_path(&path)
-            );
-            return Err(LandingError::Refused(RefusalReason::RevertedWork, message));
-        }
+        reverts.extend(
+            history
+                .find_undone_path(trees, query)?
+                .map(|path| (landing, path)),
+        );
     }
-    Ok(())
+    let Some((landing, path)) = reverts.last() else {
+        return Ok(());
+    };
+    let picks = reverts
+        .iter()
+        .rev()
+        .map(|(id, _)| format!("weir cherry-pick {id} && "));
+    let message = format!(
+        "{source:.12} continues work that landed as {landing:.12} and was reverted in {}; to restore it, run `weir checkout {branch} --new-branch NAME && {}weir merge {source}`",
+        escape_path(path),
+        picks.collect::<String>()
+    );
+    Err(LandingError::Refused(RefusalReason::RevertedWork, message))
 }

@@ -235,6 +235,16 @@ impl Sequencer {
         };
         let id = match head {
             Some(head) if head != source.id => {
+                // The refusal must come before the branch is protected.
+                if self.state == BranchState::Unprotected
+                    && self
+                        .context
+                        .history
+                        .find_merge_bases(head, source.id)?
+                        .is_empty()
+                {
+                    return Err(LandingError::from_unrelated_source(source.id, &self.branch));
+                }
                 self.propose(BranchState::Tip(head), run);
                 return Ok(Progress::Returned);
             }

@@ -1,11 +1,11 @@
 //! The newest proposed tip of a branch, which exists only in memory, and the merge of one source into it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use weir_format::{Id, Manifest};
 use weir_history::{Change, History, HistoryError, PathMerge, PathMergeRequest, Tree};
-use weir_protocol::{LandingConflict, Policy, RefusalReason};
+use weir_protocol::{LandingConflict, Policy};
 use weir_store::ManifestInfo;
 
 use crate::batch::{Decision, Progress, Run};
@@ -23,6 +23,8 @@ const MAX_RENAME_JOB_COUNT: u32 = 4;
 
 pub(crate) struct Tip {
     tree: Tree,
+    /// A stored tip, and then each later one.
+    recent_ids: VecDeque<Id>,
     index: MainlineIndex,
     /// For each landing that is out of the sequence, the number of the tip to which its relation refers.
     pins: BTreeMap<u64, i64>,
@@ -35,6 +37,7 @@ impl Tip {
     pub(crate) fn load(context: &Context, id: Id) -> Result<Self, LandingError> {
         Ok(Self {
             tree: context.history.load_tree(id)?,
+            recent_ids: VecDeque::from([id]),
             index: MainlineIndex::new(context.read_info(id)?),
             pins: BTreeMap::new(),
             reservations: BTreeMap::new(),
@@ -49,6 +52,16 @@ impl Tip {
 
     fn get_manifest(&self) -> &Manifest {
         &self.tree.layers()[0]
+    }
+
+    /// Returns the newest visible tip, and forgets the earlier ones.
+    fn find_stored_tip(&mut self, context: &Context) -> Result<Id, LandingError> {
+        while let Some(&id) = self.recent_ids.get(1)
+            && context.store.is_visible(id)?
+        {
+            self.recent_ids.pop_front();
+        }
+        Ok(self.recent_ids[0])
     }
 
     /// Takes `landing` as far as it can go now. The tip moves only if the result is a new landing.
@@ -98,22 +111,16 @@ impl Tip {
         run: &mut Run,
     ) -> Result<Progress, LandingError> {
         if bases.is_empty() {
-            let message = format!(
-                "{:.12} and {branch} have no common ancestor",
-                landing.source
-            );
-            return Err(LandingError::Refused(
-                RefusalReason::UnrelatedHistories,
-                message,
-            ));
+            return Err(LandingError::from_unrelated_source(landing.source, branch));
         }
+        let stored_tip = self.find_stored_tip(context)?;
         if let Some(chain) = self.find_fast_forward(context, branch, commits, bases)? {
             let source = context.history.load_tree(landing.source)?;
             validate_new_files(&context.history, &self.tree.diff(&source))?;
             return Ok(self.advance(source, &chain, commits));
         }
         let history = context.history.with_repository(run.view.clone());
-        refuse_reverted_work(&history, &self.tree, branch, divergence)?;
+        refuse_reverted_work(&history, &self.tree, stored_tip, branch, divergence)?;
         let Some((source, mut merge)) = self.merge(context, landing, bases, run)? else {
             if let Some(prepared) = &landing.prepared_merge {
                 let paths = prepared.list_contended_paths(&self.tree);
@@ -183,6 +190,7 @@ impl Tip {
     fn advance(&mut self, tree: Tree, chain: &[Id], commits: &[ManifestInfo]) -> Progress {
         self.index.append(chain, commits);
         self.tree = tree;
+        self.recent_ids.push_back(self.get_manifest().id());
         let branch = &self.get_manifest().header().branch;
         let merged_ids = commits[1..]
             .iter()

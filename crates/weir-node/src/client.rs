@@ -74,6 +74,18 @@ impl WireClient {
     /// Sends `request` to the leader through this hub, and returns the answer. Discards all other messages.
     pub async fn ask_leader(
         &mut self,
+        mut request: BranchRequest,
+    ) -> Result<BranchResponse, NodeError> {
+        loop {
+            match self.send_branch_request(request.clone()).await? {
+                BranchResponse::Fence(fence) => request.set_fence(fence),
+                response => return Ok(response),
+            }
+        }
+    }
+
+    async fn send_branch_request(
+        &mut self,
         request: BranchRequest,
     ) -> Result<BranchResponse, NodeError> {
         let sent_id = u64::from(rand::random::<u32>());

@@ -35,6 +35,37 @@ pub enum BranchRequest {
     ListChecks(Id),
     /// Answered by [`BranchResponse::Lock`].
     Lock(LockRequest),
+    /// Like `CreateTags`, and also refused the name of a branch with an open head, which an import may keep.
+    CreateTag(Tag),
+    /// A `SetProtection` or a `SetCheck`, with the fence of a [`BranchResponse::Fence`].
+    Fenced(Fence, Box<BranchRequest>),
+}
+
+/// A moment in the order in which one leader accepts requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fence {
+    /// The epoch of the leadership.
+    pub epoch: u64,
+    /// Its term.
+    pub term: u64,
+    /// How many fenced requests it had accepted.
+    pub number: u64,
+}
+
+impl Fence {
+    fn write_to(&self, output: &mut Vec<u8>) {
+        for value in [self.epoch, self.term, self.number] {
+            write_varint(output, value);
+        }
+    }
+
+    fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        Ok(Self {
+            epoch: reader.read_varint("fence epoch")?,
+            term: reader.read_varint("fence term")?,
+            number: reader.read_varint("fence number")?,
+        })
+    }
 }
 
 /// The answer to a [`BranchRequest`].
@@ -60,6 +91,9 @@ pub enum BranchResponse {
     },
     /// The outcome of a request for locks.
     Lock(LockOutcome),
+    /// The request replaces a value, and has not run. A sender that still waits for it calls
+    /// [`BranchRequest::set_fence`], and sends it again.
+    Fence(Fence),
 }
 
 /// A message about protected branches between a client and its hub.
@@ -115,6 +149,7 @@ impl BranchRequest {
         let deny = |message: String| Err(SyncError::new(ErrorCode::PermissionDenied, message));
         match self {
             Self::ConfirmTips | Self::ListChecks(_) => {}
+            Self::Fenced(_, request) => return request.authorize(token),
             Self::SetCheck(_, result) if token.checks.contains(&result.name) => {
                 result.set_by.clone_from(&token.name)
             }
@@ -132,6 +167,7 @@ impl BranchRequest {
                 );
             }
             Self::Lock(_) => {}
+            Self::CreateTag(tag) => tag.created_by.clone_from(&token.name),
             Self::Land(request) => request.requested_by = Some(token.name.clone()),
             Self::CreateTags(tags) => {
                 for tag in tags {
@@ -142,10 +178,21 @@ impl BranchRequest {
         Ok(())
     }
 
-    /// Whether a client repeats the request after a retryable error, until its timeout. A delayed copy of a change of
-    /// protection could undo a later one, and a `pull` goes on without confirmed tips.
+    /// Whether a client repeats the request after a retryable error, until its timeout. A repeated change of
+    /// protection could undo a concurrent one, and a `pull` goes on without confirmed tips.
     pub fn is_retried(&self) -> bool {
-        !matches!(self, Self::ConfirmTips | Self::SetProtection { .. })
+        match self {
+            Self::Fenced(_, request) => request.is_retried(),
+            _ => !matches!(self, Self::ConfirmTips | Self::SetProtection { .. }),
+        }
+    }
+
+    /// Adds `fence`, in place of any earlier one.
+    pub fn set_fence(&mut self, fence: Fence) {
+        match self {
+            Self::Fenced(earlier, _) => *earlier = fence,
+            _ => *self = Self::Fenced(fence, Box::new(self.clone())),
+        }
     }
 
     /// Appends the wire encoding to `output`.
@@ -185,12 +232,28 @@ impl BranchRequest {
                 output.push(6);
                 request.write_to(output);
             }
+            Self::CreateTag(tag) => {
+                output.push(7);
+                write_list(output, std::slice::from_ref(tag), |output, tag| {
+                    tag.write_to(output)
+                });
+            }
+            Self::Fenced(fence, request) => {
+                output.push(8);
+                fence.write_to(output);
+                request.write_to(output);
+            }
         }
     }
 
     /// Reads what [`Self::write_to`] wrote.
     pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        match reader.read_byte("branch request")? {
+        let tag = reader.read_byte("branch request")?;
+        Self::read_fields(tag, reader)
+    }
+
+    fn read_fields(tag: u8, reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        match tag {
             0 => {
                 let source = reader.read_id("source")?;
                 let branch = read_branch(reader)?;
@@ -216,6 +279,19 @@ impl BranchRequest {
             )),
             5 => Ok(Self::ListChecks(reader.read_id("manifest id")?)),
             6 => Ok(Self::Lock(LockRequest::read_from(reader)?)),
+            7 => match <[Tag; 1]>::try_from(read_requested_tags(reader)?) {
+                Ok([tag]) => Ok(Self::CreateTag(tag)),
+                Err(_) => Err(FormatError::malformed("tag count", "it is not 1")),
+            },
+            8 => {
+                let fence = Fence::read_from(reader)?;
+                match reader.read_byte("fenced request")? {
+                    tag @ (2 | 4) => {
+                        Ok(Self::Fenced(fence, Self::read_fields(tag, reader)?.into()))
+                    }
+                    tag => Err(make_tag_error("fenced request", tag)),
+                }
+            }
             tag => Err(make_tag_error("branch request", tag)),
         }
     }
@@ -230,7 +306,7 @@ impl BranchResponse {
                 LandingOutcome::Landed { record, .. } | LandingOutcome::Conflicted { record, .. },
             ) => std::slice::from_ref(record),
             Self::Tags { record, .. } | Self::Checks { record, .. } => record.as_slice(),
-            Self::Landing(LandingOutcome::Refused { .. }) | Self::Lock(_) => &[],
+            Self::Landing(LandingOutcome::Refused { .. }) | Self::Lock(_) | Self::Fence(_) => &[],
         }
     }
 
@@ -259,6 +335,10 @@ impl BranchResponse {
                 output.push(4);
                 outcome.write_to(output);
             }
+            Self::Fence(fence) => {
+                output.push(5);
+                fence.write_to(output);
+            }
         }
     }
 
@@ -276,6 +356,7 @@ impl BranchResponse {
                 record: read_option(reader, BranchRecord::read_from)?,
             }),
             4 => Ok(Self::Lock(LockOutcome::read_from(reader)?)),
+            5 => Ok(Self::Fence(Fence::read_from(reader)?)),
             tag => Err(make_tag_error("branch response", tag)),
         }
     }

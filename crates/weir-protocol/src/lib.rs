@@ -29,7 +29,7 @@ pub use branch::{
 pub use branch_lock::{
     LOCK_LEASE_SECONDS, LockAction, LockOutcome, LockRequest, MAX_LOCK_BRANCH_COUNT,
 };
-pub use branch_request::{BranchMessage, BranchRequest, BranchResponse};
+pub use branch_request::{BranchMessage, BranchRequest, BranchResponse, Fence};
 pub use check::{CheckResult, CheckState};
 pub use codec::{FRAME_HEADER_BYTES, parse_frame_header, write_batch_header};
 pub use delta_fetch::{DeltaFetch, DeltaTarget};

@@ -38,6 +38,8 @@ pub enum TagOutcome {
     ProtectedBranch,
     /// git cannot hold the name beside another tag, as with `v1` and `v1/rc`.
     PrefixConflict,
+    /// The name is that of a branch with an open head.
+    OpenBranch,
 }
 
 impl Tag {
@@ -96,6 +98,7 @@ impl TagOutcome {
             }
             Self::ProtectedBranch => output.push(3),
             Self::PrefixConflict => output.push(4),
+            Self::OpenBranch => output.push(5),
         }
     }
 
@@ -106,6 +109,7 @@ impl TagOutcome {
             2 => Ok(Self::Taken(reader.read_id("tag target")?)),
             3 => Ok(Self::ProtectedBranch),
             4 => Ok(Self::PrefixConflict),
+            5 => Ok(Self::OpenBranch),
             value => Err(FormatError::malformed(
                 "tag outcome",
                 format!("unknown value {value}"),

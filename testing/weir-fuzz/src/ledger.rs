@@ -69,6 +69,11 @@ pub(crate) fn create_ledger_messages() -> impl Iterator<Item = Message> {
         policy,
         ..
     } = create_ledger_change();
+    let fence = weir_protocol::Fence {
+        epoch: 1,
+        term: 2,
+        number: 3,
+    };
     let requests = [
         BranchRequest::SetProtection {
             branch: "main".to_owned(),
@@ -77,6 +82,11 @@ pub(crate) fn create_ledger_messages() -> impl Iterator<Item = Message> {
         BranchRequest::CreateTags(vec![create_tag()]),
         BranchRequest::SetCheck(TARGET, create_result()),
         BranchRequest::ListChecks(TARGET),
+        BranchRequest::CreateTag(create_tag()),
+        BranchRequest::Fenced(
+            fence,
+            BranchRequest::SetCheck(TARGET, create_result()).into(),
+        ),
         BranchRequest::Lock(weir_protocol::LockRequest {
             owner: 1,
             action: weir_protocol::LockAction::Release,
@@ -84,6 +94,7 @@ pub(crate) fn create_ledger_messages() -> impl Iterator<Item = Message> {
         }),
     ];
     let responses = [
+        BranchResponse::Fence(fence),
         BranchResponse::Tags {
             outcomes: vec![TagOutcome::Created, TagOutcome::Taken(TARGET)],
             record: Some(BranchRecord {

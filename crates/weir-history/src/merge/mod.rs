@@ -35,6 +35,7 @@ pub(crate) use self::submodules::inherit_submodules;
 pub use self::submodules::{
     SubmoduleCache, Submodules, encode_submodules, find_submodules, is_git_id, is_occupied,
 };
+pub use self::undone::UndoneQuery;
 use crate::{Change, History, HistoryError, RecordSink, Result};
 
 /// The author of every deterministic merge.

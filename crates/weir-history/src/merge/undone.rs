@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use weir_format::FileState;
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
+use weir_format::{FileState, Id};
 
 use super::tree::Path;
 use crate::lines::LineComparer;
 use crate::text::is_binary;
-use crate::{Change, History, Result, Tree};
+use crate::{Change, History, LogFilter, Result, Tree};
 
 /// A part of the change of one file.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +21,28 @@ enum ChangePart {
     Hunk(usize),
 }
 
+/// The most earlier versions of a file that are searched for a revert which later edits have hidden.
+const MAX_SEARCHED_VERSION_COUNT: usize = 256;
+
+/// Where [`History::find_undone_path`] looks.
+#[derive(Clone, Copy)]
+pub struct UndoneQuery<'a> {
+    /// The tree that may have undone a change.
+    pub tree: &'a Tree,
+    /// A part that one of these has undone too does not count.
+    pub other_trees: &'a [Tree],
+    /// Two visible manifests. The first parents from the second back to the first are the history of `tree`.
+    pub recent_range: [Id; 2],
+}
+
+/// What a later version of a file has done to the parts of a change. It has the other parts intact.
+#[derive(Default)]
+struct LaterParts {
+    undone: BTreeSet<ChangePart>,
+    /// The hunks that it has replaced with other lines.
+    edited: BTreeSet<ChangePart>,
+}
+
 /// A tree that descends from the changed one.
 struct LaterTree<'a> {
     tree: &'a Tree,
@@ -29,15 +51,18 @@ struct LaterTree<'a> {
 }
 
 impl History {
-    /// Returns a path at which `tree` has undone a part of the change from `old` to `new`, and none of `other_trees` has.
+    /// Returns a path at which the query's tree has undone a part of the change from `old` to `new`.
     ///
     /// A part is the addition, deletion or mode of a file, or a hunk. It follows renames. Attributes do not apply,
     /// because they settle overlaps that prove nothing here.
     pub fn find_undone_path(
         &self,
         [old, new]: [&Tree; 2],
-        tree: &Tree,
-        other_trees: &[Tree],
+        UndoneQuery {
+            tree,
+            other_trees,
+            recent_range,
+        }: UndoneQuery<'_>,
     ) -> Result<Option<Vec<u8>>> {
         let changes = old.diff(new);
         let trees = [tree].into_iter().chain(other_trees);
@@ -54,18 +79,22 @@ impl History {
             }
             let mut parts = BTreeSet::new();
             for (index, later) in later_trees.iter_mut().enumerate() {
-                let mut file = later.tree.find_file(&change.path);
-                if file.is_none() && change.new.is_some() {
+                let mut path = &change.path;
+                if later.tree.find_file(path).is_none() && change.new.is_some() {
                     if later.renames.is_none() {
                         later.renames = Some(self.find_renames_of(&changes, new, later.tree)?);
                     }
-                    let target = later.renames.as_ref().and_then(|map| map.get(&change.path));
-                    file = target.and_then(|path| later.tree.find_file(path));
+                    path = later
+                        .renames
+                        .as_ref()
+                        .and_then(|map| map.get(path))
+                        .unwrap_or(path);
                 }
-                let undone_parts = self.list_undone_parts(change, file)?;
+                let LaterParts { undone, edited } =
+                    self.compare_parts(change, later.tree.find_file(path))?;
                 parts = match index {
-                    0 => undone_parts,
-                    _ => &parts - &undone_parts,
+                    0 => &undone | &self.find_hidden_reverts(change, edited, path, recent_range)?,
+                    _ => &parts - &undone,
                 };
                 if parts.is_empty() {
                     break;
@@ -76,6 +105,36 @@ impl History {
             }
         }
         Ok(None)
+    }
+
+    /// Returns those of the `edited` hunks that an earlier version of `path` had undone, and no later one restored.
+    fn find_hidden_reverts(
+        &self,
+        change: &Change,
+        mut edited: BTreeSet<ChangePart>,
+        path: &[u8],
+        [oldest_id, newest_id]: [Id; 2],
+    ) -> Result<BTreeSet<ChangePart>> {
+        let mut undone = BTreeSet::new();
+        if edited.is_empty() {
+            return Ok(undone);
+        }
+        let filter = LogFilter {
+            excluded_id: Some(oldest_id),
+            first_parent: true,
+            ..LogFilter::default()
+        };
+        let log = self.iterate_filtered_log(&[newest_id], vec![path.to_vec()], filter)?;
+        for manifest in log.take(MAX_SEARCHED_VERSION_COUNT) {
+            let parts =
+                self.compare_parts(change, self.load_tree(manifest?.id())?.find_file(path))?;
+            undone.extend(&edited & &parts.undone);
+            edited = &edited & &parts.edited;
+            if edited.is_empty() {
+                break;
+            }
+        }
+        Ok(undone)
     }
 
     fn find_renames_of(
@@ -92,18 +151,16 @@ impl History {
         self.detect_renames(self.list_structural_changes(old, new), is_changed)
     }
 
-    fn list_undone_parts(
-        &self,
-        change: &Change,
-        current: Option<FileState>,
-    ) -> Result<BTreeSet<ChangePart>> {
-        let mut parts = BTreeSet::new();
+    fn compare_parts(&self, change: &Change, current: Option<FileState>) -> Result<LaterParts> {
+        let mut parts = LaterParts::default();
         let (Some(old), Some(new), Some(current)) = (change.old, change.new, current) else {
-            parts.extend((current == change.old).then_some(ChangePart::File));
+            parts
+                .undone
+                .extend((current == change.old).then_some(ChangePart::File));
             return Ok(parts);
         };
         if old.mode != new.mode && current.mode == old.mode {
-            parts.insert(ChangePart::Mode);
+            parts.undone.insert(ChangePart::Mode);
         }
         if [old.content, current.content].contains(&new.content) {
             return Ok(parts);
@@ -113,7 +170,9 @@ impl History {
             Ok(content.filter(|content| !is_binary(content)))
         };
         let (Some(old_text), Some(new_text)) = (read_text(old)?, read_text(new)?) else {
-            parts.extend((current.content == old.content).then_some(ChangePart::File));
+            parts
+                .undone
+                .extend((current.content == old.content).then_some(ChangePart::File));
             return Ok(parts);
         };
         let Some(current_text) = read_text(current)? else {
@@ -123,13 +182,22 @@ impl History {
         let (old_lines, inverse_hunks) = comparer.compare_text(&old_text);
         let (current_lines, later_hunks) = comparer.compare_text(&current_text);
         for (index, inverse) in inverse_hunks.into_iter().enumerate() {
+            // A hunk that deleted lines has none in `new`, so any hunk at that position has changed it.
+            let margin = usize::from(inverse.old.is_empty());
             let later_index =
-                later_hunks.partition_point(|hunk| hunk.old.start < inverse.old.start);
-            if later_hunks.get(later_index).is_some_and(|later| {
-                later.old == inverse.old
-                    && current_lines.get_text(later.new.clone()) == old_lines.get_text(inverse.new)
-            }) {
-                parts.insert(ChangePart::Hunk(index));
+                later_hunks.partition_point(|hunk| hunk.old.end + margin <= inverse.old.start);
+            let Some(later) = later_hunks
+                .get(later_index)
+                .filter(|hunk| hunk.old.start < inverse.old.end + margin)
+            else {
+                continue;
+            };
+            let is_undone = later.old == inverse.old
+                && current_lines.get_text(later.new.clone()) == old_lines.get_text(inverse.new);
+            if is_undone {
+                parts.undone.insert(ChangePart::Hunk(index));
+            } else {
+                parts.edited.insert(ChangePart::Hunk(index));
             }
         }
         Ok(parts)

@@ -52,7 +52,7 @@ pub(super) async fn post_tag(
         Ok(tag)
     };
     let tag = context.run_blocking(parse_tag).await?;
-    let request = BranchRequest::CreateTags(vec![tag.clone()]);
+    let request = BranchRequest::CreateTag(tag.clone());
     let response = ask_leader(&context, &caller, tag.target, request).await?;
     Ok(create_json_response(&CreateTagResult::from_response(
         tag, response,

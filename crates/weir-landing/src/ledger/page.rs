@@ -11,7 +11,7 @@ use weir_protocol::{
     CheckResult, ErrorCode, LockAction, LockOutcome, LockRequest, SyncError, Tag, TagOutcome,
     is_remote_branch_name,
 };
-use weir_store::{Store, StoreError, VerifiedRecords};
+use weir_store::{HeadQuery, Store, StoreError, VerifiedRecords};
 
 use super::lock::{BranchLock, MAX_LOCK_ENTRY_BYTES};
 use super::tag_names::{TagNames, has_prefix_conflict};
@@ -27,6 +27,8 @@ const MAX_CHECK_ENTRY_BYTES: usize = 512;
 pub enum LedgerTask {
     /// Answered by [`Answer::Tags`].
     CreateTags(Vec<Tag>),
+    /// The same, but the name of a branch with an open head is refused.
+    CreateTag(Tag),
     /// Records a result on a manifest. Answered by [`Answer::Checks`].
     SetCheck(Id, CheckResult),
     /// Answered by [`Answer::Checks`].
@@ -38,14 +40,24 @@ pub enum LedgerTask {
 impl LedgerTask {
     pub(crate) fn get_ledger(&self) -> Ledger {
         match self {
-            Self::CreateTags(_) => Ledger::Tags,
+            Self::CreateTags(_) | Self::CreateTag(_) => Ledger::Tags,
             Self::SetCheck(..) | Self::ListChecks(_) | Self::Lock(_) => Ledger::Checks,
+        }
+    }
+
+    pub(super) fn get_tags(&self) -> &[Tag] {
+        match self {
+            Self::CreateTags(tags) => tags,
+            Self::CreateTag(tag) => std::slice::from_ref(tag),
+            _ => &[],
         }
     }
 
     pub(super) fn get_max_bytes(&self) -> usize {
         match self {
-            Self::CreateTags(tags) => tags.iter().map(Tag::get_max_bytes).sum(),
+            Self::CreateTags(_) | Self::CreateTag(_) => {
+                self.get_tags().iter().map(Tag::get_max_bytes).sum()
+            }
             Self::SetCheck(..) | Self::ListChecks(_) => MAX_CHECK_ENTRY_BYTES,
             Self::Lock(request) => request.branches.len() * MAX_LOCK_ENTRY_BYTES,
         }
@@ -106,10 +118,16 @@ impl PageBuilder {
         for (ticket, task) in tasks {
             let answer = match task {
                 LedgerTask::CreateTags(tags) => {
-                    let outcomes: Result<_, _> =
-                        tags.into_iter().map(|tag| self.create_tag(tag)).collect();
+                    let outcomes: Result<_, _> = tags
+                        .into_iter()
+                        .map(|tag| self.create_tag(tag, false))
+                        .collect();
                     outcomes.map(Answer::Tags).map_err(make_storage_error)
                 }
+                LedgerTask::CreateTag(tag) => self
+                    .create_tag(tag, true)
+                    .map(|outcome| Answer::Tags(vec![outcome]))
+                    .map_err(make_storage_error),
                 LedgerTask::SetCheck(id, result) => self.update_checks(id, Some(result)),
                 LedgerTask::ListChecks(id) => self.update_checks(id, None),
                 LedgerTask::Lock(request) => self
@@ -126,7 +144,7 @@ impl PageBuilder {
         }
     }
 
-    fn create_tag(&mut self, mut tag: Tag) -> Result<TagOutcome, StoreError> {
+    fn create_tag(&mut self, mut tag: Tag, checks_heads: bool) -> Result<TagOutcome, StoreError> {
         let existing_target = match self.new_targets.get(&tag.name) {
             Some(&target) => Some(target),
             None => self
@@ -141,6 +159,7 @@ impl PageBuilder {
             None if is_protected(&tag.name) || is_remote_branch_name(&tag.name, is_protected) => {
                 TagOutcome::ProtectedBranch
             }
+            None if checks_heads && self.has_open_head(&tag.name)? => TagOutcome::OpenBranch,
             None if self.has_prefix_conflict(&tag.name)? => TagOutcome::PrefixConflict,
             None => {
                 tag.time = self.unix_time;
@@ -152,6 +171,15 @@ impl PageBuilder {
                 TagOutcome::Created
             }
         })
+    }
+
+    fn has_open_head(&self, branch: &str) -> Result<bool, StoreError> {
+        let query = HeadQuery {
+            branch: Some(branch),
+            open_only: true,
+            after: None,
+        };
+        Ok(!self.store.list_heads(query, 1)?.is_empty())
     }
 
     fn has_prefix_conflict(&self, name: &str) -> Result<bool, StoreError> {

@@ -22,6 +22,8 @@ pub(crate) struct LedgerQueue {
     stage: Stage,
     /// The answers that wait for the current page's commit.
     answers: Answers,
+    /// The requested tags of the current page.
+    page_tag_names: BTreeSet<String>,
     /// Only the job of the current page uses it.
     tag_names: Arc<Mutex<TagNames>>,
 }
@@ -42,6 +44,7 @@ impl LedgerQueue {
             tasks: VecDeque::new(),
             stage: Stage::Idle,
             answers: Vec::new(),
+            page_tag_names: BTreeSet::new(),
             tag_names: Arc::default(),
         }
     }
@@ -52,6 +55,17 @@ impl LedgerQueue {
 
     pub(crate) fn can_start_job(&self) -> bool {
         self.stage == Stage::Idle && !self.tasks.is_empty()
+    }
+
+    /// Returns the names of the requested tags that no page has taken yet.
+    pub(crate) fn iterate_queued_tag_names(&self) -> impl Iterator<Item = &str> {
+        let tags = self.tasks.iter().flat_map(|(_, task)| task.get_tags());
+        tags.map(|tag| tag.name.as_str())
+    }
+
+    /// Whether the uncommitted page may have the tag `name`.
+    pub(crate) fn is_creating_tag(&self, name: &str) -> bool {
+        self.page_tag_names.contains(name)
     }
 
     /// Starts to build the page that follows the committed `heads`.
@@ -70,6 +84,8 @@ impl LedgerQueue {
             tasks.is_empty() || page_bytes + task.get_max_bytes() <= MAX_TAG_REQUEST_BYTES
         }) {
             page_bytes += task.get_max_bytes();
+            let names = task.get_tags().iter().map(|tag| tag.name.clone());
+            self.page_tag_names.extend(names);
             tasks.push((ticket, task));
         }
         let ledger = self.ledger;
@@ -136,6 +152,7 @@ impl LedgerQueue {
 
     fn send_answers(&mut self, host: &mut dyn Host) {
         self.stage = Stage::Idle;
+        self.page_tag_names.clear();
         for (ticket, answer) in self.answers.drain(..) {
             host.answer(ticket, answer);
         }

@@ -129,3 +129,67 @@ fn descendant_of_a_deposed_proposal_lands_as_a_merge() {
         ["base", "child", "source", "task"]
     );
 }
+
+#[test]
+fn fork_that_a_deposed_proposal_retired_as_its_first_parent_is_landed() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let task = fixture.commit("task", &[root], &[("task", "task")]);
+    let fork = fixture.commit("main", &[root], &[("fork", "fork")]);
+    fixture.submit(fork, "main");
+    fixture.propose_all();
+    fixture.submit(task, "main");
+    fixture.propose_all();
+    assert_eq!(fixture.host.entries.len(), 2);
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_paths("main"), ["base", "fork"]);
+}
+
+#[test]
+fn closed_fork_that_a_deposed_proposal_retired_stays_abandoned() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let other = fixture.commit("other", &[root], &[("other", "other")]);
+    let tip = fixture.land_cleanly(other);
+    let fork = fixture.commit("main", &[root], &[("fork", "fork")]);
+    fixture.submit(fork, "main");
+    fixture.propose_all();
+    fixture.close_head(fork);
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.get_tip("main"), tip);
+    assert_eq!(fixture.list_open_heads(), []);
+}
+
+#[test]
+fn retired_fork_of_a_revoked_token_is_listed_again_and_not_landed() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let other = fixture.commit("other", &[root], &[("other", "other")]);
+    let tip = fixture.land_cleanly(other);
+    fixture.token_name = Some(crate::support::REVOKED_TOKEN_NAME);
+    let fork = fixture.commit("main", &[root], &[("fork", "fork")]);
+    fixture.submit(fork, "main");
+    fixture.propose_all();
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.get_tip("main"), tip);
+    let heads = fixture.list_open_heads();
+    assert_eq!(fixture.read_header(heads[0]).parents, [fork]);
+}
+
+#[test]
+fn source_that_landed_in_an_earlier_epoch_is_closed() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let task = fixture.commit("task", &[root], &[("task", "task")]);
+    let mut header = ManifestHeader {
+        parents: vec![root, task],
+        baseline: Some(task),
+        branch: "main".to_owned(),
+        ..ManifestHeader::default()
+    };
+    header.mark_landing(LandingTerm { epoch: 0, term: 9 });
+    let tip = fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap());
+    fixture.records.get_mut("main").unwrap().state = weir_protocol::BranchState::Tip(tip);
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_open_heads(), [tip]);
+}

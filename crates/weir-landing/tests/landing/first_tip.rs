@@ -119,3 +119,14 @@ fn protection_adopts_the_heads_of_a_branch_each_time() {
         [root, fixture.get_tip("release")]
     );
 }
+
+#[test]
+fn refused_first_landing_leaves_its_target_unprotected() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    fixture.commit("target", &[root], &[("a", "a")]);
+    let unrelated = fixture.commit("unrelated", &[], &[("b", "b")]);
+    let ticket = fixture.land(unrelated, "target");
+    let outcome = fixture.get_outcome(ticket);
+    assert!(matches!(outcome, LandingOutcome::Refused { .. }));
+    assert_eq!(fixture.records.get("target"), None);
+}

@@ -186,3 +186,33 @@ fn a_branch_lock_has_one_owner_across_leaders_and_passes_on_the_last_head() {
         fixture.elect_leader();
     }
 }
+
+#[test]
+fn one_of_a_concurrent_tag_and_protection_of_one_name_succeeds() {
+    for is_tag_first in [false, true] {
+        for step_count in 0..4 {
+            let (mut fixture, root) = Fixture::with_root(&[("a", "a")]);
+            for submits_tag in [is_tag_first, !is_tag_first] {
+                if submits_tag {
+                    let tag = Tag::new("v1".to_owned(), root, Vec::new()).unwrap();
+                    fixture.submit_ledger_task(LedgerTask::CreateTags(vec![tag]));
+                } else {
+                    let policy = Some(Default::default());
+                    fixture.leader.set_protection(1000, "v1", policy);
+                }
+                let steps = [Fixture::poll, Fixture::run_jobs, Fixture::propose_all];
+                for step in &steps[..step_count] {
+                    step(&mut fixture);
+                }
+            }
+            fixture.run_until_idle();
+            let created = Ok(Answer::Tags(vec![TagOutcome::Created]));
+            let is_tagged = fixture
+                .host
+                .answers
+                .values()
+                .any(|answer| *answer == created);
+            assert_ne!(is_tagged, fixture.records.contains_key("v1"));
+        }
+    }
+}

@@ -7,6 +7,48 @@ use weir_protocol::{LandingOutcome, LandingRequest, RefusalReason};
 use crate::support::{Fixture, UNIX_TIME, make_text};
 
 #[test]
+fn refusal_names_every_reverted_landing_of_a_task_oldest_first() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let mut source = root;
+    let landings = ["first", "second"].map(|name| {
+        source = fixture.commit("task", &[source], &[(name, name)]);
+        fixture.land_cleanly(source)
+    });
+    let revert = fixture.commit("main", &landings[1..], &[("first", ""), ("second", "")]);
+    fixture.land_cleanly(revert);
+    let fix = fixture.commit("task", &[source], &[("fix", "fix")]);
+    let ticket = fixture.land(fix, "main");
+    let LandingOutcome::Refused { message, .. } = fixture.get_outcome(ticket) else {
+        panic!("the fix was not refused");
+    };
+    let [first, second] = landings;
+    let expected = format!("cherry-pick {first} && weir cherry-pick {second} &&");
+    assert!(message.contains(&expected), "{message}");
+}
+
+#[test]
+fn edit_at_a_reverted_hunk_does_not_hide_the_revert() {
+    for (versions, is_refused) in [
+        (&["a\n", "a\nother\n"][..], true),
+        (&["a\nother\n"], false),
+        (&["a\n", "a\nfeature\n", "a\nother\n"], false),
+    ] {
+        let (mut fixture, root) = Fixture::with_root(&[("list", "a\n")]);
+        let task = fixture.commit("task", &[root], &[("list", "a\nfeature\n")]);
+        let mut tip = fixture.land_cleanly(task);
+        for text in versions {
+            let edit = fixture.commit("other", &[tip], &[("list", text)]);
+            tip = fixture.land_cleanly(edit);
+        }
+        let fix = fixture.commit("task", &[task], &[("fix", "fix")]);
+        let ticket = fixture.land(fix, "main");
+        let outcome = fixture.get_outcome(ticket);
+        let actual = matches!(outcome, LandingOutcome::Refused { .. });
+        assert_eq!(actual, is_refused, "{versions:?}");
+    }
+}
+
+#[test]
 fn landing_has_the_old_tip_first_the_source_author_and_the_leader_time() {
     let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
     fixture.time_microseconds = (UNIX_TIME as i64 + 86_400) * 1_000_000;

@@ -18,6 +18,7 @@ use weir_store::disk::MemoryDisk;
 use weir_store::{Arrival, HeadQuery, Store, StoreOptions, StoreWriter, VerifiedRecords};
 
 pub const UNIX_TIME: u64 = 1_800_000_000;
+pub const REVOKED_TOKEN_NAME: &str = "revoked";
 
 pub struct TestHost {
     pub writer: StoreWriter,
@@ -37,6 +38,10 @@ impl Host for TestHost {
 
     fn get_unix_time(&self) -> u64 {
         UNIX_TIME
+    }
+
+    fn is_token_revoked(&self, name: &str) -> bool {
+        name == REVOKED_TOKEN_NAME
     }
 
     fn run_job(&mut self, job: Job) {
@@ -218,6 +223,18 @@ impl Fixture {
             .build_manifest(header, parents.first().copied(), entries)
             .unwrap();
         self.write_manifest(records, manifest)
+    }
+
+    /// Abandons `head`, as `weir close` does.
+    pub fn close_head(&mut self, head: Id) {
+        let header = ManifestHeader {
+            parents: vec![head],
+            closed: true,
+            branch: self.read_header(head).branch,
+            ..ManifestHeader::default()
+        };
+        let manifest = self.history.build_manifest(header, Some(head), []).unwrap();
+        self.write_manifest(Vec::new(), manifest);
     }
 
     pub fn write_manifest(&mut self, mut records: Vec<Record>, manifest: Manifest) -> Id {

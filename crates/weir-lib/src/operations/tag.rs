@@ -52,7 +52,7 @@ impl Operation for CreateTagRequest {
         refresh_branch(&tag.name, session, context)?;
         check_tag_hides_no_branch(&tag.name, &session.leaf.queries)?;
         session.leaf.push_manifest(id, context)?;
-        let request = BranchRequest::CreateTags(vec![tag.clone()]);
+        let request = BranchRequest::CreateTag(tag.clone());
         CreateTagResult::from_response(tag, session.leaf.ask_leader(request, context)?)
     }
 }
@@ -85,7 +85,9 @@ impl CreateTagResult {
                 Err(ApiError::new(ErrorCode::AlreadyExists, message)
                     .with_hint("choose another name for the tag"))
             }
-            TagOutcome::ProtectedBranch => Err(create_branch_exists_error(&name)),
+            TagOutcome::ProtectedBranch | TagOutcome::OpenBranch => {
+                Err(create_branch_exists_error(&name))
+            }
             TagOutcome::PrefixConflict => {
                 let message = format!(
                     "git cannot hold the tag {name:?} beside an existing tag, because one name is a directory of the other"

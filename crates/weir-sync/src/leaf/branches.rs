@@ -176,6 +176,18 @@ impl BranchClient {
             }
             BranchMessage::Response {
                 request_id: wire_id,
+                response: BranchResponse::Fence(fence),
+            } => {
+                let request_id = self.find_request_id(wire_id);
+                if let Some(pending) = request_id.and_then(|id| self.requests.get_mut(&id)) {
+                    pending.request.set_fence(fence);
+                    pending.delivery = Delivery::Unsent {
+                        due_time: Time::ZERO,
+                    };
+                }
+            }
+            BranchMessage::Response {
+                request_id: wire_id,
                 response,
             } => {
                 self.add_records(replica, connection, response.list_records());

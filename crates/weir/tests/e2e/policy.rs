@@ -199,3 +199,13 @@ fn a_refused_first_commit_is_not_what_the_branch_means() {
     releaser.write_file("allowed", "text");
     assert_eq!(releaser.commit_and_push("Allowed"), pull_tip(&agent));
 }
+
+#[test]
+fn tag_is_refused_the_name_of_a_branch_that_the_leaf_has_not_pulled() {
+    let cluster = Cluster::start(3);
+    let founder = crate::landing::start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    crate::landing::commit_task(&founder, "feature", "file", "content");
+    let outcome = agent.try_json(&["tag", "feature", "main"]);
+    outcome.expect_error(1, "already_exists");
+}

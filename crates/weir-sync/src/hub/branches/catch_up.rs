@@ -1,4 +1,4 @@
-//! Holds back a landing into a branch that the leader does not know, until the leader has every acknowledged push.
+//! Holds back a request that depends on the heads of a branch, until the leader has every acknowledged push.
 //!
 //! An acknowledged push is durable on two hubs (P1), so the durable vectors of all members but one cover it.
 
@@ -16,7 +16,7 @@ use crate::{ErrorCode, SyncError, Time};
 
 /// How often the leader repeats its queries, whose messages may be lost.
 const QUERY_INTERVAL: Duration = Duration::from_millis(250);
-/// After this time, the landings of a round fail as retryable.
+/// After this time, the requests of a round fail as retryable.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -35,9 +35,22 @@ struct Round {
     next_query_time: Time,
 }
 
+/// A round that has finished or timed out.
+pub(super) struct FinishedRound {
+    pub(super) tickets: Vec<u64>,
+    pub(super) result: Result<(), SyncError>,
+    /// Whether the leader has all that the hubs which it hears had.
+    pub(super) has_reachable_pushes: bool,
+}
+
 impl CatchUp {
     pub(super) fn add_ticket(&mut self, ticket: u64) {
         self.queued_tickets.push(ticket);
+    }
+
+    /// Adds a ticket that precedes all others of the next round.
+    pub(super) fn add_ticket_first(&mut self, ticket: u64) {
+        self.queued_tickets.insert(0, ticket);
     }
 
     pub(super) fn add_vector(&mut self, hub: Arc<str>, nonce: u64, vector: VersionVector) {
@@ -48,12 +61,8 @@ impl CatchUp {
         }
     }
 
-    /// Queries the peers, and returns the tickets of a round that has finished or timed out.
-    pub(super) fn poll(
-        &mut self,
-        replica: &mut Replica,
-        mesh: &mut Mesh,
-    ) -> Option<(Vec<u64>, Result<(), SyncError>)> {
+    /// Queries the peers, and returns the round that has ended.
+    pub(super) fn poll(&mut self, replica: &mut Replica, mesh: &mut Mesh) -> Option<FinishedRound> {
         if self.round.is_none() && !self.queued_tickets.is_empty() {
             self.round = Some(Round {
                 nonce: replica.random.random(),
@@ -86,7 +95,14 @@ impl CatchUp {
         if !self.queued_tickets.is_empty() {
             replica.wake_at(replica.now);
         }
-        self.round.take().map(|round| (round.tickets, result))
+        let is_unreachable = |hub: &String| mesh.find_responsive_route(replica, hub).is_none();
+        let has_reachable_pushes = result.is_ok()
+            || awaited_peers.iter().all(is_unreachable) && replica.storage.is_fully_promoted();
+        self.round.take().map(|round| FinishedRound {
+            tickets: round.tickets,
+            result,
+            has_reachable_pushes,
+        })
     }
 }
 
@@ -96,6 +112,6 @@ fn make_timeout_error(leader: &str, awaited_peers: &[String]) -> SyncError {
     } else {
         "has stored manifests that are not visible yet".to_owned()
     };
-    let message = format!("the leader {leader} does not know the target branch, and {cause}");
+    let message = format!("the leader {leader} may lack a head of the branch: it {cause}");
     SyncError::new(ErrorCode::Unavailable, message)
 }

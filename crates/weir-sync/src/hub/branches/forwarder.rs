@@ -43,6 +43,7 @@ impl PendingRequest {
             BranchRequest::CreateTags(tags) => {
                 REQUEST_BYTES + tags.iter().map(Tag::get_max_bytes).sum::<usize>()
             }
+            BranchRequest::CreateTag(tag) => REQUEST_BYTES + tag.get_max_bytes(),
             BranchRequest::Lock(request) => {
                 let entries = request.branches.iter();
                 let sizes = entries.map(|entry| size_of_val(entry) + entry.0.len());
@@ -126,13 +127,21 @@ impl Forwarder {
         self.remove_requests(|pending| pending.caller == Caller::Local(request_id));
     }
 
-    /// Removes the request that `result` answers, and returns its caller.
+    /// Removes the request that `result` answers, and returns its caller. For a caller in this process, a fence
+    /// makes it send the request again instead.
     pub(super) fn finish_request(
         &mut self,
         replica: &mut Replica,
         number: u64,
         result: &Result<BranchResponse, SyncError>,
     ) -> Option<Caller> {
+        let pending = self.requests.get_mut(&number)?;
+        if let (Ok(BranchResponse::Fence(fence)), Caller::Local(_)) = (result, pending.caller) {
+            pending.request.set_fence(*fence);
+            self.unsent_numbers.insert(number);
+            replica.wake_at(replica.now);
+            return None;
+        }
         let pending = self.remove_request(number)?;
         if let Ok(BranchResponse::Landing(outcome)) = result {
             let latency = replica.get_age(pending.start_time);

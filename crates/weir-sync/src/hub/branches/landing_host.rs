@@ -34,6 +34,12 @@ impl weir_landing::Host for LandingHost<'_> {
             .is_known_closed(weir_format::Reference::manifest(id))
     }
 
+    fn is_token_revoked(&self, name: &str) -> bool {
+        let membership = self.replica.shared.get_membership();
+        let mut tokens = membership.list_tokens();
+        tokens.any(|(token, is_revoked)| is_revoked && token.name == name)
+    }
+
     fn run_job(&mut self, job: weir_landing::Job) {
         let number = self.number;
         self.replica

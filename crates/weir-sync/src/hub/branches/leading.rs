@@ -1,5 +1,7 @@
 //! The requests that this hub serves while it is the leader.
 
+mod fences;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
@@ -9,11 +11,12 @@ use weir_format::{Id, LandingTerm, Ledger, VersionVector};
 use weir_history::History;
 use weir_landing::{Answer, Leader, LedgerTask};
 use weir_protocol::{
-    BranchRecord, BranchRequest, BranchResponse, LandingOutcome, LandingRequest, OrderingMessage,
-    RefusalReason,
+    BranchRecord, BranchRequest, BranchResponse, Fence, LandingOutcome, LandingRequest,
+    OrderingMessage, Policy, RefusalReason,
 };
 
-use super::catch_up::CatchUp;
+use self::fences::Fences;
+use super::catch_up::{CatchUp, FinishedRound};
 use super::landing_host::LandingHost;
 use super::mesh::Mesh;
 use super::sources::{Continuation, SourceQuorum};
@@ -67,6 +70,14 @@ struct PendingLanding {
     caught_up_origin_count: usize,
 }
 
+/// What runs once the leader has caught up.
+enum HeldTask {
+    SetProtection(String, Option<Policy>),
+    CreateTag(LedgerTask),
+    /// The adoption of [`Leading::held_adoptions`].
+    Adopt,
+}
+
 /// An answer that needs proof that this hub still leads.
 struct PendingRead {
     origin: Origin,
@@ -81,6 +92,15 @@ pub(super) struct Leading {
     leader: Leader,
     quorum: SourceQuorum,
     catch_up: CatchUp,
+    /// The tickets in `catch_up` that are not landings.
+    held_tasks: BTreeMap<u64, HeldTask>,
+    /// The protected branches that are to get their first tips from their heads.
+    held_adoptions: Vec<String>,
+    fences: Fences,
+    /// The requests that must be sent again.
+    fence_answers: Vec<(Origin, Fence)>,
+    /// The changes of protection that have arrived since the last poll.
+    new_protections: Vec<(u64, String, Option<Policy>)>,
     /// By ticket.
     landings: BTreeMap<u64, PendingLanding>,
     tickets: BTreeMap<LandingKey, u64>,
@@ -101,7 +121,16 @@ impl Leading {
             epoch: leadership.epoch,
             term: leadership.term,
         };
-        Self {
+        let (held_adoptions, adoptions): (Vec<_>, Vec<_>) = consensus
+            .list_adopting_branches()
+            .into_iter()
+            .partition(|branch| {
+                consensus
+                    .get_record(branch)
+                    .and_then(BranchRecord::get_tip)
+                    .is_none()
+            });
+        let mut leading = Self {
             number: replica.allocate_number(),
             leadership,
             leader: Leader::new(
@@ -109,16 +138,25 @@ impl Leading {
                 history.clone(),
                 term,
                 consensus.list_records(),
-                &consensus.list_adopting_branches(),
+                &adoptions,
             ),
             quorum: SourceQuorum::default(),
             catch_up: CatchUp::default(),
+            held_tasks: BTreeMap::new(),
+            held_adoptions,
+            fences: Fences::new(leadership),
+            fence_answers: Vec::new(),
+            new_protections: Vec::new(),
             landings: BTreeMap::new(),
             tickets: BTreeMap::new(),
             answers: Vec::new(),
             unstarted_reads: Vec::new(),
             reads: BTreeMap::new(),
+        };
+        if !leading.held_adoptions.is_empty() {
+            leading.hold_task(replica.allocate_number(), HeldTask::Adopt);
         }
+        leading
     }
 
     pub(super) fn add_request(
@@ -128,14 +166,23 @@ impl Leading {
         request: BranchRequest,
         is_source_visible: bool,
     ) {
+        let request = match self.fences.admit_request(request) {
+            Ok(request) => request,
+            Err(fence) => return self.fence_answers.push((origin, fence)),
+        };
         match request {
+            BranchRequest::Fenced(..) => unreachable!("a request has at most one fence"),
+            BranchRequest::CreateTag(tag) => {
+                let ids = vec![tag.target];
+                self.add_ledger_task(replica, origin, ids, LedgerTask::CreateTag(tag));
+            }
             BranchRequest::ConfirmTips => self.unstarted_reads.push(PendingRead {
                 origin,
                 answer: None,
             }),
             BranchRequest::SetProtection { branch, policy } => {
                 let ticket = self.add_ticket(replica, origin);
-                self.leader.set_protection(ticket, &branch, policy);
+                self.new_protections.push((ticket, branch, policy));
             }
             BranchRequest::CreateTags(tags) => {
                 let ids = tags.iter().map(|tag| tag.target).collect();
@@ -213,24 +260,41 @@ impl Leading {
         consensus: &mut Consensus,
         mesh: &mut Mesh,
     ) {
-        if let Some((tickets, result)) = self.catch_up.poll(replica, mesh) {
-            for ticket in tickets {
-                let request = self.landings[&ticket].request.clone();
-                match &result {
-                    Ok(()) => self.leader.land(ticket, request.expect("it is a landing")),
-                    Err(error) => self.answers.push((ticket, Err(error.clone()))),
-                }
+        for (ticket, branch, policy) in std::mem::take(&mut self.new_protections) {
+            // Changes of one branch stay in order.
+            let is_held = |task: &HeldTask| matches!(task, HeldTask::SetProtection(other, _) if *other == branch);
+            if self.is_decided_by_heads(consensus, &branch) || self.held_tasks.values().any(is_held)
+            {
+                self.hold_task(ticket, HeldTask::SetProtection(branch, policy));
+            } else {
+                self.leader.set_protection(ticket, &branch, policy);
             }
         }
         for (ticket, result) in self.quorum.poll(replica, consensus, mesh) {
             match result {
+                Ok(Continuation::Land(request))
+                    if self.is_decided_by_heads(consensus, &request.branch) =>
+                {
+                    let landing = self
+                        .landings
+                        .get_mut(&ticket)
+                        .expect("a ticket has a landing");
+                    landing.caught_up_origin_count = landing.origins.len();
+                    self.catch_up.add_ticket(ticket);
+                }
                 Ok(Continuation::Land(request)) => self.leader.land(ticket, request),
+                Ok(Continuation::Record(task @ LedgerTask::CreateTag(_))) => {
+                    self.hold_task(ticket, HeldTask::CreateTag(task))
+                }
                 Ok(Continuation::Record(task)) => self.leader.add_ledger_task(ticket, task),
                 Ok(Continuation::Answer(outcome)) => {
                     self.answers.push((ticket, Ok(Answer::Landing(outcome))))
                 }
                 Err(error) => self.answers.push((ticket, Err(error))),
             }
+        }
+        if let Some(round) = self.catch_up.poll(replica, mesh) {
+            self.release_tasks(replica, round);
         }
         let (leader, mut host) = self.borrow_leader(replica, consensus);
         if let Err(error) = leader.poll(host.replica.now, &mut host) {
@@ -304,6 +368,51 @@ impl Leading {
         }
     }
 
+    /// Whether the next tip of `branch` is chosen among its heads.
+    fn is_decided_by_heads(&self, consensus: &Consensus, branch: &str) -> bool {
+        !consensus
+            .get_record(branch)
+            .is_some_and(BranchRecord::is_protected)
+            || self.held_adoptions.iter().any(|other| other == branch)
+    }
+
+    fn hold_task(&mut self, ticket: u64, task: HeldTask) {
+        self.held_tasks.insert(ticket, task);
+        self.catch_up.add_ticket(ticket);
+    }
+
+    fn release_tasks(&mut self, replica: &mut Replica, round: FinishedRound) {
+        for ticket in round.tickets {
+            match (self.held_tasks.remove(&ticket), &round.result) {
+                (None, Ok(())) => {
+                    let request = self.landings[&ticket].request.clone();
+                    self.leader.land(ticket, request.expect("it is a landing"));
+                }
+                (Some(HeldTask::SetProtection(branch, policy)), Ok(())) => {
+                    self.leader.set_protection(ticket, &branch, policy)
+                }
+                // A branch that only unreachable hubs hold counts as pushed after the tag.
+                (Some(HeldTask::CreateTag(task)), _) if round.has_reachable_pushes => {
+                    self.leader.add_ledger_task(ticket, task)
+                }
+                (Some(HeldTask::Adopt), Ok(())) => {
+                    for branch in self.held_adoptions.drain(..) {
+                        self.leader.begin_adoption(&branch);
+                    }
+                }
+                (Some(HeldTask::Adopt), Err(_)) => {
+                    self.held_tasks.insert(ticket, HeldTask::Adopt);
+                    self.catch_up.add_ticket_first(ticket);
+                    replica.wake_at(replica.now);
+                }
+                (_, result) => {
+                    let error = result.clone().expect_err("the round has failed");
+                    self.answers.push((ticket, Err(error)));
+                }
+            }
+        }
+    }
+
     fn add_ticket(&mut self, replica: &mut Replica, origin: Origin) -> u64 {
         let ticket = replica.allocate_number();
         let landing = PendingLanding {
@@ -374,6 +483,9 @@ impl Leading {
     }
 
     fn send_answers(&mut self, replica: &mut Replica, mesh: &mut Mesh) {
+        for (origin, fence) in self.fence_answers.drain(..) {
+            origin.answer(replica, mesh, Ok(BranchResponse::Fence(fence)));
+        }
         for (ticket, mut result) in std::mem::take(&mut self.answers) {
             let mut landing = self
                 .landings

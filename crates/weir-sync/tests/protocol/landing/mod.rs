@@ -3,6 +3,7 @@
 mod following;
 mod forks;
 mod leader_changes;
+mod protection;
 mod requests;
 mod tips;
 mod unknown_branches;

@@ -1,0 +1,98 @@
+//! Changes of protection and check results, when messages are delayed or the leader lags.
+
+use weir_protocol::{
+    BranchRequest, BranchResponse, CheckResult, CheckState, LandingRequest, Policy,
+};
+use weir_sync::{JobKind, Request, Response, read_branch_record};
+
+use crate::support::{Cluster, make_manifest, seconds};
+
+fn make_protection_request(branch: &str, check_name: &str) -> BranchRequest {
+    BranchRequest::SetProtection {
+        branch: branch.to_owned(),
+        policy: Some(Policy::new(Vec::new(), vec![check_name.to_owned()]).unwrap()),
+    }
+}
+
+/// Has a follower give up `stale` while it is in transit, completes `newer` at the leader, and then delivers `stale`.
+/// The follower has run `stale` for `head_start_steps` tenths of a millisecond when it is cut off.
+fn deliver_after_newer_request(
+    cluster: &mut Cluster,
+    [stale, newer]: [BranchRequest; 2],
+    head_start_steps: u32,
+) -> String {
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let request_id = cluster.begin_request(&followers[0], Request::Branch(stale));
+    cluster.run_for(seconds(0.0001) * head_start_steps);
+    cluster.isolate(&followers[0], &[leader.clone(), followers[1].clone()]);
+    // The request fails, unless it was answered before the partition.
+    let _ = cluster.wait_for_reply(&followers[0], request_id);
+    cluster.request(&leader, Request::Branch(newer)).unwrap();
+    cluster.network.blocked.clear();
+    cluster.run_for(seconds(1.0));
+    leader
+}
+
+#[test]
+fn abandoned_check_result_does_not_replace_a_later_one() {
+    for head_start_steps in 0..30 {
+        let (mut cluster, root) = Cluster::start_with_root(3);
+        let requests = [CheckState::Passed, CheckState::Failed].map(|state| {
+            let result = CheckResult::new("unit".to_owned(), state, state as u64).unwrap();
+            BranchRequest::SetCheck(root, result)
+        });
+        let leader = deliver_after_newer_request(&mut cluster, requests, head_start_steps);
+        let response = cluster.request(&leader, Request::Branch(BranchRequest::ListChecks(root)));
+        let Ok(Response::Branch(BranchResponse::Checks { results, .. })) = response else {
+            panic!("the list ended with {response:?}");
+        };
+        assert_eq!(results[0].state, CheckState::Failed, "{head_start_steps}");
+    }
+}
+
+#[test]
+fn abandoned_policy_does_not_replace_a_later_one() {
+    for head_start_steps in 0..30 {
+        let (mut cluster, _) = Cluster::start_with_root(3);
+        let requests = ["old", "new"].map(|name| make_protection_request("main", name));
+        let leader = deliver_after_newer_request(&mut cluster, requests, head_start_steps);
+        let record = cluster.get_shown_record(&leader).unwrap();
+        assert_eq!(record.policy.required_checks(), ["new"]);
+    }
+}
+
+#[test]
+fn first_tip_contains_an_acknowledged_head_that_the_leader_lacks() {
+    for is_landing in [false, true] {
+        let (mut cluster, root) = Cluster::start_with_root(3);
+        let (leader, followers) = cluster.find_roles("hub-a");
+        let hub = &followers[0];
+        let source = cluster.push_task(hub, root);
+        let older = make_manifest("release", &[root], Some(root), &[]);
+        let newest = make_manifest("release", &[older.id], Some(older.id), &[]);
+        let newest_id = newest.id;
+        cluster.push_to_hub(hub, &[older]).unwrap();
+        cluster.run_for(seconds(0.1));
+        cluster.network.get_node(&leader).hung_job_kind = Some(JobKind::StoreFlush);
+        cluster.push_to_hub(hub, &[newest]).unwrap();
+        let request = match is_landing {
+            true => BranchRequest::Land(LandingRequest {
+                source,
+                branch: "release".to_owned(),
+                message: None,
+                requested_by: None,
+            }),
+            false => make_protection_request("release", "unit"),
+        };
+        let request_id = cluster.begin_request(hub, Request::Branch(request));
+        cluster.run_for(seconds(0.3));
+        cluster.network.get_node(&leader).hung_job_kind = None;
+        cluster.wait_for_reply(hub, request_id).unwrap();
+        let record = read_branch_record(&cluster.get_store(hub), "release").unwrap();
+        let mut first_tip = record.unwrap().get_tip().unwrap();
+        if is_landing {
+            first_tip = cluster.list_parents(hub, first_tip)[0];
+        }
+        assert_eq!(first_tip, newest_id);
+    }
+}
