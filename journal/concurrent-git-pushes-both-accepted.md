@@ -23,3 +23,6 @@ has a new request. After a server is killed during a push, that branch takes no 
 
 **Test.** `of_two_concurrent_pushes_through_two_servers_exactly_one_succeeds` in crates/weir/tests/e2e/git_server/branches.rs. It fails with the
 previous release. `a_branch_lock_has_one_owner_across_leaders_and_passes_on_the_last_head` covers the leader.
+
+In one load of 120 s for each version, four clients pushed to two branches through two servers, while about 30 faults killed or paused hubs and killed servers.
+With the previous release, 141 of 415 acknowledged commits were missing from their branches. With the lock, none of 145 was, and each branch had one head.

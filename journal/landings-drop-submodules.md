@@ -23,5 +23,5 @@ when it lands leaves no way to resolve it, since the merge is already an ancesto
 **Cost.** A landing in a repository without submodules reads the header of each of its commits. A repository with `.gitmodules` and no list has its
 history searched until a landing adds one. Neither was measured.
 
-**Test.** The tests of crates/weir/tests/e2e/submodules.rs fail with the previous release; the one of a deferred merge is expected to fail.
+**Test.** The tests of crates/weir/tests/e2e/submodules.rs fail with the previous release; the one of a deferred merge, in known_issues/git.rs, is expected to fail.
 `a_submodule_that_an_earlier_release_still_lists_below_files_can_be_restored` covers stored lists.

@@ -15,4 +15,4 @@ overwrites it with the pointer, which `weir commit` would publish. With a replac
 `git status` still lists the file as modified. Replacing whole commits was not tried: libgit2 ignores replacements, and which files are pointers
 depends on history that a scoped leaf lacks.
 
-**Test.** `a_commit_with_an_lfs_file_has_its_export_id_in_the_git_directory_of_a_tree` in crates/weir/tests/e2e/git.rs is expected to fail.
+**Test.** `a_commit_with_an_lfs_file_has_its_export_id_in_the_git_directory_of_a_tree` in crates/weir/tests/e2e/known_issues/git.rs is expected to fail.

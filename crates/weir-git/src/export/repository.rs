@@ -97,16 +97,23 @@ impl Bridge<'_> {
             .unwrap_or("main");
         let branch_option = format!("--initial-branch={default_branch}");
         let mut arguments = vec!["init", "--quiet", "--bare", &branch_option];
-        match self.store.list_imported_roots()?.first().map(String::len) {
-            Some(SHA256_ID_LENGTH) => arguments.push("--object-format=sha256"),
-            _ => arguments.push("--object-format=sha1"),
-        }
+        arguments.push(if self.uses_sha256()? {
+            "--object-format=sha256"
+        } else {
+            "--object-format=sha1"
+        });
         let repository = GitRepository(path);
         repository.run(&arguments, b"")?;
         for [name, value] in settings {
             repository.run(&["config", name, value], b"")?;
         }
         Ok(fs::remove_file(path.join(INCOMPLETE_MARKER))?)
+    }
+
+    /// Returns whether the history was imported from a repository of SHA-256.
+    pub(crate) fn uses_sha256(&self) -> Result<bool> {
+        let roots = self.store.list_imported_roots()?;
+        Ok(roots.first().map(String::len) == Some(SHA256_ID_LENGTH))
     }
 }
 

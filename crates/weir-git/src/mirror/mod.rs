@@ -65,6 +65,8 @@ pub struct Mirror {
     lfs_store: LfsStore,
     /// Held from an update until git has listed its result.
     state: Mutex<MirrorState>,
+    /// Held while commits are written. Two `git fast-import` processes fail if they write the same pack.
+    export_lock: Mutex<()>,
 }
 
 struct MirrorState {
@@ -98,6 +100,7 @@ impl Mirror {
                 tags: ExportedTags::default(),
                 tags_version: None,
             }),
+            export_lock: Mutex::new(()),
             git_directory,
             push_directory,
         })
@@ -303,12 +306,22 @@ impl Mirror {
 
     /// Exports the history of the commits `ids`, and returns the git ids of at least those.
     fn export_commits(&self, bridge: &Bridge<'_>, ids: &[Id]) -> Result<HashMap<Id, String>> {
-        let plan = ExportPlan::build(bridge.history, ids.iter().copied(), |id| {
-            self.id_map.find_commit(id)
-        })?;
+        let find_commit = |id| self.id_map.find_commit(id);
+        let mut is_exported = true;
+        for &id in ids {
+            is_exported &= find_commit(id)?.is_some();
+        }
+        let guard = (!is_exported).then(|| self.export_lock.lock());
+        let repository = self.get_repository();
+        // A mirror that was created before the first import takes that import's hash function.
+        if guard.is_some() && !packs::remove_keep_files(&repository)? && bridge.uses_sha256()? {
+            repository.run(&["config", "core.repositoryFormatVersion", "1"], b"")?;
+            repository.run(&["config", "extensions.objectFormat", "sha256"], b"")?;
+        }
+        let plan = ExportPlan::build(bridge.history, ids.iter().copied(), find_commit)?;
         let exporter = CommitExporter {
             bridge,
-            repository: &self.get_repository(),
+            repository: &repository,
             lfs_store: &self.lfs_store,
             id_map: &self.id_map,
         };

@@ -53,6 +53,20 @@ pub(super) fn merge_packs(repository: &GitRepository<'_>) -> Result<()> {
     Ok(())
 }
 
+/// Removes the files of a killed `git fast-import`, on which the next one with the same pack would fail. Returns
+/// whether the repository has a pack.
+pub(super) fn remove_keep_files(repository: &GitRepository<'_>) -> Result<bool> {
+    let mut has_pack = false;
+    for entry in fs::read_dir(repository.0.join("objects/pack"))? {
+        let path = entry?.path();
+        has_pack |= path.extension() == Some("idx".as_ref());
+        if path.extension() == Some("keep".as_ref()) {
+            allow_absence(fs::remove_file(path))?;
+        }
+    }
+    Ok(has_pack)
+}
+
 /// Returns the file name and the size of each complete pack.
 fn list_packs(directory: &Path) -> Result<Vec<(String, u64)>> {
     let mut packs = Vec::new();

@@ -30,15 +30,7 @@ pub(super) struct MirrorRefs {
 impl MirrorRefs {
     /// Also removes the lock files of a git process that was killed.
     pub(super) fn load(repository: &GitRepository<'_>) -> Result<Self> {
-        for name in ["packed-refs.lock", "packed-refs.new"] {
-            allow_absence(fs::remove_file(repository.0.join(name)))?;
-        }
-        for entry in walkdir::WalkDir::new(repository.0.join("refs")) {
-            let path = entry.map_err(std::io::Error::from)?.into_path();
-            if path.extension() == Some("lock".as_ref()) {
-                fs::remove_file(path)?;
-            }
-        }
+        remove_lock_files(repository)?;
         Ok(Self {
             git_ids: repository.list_refs()?,
             protected_names: BTreeSet::new(),
@@ -133,7 +125,10 @@ impl MirrorRefs {
                 None => format!("delete {name}\n"),
             };
         }
-        repository.run(&["update-ref", "--stdin"], transaction.as_bytes())?;
+        if let Err(error) = repository.run(&["update-ref", "--stdin"], transaction.as_bytes()) {
+            remove_lock_files(repository)?;
+            return Err(error);
+        }
         for (name, git_id) in changes {
             match git_id {
                 Some(git_id) => self.git_ids.insert(name, git_id),
@@ -142,4 +137,18 @@ impl MirrorRefs {
         }
         Ok(())
     }
+}
+
+/// Only one process at a time writes the refs, so any lock file is that of a killed one.
+fn remove_lock_files(repository: &GitRepository<'_>) -> Result<()> {
+    for name in ["HEAD.lock", "packed-refs.lock", "packed-refs.new"] {
+        allow_absence(fs::remove_file(repository.0.join(name)))?;
+    }
+    for entry in walkdir::WalkDir::new(repository.0.join("refs")) {
+        let path = entry.map_err(std::io::Error::from)?.into_path();
+        if path.extension() == Some("lock".as_ref()) {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
 }

@@ -78,7 +78,10 @@ fn store_commits(
     match &result {
         Ok(push) => locks.release(&push.heads)?,
         // A manifest that is still in transit could move a branch under the next owner, so the lease must run out.
-        Err(_) if sink.has_sent_manifests() => {}
+        // Whatever the error, a branch may have moved, so it is no refusal.
+        Err(error) if sink.has_sent_manifests() => {
+            return Err(ApiError::new(ErrorCode::OutcomeUnknown, &error.message));
+        }
         Err(_) => drop(locks.release(&BTreeMap::new())),
     }
     result

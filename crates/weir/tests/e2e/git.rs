@@ -303,20 +303,3 @@ fn annotated_tags_keep_their_ids_through_a_repository_and_a_stream() {
         assert_eq!(list_refs("streamed"), list_refs("original"));
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue: a commit with an LFS file has another id in a tree's .git")]
-fn a_commit_with_an_lfs_file_has_its_export_id_in_the_git_directory_of_a_tree() {
-    let cluster = Cluster::start(2);
-    let agent = cluster.clone_agent("agent", &[]);
-    agent.write_file(".gitattributes", "*.bin filter=lfs\n");
-    agent.write_file("model.bin", "content");
-    agent.commit_and_push("Add a model");
-    agent.run_json(&["git", "export", "../exported"]);
-    let read_id = |name: &str| run_git(&cluster.get_root().join(name), &["rev-parse", "main"], b"");
-    assert_eq!(
-        read_id("agent"),
-        read_id("exported"),
-        "known issue: a commit with an LFS file has another id in a tree's .git"
-    );
-}

@@ -2,6 +2,7 @@
 
 mod branches;
 mod lfs;
+mod mirror;
 mod tags;
 
 use std::fs;

@@ -6,7 +6,7 @@ use crate::http::{Api, build_manifest};
 use crate::support::{Agent, Cluster, CommandExt, get_string, run_git};
 
 /// Imports a commit on `branch` that continues `parent` with the file `commands`. Returns its manifest.
-fn import_commit(agent: &Agent, branch: &str, parent: Option<&str>, commands: &str) -> String {
+pub fn import_commit(agent: &Agent, branch: &str, parent: Option<&str>, commands: &str) -> String {
     let parent = parent.map_or(String::new(), |name| format!("from refs/heads/{name}^0\n"));
     let stream = format!(
         "commit refs/heads/{branch}\ncommitter A <a> 1 +0000\ndata 0\n{parent}{commands}\n"
@@ -16,12 +16,12 @@ fn import_commit(agent: &Agent, branch: &str, parent: Option<&str>, commands: &s
     get_string(&report["branches"][0], "id")
 }
 
-fn format_submodule(number: usize) -> String {
+pub fn format_submodule(number: usize) -> String {
     format!("M 160000 {number:040} lib\n")
 }
 
 /// Returns the number of the commit of the submodule `lib` in an export of `branch`.
-fn read_submodule(agent: &Agent, branch: &str) -> Option<usize> {
+pub fn read_submodule(agent: &Agent, branch: &str) -> Option<usize> {
     agent.run_json(&["pull"]);
     agent.run_json(&["git", "export", "../exported"]);
     let listing = run_git(
@@ -36,7 +36,7 @@ fn read_submodule(agent: &Agent, branch: &str) -> Option<usize> {
     )
 }
 
-fn start_repository(commands: &str) -> (Cluster, Agent) {
+pub fn start_repository(commands: &str) -> (Cluster, Agent) {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
     import_commit(
@@ -150,35 +150,5 @@ fn http_writes_do_not_hide_a_conflict_of_submodules() {
         "merge_conflict",
         "{}",
         reply.parse_json()
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a deferred HTTP merge drops one side's submodule")]
-fn a_deferred_http_merge_with_a_conflict_of_submodules_does_not_replace_mains_commit() {
-    let (cluster, agent) = start_repository(&format_submodule(1));
-    let api = Api::connect(&cluster, "hub-1");
-    let task_id = import_commit(&agent, "task", Some("main"), &format_submodule(2));
-    let main_id = import_commit(&agent, "main", Some("main"), &format_submodule(3));
-    let mut child = build_manifest(&[&task_id], "Write", json!([]));
-    child["branch"] = "task".into();
-    let child_id = get_string(
-        &api.post_json("/v1/manifests?dry_run=true", &child)
-            .expect_json(),
-        "id",
-    );
-    let mut merge = build_manifest(&[&child_id, &main_id], "Merge", json!([]));
-    merge["branch"] = "task".into();
-    let merge_id = get_string(&api.post_json("/v1/manifests", &merge).parse_json(), "id");
-    api.push_manifest(&child);
-    agent.run_json(&["wait", &merge_id]);
-    api.post_json(
-        "/v1/landings",
-        &json!({"source": merge_id, "branch": "main"}),
-    );
-    assert_eq!(
-        read_submodule(&agent, "main"),
-        Some(3),
-        "known issue: a deferred HTTP merge drops one side's submodule"
     );
 }

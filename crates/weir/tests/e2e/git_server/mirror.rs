@@ -1,0 +1,78 @@
+//! A mirror recovers from killed git processes, and follows the repository's hash function.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+
+use super::{Person, Server, start_repository};
+use crate::support::{Cluster, run_git, wait_until};
+
+fn get_mirror_directory(server: &Server) -> PathBuf {
+    server.leaf.directory.join(".weir/git-server/mirror.git")
+}
+
+fn list_pack_names(server: &Server) -> BTreeSet<PathBuf> {
+    let entries = fs::read_dir(get_mirror_directory(server).join("objects/pack")).unwrap();
+    entries
+        .map(|entry| entry.unwrap().file_name().into())
+        .collect()
+}
+
+#[test]
+fn the_keep_file_of_a_killed_export_does_not_stop_the_next() {
+    let (cluster, agent, server, person) = start_repository(2);
+    let mut other_server = Server::start(&cluster, "other-server");
+    other_server.kill_process();
+    let old_names = list_pack_names(&server);
+    agent.write_file("file", "second\n");
+    agent.commit_and_push("Move main");
+    let expected = person.read_remote_ref("main");
+    // The same commit gives the same pack on both servers.
+    for name in list_pack_names(&server).difference(&old_names) {
+        let path = get_mirror_directory(&other_server)
+            .join("objects/pack")
+            .join(name);
+        fs::write(path.with_extension("keep"), "fast-import").unwrap();
+    }
+
+    (other_server.process, other_server.url, _) = Server::spawn_process(&other_server.leaf);
+    let reader = Person::clone_from(&cluster, &other_server, "reader", [&[], &[]]);
+    assert_eq!(reader.read_remote_ref("main"), expected);
+}
+
+#[test]
+fn the_lock_file_of_a_killed_update_of_refs_does_not_stop_later_ones() {
+    let (_cluster, agent, server, person) = start_repository(2);
+    fs::write(
+        get_mirror_directory(&server).join("refs/heads/main.lock"),
+        "",
+    )
+    .unwrap();
+    agent.write_file("file", "second\n");
+    agent.commit_and_push("Move main");
+    wait_until("a fetch succeeds", || {
+        person.try_git(&["fetch"]).exit_status == Some(0)
+    });
+    assert_eq!(person.run_git(&["show", "origin/main:file"]), "second");
+}
+
+#[test]
+fn a_server_that_was_started_before_an_import_of_sha_256_keeps_its_ids() {
+    let cluster = Cluster::start(2);
+    let server = Server::start(&cluster, "server");
+    let source = cluster.get_root().join("source");
+    run_git(&source, &["init", "--bare", "--object-format=sha256"], b"");
+    let stream = b"commit refs/heads/main\ncommitter A <a> 1 +0000\ndata 0\n";
+    run_git(&source, &["fast-import"], stream);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.run_json(&["git", "import", "../source", "--push"]);
+    wait_until("the mirror has main", || {
+        get_mirror_directory(&server)
+            .join("refs/heads/main")
+            .exists()
+    });
+
+    let person = Person::clone_from(&cluster, &server, "person", [&[], &[]]);
+    let expected = run_git(&source, &["rev-parse", "main"], b"");
+    assert_eq!(person.run_git(&["rev-parse", "main"]), expected.trim());
+}

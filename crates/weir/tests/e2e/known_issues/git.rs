@@ -1,0 +1,54 @@
+//! Git LFS and submodules.
+
+use serde_json::json;
+
+use crate::http::{Api, build_manifest};
+use crate::submodules::{format_submodule, import_commit, read_submodule, start_repository};
+use crate::support::{Cluster, get_string, run_git};
+
+#[test]
+#[should_panic(expected = "known issue: a commit with an LFS file has another id in a tree's .git")]
+fn a_commit_with_an_lfs_file_has_its_export_id_in_the_git_directory_of_a_tree() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file(".gitattributes", "*.bin filter=lfs\n");
+    agent.write_file("model.bin", "content");
+    agent.commit_and_push("Add a model");
+    agent.run_json(&["git", "export", "../exported"]);
+    let read_id = |name: &str| run_git(&cluster.get_root().join(name), &["rev-parse", "main"], b"");
+    assert_eq!(
+        read_id("agent"),
+        read_id("exported"),
+        "known issue: a commit with an LFS file has another id in a tree's .git"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deferred HTTP merge drops one side's submodule")]
+fn a_deferred_http_merge_with_a_conflict_of_submodules_does_not_replace_mains_commit() {
+    let (cluster, agent) = start_repository(&format_submodule(1));
+    let api = Api::connect(&cluster, "hub-1");
+    let task_id = import_commit(&agent, "task", Some("main"), &format_submodule(2));
+    let main_id = import_commit(&agent, "main", Some("main"), &format_submodule(3));
+    let mut child = build_manifest(&[&task_id], "Write", json!([]));
+    child["branch"] = "task".into();
+    let child_id = get_string(
+        &api.post_json("/v1/manifests?dry_run=true", &child)
+            .expect_json(),
+        "id",
+    );
+    let mut merge = build_manifest(&[&child_id, &main_id], "Merge", json!([]));
+    merge["branch"] = "task".into();
+    let merge_id = get_string(&api.post_json("/v1/manifests", &merge).parse_json(), "id");
+    api.push_manifest(&child);
+    agent.run_json(&["wait", &merge_id]);
+    api.post_json(
+        "/v1/landings",
+        &json!({"source": merge_id, "branch": "main"}),
+    );
+    assert_eq!(
+        read_submodule(&agent, "main"),
+        Some(3),
+        "known issue: a deferred HTTP merge drops one side's submodule"
+    );
+}
