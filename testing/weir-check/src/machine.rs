@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 
 use crate::client::{Cli, Hub, load_hubs};
@@ -67,7 +67,7 @@ pub struct LeafOptions {
     /// One commit in this many adds a 5 MiB file
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     pub large_file_interval: u32,
-    /// Make every other working tree a mounted one, where mounting is permitted
+    /// Make every other working tree a mounted one
     #[arg(long = "mount")]
     pub has_mounted_trees: bool,
 }
@@ -293,20 +293,12 @@ impl LeafMachine {
     }
 }
 
-/// Adds a working tree at `revision`. It has plain files unless `should_mount` is set and mounting is permitted.
+/// Adds a working tree at `revision`. It has plain files unless `should_mount` is set.
 fn add_worktree(cli: &Cli, directory: &Path, revision: &str, should_mount: bool) -> Result<()> {
     let directory = directory.display().to_string();
-    if should_mount {
-        match cli.run_command(60, &["worktree", "add", "--mount", &directory, revision]) {
-            Ok(_) => return Ok(()),
-            Err(failure) if failure.document["error"]["code"] == "forbidden" => {
-                eprintln!("skipped --mount for {directory}: mounting is not permitted");
-            }
-            Err(failure) => bail!("cannot mount {directory}: {failure:?}"),
-        }
-    }
-    cli.run_with_retries(&["worktree", "add", &directory, revision])
-        .map(drop)
+    let mut arguments = vec!["worktree", "add", &directory, revision];
+    arguments.extend(should_mount.then_some("--mount"));
+    cli.run_with_retries(&arguments).map(drop)
 }
 
 /// Waits for every thread and returns the first error.

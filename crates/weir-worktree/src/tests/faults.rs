@@ -69,7 +69,7 @@ thread_local! {
 pub(crate) fn run_with_fanotify(test: impl FnOnce()) {
     match Linux.open_fanotify() {
         Ok(_) => MAY_USE_FANOTIFY.set(true),
-        Err(error) => return eprintln!("skipped, since this user cannot use fanotify: {error}"),
+        Err(error) => return report_skip(&format!("this user cannot use fanotify: {error}")),
     }
     test();
     MAY_USE_FANOTIFY.set(false);
@@ -284,4 +284,14 @@ impl System for SimulatedSystem {
         }
         Linux.get_max_thread_count()
     }
+}
+
+/// Says that the test is skipped for `reason`. In CI it fails instead.
+#[track_caller]
+pub(super) fn report_skip(reason: &str) {
+    assert!(
+        std::env::var_os("CI").is_none(),
+        "CI must run this test: {reason}"
+    );
+    eprintln!("skipped: {reason}");
 }

@@ -5,7 +5,9 @@ use std::io::{BufRead, BufReader, Read};
 use std::os::unix::fs::symlink;
 use std::process::{Command, Stdio};
 
-use crate::support::{Agent, Cluster, CommandExt, build_command, is_process_running, wait_until};
+use crate::support::{
+    Agent, Cluster, CommandExt, build_command, is_process_running, report_skip, wait_until,
+};
 
 #[test]
 fn daemon_works_and_stops_whatever_signals_its_starter_blocks_or_ignores() {
@@ -128,7 +130,7 @@ fn leaf_of_another_user_gets_no_token_and_is_not_found_from_below() {
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
     let change_owner = |path| std::os::unix::fs::chown(agent.directory.join(path), OTHER_UID, None);
     if let Err(error) = change_owner(".weir/config.toml") {
-        return eprintln!("skipped, since this user cannot change an owner: {error}");
+        return report_skip(&format!("this user cannot change an owner: {error}"));
     }
     let token = cluster.read_client_setting("token");
     agent

@@ -7,7 +7,7 @@ use std::os::unix::process::CommandExt as _;
 use std::process::Command;
 
 use crate::support::{
-    Agent, Cluster, CommandExt, Outcome, build_command, collect_field, wait_until,
+    Agent, Cluster, CommandExt, Outcome, build_command, collect_field, report_skip, wait_until,
 };
 
 /// A leaf with the further working trees `first` and `second`, each with a new file of its name.
@@ -30,7 +30,7 @@ impl SharedLeaf {
         let shared_leaf = SharedLeaf { leaf, cluster };
         let probe = shared_leaf.run_sandboxed("mount --bind first first", "--version");
         if probe.exit_status != Some(0) {
-            eprintln!("skipped, since this user cannot mount: {}", probe.stderr);
+            report_skip(&format!("this user cannot mount: {}", probe.stderr));
             return None;
         }
         Some(shared_leaf)

@@ -5,7 +5,9 @@ use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use crate::support::hubs::{damage_stored_blob, generate_bytes};
-use crate::support::{Cluster, CommandExt, Outcome, Signal, build_command, get_string};
+use crate::support::{
+    Cluster, CommandExt, Outcome, Signal, build_command, get_string, report_skip,
+};
 
 const CREATE_BACKUP: &str = "backup create cluster/client.toml backup";
 const RESTORE_BACKUP: &str = "backup restore backup --config cluster/hub-1.toml";
@@ -29,10 +31,10 @@ fn run_script(cluster: &Cluster, script: &str) -> Outcome {
 fn can_create_namespaces(cluster: &Cluster) -> bool {
     let probe = run_script(cluster, "unshare -rmpf --mount-proc true");
     if probe.exit_status != Some(0) {
-        eprintln!(
-            "skipped, since this user cannot create namespaces: {}",
+        report_skip(&format!(
+            "this user cannot create namespaces: {}",
             probe.stderr
-        );
+        ));
     }
     probe.exit_status == Some(0)
 }
@@ -109,7 +111,7 @@ fn an_interrupted_restore_is_not_served_and_continues_from_an_updated_backup() {
 #[test]
 fn a_restore_by_root_gives_every_file_to_the_user_of_the_hub() {
     if !rustix::process::geteuid().is_root() {
-        eprintln!("skipped, since this user is not root");
+        report_skip("this user is not root");
         return;
     }
     let cluster = Cluster::start(2);

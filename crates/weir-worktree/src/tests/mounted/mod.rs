@@ -13,6 +13,7 @@ use parking_lot::RwLock;
 use weir_history::History;
 use weir_os::process::unshare_descriptors;
 
+use super::faults::report_skip;
 use super::model::check_random_commands;
 use super::operation::get_seed_count;
 use crate::Result;
@@ -30,7 +31,7 @@ thread_local! {
 /// Runs `test` with fixtures whose trees are mounted.
 fn run_mounted(test: fn()) {
     if let Err(error) = check_mounting_is_permitted() {
-        return eprintln!("skipped: {error}");
+        return report_skip(&error.to_string());
     }
     let run_test = || {
         // The server copies its descriptor table often, and the kernel grants no lease on a file that a copy has open.

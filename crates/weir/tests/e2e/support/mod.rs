@@ -21,11 +21,21 @@ pub use terminal::run_on_terminal;
 /// Bounds every wait of a test. It is long because tests share a loaded machine.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Says that the test is skipped for `reason`. In CI it fails instead.
+#[track_caller]
+pub fn report_skip(reason: &str) {
+    assert!(
+        std::env::var_os("CI").is_none(),
+        "CI must run this test: {reason}"
+    );
+    eprintln!("skipped: {reason}");
+}
+
 /// Returns false, and says that the test is skipped, if this process may not mount working trees.
 pub fn can_mount_trees() -> bool {
     let result = weir_worktree::mount::check_mounting_is_permitted();
     result
-        .inspect_err(|error| eprintln!("skipped: {error}"))
+        .inspect_err(|error| report_skip(&error.to_string()))
         .is_ok()
 }
 
