@@ -15,3 +15,6 @@ too. Every command that would replace the index, and so forget the state, has th
 
 **Test.** `conflict_of_any_git_command_blocks_a_commit_until_it_is_resolved` and `stopped_rebase_is_neither_committed_nor_landed` in
 `crates/weir/tests/e2e/git_directory/index.rs`.
+
+**A gap that a second tester (a model) found.** A mixed `git reset` ended a pending pick or merge and left its markers to be committed. A path that
+has had a conflict is now checked for new markers until the tree moves. Test: `markers_are_not_committed_after_git_has_forgotten_their_conflict`.

@@ -21,3 +21,7 @@ scoped leaf can send merge-base queries, within its 5 s for fetches. Not measure
 
 **Test.** `crates/weir/tests/e2e/git_directory/ancestry.rs`, whose seeded test compares git's merge bases with weir's after checkouts in a random
 order.
+
+**A gap that a second tester (a model) found.** A revert with another message was not recognized. It now also is if the index has changed every path
+that the revert would (`reverts.rs`). One with its own message, after which some of those paths are put back, passes as an edit. An empty commit in
+place of the missing ones was rejected: `git diff HEAD~1` would be empty.

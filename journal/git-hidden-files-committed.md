@@ -20,3 +20,7 @@ measured.
 **Test.** `sparse_checkout_commits_no_deletions_across_updates`, `edit_that_git_hides_is_committed_only_if_it_is_allowed` and
 `staged_change_outside_a_sparse_checkout_is_not_dropped` in `crates/weir/tests/e2e/git_directory/index.rs`. `differential.rs` there compares commits
 with `git add --all` after random git commands.
+
+**Faults of the first fix,** which a second tester (a model) found: a pending merge dropped a flag for good, a flagged file that equalled its staged
+version was refused, an absent one was listed as deleted, and an empty index stopped every commit. The last three tests of `index.rs` and
+`staged_change_outside_a_sparse_checkout_is_not_dropped` show them.

@@ -17,3 +17,7 @@ it may not have run between the checkout and the reset.
 
 **Test.** `reset_to_a_newer_commit_without_its_files_is_not_committed` and `edit_after_a_hard_reset_to_a_newer_commit_is_committed` in
 `crates/weir/tests/e2e/git_directory/index.rs`.
+
+**Gaps that a second tester (a model) found.** The reset was forgotten once weir moved the tree, although a stash or a new branch held the old files,
+and `update-ref -m` was not recognized. A stashed version now stays suspect until a move finds it in no stash. Test:
+`files_that_a_reset_left_behind_are_refused_after_a_stash_or_on_another_branch`.

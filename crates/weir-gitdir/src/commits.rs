@@ -226,6 +226,7 @@ impl CommitWriter<'_, '_> {
             parents,
             ancestry,
             linked_parents: None,
+            direct_parents: Vec::new(),
         });
         self.new_commits.insert(git_id, object.to_vec());
         Ok(git_id)

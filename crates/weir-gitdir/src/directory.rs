@@ -15,6 +15,7 @@ use crate::links::REPLACEMENT_PREFIX;
 use crate::pack::{PACK_DIRECTORY, Pack};
 use crate::record::{RECORD_FILE, Record};
 use crate::refs::{GitHead, Refs};
+use crate::resets::list_stashed_files;
 use crate::update::{build_head, prepare_update};
 use crate::{Error, HASH_KIND, IndexState, Position, RefVersion, Result, Target};
 
@@ -299,23 +300,28 @@ impl GitDirectory {
     }
 
     /// Reduces the state of the index to what survives a move of the working tree: the entries of the sorted
-    /// `forced_paths`, and the flags of the files for which `is_merged` is false.
+    /// `forced_paths`, and the flags. Those of a file are suspended if it `is_merged`, and dropped if git's version of it
+    /// is among the sorted `uncommitted_paths`.
     pub fn reset_index_state(
         &mut self,
         forced_paths: &[Vec<u8>],
+        uncommitted_paths: &[Vec<u8>],
         is_merged: impl Fn(&[u8]) -> bool,
     ) -> Result<()> {
         let mut index = IndexState {
             added_files: self.record.index.added_files.clone(),
             hidden_files: self.record.index.hidden_files.clone(),
+            reset_files: list_stashed_files(&self.files, &self.record)?,
             ..IndexState::default()
         };
         index
             .added_files
             .retain(|path, _| forced_paths.binary_search(&path.0).is_ok() && !is_merged(&path.0));
-        index
-            .hidden_files
-            .retain(|path, file| !file.is_changed && !is_merged(&path.0));
+        index.hidden_files.retain(|path, file| {
+            file.changed_file = None;
+            file.is_suspended = is_merged(&path.0);
+            file.is_suspended || uncommitted_paths.binary_search(&path.0).is_err()
+        });
         if index == self.record.index {
             return Ok(());
         }

@@ -15,6 +15,9 @@ pub enum Error {
     /// No manifest is known to be the base of the files, so committing them could revert any work.
     #[error("git has checked out {0}, which descends from no commit that weir wrote")]
     UnrelatedHead(ObjectId),
+    /// Without the index, it is unknown which files git hides or adds.
+    #[error("cannot read git's index: {0}")]
+    UnreadableIndex(String),
     /// A file of the git directory could not be read, parsed or written.
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -101,23 +101,50 @@ impl<'a> CommitGraph<'a> {
         id: Option<ObjectId>,
         prefix: &[u8],
     ) -> io::Result<BTreeMap<Vec<u8>, GitFile>> {
-        let id = id.filter(|id| !id.is_empty_tree());
-        let mut stack = Vec::from_iter(id.map(|id| (prefix.to_vec(), id)));
         let mut files = Vec::new();
-        while let Some((prefix, id)) = stack.pop() {
-            for entry in gix_object::TreeRefIter::from_bytes(&self.require_object(id)?, HASH_KIND) {
-                let entry = entry.map_err(convert_error)?;
-                let (mut path, id) = ([&prefix[..], entry.filename].concat(), entry.oid.to_owned());
-                if entry.mode.is_tree() {
-                    path.push(b'/');
-                    stack.push((path, id));
-                } else if !entry.mode.is_commit() {
-                    let mode = Mode::from(entry.mode);
-                    files.push((path, GitFile { mode, id }));
+        self.visit_changes([None, id], |path, [_, file]| {
+            files.extend(file.map(|file| ([prefix, path].concat(), file)));
+            true
+        })?;
+        Ok(files.into_iter().collect())
+    }
+
+    /// Calls `visit` for each file or symlink that differs between `trees`, until it returns false. Returns whether it
+    /// never did.
+    pub(crate) fn visit_changes(
+        &self,
+        trees: [Option<ObjectId>; 2],
+        mut visit: impl FnMut(&[u8], [Option<GitFile>; 2]) -> bool,
+    ) -> io::Result<bool> {
+        let mut stack = vec![(Vec::new(), trees)];
+        while let Some((prefix, trees)) = stack.pop() {
+            // A directory's name ends in a slash.
+            let mut entries: BTreeMap<Vec<u8>, [Option<GitFile>; 2]> = BTreeMap::new();
+            for (side, id) in trees.into_iter().enumerate() {
+                let Some(id) = id.filter(|id| !id.is_empty_tree()) else {
+                    continue;
+                };
+                for entry in
+                    gix_object::TreeRefIter::from_bytes(&self.require_object(id)?, HASH_KIND)
+                {
+                    let entry = entry.map_err(convert_error)?;
+                    let suffix = &b"/"[..usize::from(entry.mode.is_tree())];
+                    let (mode, id) = (Mode::from(entry.mode), entry.oid.to_owned());
+                    if !entry.mode.is_commit() {
+                        let path = [&prefix[..], entry.filename, suffix].concat();
+                        entries.entry(path).or_default()[side] = Some(GitFile { mode, id });
+                    }
+                }
+            }
+            for (path, files) in entries.into_iter().filter(|(_, [old, new])| old != new) {
+                if path.ends_with(b"/") {
+                    stack.push((path, files.map(|file| Some(file?.id))));
+                } else if !visit(&path, files) {
+                    return Ok(false);
                 }
             }
         }
-        Ok(files.into_iter().collect())
+        Ok(true)
     }
 
     /// Returns `commits`, which weir wrote, and their ancestors.

@@ -1,6 +1,6 @@
 //! What git's index and its unfinished commands mean for the next commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -12,13 +12,12 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path, unescape_path};
 use weir_os::files::allow_absence;
 
-use crate::error::convert_error;
 use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::record::Record;
-use crate::resets::{ResetFile, list_reset_files};
+use crate::resets::{ResetFile, hash_file, list_reset_files};
 use crate::tree::GitFile;
-use crate::{HASH_KIND, Result};
+use crate::{Error, HASH_KIND, Result};
 
 /// The files that exist while a sequence of commits is stopped, with the git command that continues it.
 const SEQUENCE_FILES: [(&str, &str); 4] = [
@@ -58,6 +57,8 @@ pub struct IndexState {
     pub hidden_files: BTreeMap<TreePath, HiddenFile>,
     /// The files with several stages.
     pub conflicts: BTreeMap<TreePath, IndexConflict>,
+    /// The files that have had a conflict since weir last moved the tree. `git add` and `git reset` leave their markers.
+    pub conflicted_paths: BTreeSet<TreePath>,
     /// The git command that has stopped in a sequence of commits, such as `rebase`.
     pub unfinished_command: Option<String>,
     pub(crate) reset_files: Vec<ResetFile>,
@@ -76,8 +77,23 @@ pub struct HiddenFile {
     pub(crate) skips_worktree: bool,
     /// Whether it is marked `--assume-unchanged`.
     pub is_assumed_unchanged: bool,
+    /// The version in the index, if the manifest has another.
+    pub(crate) changed_file: Option<GitFile>,
+    /// Whether the index lacks the flags for the time of a pending merge that wrote the file.
+    #[serde(default)]
+    pub is_suspended: bool,
+}
+
+impl HiddenFile {
     /// Whether the index has another version than the manifest.
-    pub is_changed: bool,
+    pub fn is_changed(&self) -> bool {
+        self.changed_file.is_some()
+    }
+
+    /// Whether the index has such a version, and the file at `path` is that one.
+    pub fn is_change_present(&self, path: &std::path::Path) -> io::Result<bool> {
+        Ok(self.is_changed() && hash_file(path)? == self.changed_file)
+    }
 }
 
 /// An entry of [`IndexState::conflicts`].
@@ -102,6 +118,12 @@ impl IndexVersion {
             return Ok(None);
         };
         let metadata = file.metadata()?;
+        // git does not sync its index, so a power loss can leave one that is empty or zeros.
+        let mut signature = [0; 4];
+        file.read_at(&mut signature, 0)?;
+        if signature == [0; 4] {
+            return Ok(None);
+        }
         let mut checksum = [0; _];
         let offset = metadata.len().saturating_sub(checksum.len() as u64);
         file.read_at(&mut checksum, offset)?;
@@ -136,7 +158,7 @@ impl IndexState {
         let mut base_files = graph.list_files(base_tree, b"")?;
 
         let index = gix_index::File::at(files.join("index"), HASH_KIND, true, Default::default())
-            .map_err(convert_error)?;
+            .map_err(|error| Error::UnreadableIndex(error.to_string()))?;
         let mut state = Self::default();
         let mut staged_files = BTreeMap::new();
         for entry in index.entries() {
@@ -153,6 +175,23 @@ impl IndexState {
                 staged_files.insert(path, file);
             }
         }
+        for (path, file) in record
+            .index
+            .hidden_files
+            .iter()
+            .filter(|(_, file)| file.is_suspended)
+        {
+            state
+                .hidden_files
+                .entry(path.clone())
+                .or_insert_with(|| file.clone());
+        }
+        let conflicted_paths = record
+            .index
+            .conflicted_paths
+            .iter()
+            .chain(state.conflicts.keys());
+        state.conflicted_paths = conflicted_paths.cloned().collect();
         state.reset_files = list_reset_files(files, record, &graph, &base_files, &staged_files)?;
         base_files.retain(|path, _| !staged_files.contains_key(path));
         state.removed_paths = base_files.into_keys().map(TreePath).collect();
@@ -181,7 +220,8 @@ impl IndexState {
             let hidden_file = HiddenFile {
                 skips_worktree: flags.contains(Flags::SKIP_WORKTREE),
                 is_assumed_unchanged: flags.contains(Flags::ASSUME_VALID),
-                is_changed: base_file != Some(file),
+                changed_file: (base_file != Some(file)).then_some(file),
+                is_suspended: false,
             };
             self.hidden_files.insert(path(), hidden_file);
         }
@@ -207,7 +247,11 @@ impl IndexState {
             return flags;
         }
         let path = TreePath(path.to_vec());
-        if let Some(file) = self.hidden_files.get(&path) {
+        if let Some(file) = self
+            .hidden_files
+            .get(&path)
+            .filter(|file| !file.is_suspended)
+        {
             flags.set(Flags::SKIP_WORKTREE, file.skips_worktree);
             flags.set(Flags::ASSUME_VALID, file.is_assumed_unchanged);
         }

@@ -23,6 +23,7 @@ mod prune;
 mod record;
 mod refs;
 mod resets;
+mod reverts;
 mod shared;
 mod tree;
 mod update;

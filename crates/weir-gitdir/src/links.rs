@@ -24,6 +24,8 @@ const REPLACEMENT_HEADER: &str = "weir-replaces";
 /// Proper ancestors of each manifest that has a commit, from which all known ones are reachable.
 pub(crate) struct KnownAncestry {
     ancestors: BTreeMap<Id, Vec<Id>>,
+    /// Each boundary with each parent in its header.
+    direct_links: HashSet<(Id, Id)>,
     /// Whether a question about two manifests had no answer.
     pub lacks_history: bool,
 }
@@ -40,6 +42,7 @@ impl KnownAncestry {
                 .iter()
                 .map(|record| (record.manifest_id, Vec::new()))
                 .collect(),
+            direct_links: HashSet::default(),
             lacks_history: false,
         };
         let manifest_ids = HashMap::from_iter(
@@ -103,6 +106,7 @@ impl KnownAncestry {
         }
         for (id, parent) in parents {
             self.add_ancestor(id, parent);
+            self.direct_links.insert((id, parent));
         }
         Ok(())
     }
@@ -237,6 +241,12 @@ impl KnownAncestry {
                 .get(&id)
                 .filter(|_| main_ids[&id] == record.git_id);
             let parents = Vec::from_iter(parents.into_iter().chain(shallow_id.copied()));
+            record.direct_parents.clone_from(&parents);
+            record.direct_parents.retain(|parent| {
+                manifest_ids
+                    .get(parent)
+                    .is_some_and(|&parent| self.direct_links.contains(&(id, parent)))
+            });
             record.linked_parents = (parents != record.parents).then_some(parents);
         }
     }

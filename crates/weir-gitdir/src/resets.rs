@@ -24,10 +24,22 @@ use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::index_state::TreePath;
 use crate::objects::hash_object;
-use crate::record::{Ancestry, CommitRecord, Record};
+use crate::record::Record;
+use crate::reverts::list_reverted_paths;
 use crate::tree::GitFile;
 
 const REFLOG_FILE: &str = "logs/HEAD";
+/// How the reflog entries of the commands start that never move `HEAD` without the files.
+const FILE_MOVING_COMMANDS: [&str; 8] = [
+    "am:",
+    "checkout:",
+    "cherry-pick",
+    "commit",
+    "merge ",
+    "pull",
+    "rebase",
+    "revert",
+];
 /// The lines of a larger file are not compared.
 const MAX_COMPARED_BYTES: u64 = 4 << 20;
 
@@ -43,6 +55,9 @@ pub(crate) struct ResetFile {
     current: Option<GitFile>,
     /// Whether any difference from `current` counts, since the index has the old version.
     is_old_staged: bool,
+    /// Whether it was kept through a move of the tree. `current` may then be out of date.
+    #[serde(default)]
+    is_stashed: bool,
 }
 
 /// Returns the newest entry of the reflog of `HEAD`.
@@ -93,11 +108,15 @@ pub(crate) fn list_reset_files(
             let mut commits = entries[entry_index + 1..]
                 .iter()
                 .flatten()
-                .take_while(|next| next.message.starts_with("commit"));
+                .take_while(|next| {
+                    next.message.starts_with("commit") || next.old_id == next.new_id
+                });
             commits.any(|commit| private_ids.contains(&commit.new_id))
         };
         let is_rebase = entry.message.contains("(start): checkout ");
-        let is_reset = entry.message.is_empty() || entry.message.starts_with("reset: ");
+        let is_reset = !FILE_MOVING_COMMANDS
+            .iter()
+            .any(|name| entry.message.starts_with(name));
         if !is_reset && !is_rebase
             || Some(entry_index) <= last_seen_index && !is_committed()
             || !seen_moves.insert((entry.old_id, entry.new_id, is_rebase))
@@ -113,80 +132,71 @@ pub(crate) fn list_reset_files(
                 && contained_commits.contains_key(&new_base.git_id)
                 && (is_reset || ancestor.is_none())
             {
-                let list_files = |id| graph.list_files(Some(graph.find_tree(id)?), b"");
-                let (base_files, new_files) =
-                    (list_files(base.git_id)?, list_files(new_base.git_id)?);
-                let old_files = list_files(entry.old_id)?;
-                for path in list_changed_paths(&base_files, &new_files) {
+                let old_files = graph.list_files(Some(graph.find_tree(entry.old_id)?), b"")?;
+                let trees = [
+                    graph.find_tree(base.git_id)?,
+                    graph.find_tree(new_base.git_id)?,
+                ];
+                graph.visit_changes(trees.map(Some), |path, [ancestor, _]| {
                     let (old, current) = (old_files.get(path), current_files.get(path));
                     if old != current {
                         reset_files.push(ResetFile {
-                            path: TreePath(path.clone()),
-                            ancestor: base_files.get(path).copied(),
+                            path: TreePath(path.to_vec()),
+                            ancestor,
                             old: old.copied(),
                             current: current.copied(),
                             is_old_staged: staged_files.get(path) == old,
+                            is_stashed: false,
                         });
                     }
-                }
+                    true
+                })?;
             }
         }
     }
-    for commit in list_reverted_boundaries(files, graph, &private_ids)? {
-        let list_files = |id| graph.list_files(id, b"");
-        let commit_files = list_files(Some(graph.find_tree(commit.git_id)?))?;
-        let parents = commit.get_visible_parents().iter().copied().map(Some);
-        for parent in parents.chain(commit.get_visible_parents().is_empty().then_some(None)) {
-            let parent_files = list_files(parent.map(|id| graph.find_tree(id)).transpose()?)?;
-            for path in list_changed_paths(&parent_files, &commit_files) {
-                reset_files.push(ResetFile {
-                    path: TreePath(path.clone()),
+    for path in list_reverted_paths(files, record, graph, current_files, staged_files)? {
+        reset_files.push(ResetFile {
+            ancestor: None,
+            old: staged_files.get(&path).copied(),
+            current: current_files.get(&path).copied(),
+            is_old_staged: true,
+            is_stashed: false,
+            path: TreePath(path),
+        });
+    }
+    let stashed_files = record
+        .index
+        .reset_files
+        .iter()
+        .filter(|file| file.is_stashed);
+    reset_files.extend(stashed_files.cloned());
+    Ok(reset_files)
+}
+
+/// Returns those of `reset_files` whose old version a stash holds, and can bring back after weir has moved the tree.
+pub(crate) fn list_stashed_files(files: &Files, record: &Record) -> io::Result<Vec<ResetFile>> {
+    let mut stashed_files = Vec::new();
+    if record.index.reset_files.is_empty() {
+        return Ok(stashed_files);
+    }
+    let graph = CommitGraph::open(files, record)?;
+    let reflog = files.read_file("logs/refs/stash")?.unwrap_or_default();
+    for entry in reflog.to_str_lossy().lines().filter_map(parse_reflog_entry) {
+        let stash = graph.list_files(Some(graph.find_tree(entry.new_id)?), b"")?;
+        for file in &record.index.reset_files {
+            if stash.get(&file.path.0) == file.old.as_ref() {
+                stashed_files.push(ResetFile {
                     ancestor: None,
-                    old: None,
-                    current: current_files.get(path).copied(),
-                    is_old_staged: true,
+                    is_old_staged: false,
+                    is_stashed: true,
+                    ..file.clone()
                 });
             }
         }
     }
-    Ok(reset_files)
-}
-
-fn list_changed_paths<'a>(
-    old_files: &'a BTreeMap<Vec<u8>, GitFile>,
-    new_files: &'a BTreeMap<Vec<u8>, GitFile>,
-) -> impl Iterator<Item = &'a Vec<u8>> {
-    let added_paths = new_files
-        .keys()
-        .filter(|path| !old_files.contains_key(*path));
-    let paths = old_files.keys().chain(added_paths);
-    paths.filter(|path| old_files.get(*path) != new_files.get(*path))
-}
-
-/// Returns the commits without their real parents that `private_ids` or an unfinished `git revert` revert. git has then
-/// also undone every commit between them and the parents that it sees.
-fn list_reverted_boundaries<'a>(
-    files: &Files,
-    graph: &CommitGraph<'a>,
-    private_ids: &foldhash::HashSet<ObjectId>,
-) -> io::Result<Vec<&'a CommitRecord>> {
-    let mut texts = Vec::from_iter(files.read_file("REVERT_HEAD")?);
-    for &id in private_ids {
-        let object = graph.read_object(id)?.unwrap_or_default();
-        texts.extend(
-            object
-                .split_str("This reverts commit ")
-                .skip(1)
-                .map(<[u8]>::to_vec),
-        );
-    }
-    let ids = texts
-        .iter()
-        .filter_map(|text| ObjectId::from_hex(text.get(..HASH_KIND.len_in_hex())?).ok());
-    let mut commits = Vec::from_iter(ids.filter_map(|id| graph.find_record(id)));
-    commits.retain(|commit| commit.ancestry != Ancestry::Complete);
-    commits.sort_by_key(|commit| commit.git_id);
-    Ok(commits)
+    stashed_files.sort_by(|left, right| left.path.cmp(&right.path));
+    stashed_files.dedup();
+    Ok(stashed_files)
 }
 
 impl ResetFile {
@@ -194,6 +204,9 @@ impl ResetFile {
     pub(crate) fn is_stale(&self, tree_root: &Path, graph: &CommitGraph<'_>) -> io::Result<bool> {
         let path = tree_root.join(OsStr::from_bytes(&self.path.0));
         let found = hash_file(&path)?;
+        if self.is_stashed {
+            return Ok(found == self.old);
+        }
         if found == self.current || found == self.old || self.is_old_staged {
             return Ok(found != self.current);
         }

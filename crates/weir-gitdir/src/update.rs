@@ -24,7 +24,7 @@ use crate::refs::{
 };
 use crate::resets::read_last_reflog_entry;
 use crate::tree::TreeBuilder;
-use crate::{MAIN_BRANCH, Result, Target};
+use crate::{MAIN_BRANCH, Result, Target, TreePath};
 
 /// Where a ref with private commits is kept when weir needs its name.
 const REPLACED_PREFIX: &str = "refs/weir/replaced/";
@@ -167,6 +167,10 @@ pub(crate) fn prepare_update(
                 allow_absence(fs::remove_dir_all(files.join(name)))?;
             }
         }
+        let conflicted_paths = target.conflicted_paths.iter();
+        record.index.conflicted_paths = conflicted_paths
+            .map(|path| TreePath(path.to_vec()))
+            .collect();
         record.last_reflog_entry = read_last_reflog_entry(files)?;
     }
     if let Some(index) = new_index.filter(|_| packs.len() > MAX_PACK_COUNT) {

@@ -94,8 +94,8 @@ impl From<Error> for ApiError {
             ),
             Error::HiddenByGit(paths) => create_error(
                 ErrorCode::InvalidState,
-                "run `git sparse-checkout disable`, or `git update-index` with `--no-skip-worktree PATH` or \
-                 `--no-assume-unchanged PATH`",
+                "for an absent file, run `git sparse-checkout disable`; for one that is present, run `git update-index` \
+                 with `--no-skip-worktree PATH` or `--no-assume-unchanged PATH`",
             )
             .with_detail("paths", escape_paths(&paths)),
             Error::StaleAfterGitReset(paths) => create_error(

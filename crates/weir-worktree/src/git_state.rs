@@ -14,10 +14,12 @@ pub struct GitState<'a> {
     pub removed_paths: Vec<&'a [u8]>,
     /// The files that git takes to equal the manifest's, whatever the working tree has.
     pub hidden_paths: BTreeMap<&'a [u8], HiddenKind>,
-    /// The files that git takes to equal another version, which need not be in the working tree.
+    /// The files that git takes to equal another version, which is not in the working tree.
     pub hidden_changes: Vec<&'a [u8]>,
     /// git's conflicts, each with the content that git leaves in the file if it writes no markers.
     pub conflicts: Vec<(Conflict, Option<Id>)>,
+    /// The files that have had a conflict, whether or not the index still shows it.
+    pub conflicted_paths: Vec<&'a [u8]>,
     /// The git command that has stopped in a sequence of commits.
     pub unfinished_command: Option<&'a str>,
     /// The files that git left at an older version when it moved `HEAD`.

@@ -1,8 +1,10 @@
 //! Keeps a working tree and its `.git` in agreement around each command.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
@@ -122,13 +124,14 @@ pub(super) fn run_synchronized<T>(
         Err(error) if access == TreeAccess::Read => session.report_git_error(&error, context),
         result => result?,
     }
-    let mut git = guard
-        .as_ref()
-        .map(|directory| build_git_state(directory.get_index_state()));
-    if let (Some(git), Some(directory), TreeAccess::Write) = (&mut git, &*guard, access) {
-        git.stale_paths = directory
-            .list_stale_paths(session.tree_root)
-            .map_err(convert_error)?;
+    let mut git = None;
+    if let Some(directory) = &*guard {
+        git = Some(build_git_state(
+            directory,
+            access,
+            (tree, tree_context),
+            session,
+        )?);
     }
     let result = operation(weir_worktree::Context {
         git: git.as_ref(),
@@ -152,23 +155,43 @@ pub(super) fn run_synchronized<T>(
     result
 }
 
-/// Leaves [`GitState::stale_paths`] empty, since finding them reads files.
-fn build_git_state(index: &IndexState) -> GitState<'_> {
+/// Finds [`GitState::stale_paths`] only for [`TreeAccess::Write`], since that reads files.
+fn build_git_state<'a>(
+    directory: &'a GitDirectory,
+    access: TreeAccess,
+    (tree, tree_context): (&WorkingTree, weir_worktree::Context<'_>),
+    session: &Session,
+) -> ApiResult<GitState<'a>> {
+    let index = directory.get_index_state();
     let mut state = GitState {
         added_paths: index.added_files.keys().map(|path| &*path.0).collect(),
         removed_paths: index.removed_paths.iter().map(|path| &*path.0).collect(),
+        conflicted_paths: index.conflicted_paths.iter().map(|path| &*path.0).collect(),
         unfinished_command: index.unfinished_command.as_deref(),
         ..GitState::default()
     };
+    if access == TreeAccess::Write {
+        let stale_paths = directory.list_stale_paths(session.tree_root);
+        state.stale_paths =
+            stale_paths.map_err(|error| convert_git_error(error, session.tree_root))?;
+    }
     for (path, file) in &index.hidden_files {
-        if file.is_changed {
+        if file.is_changed() {
+            let full_path = session.tree_root.join(OsStr::from_bytes(&path.0));
+            if access == TreeAccess::Overwrite
+                || file.is_change_present(&full_path).with_path(&full_path)?
+            {
+                continue;
+            }
             state.hidden_changes.push(&path.0);
-        } else if file.is_assumed_unchanged {
-            state
-                .hidden_paths
-                .insert(&path.0, HiddenKind::AssumeUnchanged);
-        } else {
-            state.hidden_paths.insert(&path.0, HiddenKind::SkipWorktree);
+        }
+        if !file.is_suspended || tree.get_state(tree_context)?.merge.is_none() {
+            let kind = if file.is_assumed_unchanged {
+                HiddenKind::AssumeUnchanged
+            } else {
+                HiddenKind::SkipWorktree
+            };
+            state.hidden_paths.insert(&path.0, kind);
         }
     }
     for (path, conflict) in &index.conflicts {
@@ -182,7 +205,7 @@ fn build_git_state(index: &IndexState) -> GitState<'_> {
             .conflicts
             .push((Conflict { path, kind }, conflict.kept_content));
     }
-    state
+    Ok(state)
 }
 
 /// Forgets what git's index said about the previous position. Its flags stay, and so do its uncommitted ignored files.
@@ -196,10 +219,22 @@ fn reset_index_state(
     let mut forced_paths = Vec::new();
     if access != TreeAccess::Overwrite && !directory.get_index_state().added_files.is_empty() {
         forced_paths = tree.list_forced_paths(weir_worktree::Context {
-            git: Some(&build_git_state(directory.get_index_state())),
+            git: Some(&build_git_state(
+                directory,
+                TreeAccess::Read,
+                (tree, tree_context),
+                session,
+            )?),
             warnings: None,
             ..tree_context
         })?;
+    }
+    let hidden_files = directory.get_index_state().hidden_files.iter();
+    let changed_files = hidden_files.filter(|(_, file)| file.is_changed());
+    let mut uncommitted_paths = Vec::from_iter(changed_files.map(|(path, _)| path.0.clone()));
+    if !uncommitted_paths.is_empty() {
+        let changes = tree.list_changes(tree_context, &uncommitted_paths)?;
+        uncommitted_paths = changes.into_iter().map(|change| change.path).collect();
     }
     let merge = tree.get_last_state().merge;
     let mut merged_paths = BTreeSet::new();
@@ -208,7 +243,9 @@ fn reset_index_state(
         merged_paths.extend(merge.conflicts.iter().map(|conflict| &*conflict.path));
     }
     directory
-        .reset_index_state(&forced_paths, |path| merged_paths.contains(path))
+        .reset_index_state(&forced_paths, &uncommitted_paths, |path| {
+            merged_paths.contains(path)
+        })
         .map_err(|error| convert_git_error(error, session.tree_root))
 }
 

@@ -171,6 +171,11 @@ pub(super) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> 
         .with_hint(
             "return with `git checkout -`, or discard the files with `weir checkout HEAD --force`",
         ),
+        weir_gitdir::Error::UnreadableIndex(_) => {
+            ApiError::new(ErrorCode::InvalidState, error.to_string()).with_hint(
+                "if git cannot read it either, delete .git/index; weir then writes a new one",
+            )
+        }
         weir_gitdir::Error::Io(error) => ApiError::from(error).with_context(context),
         weir_gitdir::Error::History(error) => ApiError::from(error).with_context(context),
     }

@@ -36,12 +36,14 @@ pub(crate) fn list_unresolved_conflicts(
     Ok(unresolved)
 }
 
+fn list_conflicted_paths(tree: &OpenTree) -> Scope {
+    let conflicts = tree.state().merge.iter().flat_map(|merge| &merge.conflicts);
+    conflicts.map(|conflict| conflict.path.clone()).collect()
+}
+
 /// Returns the conflicts of git's own commands that are still as git left them, or still have markers.
 pub(crate) fn list_git_conflicts(tree: &OpenTree, context: Context<'_>) -> Result<Vec<Conflict>> {
-    let own_conflicts = tree.state().merge.iter().flat_map(|merge| &merge.conflicts);
-    let own_paths: Scope = own_conflicts
-        .map(|conflict| conflict.path.clone())
-        .collect();
+    let own_paths = list_conflicted_paths(tree);
     let mut checker = ConflictChecker::new(tree, context.history);
     let mut unresolved = Vec::new();
     for (conflict, kept_content) in context.git.iter().flat_map(|git| &git.conflicts) {
@@ -74,13 +76,25 @@ pub(crate) fn check_git_merge_markers(
     {
         return Ok(());
     }
+    let paths = candidates.iter().map(|candidate| &*candidate.path);
+    check_new_markers(tree, history, paths, allowed)
+}
+
+/// Fails if one of `paths` has markers that no parent has. The pending merge's own conflicts are not examined.
+pub(crate) fn check_new_markers<'a>(
+    tree: &OpenTree,
+    history: &History,
+    paths: impl Iterator<Item = &'a [u8]>,
+    allowed: &Scope,
+) -> Result<()> {
+    let own_paths = list_conflicted_paths(tree);
     let mut checker = ConflictChecker::new(tree, history);
     let mut conflicts = Vec::new();
-    for Candidate { path, .. } in candidates {
+    for path in paths.filter(|path| !own_paths.contains(path)) {
         let counts = checker.count_markers(path)?;
         if !allowed.contains(path) && checker.has_new_markers(counts, path)? {
             conflicts.push(Conflict {
-                path: path.clone(),
+                path: path.to_vec(),
                 kind: ConflictKind::Content,
             });
         }

@@ -2,7 +2,8 @@
 
 use weir_format::path::is_reserved;
 
-use super::conflicts::list_git_conflicts;
+use super::conflicts::{check_new_markers, list_git_conflicts};
+use crate::disk::{Timestamp, hash_path};
 use crate::git::is_sparse_checkout;
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Exception, RuleSource, Scope};
@@ -25,15 +26,28 @@ pub(crate) fn check_git_state(
     if !conflicts.is_empty() {
         return Err(Error::GitConflicts(conflicts));
     }
+    check_new_markers(
+        tree,
+        context.history,
+        git.conflicted_paths.iter().copied(),
+        allowed,
+    )?;
     if !git.hidden_changes.is_empty() {
         let paths = git.hidden_changes.iter().map(|path| path.to_vec());
         return Err(Error::HiddenByGit(paths.collect()));
     }
-    let stale_paths = git
+    let mut stale_paths = Vec::new();
+    for &path in git
         .stale_paths
         .iter()
-        .filter(|path| !allowed.contains(path));
-    let stale_paths = Vec::from_iter(stale_paths.map(|path| path.to_vec()));
+        .filter(|path| !allowed.contains(path))
+    {
+        // The checked-out manifest may itself have the old version.
+        let found = hash_path(&mut tree.disk.create_cursor(), path, Timestamp::MIN)?;
+        if found.map(|(file, _)| file) != tree.cache.index().get_file(path) {
+            stale_paths.push(path.to_vec());
+        }
+    }
     if !stale_paths.is_empty() {
         return Err(Error::StaleAfterGitReset(stale_paths));
     }

@@ -129,11 +129,14 @@ fn revert_of_a_landing_in_git_undoes_no_other_landing() {
     land_task(&alice, "third", &["library.txt"]);
     let bob = cluster.clone_agent("bob", &[]);
     bob.run_git("revert --no-edit HEAD");
-    let error = bob
-        .try_json(&["commit", "-m", "Revert"])
-        .expect_error(1, "invalid_state");
-    assert!(
-        get_string(&error, "message").contains("other.txt"),
-        "{error}"
-    );
+    for message in ["Kept", "Amended"] {
+        let error = bob
+            .try_json(&["commit", "-m", message])
+            .expect_error(1, "invalid_state");
+        assert!(
+            get_string(&error, "message").contains("other.txt"),
+            "{error}"
+        );
+        bob.run_git("commit --amend -m Undo");
+    }
 }

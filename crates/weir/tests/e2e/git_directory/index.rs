@@ -85,6 +85,7 @@ fn staged_change_outside_a_sparse_checkout_is_not_dropped() {
         alice.run_git(command_line);
     }
     alice.write_file("source/main.txt", "new\n");
+    assert_eq!(list_changed_paths(&alice), ["source/main.txt"]);
     expect_refusal(&alice, &["commit", "-m", "Task"], "other/file.txt");
     alice.run_git("sparse-checkout disable");
     assert_eq!(
@@ -260,7 +261,7 @@ fn reset_to_a_newer_commit_without_its_files_is_not_committed() {
         &["reset --soft newest"][..],
         &["reset newest"],
         &["reset --soft newest", "commit -m Squashed"],
-        &["update-ref HEAD newest"],
+        &["update-ref -m Moved HEAD newest"],
     ] {
         let (_cluster, alice) = start_diverged_task("task.txt");
         alice.write_file("library.txt", "old\nuncommitted\n");
@@ -363,4 +364,86 @@ fn abort_keeps_a_branch_that_was_chosen_during_the_merge() {
     alice.run_json(&["checkout", "--new-branch", "experiment"]);
     alice.run_json(&["merge", "--abort"]);
     assert_eq!(alice.run_json(&["status"])["branch"], "experiment");
+}
+
+#[test]
+fn files_that_a_reset_left_behind_are_refused_after_a_stash_or_on_another_branch() {
+    for (before, after) in [
+        (&["stash"][..], "stash pop"),
+        (
+            &["checkout -b saved", "commit -m Squashed", "checkout newest"],
+            "checkout saved",
+        ),
+    ] {
+        let (_cluster, alice) = start_diverged_task("task.txt");
+        alice.run_git("reset --soft newest");
+        for command_line in before {
+            alice.run_git(command_line);
+        }
+        alice.run_json(&["checkout", "task"]);
+        alice.run_json(&["checkout", "main", "--new-branch", "clean"]);
+        alice.run_git(after);
+        expect_refusal(
+            &alice,
+            &["commit", "-m", "Squash"],
+            "commits to kept.log, library.txt",
+        );
+    }
+}
+
+#[test]
+fn markers_are_not_committed_after_git_has_forgotten_their_conflict() {
+    let (_cluster, alice) = start_diverged_task("library.txt");
+    for command in ["cherry-pick", "merge"] {
+        alice
+            .try_json(&[command, "main"])
+            .expect_error(3, "merge_conflict");
+        alice.run_git("reset");
+        alice
+            .try_json(&["commit", "-m", "Markers"])
+            .expect_error(3, "merge_conflict");
+        alice.run_json(&["restore", "library.txt"]);
+    }
+}
+
+#[test]
+fn flag_returns_after_a_merge_that_wrote_the_file() {
+    let (_cluster, alice) = start_diverged_task("task.txt");
+    alice.run_git("update-index --skip-worktree library.txt");
+    for (conclusion, expected) in [(&["merge", "--abort"][..], "old"), (&["commit"], "fix")] {
+        alice.run_json(&["merge", "main", "--no-commit"]);
+        alice.run_git("status");
+        alice.run_json(conclusion);
+        assert_eq!(alice.run_git("ls-files -t library.txt"), "S library.txt");
+        assert_eq!(alice.run_git("show HEAD:library.txt"), expected);
+    }
+}
+
+#[test]
+fn staged_file_that_git_assumes_unchanged_is_committed_and_keeps_its_flag() {
+    let (_cluster, alice) = start_project();
+    alice.write_file("library.txt", "staged\n");
+    alice.run_git("-c core.ignoreStat=true add library.txt");
+    alice.run_json(&["commit", "-m", "Staged"]);
+    alice.write_file("library.txt", "local\n");
+    assert_eq!(list_changed_paths(&alice), [""; 0]);
+    assert_eq!(alice.run_git("show HEAD:library.txt"), "staged");
+}
+
+#[test]
+fn index_that_a_power_loss_emptied_is_written_again_and_another_damaged_one_is_explained() {
+    let (_cluster, alice) = start_project();
+    alice.run_git("status");
+    alice.write_file(".git/index", "");
+    alice.write_file("library.txt", "first\n");
+    alice.run_json(&["commit", "-m", "First"]);
+    assert_eq!(alice.run_git("status --short"), "");
+    alice.write_file(
+        ".git/index",
+        "DIRC and nothing that git could read after it",
+    );
+    alice.write_file("library.txt", "second\n");
+    expect_refusal(&alice, &["commit", "-m", "Second"], "delete .git/index");
+    fs::remove_file(alice.directory.join(".git/index")).unwrap();
+    alice.run_json(&["commit", "-m", "Second"]);
 }
