@@ -15,7 +15,7 @@ On a read-only leaf without a daemon even `status` failed, at the lock file.
 The read signals the daemon through dnotify, since inotify would cost each daemon one of a user's 128 instances. The daemon relays the FIFOs to a socket pair, so its protocol and access checks
 are written once. The relay does not use `io::copy`, whose `splice` can hold a pipe's lock while it waits for the socket.
 
-This lets a sandbox without a network push through the daemon. That is the purpose, and docs/socket-api.md says how to prevent it.
+This lets a sandbox without a network push through the daemon, [if it may write the leaf](sandbox-pushes-through-read-only-leaf.md).
 
 ## Read-only leaves
 

@@ -85,11 +85,7 @@ impl AccessChecker {
         self.check_view(root)?;
         let metadata_directory = root.join(LEAF_DIRECTORY);
         if self.needs_write {
-            let path = build_proof_path(&metadata_directory);
-            let answer = self.connection.run_callback(Callback::CreateFile {
-                path: path.clone().into(),
-            });
-            check_creation(root, answer, fs::remove_file(&path))?;
+            check_write_access(&self.connection, &metadata_directory, root)?;
         } else {
             let path = metadata_directory.join(KEY_FILE);
             let key = read_or_create_key(&metadata_directory).with_path(&path)?;
@@ -143,6 +139,28 @@ impl AccessChecker {
             _ => Ok(()),
         }
     }
+}
+
+/// Fails if the client of `connection` uses the FIFOs and cannot write `leaf_directory`. A sandbox that denies sockets
+/// then gets nothing to a hub through the daemon that it could not put into the store itself.
+pub(crate) fn check_relayed_write(connection: &Connection, leaf_directory: &Path) -> ApiResult<()> {
+    if !connection.is_relayed {
+        return Ok(());
+    }
+    check_write_access(connection, leaf_directory, leaf_directory).map_err(|error| {
+        error.with_hint(
+            "a sandbox that denies sockets runs only queries, unless it may write the leaf's .weir",
+        )
+    })
+}
+
+/// Has the client create a file in `directory`. An error names `subject`.
+fn check_write_access(connection: &Connection, directory: &Path, subject: &Path) -> ApiResult<()> {
+    let path = build_proof_path(directory);
+    let answer = connection.run_callback(Callback::CreateFile {
+        path: path.clone().into(),
+    });
+    check_creation(subject, answer, fs::remove_file(&path))
 }
 
 /// Returns the directory of the process `pid`, unless /proc shows another PID namespace.

@@ -28,7 +28,7 @@ pub(crate) struct Connection {
     /// Whether the client had the daemon's mount namespace and root directory at its first request.
     pub has_own_view: OnceLock<bool>,
     /// Whether the other end of `stream` is this process's relay to a pair of FIFOs.
-    is_relayed: bool,
+    pub is_relayed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -20,7 +20,7 @@ use weir_lib::operations::{
 use weir_lib::{ApiError, ApiResult, Context, Environment, ErrorCode, Leaf, PathContext, Session};
 use weir_node::Connectivity;
 
-use super::access::AccessChecker;
+use super::access::{AccessChecker, check_relayed_write};
 use super::base_cache::BaseCacheSizer;
 use super::connection::Connection;
 use super::ownership::LeafOwnership;
@@ -263,6 +263,9 @@ impl OperationCall<'_> {
         let access = AccessChecker::new(self.connection.clone(), needs_write)?;
         let tree_root = access.resolve_directory(tree)?;
         self.check_leaf(&tree_root)?;
+        if needs_write {
+            check_relayed_write(self.connection, &self.leaf.directory)?;
+        }
         let context = self.build_context(&tree_root, access)?;
         Ok((tree_root, context))
     }

@@ -38,8 +38,12 @@ impl SharedLeaf {
 
     /// Runs `weir --json ARGUMENTS` in a mount namespace that the shell command `setup` prepares.
     fn run_sandboxed(&self, setup: &str, arguments: &str) -> Outcome {
+        self.run_in_namespace(Command::new("env"), setup, arguments)
+    }
+
+    fn run_in_namespace(&self, mut env_command: Command, setup: &str, arguments: &str) -> Outcome {
         let script = format!("{setup} && \"$0\" --json {arguments}");
-        Command::new("env")
+        env_command
             .args(["unshare", "--map-root-user", "--mount", "sh", "-c", &script])
             .arg(env!("CARGO_BIN_EXE_weir"))
             .env_remove("WEIR_TOKEN")
@@ -135,6 +139,12 @@ fn queries_work_on_a_read_only_leaf_whose_daemon_was_killed() {
 
 /// Runs `weir --json ARGUMENTS` under a seccomp filter that fails each socket call with `EPERM`.
 fn run_without_sockets(agent: &Agent, arguments: &[&str]) -> Outcome {
+    deny_sockets(agent.build_command(&["--json"]))
+        .args(arguments)
+        .run()
+}
+
+fn deny_sockets(mut command: Command) -> Command {
     let build_instruction = |code: u32, jf, k| libc::sock_filter {
         code: code as u16,
         jt: 0,
@@ -165,7 +175,6 @@ fn run_without_sockets(agent: &Agent, arguments: &[&str]) -> Outcome {
         ));
     }
     filter.push(build_instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW));
-    let mut command = agent.build_command(&["--json"]);
     // SAFETY: between fork and exec, the closure makes two system calls and allocates nothing.
     unsafe {
         command.pre_exec(move || {
@@ -185,7 +194,7 @@ fn run_without_sockets(agent: &Agent, arguments: &[&str]) -> Outcome {
             Ok(())
         });
     }
-    command.args(arguments).run()
+    command
 }
 
 #[test]
@@ -220,6 +229,25 @@ fn commands_reach_the_daemon_where_seccomp_denies_sockets() {
     });
     agent.kill_daemon();
     assert_eq!(read_file(), content);
+}
+
+#[test]
+fn sandbox_without_sockets_writes_nothing_through_a_read_only_leaf() {
+    let Some(shared) = SharedLeaf::create() else {
+        return;
+    };
+    let setup = "mount --bind leaf leaf && mount -o remount,bind,ro leaf";
+    let run =
+        |arguments| shared.run_in_namespace(deny_sockets(Command::new("env")), setup, arguments);
+    for arguments in [
+        "-C leaf blob put .gitignore",
+        "-C leaf tag v1",
+        "-C leaf push",
+        "-C first commit -m Add --push",
+    ] {
+        run(arguments).expect_error(1, "forbidden");
+    }
+    assert_eq!(run("-C first status").expect_json()["visible_count"], 1);
 }
 
 #[test]
