@@ -14,9 +14,10 @@ pub(super) struct BranchLock {
     owner: u64,
     /// When the lease of `owner` began or was renewed, in Unix seconds, or 0 after its release.
     lease_time: u64,
-    /// The last owner that released the lock, and when. It may repeat that request after another has acquired it.
+    /// The last owner that released the lock. It may repeat that request after another has acquired it.
     released_owner: u64,
-    release_time: u64,
+    /// When `head` was recorded.
+    head_time: u64,
     /// The last head that an owner wrote.
     pub head: Option<Id>,
 }
@@ -44,7 +45,7 @@ impl BranchLock {
                 owner,
                 lease_time: 0,
                 released_owner: owner,
-                release_time: unix_time,
+                head_time: head.map_or(self.head_time, |_| unix_time),
                 head: head.or(self.head),
             }),
             _ if owner == self.owner || (action == LockAction::Acquire && is_free) => Some(Self {
@@ -58,7 +59,7 @@ impl BranchLock {
 
     /// Returns whether `head` may still be on its way to the leader.
     pub(super) fn is_head_recent(&self, unix_time: u64) -> bool {
-        unix_time.abs_diff(self.release_time) <= REPLICATION_SECONDS
+        unix_time.abs_diff(self.head_time) <= REPLICATION_SECONDS
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
@@ -67,7 +68,7 @@ impl BranchLock {
             self.owner,
             self.lease_time,
             self.released_owner,
-            self.release_time,
+            self.head_time,
         ] {
             write_varint(&mut value, number);
         }
@@ -81,7 +82,7 @@ impl BranchLock {
             owner: reader.read_varint("lock owner")?,
             lease_time: reader.read_varint("lease time")?,
             released_owner: reader.read_varint("lock owner")?,
-            release_time: reader.read_varint("release time")?,
+            head_time: reader.read_varint("head time")?,
             head: (!reader.is_empty())
                 .then(|| reader.read_id("head"))
                 .transpose()?,
@@ -92,6 +93,18 @@ impl BranchLock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pushes_that_fail_on_a_lost_head_do_not_keep_it_recent() {
+        let mut lock = BranchLock::default();
+        for (owner, head, time) in [(1, Some(Id([1; 32])), 1000), (2, None, 1050)] {
+            for action in [LockAction::Acquire, LockAction::Release] {
+                lock = lock.apply_action(action, owner, head, time).unwrap();
+            }
+        }
+        assert!(lock.is_head_recent(1000 + REPLICATION_SECONDS));
+        assert!(!lock.is_head_recent(1001 + REPLICATION_SECONDS));
+    }
 
     #[test]
     fn an_expired_lease_is_lost_only_to_another_owner() {
