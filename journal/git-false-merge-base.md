@@ -25,3 +25,6 @@ order.
 **A gap that a second tester (a model) found.** A revert with another message was not recognized. It now also is if the index has changed every path
 that the revert would (`reverts.rs`). One with its own message, after which some of those paths are put back, passes as an edit. An empty commit in
 place of the missing ones was rejected: `git diff HEAD~1` would be empty.
+
+**A fault of the first fix.** It left out a parent that another one descends from, so a landing could have the task as its only parent, and its
+diff was the other agents' work. The nearest commit of `main` now always comes first. Test: `first_parent_of_a_landing_is_on_main_and_not_the_task`.

@@ -14,6 +14,7 @@ use weir_format::Id;
 
 use crate::graph::CommitGraph;
 use crate::objects::ObjectCache;
+use crate::plan::is_fork_point;
 use crate::record::{Ancestry, CommitRecord};
 use crate::{Result, Target};
 
@@ -26,6 +27,7 @@ pub(crate) struct KnownAncestry {
     ancestors: BTreeMap<Id, Vec<Id>>,
     /// Each boundary with each parent in its header.
     direct_links: HashSet<(Id, Id)>,
+    fork_point_ids: HashSet<Id>,
     /// Whether a question about two manifests had no answer.
     pub lacks_history: bool,
 }
@@ -43,6 +45,7 @@ impl KnownAncestry {
                 .map(|record| (record.manifest_id, Vec::new()))
                 .collect(),
             direct_links: HashSet::default(),
+            fork_point_ids: HashSet::default(),
             lacks_history: false,
         };
         let manifest_ids = HashMap::from_iter(
@@ -62,6 +65,13 @@ impl KnownAncestry {
             if record.ancestry != Ancestry::Complete && !boundary_ids.contains(&record.manifest_id)
             {
                 boundary_ids.push(record.manifest_id);
+            }
+        }
+        for &id in known.ancestors.keys() {
+            if target.history.repository().get_graph_node(id)?.is_some()
+                && is_fork_point(target.history.read_manifest(id)?.header())
+            {
+                known.fork_point_ids.insert(id);
             }
         }
         known.add_landings(target, &boundary_ids)?;
@@ -221,7 +231,13 @@ impl KnownAncestry {
                     other_ids.sort();
                     ancestor_ids.extend(other_ids);
                     ancestor_ids.retain(|id| get_git_id(id).is_some());
-                    let nearest_ids = self.remove_ancestors(ancestor_ids);
+                    // The mainline stays the first parent, even if the landed task descends from it. Otherwise the
+                    // landing's diff would be everyone else's work.
+                    let mut mainline_ids = ancestor_ids.clone();
+                    mainline_ids.retain(|id| self.fork_point_ids.contains(id));
+                    let mut nearest_ids = self.remove_ancestors(mainline_ids);
+                    let other_ids = self.remove_ancestors(ancestor_ids).into_iter();
+                    nearest_ids.extend(other_ids.filter(|id| !self.fork_point_ids.contains(id)));
                     let real_ids = Vec::from_iter(
                         record
                             .parents
@@ -243,9 +259,10 @@ impl KnownAncestry {
             let parents = Vec::from_iter(parents.into_iter().chain(shallow_id.copied()));
             record.direct_parents.clone_from(&parents);
             record.direct_parents.retain(|parent| {
-                manifest_ids
-                    .get(parent)
-                    .is_some_and(|&parent| self.direct_links.contains(&(id, parent)))
+                manifest_ids.get(parent).is_some_and(|&parent| {
+                    self.direct_links.contains(&(id, parent))
+                        && self.fork_point_ids.contains(&parent)
+                })
             });
             record.linked_parents = (parents != record.parents).then_some(parents);
         }

@@ -44,7 +44,7 @@ pub(crate) struct CommitRecord {
     /// The parents of its replacement, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub linked_parents: Option<Vec<ObjectId>>,
-    /// Those visible parents of an abridged commit that are parents of its manifest.
+    /// Those visible parents of an abridged commit that are parents of its manifest, on its mainline.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub direct_parents: Vec<ObjectId>,
 }

@@ -140,3 +140,24 @@ fn revert_of_a_landing_in_git_undoes_no_other_landing() {
         bob.run_git("commit --amend -m Undo");
     }
 }
+
+#[test]
+fn first_parent_of_a_landing_is_on_main_and_not_the_task() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    land_task(&alice, "base", &["library.txt"]);
+    start_task(&bob, "task");
+    bob.write_file("task.txt", "");
+    bob.commit_and_push("Task");
+    let fork_point = bob.run_git("rev-parse main");
+    land_task(&alice, "other", &["other.txt"]);
+    bob.run_json(&["land"]);
+    assert_eq!(bob.run_git("rev-parse HEAD^1"), fork_point);
+    assert_eq!(bob.run_git("log -1 --format=%s HEAD^2"), "Task");
+    for mainline in [1, 2] {
+        bob.run_git(&format!("revert --no-edit -m {mainline} HEAD"));
+        bob.try_json(&["commit", "-m", "Revert"])
+            .expect_error(1, "invalid_state");
+        bob.run_git("reset --hard HEAD~1");
+    }
+}

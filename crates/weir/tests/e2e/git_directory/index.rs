@@ -198,7 +198,7 @@ fn merge_in_git_keeps_the_other_side_through_restore_and_abort() {
 fn conflict_of_any_git_command_blocks_a_commit_until_it_is_resolved() {
     for command_lines in [
         &["merge newest"][..],
-        &["cherry-pick newest"],
+        &["cherry-pick -m 1 newest"],
         &[
             "reset --soft HEAD~1",
             "stash",
@@ -207,12 +207,11 @@ fn conflict_of_any_git_command_blocks_a_commit_until_it_is_resolved() {
         ],
     ] {
         let (_cluster, alice) = start_diverged_task("library.txt");
-        for command_line in command_lines {
-            alice.try_git(command_line);
-        }
+        let messages = Vec::from_iter(command_lines.iter().map(|line| alice.try_git(line).stderr));
         assert_eq!(
             alice.run_git("diff --name-only --diff-filter=U"),
-            "library.txt"
+            "library.txt",
+            "{command_lines:?}: {messages:?}"
         );
         alice
             .try_json(&["commit", "-m", "Markers"])
