@@ -50,3 +50,4 @@ function of the encoding had over 3.2%; the rest appears to be its 60,000 `lstat
 `git diff-index` report unchanged files. Comparing it with the stat cache's fingerprints would be exact. That is not built.
 
 `grep -r` and `tar` open with `O_NONBLOCK`, and get `EAGAIN` from a lease. Only fanotify's permission events would block them too, and those need `CAP_SYS_ADMIN`.
+So only the first update [waits for a reader](tar-stores-damaged-git.md).

@@ -3,15 +3,19 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use weir_gitdir::GitDirectory;
+use weir_sync::NodeState;
 use weir_worktree::mount::{is_mounted_tree, is_served};
 use weir_worktree::{TreeRegistry, find_git_directory, protect_metadata_directory};
 
 use super::Leaf;
-use super::git_update::{convert_git_error, count_tracked_files, update_git_directory};
+use super::git_update::{
+    FETCH_TIMEOUT, convert_git_error, count_tracked_files, update_git_directory,
+};
 use crate::{ApiResult, Context, PathContext};
 
 /// A pending update holds three descriptors, and all of them together get an eighth of the limit.
@@ -52,12 +56,18 @@ impl GitEntry {
         &self,
         directory: &mut Option<GitDirectory>,
         leaf: &Leaf,
+        fetch_timeout: Duration,
         is_due: impl FnOnce(&GitDirectory) -> bool,
     ) -> ApiResult<()> {
         if let Some(open) = directory.take_if(|open| open.is_pending() && is_due(open))
             && !open.is_replaced()?
         {
-            *directory = Some(update_git_directory(open, &self.tree_root, leaf)?);
+            *directory = Some(update_git_directory(
+                open,
+                &self.tree_root,
+                leaf,
+                fetch_timeout,
+            )?);
         }
         Ok(())
     }
@@ -139,9 +149,12 @@ impl GitDirectories {
     /// Runs the update of the tree at `tree_root`, if a process waits for it.
     pub fn serve_readers(&self, tree_root: &Path, leaf: &Leaf) {
         let entry = self.get_entry(tree_root);
-        if let Err(error) =
-            entry.update_if(&mut entry.directory.lock(), leaf, GitDirectory::has_reader)
-        {
+        if let Err(error) = entry.update_if(
+            &mut entry.directory.lock(),
+            leaf,
+            FETCH_TIMEOUT,
+            GitDirectory::has_reader,
+        ) {
             tracing::warn!(%error, "a reader of a git directory fails");
         }
     }
@@ -151,10 +164,29 @@ impl GitDirectories {
         for entry in self.list_entries() {
             // The command that holds the lock does this when it ends.
             if let Some(mut directory) = entry.directory.try_lock()
-                && let Err(error) = entry.update_if(&mut directory, leaf, |open| !open.has_leases())
+                && let Err(error) = entry.update_if(&mut directory, leaf, FETCH_TIMEOUT, |open| {
+                    !open.has_leases()
+                })
             {
                 context.report_notice(&format!("git fails in this tree for now: {error}"));
             }
+        }
+    }
+
+    /// Runs the update of the tree at `tree_root`, if git has ever read it. It may then hold private work, and an
+    /// archiver, which opens files with `O_NONBLOCK`, does not wait on a lease.
+    pub(super) fn update_used(&self, tree_root: &Path, leaf: &Leaf, context: &Context) {
+        // A command that needs no hub must not wait for one that is down.
+        let fetch_timeout = match leaf.node.shared().get_state() {
+            NodeState::Serving => FETCH_TIMEOUT.min(context.get_timeout()),
+            _ => Duration::ZERO,
+        };
+        let is_used = |open: &GitDirectory| open.has_leases() && open.get_position().is_some();
+        let entry = self.get_entry(tree_root);
+        if let Some(mut directory) = entry.directory.try_lock()
+            && let Err(error) = entry.update_if(&mut directory, leaf, fetch_timeout, is_used)
+        {
+            context.report_notice(&format!("git fails in this tree for now: {error}"));
         }
     }
 
@@ -182,7 +214,9 @@ impl GitDirectories {
                         .is_ok_and(|count| count <= MAX_UNREQUESTED_FILE_COUNT)
             };
             let mut directory = entry.directory.lock();
-            if !is_unmounted && let Err(error) = entry.update_if(&mut directory, leaf, is_due) {
+            if !is_unmounted
+                && let Err(error) = entry.update_if(&mut directory, leaf, FETCH_TIMEOUT, is_due)
+            {
                 tracing::warn!(%error, "a git directory stays pending");
             }
             *directory = None;

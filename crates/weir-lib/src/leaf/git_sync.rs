@@ -365,5 +365,7 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
     if may_write && let Err(error) = invalidate_refs() {
         session.report_git_error(&error, context);
     }
+    leaf.git_directories
+        .update_used(session.tree_root, leaf, context);
     leaf.git_directories.update_unleased(leaf, context);
 }

@@ -18,7 +18,7 @@ use crate::{ApiError, ApiResult, ErrorCode};
 /// The directory, in the leaf's, through which its working trees share packs.
 const SHARED_PACK_DIRECTORY: &str = "git-packs";
 /// Bounds the fetch of a tag, and that of a task's history. The kernel lets a reader wait for 45 s by default.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn build_position(state: &TreeState) -> Position {
     let mut parents = Vec::from_iter(state.id);
@@ -59,6 +59,7 @@ pub(super) fn update_git_directory(
     directory: GitDirectory,
     tree_root: &Path,
     leaf: &Leaf,
+    fetch_timeout: Duration,
 ) -> ApiResult<GitDirectory> {
     let start_time = Instant::now();
     let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
@@ -69,8 +70,8 @@ pub(super) fn update_git_directory(
         .get_status(weir_worktree::Context::new(history, &sink))?;
     let merges = status.state.merge.iter();
     let ref_version = read_ref_version(&status.state.branch, leaf)?;
-    let tags = list_visible_tags(Instant::now() + FETCH_TIMEOUT, leaf)?;
-    let deadline = Instant::now() + FETCH_TIMEOUT;
+    let tags = list_visible_tags(Instant::now() + fetch_timeout, leaf)?;
+    let deadline = Instant::now() + fetch_timeout;
     let target = Target {
         history,
         fetch_manifest: &|id| fetch_manifest(id, deadline, leaf),

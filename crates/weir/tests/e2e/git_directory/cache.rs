@@ -42,10 +42,11 @@ fn trees_of_a_leaf_share_a_pack_and_deleted_packs_are_rebuilt() {
 #[test]
 fn pruning_drops_old_checkouts_and_keeps_what_private_work_needs() {
     let (_cluster, alice) = start_project();
-    let mut blob_ids = Vec::new();
+    let (mut blob_ids, mut pack_counts) = (Vec::new(), Vec::new());
     for round in 0..20 {
         land_task(&alice, &format!("task-{round}"), &["library.txt"]);
         blob_ids.push(alice.run_git("rev-parse HEAD:library.txt"));
+        pack_counts.push(list_pack_inodes(&alice).len());
         match round {
             1 | 2 => {
                 alice.write_file("source/main.txt", "stashed");
@@ -57,13 +58,19 @@ fn pruning_drops_old_checkouts_and_keeps_what_private_work_needs() {
             _ => {}
         }
     }
-    assert!(list_pack_inodes(&alice).len() < 10);
-    assert_eq!(
-        alice
-            .try_git(&format!("cat-file -e {}", blob_ids[8]))
-            .exit_status,
-        Some(1)
+    // One of the packs is git's own.
+    assert!(
+        pack_counts.iter().all(|&count| count <= 17),
+        "{pack_counts:?}"
     );
+    assert!(
+        pack_counts[10..].iter().any(|&count| count < 10),
+        "{pack_counts:?}"
+    );
+    // A pack that is mostly in use is kept whole, with the checkout at the time of its pruning.
+    let is_present =
+        |id: &&String| alice.try_git(&format!("cat-file -e {id}")).exit_status != Some(1);
+    assert!(blob_ids[6..12].iter().filter(is_present).count() <= 1);
     assert_eq!(
         alice.run_git("show stash@{1}:library.txt worktrees/linked/HEAD:library.txt private:library.txt HEAD:library.txt"),
         "task-1 task-3 task-4 task-19"

@@ -109,9 +109,6 @@ fn hard_link_copy_does_not_get_the_originals_update() {
     land_task(&alice, "first", &["library.txt"]);
     alice.run_json(&["worktree", "add", "../bob"]);
     let [bob, copy] = ["bob", "copy"].map(|name| Agent::new(cluster.get_root().join(name), name));
-    bob.run_git("status");
-    bob.write_file("library.txt", "edited\n");
-    bob.run_json(&["restore", "library.txt"]);
     Command::new("cp")
         .arg("-al")
         .args([&bob.directory, &copy.directory])
@@ -119,6 +116,8 @@ fn hard_link_copy_does_not_get_the_originals_update() {
         .expect_success();
     land_task(&bob, "second", &["other.txt"]);
     assert_eq!(bob.run_git("show HEAD:other.txt"), "second");
+    let message = copy.try_git("status").stderr;
+    assert!(message.contains("run `weir status`"), "{message}");
     copy.run_json(&["status"]);
     assert_eq!(copy.run_git("status --short --branch"), "## main");
     assert_eq!(

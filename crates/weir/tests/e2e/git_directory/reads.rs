@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::Command;
 
 use super::{GitUser, land_task, list_changed_paths, start_project, start_task};
-use crate::support::{Agent, Cluster};
+use crate::support::{Agent, Cluster, CommandExt};
 
 const SCOPE: [&str; 4] = ["--branch", "main", "--depth", "1"];
 
@@ -96,8 +97,10 @@ fn git_fails_after_the_daemon_is_killed_and_works_after_it_is_stopped() {
     alice.run_git("branch private");
     alice.run_git("pack-refs --all");
     for (branch, repair) in [("first", &["daemon", "start"][..]), ("second", &["status"])] {
-        land_task(&alice, branch, &["library.txt"]);
-        alice.kill_daemon();
+        // Only a `.git` that git has never read stays pending after a command.
+        let agent = cluster.clone_agent(branch, &[]);
+        land_task(&agent, branch, &["library.txt"]);
+        agent.kill_daemon();
         for command_line in [
             "status",
             "rev-parse HEAD",
@@ -107,14 +110,19 @@ fn git_fails_after_the_daemon_is_killed_and_works_after_it_is_stopped() {
             "clean -fd",
         ] {
             assert_eq!(
-                alice.try_git(command_line).exit_status,
+                agent.try_git(command_line).exit_status,
                 Some(128),
                 "{command_line}"
             );
         }
-        let message = alice.try_git("status").stderr;
+        let message = agent.try_git("status").stderr;
         assert!(message.contains("run `weir status`"), "{message}");
-        alice.run_json(repair);
+        agent.run_json(repair);
+        assert_eq!(agent.run_git("show HEAD:library.txt"), branch);
+
+        alice.run_json(&["daemon", "start"]);
+        start_task(&alice, &format!("after-{branch}"));
+        alice.kill_daemon();
         assert_eq!(
             alice.run_git("show HEAD:library.txt private:library.txt"),
             format!("{branch} old")
@@ -254,4 +262,25 @@ fn forced_checkout_discards_a_private_commit_even_if_the_daemon_is_killed() {
         alice.run_git("show HEAD:library.txt :library.txt"),
         "old old"
     );
+}
+
+#[test]
+fn archive_of_a_tree_in_which_git_has_run_has_a_whole_git_directory() {
+    let (cluster, alice) = start_project();
+    alice.write_file("source/main.txt", "stashed\n");
+    alice.run_git("stash");
+    land_task(&alice, "first", &["library.txt"]);
+    let copy = Agent::new(cluster.get_root().join("copy"), "copy");
+    let script =
+        "mkdir ../copy && tar -cf ../tree.tar --exclude=.weir . && tar -xf ../tree.tar -C ../copy";
+    Command::new("sh")
+        .args(["-c", script])
+        .current_dir(&alice.directory)
+        .run()
+        .expect_success();
+    assert_eq!(
+        copy.run_git("show HEAD:library.txt stash:source/main.txt"),
+        "first stashed"
+    );
+    assert_eq!(copy.run_git("status --short"), "");
 }

@@ -1,4 +1,4 @@
-//! Git LFS and submodules.
+//! Git LFS, submodules and a tree's `.git`.
 
 use serde_json::json;
 
@@ -50,5 +50,25 @@ fn a_deferred_http_merge_with_a_conflict_of_submodules_does_not_replace_mains_co
         read_submodule(&agent, "main"),
         Some(3),
         "known issue: a deferred HTTP merge drops one side's submodule"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: tar cannot read a .git in which git has never run")]
+fn tar_reads_a_new_tree() {
+    use crate::support::CommandExt;
+
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "content");
+    agent.commit_and_push("Start");
+    let outcome = std::process::Command::new("tar")
+        .args(["-cf", "../tree.tar", "--exclude=.weir", "."])
+        .current_dir(&agent.directory)
+        .run();
+    assert_eq!(
+        outcome.exit_status,
+        Some(0),
+        "known issue: tar cannot read a .git in which git has never run"
     );
 }

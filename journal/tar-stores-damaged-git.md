@@ -1,0 +1,20 @@
+# `tar` of a tree failed, and stored a damaged `.git`
+
+**Found by.** The project lead (a model).
+
+**How it showed.** After a weir command, `tar` exited with 2, and in the extracted copy git could not reach the stash.
+
+**Cause.** `tar` opens with `O_NONBLOCK`, so the lease of a pending update fails it and does not make it wait.
+
+**Fix.** Once git has read a `.git`, each command updates it before it returns. **Open:** a `.git` that git has never read stays pending, so `tar`
+still fails there. It holds no private work.
+
+**Rejected.** Updating every `.git` at once: 4.1 s and 169 MB for each tree of 60,000 files, also for the agents that never run git. An update in the
+background: `tar` can come first. Symlinks to leased files elsewhere: git accepts none as `HEAD`, and the archive would lack the content. Only
+fanotify's permission events block such a reader, and they need `CAP_SYS_ADMIN`.
+
+**Cost.** In a tree in which git has run, the update moves from the next reader into each command that changes the tree: about 240 ms at 60,000 files,
+by the earlier measurement of that wait.
+
+**Test.** `archive_of_a_tree_in_which_git_has_run_has_a_whole_git_directory` in `crates/weir/tests/e2e/git_directory/reads.rs`, and the expected
+failure `tar_reads_a_new_tree` in `known_issues/git.rs`.
