@@ -19,7 +19,7 @@ fn make_token(secret: &str, expiry_time: Option<u64>) -> AdminChange {
     })
 }
 
-fn make_removal(name: &str) -> AdminChange {
+pub(crate) fn make_removal(name: &str) -> AdminChange {
     AdminChange::RemoveHub {
         name: name.to_owned(),
         removal: Removal::Revoked,
@@ -33,7 +33,7 @@ fn make_drain(name: &str) -> AdminChange {
     }
 }
 
-fn apply_change(cluster: &mut Cluster, hub: &str, change: &AdminChange) {
+pub(crate) fn apply_change(cluster: &mut Cluster, hub: &str, change: &AdminChange) {
     cluster
         .push_to_hub(hub, &[get_admin_key().sign_change(change).unwrap()])
         .unwrap();

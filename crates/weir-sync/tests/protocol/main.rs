@@ -7,6 +7,7 @@ mod codec;
 mod failover;
 mod grouped_batches;
 mod healing;
+mod known_issues;
 mod landing;
 mod leaf_damage;
 mod lost_batches;

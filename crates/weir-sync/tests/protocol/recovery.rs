@@ -171,7 +171,7 @@ fn a_lost_batch_that_a_peer_stores_after_the_recovery_is_no_second_loss() {
 
 /// Rolls hub-a back, with its position file, to before a manifest that hub-b and, with `reaches_hub_c`, hub-c hold.
 /// Then restarts all hubs with hub-a cut off, and without the position files that would tell it of the loss. Returns the manifest.
-fn roll_back_isolated_machine(cluster: &mut Cluster, reaches_hub_c: bool) -> Id {
+pub(crate) fn roll_back_isolated_machine(cluster: &mut Cluster, reaches_hub_c: bool) -> Id {
     cluster.run_for(seconds(0.1));
     let node = cluster.network.get_node("hub-a");
     let (old_disk, old_position) = (node.disk.snapshot(1), node.recorded_position.clone());
@@ -235,7 +235,7 @@ fn a_stale_peer_that_connects_first_does_not_end_the_recovery_at_once() {
 
 /// Returns a cluster in which hub-a resumed from a snapshot of its memory and disk, and a manifest that `writer` took
 /// after the snapshot. The snapshot is the hub of a second cluster that ran identically.
-fn resume_memory_snapshot(writer: &str) -> (Cluster, Id) {
+pub(crate) fn resume_memory_snapshot(writer: &str) -> (Cluster, Id) {
     resume_hub_of(Cluster::start(3), writer)
 }
 

@@ -11,10 +11,11 @@ use weir_sync::{NodeState, Removal, list_tags};
 use crate::support::hubs::generate_bytes;
 use crate::support::proxy::Proxy;
 use crate::support::{
-    Agent, Cluster, CommandExt, Outcome, TEST_TIMEOUT, build_command, collect_field, wait_until,
+    Agent, Cluster, CommandExt, Outcome, TEST_TIMEOUT, build_command, collect_field, get_string,
+    wait_until,
 };
 
-fn run_backup(cluster: &Cluster, arguments: &[&str]) -> Outcome {
+pub fn run_backup(cluster: &Cluster, arguments: &[&str]) -> Outcome {
     let mut command = build_command(["--json", "backup"]);
     command
         .args(arguments)
@@ -22,8 +23,19 @@ fn run_backup(cluster: &Cluster, arguments: &[&str]) -> Outcome {
         .run()
 }
 
-fn create_backup(cluster: &Cluster) -> Outcome {
+pub fn create_backup(cluster: &Cluster) -> Outcome {
     run_backup(cluster, &["create", "cluster/client.toml", "backup"])
+}
+
+/// Writes `slow.toml`, which reaches only the first of two hubs, through the returned proxy.
+pub fn write_slow_config(cluster: &Cluster, bytes_per_second: u64) -> Proxy {
+    let mut config = cluster.load_client_config();
+    let proxy = Proxy::start(&config.hubs[0].address);
+    proxy.set_rate(bytes_per_second);
+    config.hubs[0].address.clone_from(&proxy.address);
+    config.hubs[1].address = "127.0.0.1:1".to_owned();
+    config.save(&cluster.get_root().join("slow.toml")).unwrap();
+    proxy
 }
 
 fn remove_disks(cluster: &Cluster, keeps_position_files: bool) {
@@ -135,22 +147,24 @@ fn backup_has_the_commit_of_a_tag_that_was_made_while_it_ran() {
     let agent = cluster.clone_agent("agent", &[]);
     let commit_file = |name: &str| {
         agent.write_file(name, generate_bytes(name, FILE_BYTES));
-        agent.commit_and_push(name)
+        get_string(&agent.run_json(&["commit", "-m", name, "--push"]), "id")
     };
-    commit_file("first");
-    let mut config = cluster.load_client_config();
-    let proxy = Proxy::start(&config.hubs[0].address);
-    proxy.set_rate(FILE_BYTES as u64 / 3);
-    config.hubs[0].address.clone_from(&proxy.address);
-    config.hubs[1].address = "127.0.0.1:1".to_owned();
-    config.save(&root.join("slow.toml")).unwrap();
+    agent.run_json(&["checkout", "--new-branch", "task"]);
+    let first_id = commit_file("first").parse().unwrap();
+    let _proxy = write_slow_config(&cluster, FILE_BYTES as u64 / 3);
 
     std::thread::scope(|scope| {
         let backup = scope.spawn(|| run_backup(&cluster, &["create", "slow.toml", "backup"]));
         wait_until("the backup has begun", || {
             root.join("backup/store").exists()
         });
-        agent.run_json(&["tag", "release", &commit_file("second")]);
+        agent.run_json(&["tag", "v2", &commit_file("second")]);
+        // The backup has then begun its last pull from this hub.
+        wait_until("the backup has the first commit", || {
+            LeafHandle::open_read_only(&root.join("backup"), None)
+                .is_ok_and(|leaf| leaf.store().is_visible(first_id) == Ok(true))
+        });
+        agent.run_json(&["tag", "v3", &commit_file("third")]);
         backup.join().unwrap().expect_success();
     });
     let leaf = LeafHandle::open_read_only(&root.join("backup"), None).unwrap();
