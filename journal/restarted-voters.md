@@ -72,7 +72,7 @@ model then refuted two of our repairs.
 | With two voters, 3 of 12,000 schedules lost entries and refused to go on | We suspected stale reports, and discarded those | The same three failed. The hub had reached its bound in memory, its flush had failed, and the schedule trusted its status | The status, which `cluster wait` reads, counts only a durable log |
 | About 1 in 1,000 simulator runs asked for a rebuild, and then healed by itself | | The verdict mixed a new stored tip with old reports, or used a rolled-back configuration | A report from every peer, requested a second later, must confirm it |
 
-One stall is left. If a voter's disk is lost while only a learner holds the last entries, nobody can be elected, and the status asks for a rebuild.
+Two further stalls have pages of their own: [entries that only a learner holds](entries-only-on-a-learner.md), and [a restart beside a dead voter](restart-beside-dead-voter.md).
 
 ## Can the tests fail?
 

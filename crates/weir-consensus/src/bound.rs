@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use crate::Membership;
 use crate::message::Report;
 use crate::reports::Reports;
 use crate::state::{LogPosition, Nodes};
+use crate::{MIN_VOTER_COUNT, Membership};
 
 /// What a hub may have voted for or acknowledged before it started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,18 +93,57 @@ pub(crate) fn compute_bound(
     }
 
     let position = bound.position;
-    let has_later_commit = |report: &Report| {
-        report.stored_position.epoch == own_log.epoch
-            && report.stored_position.index > position.index
-    };
+    // Of two voters, each holds every commit. A learner with its log shows that the loss is still a minority's.
+    let is_intact_learner =
+        |report: &Report| report.log.is_some() && newest_log.learners.contains_key(&report.raft_id);
+    if newest_log.required_reporters.len() == MIN_VOTER_COUNT
+        && intact_count > 0
+        && reports
+            .iter()
+            .map(|(_, report)| report)
+            .chain([own_report])
+            .any(is_intact_learner)
+    {
+        intact_count += 1;
+    }
     if position.index == 0
         || (lost_count > 0 && lost_count >= intact_count)
-        || has_later_commit(own_report)
-        || reports.iter().any(|(_, report)| has_later_commit(report))
+        || has_later_commit(position, own_report, reports)
     {
         return Err(Blocker::LostEntries);
     }
     Ok(bound)
+}
+
+/// Whether any hub stores a record of the group of `own_report` that is past `position`.
+fn has_later_commit(position: LogPosition, own_report: &Report, reports: &Reports) -> bool {
+    let epoch = own_report.log.as_ref().map(|log| log.epoch);
+    let mut reports = reports.iter().map(|(_, report)| report).chain([own_report]);
+    reports.any(|report| {
+        Some(report.stored_position.epoch) == epoch && report.stored_position.index > position.index
+    })
+}
+
+/// Returns the last entry of the intact `voters`, if only learners hold the entries from there to `position`.
+///
+/// Call it when [`find_entry_blocker`] finds those entries lost. The loss of a voter is then the one tolerated fault, so
+/// no hub was rolled back, and an entry that none of the others has did not commit.
+pub(crate) fn find_lower_position(
+    position: LogPosition,
+    voters: &Nodes,
+    own_report: &Report,
+    reports: &Reports,
+) -> Option<LogPosition> {
+    let mut voter_position = own_report.log.as_ref()?.last_position;
+    for (_, report) in reports.iter() {
+        let Some(log) = &report.log else { continue };
+        if voters.contains_key(&report.raft_id) {
+            voter_position = voter_position.max(log.last_position);
+        } else if log.last_position >= position && !log.learners.contains_key(&report.raft_id) {
+            return None;
+        }
+    }
+    (!has_later_commit(voter_position, own_report, reports)).then_some(voter_position)
 }
 
 /// Returns what a hub that is below `position` waits for, if it has no leader.

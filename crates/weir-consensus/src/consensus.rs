@@ -1,6 +1,6 @@
 //! The state machine that a hub hosts: it joins, forms and abandons groups, and exchanges probes and reports.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use weir_protocol::{BranchRecord, TipPosition};
 use weir_store::StoreError;
 use weir_store::disk::Disk;
 
-use crate::bound::{Blocker, LowerBound, compute_bound, find_entry_blocker};
+use crate::bound::{Blocker, LowerBound, compute_bound, find_entry_blocker, find_lower_position};
 use crate::formation::{find_abandonment_reason, find_blocker, plan_group};
 use crate::joiner::{Joiner, NO_EPOCH};
 use crate::log::{LOG_FILE_NAME, LoadedLog, Log, LogWriter, load_log};
@@ -63,6 +63,7 @@ impl Consensus {
                 is_serving: false,
                 has_recovered: false,
                 can_flush: true,
+                exit_times: BTreeMap::new(),
             },
             writer: LogWriter::new(disk),
             replica: None,
@@ -150,6 +151,17 @@ impl Consensus {
         if let Some(replica) = &mut self.replica {
             replica.handle_disconnect(peer);
         }
+    }
+
+    /// Says that `peer` has closed its last connection, as an exit of its process does and a partition does not.
+    pub fn handle_exit(&mut self, now: Time, peer: &str) {
+        let exit_times = &mut self.environment.exit_times;
+        exit_times.entry(peer.to_owned()).or_insert(now);
+    }
+
+    /// Says that `peer` has a new connection.
+    pub fn handle_connect(&mut self, peer: &str) {
+        self.environment.exit_times.remove(peer);
     }
 
     /// Applies the result of the job in the last [`Output::Flush`]. A failed flush is retried.
@@ -494,9 +506,10 @@ impl Consensus {
     }
 
     fn obtain_bound(&mut self, host: &dyn Host) {
+        let own_report = self.make_report(host, false);
         let result = compute_bound(
             &self.environment.options.name,
-            &self.make_report(host, false),
+            &own_report,
             &self.reports,
             &self.environment.membership,
             self.environment.has_recovered,
@@ -513,12 +526,19 @@ impl Consensus {
                     return;
                 }
                 let voters = &replica.node.get_state().configuration.voters;
-                find_entry_blocker(
+                let blocker = find_entry_blocker(
                     bound.position,
                     voters,
                     &self.reports,
                     &self.environment.membership,
-                )
+                );
+                match find_lower_position(bound.position, voters, &own_report, &self.reports) {
+                    Some(position) if blocker == Blocker::LostEntries => {
+                        replica.node.adopt_bound(LowerBound { position, ..bound });
+                        Blocker::AwaitedHubs(self.reports.list_holders(position))
+                    }
+                    _ => blocker,
+                }
             }
             Err(blocker) => blocker,
         });

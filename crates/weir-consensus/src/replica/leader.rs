@@ -214,6 +214,13 @@ impl Leader {
             if contacts.is_reachable(now, id) {
                 observations.reachable.insert(id);
             }
+            let exit_time = environment.exit_times.get(name);
+            let timeout = environment.options.tuning.get_contact_timeout();
+            if exit_time.is_some_and(|&time| now >= time + timeout)
+                && !contacts.is_reachable(now, id)
+            {
+                observations.exited.insert(id);
+            }
             let min_index = state.position.index.saturating_sub(MAX_LAG_ENTRY_COUNT);
             if contacts.can_lead(now, id) && node.get_matched_index(id) > min_index {
                 observations.caught_up.insert(id);

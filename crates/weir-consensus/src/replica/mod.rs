@@ -9,6 +9,7 @@ mod reads;
 mod reconfiguration;
 mod two_voters;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::Ready;
@@ -49,6 +50,8 @@ pub(crate) struct Environment {
     pub(crate) has_recovered: bool,
     /// Whether the last flush succeeded, and none hangs.
     pub(crate) can_flush: bool,
+    /// When each peer's process seemed to exit, unless it has connected since.
+    pub(crate) exit_times: BTreeMap<String, Time>,
 }
 
 impl Environment {

@@ -18,6 +18,8 @@ pub(super) struct Observations {
     pub(super) caught_up: BTreeSet<RaftId>,
     /// Nodes that have been unreachable or unable to lead for `Tuning::voter_timeout`.
     pub(super) timed_out: BTreeSet<RaftId>,
+    /// Nodes whose process has exited, and has not returned within the contact timeout.
+    pub(super) exited: BTreeSet<RaftId>,
 }
 
 /// Returns the configuration to propose after that of `state`, if any.
@@ -75,14 +77,18 @@ pub(super) fn plan_configuration(
         next.voters.remove(&id);
         // A hub is added as a learner only under a new id, so its log as a voter is lost.
         if !observations.obsolete.contains(&id) && !has_name(&current.learners, name) {
-            let Some((_, candidate_name)) = &candidate else {
-                continue;
+            let is_demoted = match &candidate {
+                Some((_, candidate_name)) => {
+                    let improves_spread = are_all_reachable
+                        && observations.caught_up.contains(&id)
+                        && count_site_voters(&current.voters, name)
+                            > count_site_voters(&current.voters, candidate_name) + 1;
+                    improves_spread || observations.timed_out.contains(&id)
+                }
+                // It cannot vote again without the others (I12), and as a voter it would hold up their restarts.
+                None => observations.exited.contains(&id),
             };
-            let improves_spread = are_all_reachable
-                && observations.caught_up.contains(&id)
-                && count_site_voters(&current.voters, name)
-                    > count_site_voters(&current.voters, candidate_name) + 1;
-            if !improves_spread && !observations.timed_out.contains(&id) {
+            if !is_demoted {
                 continue;
             }
             next.learners.insert(id, name.clone());

@@ -13,11 +13,22 @@ use crate::state::{LogPosition, ReplicatedState};
 pub(super) fn can_replace_alone(node: &Node) -> bool {
     let state = node.get_state();
     let voters = &state.configuration.voters;
+    let pending_configurations = node.list_pending_configurations();
+    // Until the leader has applied a removal, it can commit with the removed voter instead of this one. Only its next
+    // configuration shows that it has.
+    let is_removal_finished = !pending_configurations.is_empty()
+        || state
+            .previous_voters
+            .keys()
+            .all(|id| voters.contains_key(id));
     node.get_bound() == BoundState::Reached
+        && is_removal_finished
         && state.position.index > FOUNDING_INDEX
         && voters.len() == 2
         && voters.contains_key(&node.get_id())
-        && (node.list_pending_configurations().iter()).all(|pending| pending.voters == *voters)
+        && pending_configurations
+            .iter()
+            .all(|pending| pending.voters == *voters)
 }
 
 /// Returns a snapshot of the node's whole log, in which another id replaces a voter that is lost or revoked.

@@ -438,6 +438,13 @@ impl Cluster {
         hub.consensus.handle_disconnect(hub.now, &peer.to_string());
     }
 
+    /// Tells every other hub that the process of `name` has exited.
+    pub fn report_exit(&mut self, name: char) {
+        for (_, hub) in self.hubs.iter_mut().filter(|(other, _)| **other != name) {
+            hub.consensus.handle_exit(hub.now, &name.to_string());
+        }
+    }
+
     pub fn deliver_packet(&mut self, packet: &Packet) {
         if self.hubs.contains_key(&packet.from)
             && let Some(hub) = self.hubs.get_mut(&packet.to)

@@ -2,7 +2,7 @@
 
 use weir_consensus::{MessageKind, Role};
 
-use crate::cluster::{Cluster, TICK};
+use crate::cluster::{Cluster, DiskImage, TICK};
 
 /// Runs the leader `a` until it has proposed a configuration, whose appends are still in flight.
 fn propose_configuration(cluster: &mut Cluster) {
@@ -46,6 +46,44 @@ fn test_unreachable_voter_stays_if_no_learner_can_replace_it() {
     let mut cluster = Cluster::form_group("abc", 0);
     cluster.run_ticks("ab", 400);
     assert_eq!(cluster.get_status('a').voters.concat(), "abc");
+}
+
+#[test]
+fn test_no_restart_waits_for_a_voter_that_has_exited() {
+    for (names, running) in [
+        ("abc", "ab"),
+        ("abc", "bc"),
+        ("abcd", "abc"),
+        ("abcde", "cde"),
+    ] {
+        let mut cluster = Cluster::form_group(names, 0);
+        let exited: Vec<char> = names
+            .chars()
+            .filter(|&name| !running.contains(name))
+            .collect();
+        exited.iter().for_each(|&name| cluster.report_exit(name));
+        cluster.wait_for_voters(running, running);
+        for name in running.chars() {
+            cluster.restart_hub(name);
+            cluster.assert_progress(running);
+        }
+        exited.iter().for_each(|&name| cluster.restart_hub(name));
+        cluster.wait_for_voters(names, names);
+        cluster.assert_progress(names);
+    }
+}
+
+#[test]
+fn test_one_lost_log_needs_no_rebuild_after_an_exit_has_left_two_voters() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    cluster.report_exit('c');
+    cluster.wait_for_voters("ab", "ab");
+    cluster.assert_progress("ab");
+    cluster.wipe_hub('a');
+    cluster.restart_hub('b');
+    cluster.restart_hub('c');
+    cluster.wait_for_voters("abc", "abc");
+    cluster.assert_progress("abc");
 }
 
 #[test]
@@ -163,6 +201,13 @@ fn test_one_of_two_voters_with_an_unapplied_promotion_does_not_continue_alone() 
 
 /// Leaves the entry that promotes `d` on `d` alone, by a rollback of the leader.
 fn lose_promotion_on_all_voters() -> Cluster {
+    let (mut cluster, image) = send_promotion_to_learner();
+    cluster.restore_hub('a', &image);
+    cluster
+}
+
+/// Leaves the entry that promotes `d` on `d` and on the leader, and returns the leader's disk without it.
+fn send_promotion_to_learner() -> (Cluster, DiskImage) {
     let mut cluster = Cluster::form_group("abc", 0);
     cluster.add_hub('d');
     cluster.get_hub('d').consensus.set_serving(false);
@@ -172,8 +217,30 @@ fn lose_promotion_on_all_voters() -> Cluster {
     propose_configuration(&mut cluster);
     cluster.deliver_within("ad");
     cluster.network.clear();
-    cluster.restore_hub('a', &image);
-    cluster
+    (cluster, image)
+}
+
+#[test]
+fn test_voters_give_up_entries_that_only_a_learner_and_a_lost_voter_had() {
+    let (mut cluster, _) = send_promotion_to_learner();
+    cluster.wipe_hub('a');
+    cluster.restart_hub('b');
+    cluster.restart_hub('c');
+    cluster.assert_progress("abcd");
+    cluster.wait_for_voters("abcd", "abcd");
+}
+
+#[test]
+fn test_one_of_two_voters_does_not_continue_alone_while_a_removed_voter_may_have_committed() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    cluster.remove_hub('c');
+    propose_configuration(&mut cluster);
+    cluster.deliver_within("ab");
+    assert_eq!(cluster.get_status('b').voters.concat(), "ab");
+    cluster.network.clear();
+    cluster.wipe_hub('a');
+    cluster.assert_no_leader("abc");
+    assert!(cluster.get_status('b').needs_rebuild);
 }
 
 #[test]

@@ -12,6 +12,8 @@ use weir_store::disk::DiskOperation;
 use crate::cluster::{Cluster, DiskImage, TICK};
 
 const STEP_COUNT: usize = 6000;
+/// The schedules from this seed on also have exits.
+const FIRST_EXIT_SEED: u64 = 1_000_000;
 
 struct Schedule {
     cluster: Cluster,
@@ -23,6 +25,8 @@ struct Schedule {
     /// Whether the schedule also loses disks and changes members. Otherwise no rebuild is ever needed.
     changes_nodes: bool,
     unused_names: Vec<char>,
+    /// Whether a hub that is cut off, and restarted, is reported to have exited.
+    reports_exits: bool,
 }
 
 impl Schedule {
@@ -35,6 +39,7 @@ impl Schedule {
             damaged_hub: None,
             changes_nodes: seed % 2 == 1,
             unused_names: unused_names.chars().collect(),
+            reports_exits: seed >= FIRST_EXIT_SEED,
         }
     }
 
@@ -44,6 +49,18 @@ impl Schedule {
         let is_rare = cluster.random.random_ratio(1, 4);
         match cluster.random.random_range(0..2000) {
             0..4 => self.sides = cluster.random.random(),
+            4..8 if self.reports_exits => {
+                self.sides = 1 << name as u32;
+                cluster.restart_hub(name);
+                cluster.report_exit(name);
+                let others: String = cluster
+                    .hubs
+                    .keys()
+                    .filter(|&&other| other != name)
+                    .collect();
+                let tick_count = cluster.random.random_range(35..70);
+                cluster.run_ticks(&others, tick_count);
+            }
             4..8 => self.sides ^= 1 << name as u32,
             8..20 => self.sides = 0,
             20..30 if self.changes_nodes || !cluster.commits.is_empty() => self.copy_disk(name),
@@ -191,6 +208,9 @@ impl Schedule {
             hub.store.missing_manifests.clear();
             hub.disk.clear_failures();
             hub.consensus.set_serving(true);
+            for name in 'a'..='j' {
+                hub.consensus.handle_connect(&name.to_string());
+            }
         }
         let names: String = cluster.hubs.keys().collect();
         cluster.run_ticks(&names, 80);
@@ -243,6 +263,11 @@ fn check_seeds(seeds: Range<u64>) {
 #[test]
 fn test_random_schedules_keep_every_commit_and_recover() {
     check_seeds(0..300);
+}
+
+#[test]
+fn test_random_schedules_with_exits_keep_every_commit_and_recover() {
+    check_seeds(FIRST_EXIT_SEED..FIRST_EXIT_SEED + 300);
 }
 
 #[test]

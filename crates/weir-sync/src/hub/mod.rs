@@ -351,7 +351,8 @@ impl Hub {
     fn handle_closed(&mut self, id: ConnectionId, reason: &SyncError) {
         self.pushes.remove_connection(id);
         self.listings.remove_connection(id);
-        self.branches.handle_closed(&self.replica, id);
+        let is_exit = self.peers.was_heard_lately(&self.replica, id);
+        self.branches.handle_closed(&self.replica, id, is_exit);
         if self.peers.handle_closed(&mut self.replica, id, reason) {
             self.sources.request_update();
         }

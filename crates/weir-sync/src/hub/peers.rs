@@ -289,6 +289,14 @@ impl Peers {
         }
     }
 
+    /// Whether `id` is the small-lane connection of a peer that has not been silent for long. If that closes, no timeout closed it.
+    pub(crate) fn was_heard_lately(&self, replica: &Replica, id: ConnectionId) -> bool {
+        self.values().any(|peer| {
+            peer.connections[Lane::Small] == Some(id)
+                && replica.get_age(peer.last_heard_time) < replica.tuning.connection_timeout / 2
+        })
+    }
+
     /// Returns whether the closed connection was a peer's.
     pub(crate) fn handle_closed(
         &mut self,

@@ -75,6 +75,13 @@ impl Fixture {
         self.cluster.get_hub(name).data_directory
     }
 
+    /// Kills two hubs, and gives the voters no time to demote the first.
+    fn kill_hubs_at_once(&self, [first, second]: [&str; 2]) {
+        self.cluster.signal_hub(second, Signal::STOP);
+        self.cluster.kill_hub(first);
+        self.cluster.kill_hub(second);
+    }
+
     fn wipe_hub(&self, name: &str) {
         self.cluster.kill_hub(name);
         fs::remove_dir_all(self.get_data_directory(name)).unwrap();
@@ -272,11 +279,33 @@ fn added_removed_and_replaced_hubs_change_the_voters_before_the_command_returns(
 }
 
 #[test]
+fn restart_beside_a_voter_that_has_exited_keeps_landings_going() {
+    let fixture = Fixture::start(3);
+    fixture.cluster.kill_hub("hub-3");
+    wait_until("no restart waits for hub-3", || {
+        let status = fixture
+            .cluster
+            .run_cluster_command(&["status"])
+            .expect_json();
+        let hubs = &status["hubs"].as_array().unwrap()[..2];
+        hubs.iter()
+            .all(|hub| hub["consensus"]["required_reporters"] == json!(["hub-1", "hub-2"]))
+    });
+    fixture.cluster.kill_hub("hub-1");
+    let _process = fixture.cluster.spawn_hub("hub-1");
+    fixture.assert_landings_continue();
+    fixture.cluster.restart();
+    assert_eq!(
+        fixture.run_command(&["wait"])["voters"],
+        json!(["hub-1", "hub-2", "hub-3"])
+    );
+}
+
+#[test]
 fn restart_beside_a_dead_voter_stops_landings_until_its_removal_is_forced() {
     let fixture = Fixture::start(3);
     let epoch = fixture.get_group()["epoch"].take();
-    fixture.cluster.kill_hub("hub-3");
-    fixture.cluster.kill_hub("hub-2");
+    fixture.kill_hubs_at_once(["hub-3", "hub-2"]);
     let _process = fixture.cluster.spawn_hub("hub-2");
     let check_in = fixture.cluster.push_check_in("hub-2", "handoff");
     fixture
@@ -320,6 +349,7 @@ fn removing_a_dead_voter_beside_a_rolled_back_one_needs_force_and_starts_a_new_e
     fixture.land_file();
     fixture.cluster.stop();
     fixture.cluster.restart();
+    fixture.cluster.signal_hub("hub-2", Signal::STOP);
     fixture.cluster.kill_hub("hub-3");
     fixture.roll_back_hub("hub-2", &copy);
     let _process = fixture.cluster.spawn_hub("hub-2");
@@ -373,8 +403,7 @@ fn rebuild_needs_the_dead_hubs_to_be_removed() {
     fixture
         .cluster
         .assert_converged(&fixture.cluster.list_hub_names(), &[]);
-    fixture.cluster.kill_hub("hub-1");
-    fixture.cluster.kill_hub("hub-2");
+    fixture.kill_hubs_at_once(["hub-1", "hub-2"]);
     let error = fixture
         .cluster
         .run_cluster_command(&["rebuild"])

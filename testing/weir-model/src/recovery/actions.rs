@@ -4,7 +4,7 @@ use super::RecoveryModel;
 use super::goals::get_committed_log;
 use super::log::{NodeSet, contains_node, has_majority};
 use super::rule::ReportQuorum;
-use super::state::{Role, State};
+use super::state::{Node, Role, State};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Action {
@@ -60,6 +60,9 @@ pub(crate) enum Action {
         reporter: usize,
     },
     ReplaceBound {
+        node: usize,
+    },
+    LowerBound {
         node: usize,
     },
     LearnBarrier {
@@ -179,6 +182,9 @@ pub(super) fn add_recovery_actions(
         if model.rule.repeats_request && has_all_reporters && !state.nodes[id].is_recovered() {
             actions.push(Action::ReplaceBound { node: id });
         }
+        if model.allows_disk_loss && is_bound_only_on_learners(model, state, id) {
+            actions.push(Action::LowerBound { node: id });
+        }
         return;
     };
     let (term, index) = wait.barrier;
@@ -217,6 +223,35 @@ pub(super) fn add_recovery_actions(
             actions.push(Action::ReplayReport { node: id, reporter });
         }
     }
+}
+
+/// Whether a voter of the node is lost, and only learners that still list all its voters hold its bound.
+fn is_bound_only_on_learners(model: &RecoveryModel, state: &State, id: usize) -> bool {
+    let node = &state.nodes[id];
+    let voters = model.get_applied_voters(node);
+    let is_learner = |other: &Node, other_id| {
+        let pending = other
+            .log
+            .list_membership_indexes()
+            .filter(|&index| index > other.applied_index);
+        pending
+            .map(|index| other.log.get_voters(index))
+            .chain([model.get_applied_voters(other)])
+            .any(|voters| !contains_node(voters, other_id))
+    };
+    let mut holders = state.nodes[..model.node_count]
+        .iter()
+        .enumerate()
+        .filter(|(_, other)| {
+            other.role != Role::Destroyed && other.log.get_last_position() >= node.bound
+        });
+    !node.is_recovered()
+        && voters & model.select_nodes(state, |other| other.role == Role::Destroyed) != 0
+        && holders.all(|(other_id, other)| {
+            !contains_node(voters, other_id)
+                && is_learner(other, other_id)
+                && voters & !model.get_required_reporters(other) == 0
+        })
 }
 
 /// Whether a lost disk still counts as a fault, so that no node may be rolled back.
@@ -303,6 +338,12 @@ pub(super) fn add_fault_actions(
     let Some(rule) = model.solo_rule else { return };
     let may_reconfigure = (!rule.checks_pending_change
         || model.get_possible_voters(node) == voters)
+        && (!rule.checks_removal
+            || model.get_required_reporters(node) == voters
+            || node
+                .log
+                .list_membership_indexes()
+                .any(|index| index > node.applied_index))
         && (!rule.checks_recovery || node.is_recovered());
     let reporters = state
         .nodes

@@ -12,6 +12,8 @@ use crate::runner::Runner;
 const GROW_TO_THREE: &[u8] = &[0b011, 0b111];
 /// The repeated configuration is the entry that follows every removal.
 const SHRINK_TO_TWO: &[u8] = &[0b111, 0b011, 0b011];
+/// A voter exits, becomes a learner, and is promoted when it returns.
+const DEMOTE_AND_PROMOTE: &[u8] = &[0b111, 0b011, 0b011, 0b111];
 const REPLACE_ONE_OF_THREE: &[u8] = &[0b0111, 0b1111, 0b1101, 0b1101];
 
 pub(crate) fn run_checks(runner: &mut Runner) {
@@ -253,6 +255,10 @@ fn check_production_rule(runner: &mut Runner) {
             new(3, 2, 3).with_configurations(SHRINK_TO_TWO),
         ),
         (
+            "demote-and-promote",
+            new(3, 2, 4).with_configurations(DEMOTE_AND_PROMOTE),
+        ),
+        (
             "replace-1-of-2",
             new(3, 2, 4).with_configurations(&[0b011, 0b111, 0b101, 0b101]),
         ),
@@ -264,6 +270,13 @@ fn check_production_rule(runner: &mut Runner) {
             "waiver-with-restarts",
             new(3, 2, 3)
                 .with_configurations(SHRINK_TO_TWO)
+                .with_faults(0, 2)
+                .with_disk_loss(),
+        ),
+        (
+            "waiver-during-promotion",
+            new(4, 2, 2)
+                .with_configurations(&[0b0111, 0b1111])
                 .with_faults(0, 2)
                 .with_disk_loss(),
         ),
@@ -347,6 +360,7 @@ fn check_two_voters(runner: &mut Runner) {
         let max_term = if adds_replacement { 2 } else { 3 };
         let solo_rule = SoloRule {
             checks_pending_change,
+            checks_removal: true,
             checks_recovery,
             adds_replacement,
         };
@@ -361,6 +375,23 @@ fn check_two_voters(runner: &mut Runner) {
             .with_solo_rule(solo_rule);
         let group = if expected == Holds { "full" } else { "quick" };
         runner.check_model(&format!("{group}/two-voters/{name}"), expected, model);
+    }
+    for (name, expected, checks_removal, restarts) in [
+        ("quick/two-voters/unfinished-removal", Fails, false, 0),
+        ("full/two-voters/after-removal", Holds, true, 1),
+    ] {
+        let solo_rule = SoloRule {
+            checks_pending_change: true,
+            checks_removal,
+            checks_recovery: true,
+            adds_replacement: true,
+        };
+        let model = RecoveryModel::new(Rule::PRODUCTION, 4, 2, 3)
+            .with_configurations(SHRINK_TO_TWO)
+            .with_faults(0, restarts)
+            .with_disk_loss()
+            .with_solo_rule(solo_rule);
+        runner.check_model(name, expected, model);
     }
 }
 

@@ -131,6 +131,8 @@ impl Rule {
 pub(crate) struct SoloRule {
     /// Its log must have no unapplied membership entry.
     pub(crate) checks_pending_change: bool,
+    /// After a removal, its log must have the configuration that follows it.
+    pub(crate) checks_removal: bool,
     /// It must have reached a bound since its last start.
     pub(crate) checks_recovery: bool,
     /// The same entry adds the other hub's new id, the last node, so that two voters remain.

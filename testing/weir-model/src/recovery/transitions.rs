@@ -101,6 +101,16 @@ pub(super) fn apply_action(
                 .map(|other| other.log.get_last_position());
             state.nodes[node].bound = positions.max()?.min(previous.nodes[node].bound);
         }
+        Action::LowerBound { node } => {
+            let voters = model.get_applied_voters(&state.nodes[node]);
+            let intact_voters =
+                state.nodes.iter().enumerate().filter(|(id, other)| {
+                    contains_node(voters, *id) && other.role != Role::Destroyed
+                });
+            state.nodes[node].bound = intact_voters
+                .map(|(_, other)| other.log.get_last_position())
+                .max()?;
+        }
         Action::LearnBarrier { node: id } => {
             let node = &mut state.nodes[id];
             node.bound = node.wait?.barrier;

@@ -151,6 +151,7 @@ impl Branches {
         if connection.role == Role::Peer {
             let peer = connection.name.clone();
             self.mesh.attach_connection(peer.clone(), id);
+            self.consensus.handle_connect(&peer);
             let message = OrderingMessage::Lineage(self.lineage.list_positions());
             self.mesh.send(replica, &peer, message);
             let message = OrderingMessage::StoredRecords(self.records.list_stored());
@@ -171,10 +172,16 @@ impl Branches {
         self.feed.send_queried_records(replica, id, query);
     }
 
-    pub(super) fn handle_closed(&mut self, replica: &Replica, id: ConnectionId) {
+    /// `is_exit` says that the other side has closed the connection, and has not just fallen silent.
+    pub(super) fn handle_closed(&mut self, replica: &Replica, id: ConnectionId, is_exit: bool) {
         self.feed.detach_connection(id);
         match self.mesh.detach_connection(id) {
-            Some(peer) => self.consensus.handle_disconnect(replica.now, &peer),
+            Some(peer) => {
+                self.consensus.handle_disconnect(replica.now, &peer);
+                if is_exit {
+                    self.consensus.handle_exit(replica.now, &peer);
+                }
+            }
             None => {
                 self.forwarder.cancel_connection(id);
                 self.replies.cancel_connection(id);

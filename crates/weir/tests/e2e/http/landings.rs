@@ -155,7 +155,12 @@ fn without_a_majority_a_write_is_acknowledged_and_a_landing_is_unavailable() {
     let cluster = Cluster::start(5);
     let api = Api::connect(&cluster, "hub-1");
     let root = api.push_manifest(&build_commit("main", &[], "file", "root"));
-    for name in ["hub-3", "hub-4", "hub-5"] {
+    // All stop at once, so that the voters cannot demote one after another.
+    let dead_hubs = ["hub-3", "hub-4", "hub-5"];
+    for name in dead_hubs {
+        cluster.signal_hub(name, crate::support::Signal::STOP);
+    }
+    for name in dead_hubs {
         cluster.kill_hub(name);
     }
     let result = api
