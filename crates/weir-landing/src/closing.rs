@@ -523,7 +523,7 @@ impl Search<'_> {
                 unlanded_ids.contains(&previous_tip) && !self.is_proposal(previous_tip)?;
             for id in is_fork.then_some(previous_tip).into_iter().chain([source]) {
                 let fork = context.read_info(id)?;
-                if fork.branch == head.branch && !is_abandoned(context, &fork)? {
+                if fork.branch == head.branch && !is_abandoned(&context.store, id, None)? {
                     forks.push(fork);
                 }
             }

@@ -1,10 +1,10 @@
 //! The heads of a branch, and what its name means without a tip.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use weir_format::Id;
-use weir_history::HistoryError;
-use weir_store::{HeadQuery, ManifestInfo};
+use weir_format::{Id, Manifest, Reference};
+use weir_history::{HistoryError, Repository};
+use weir_store::{HeadQuery, ManifestInfo, Store};
 
 use crate::job::Context;
 
@@ -19,24 +19,79 @@ pub(crate) fn list_open_heads(context: &Context, branch: &str) -> Result<Vec<Id>
     Ok(heads.into_iter().map(|head| head.id).collect())
 }
 
-/// Returns whether someone has closed `commit` without landing it.
-pub(crate) fn is_abandoned(context: &Context, commit: &ManifestInfo) -> Result<bool, HistoryError> {
-    if context.store.is_head(commit.id)? {
-        return Ok(false);
-    }
-    let query = HeadQuery {
-        branch: Some(&commit.branch),
-        ..HeadQuery::default()
-    };
-    for head in context.store.list_heads(query, usize::MAX)? {
-        if head.closed && context.read_info(head.id)?.parents == [commit.id] {
-            let manifest = context.history.read_manifest(head.id)?;
-            if manifest.header().get_landed_source().is_none() {
-                return Ok(true);
-            }
+/// Returns `ids` and their ancestors, down to `min_generation`, without the ancestry of those that `is_boundary`.
+fn collect_ancestors(
+    store: &Store,
+    mut ids: Vec<Id>,
+    min_generation: u64,
+    is_boundary: impl Fn(&ManifestInfo) -> Result<bool, HistoryError>,
+) -> Result<HashSet<Id>, HistoryError> {
+    let mut ancestors = HashSet::new();
+    while let Some(id) = ids.pop() {
+        if ancestors.insert(id)
+            && let Some(info) = store.get_manifest_info(id)?
+            && info.generation > min_generation
+            && !is_boundary(&info)?
+        {
+            ids.extend(info.parents);
         }
     }
-    Ok(false)
+    Ok(ancestors)
+}
+
+/// Returns those of `manifests` that `tip` is or descends from.
+pub fn select_landed_manifests(
+    store: &Store,
+    tip: Id,
+    manifests: &[&ManifestInfo],
+) -> Result<Vec<Id>, HistoryError> {
+    let Some(min_generation) = manifests.iter().map(|info| info.generation).min() else {
+        return Ok(Vec::new());
+    };
+    let ancestors = collect_ancestors(store, vec![tip], min_generation, |_| Ok(false))?;
+    let ids = manifests.iter().map(|info| info.id);
+    Ok(ids.filter(|id| ancestors.contains(id)).collect())
+}
+
+/// Returns whether the visible manifest `id` has been closed, itself or through a later commit, and neither `tip` nor
+/// a fork of its branch contains it.
+pub fn is_abandoned(store: &Store, id: Id, tip: Option<Id>) -> Result<bool, HistoryError> {
+    let Some(info) = store.get_manifest_info(id)? else {
+        return Ok(false);
+    };
+    if store.is_head(id)? {
+        return Ok(info.closed);
+    }
+    let query = HeadQuery {
+        branch: Some(&info.branch),
+        ..HeadQuery::default()
+    };
+    let heads = store.list_heads(query, usize::MAX)?;
+    // A leader closes landed sources and uncommitted landings, which abandons nothing.
+    let is_made_by_leader = |child: &ManifestInfo| {
+        if !child.closed && child.parents.len() < 2 {
+            return Ok(false);
+        }
+        let artifact = Repository::read_artifact(store, Reference::manifest(child.id))?;
+        let manifest = Manifest::parse(artifact.content().clone())?;
+        let header = manifest.header();
+        Ok(header.get_landing_term().is_some() || header.get_landed_source().is_some())
+    };
+    let is_in_heads = |closed| {
+        let ids = heads
+            .iter()
+            .filter(|head| head.closed == closed)
+            .map(|head| head.id);
+        collect_ancestors(store, ids.collect(), info.generation, is_made_by_leader)
+            .map(|ancestors| ancestors.contains(&id))
+    };
+    if !is_in_heads(true)? || is_in_heads(false)? {
+        return Ok(false);
+    }
+    match tip {
+        Some(tip) => Ok(select_landed_manifests(store, tip, &[&info])?.is_empty()),
+        None => Ok(true),
+    }
 }
 
 /// Returns those of `heads` that are proper ancestors of `tip`, in one walk down to the least of their generations.

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
 use weir_history::{Change, History, HistoryError, MergeCache, PathMerge, PathMergeRequest, Tree};
-use weir_protocol::RefusalReason;
+use weir_protocol::{LandingKind, RefusalReason};
 
 use crate::error::{LandingError, refuse_on_panic};
+use crate::heads::is_abandoned;
 use crate::job::Context;
 use crate::mainline::{MainlineIndex, Relation};
 use crate::prepared::{PreparedMerge, SourceTree, list_explained_paths};
@@ -35,6 +36,7 @@ pub(crate) struct Landing {
     /// The token that asked. The leader lands a head by itself on behalf of the token that pushed it.
     pub(crate) token_name: Option<Arc<str>>,
     message: Option<String>,
+    pub(crate) kind: LandingKind,
     /// The source's relation to an earlier tip.
     pub(crate) relation: Option<Relation>,
     pub(crate) cache: MergeCache,
@@ -60,6 +62,7 @@ impl Landing {
         source: Id,
         token_name: Option<Arc<str>>,
         message: Option<String>,
+        kind: LandingKind,
     ) -> Self {
         Self {
             number,
@@ -67,12 +70,22 @@ impl Landing {
             source,
             token_name,
             message,
+            kind,
             relation: None,
             cache: MergeCache::default(),
             prepared_merge: None,
             preparation_count: 0,
             failure: None,
         }
+    }
+
+    /// Refuses a delayed landing whose source, which is not in the tip, has been closed.
+    pub(crate) fn refuse_abandoned_source(&self, context: &Context) -> Result<(), LandingError> {
+        if self.kind == LandingKind::Delayed && is_abandoned(&context.store, self.source, None)? {
+            let message = format!("{:.12} has been closed", self.source);
+            return Err(LandingError::Refused(RefusalReason::Abandoned, message));
+        }
+        Ok(())
     }
 
     /// Does `work`, and keeps its result or its error for the next turn in the queue.

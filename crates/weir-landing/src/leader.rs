@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_format::{LandingTerm, Ledger};
 use weir_history::History;
-use weir_protocol::{BranchRecord, BranchState, LandingRequest, Policy};
+use weir_protocol::{BranchRecord, BranchState, LandingKind, LandingRequest, Policy};
 use weir_store::{Store, StoreError};
 
 use crate::closing::{BranchSnapshot, Closer};
@@ -116,6 +116,7 @@ impl Leader {
                         fork.id,
                         None,
                         None,
+                        LandingKind::Implied,
                     );
                 }
             }

@@ -25,6 +25,7 @@ mod view;
 mod writer;
 
 pub use closing::build_closing_manifest;
+pub use heads::{is_abandoned, select_landed_manifests};
 pub use host::{Answer, Host, Proposal};
 pub use job::{Job, JobOutput};
 pub use leader::Leader;

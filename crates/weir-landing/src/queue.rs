@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use weir_format::{Id, Reference, escape_path};
 use weir_protocol::{
-    BranchRecord, BranchState, LandingOutcome, LandingRequest, Policy, SyncError, TipPosition,
+    BranchRecord, BranchState, LandingKind, LandingOutcome, LandingRequest, Policy, SyncError,
+    TipPosition,
 };
 use weir_store::{Presence, StoreError};
 
@@ -106,6 +107,7 @@ impl Queue {
             request.source,
             token_name,
             request.message,
+            request.kind,
         );
     }
 
@@ -115,9 +117,17 @@ impl Queue {
         source: Id,
         token_name: Option<Arc<str>>,
         message: Option<String>,
+        kind: LandingKind,
     ) {
         self.last_number += 1;
-        let landing = Landing::new(self.last_number, requester, source, token_name, message);
+        let landing = Landing::new(
+            self.last_number,
+            requester,
+            source,
+            token_name,
+            message,
+            kind,
+        );
         self.tasks.push_back(Task::Land(Box::new(landing)));
     }
 
@@ -291,7 +301,13 @@ impl Queue {
             None => {}
             Some(Ok(heads)) => {
                 for &head in &heads {
-                    self.add_landing(Requester::Adoption(head), head, None, None);
+                    self.add_landing(
+                        Requester::Adoption(head),
+                        head,
+                        None,
+                        None,
+                        LandingKind::Implied,
+                    );
                 }
                 self.update_adoption(heads.len(), false);
             }
@@ -438,6 +454,7 @@ impl Queue {
                 id,
                 already_landed,
                 record: get_record(),
+                stored_by: Vec::new(),
             },
             Ok(Decision::Conflicted(conflicts)) => LandingOutcome::Conflicted {
                 conflicts,

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use weir_format::Id;
-use weir_protocol::{BranchRecord, BranchState, Policy, RefusalReason};
+use weir_protocol::{BranchRecord, BranchState, LandingKind, Policy, RefusalReason};
 use weir_store::ManifestInfo;
 
 use crate::batch::{Batch, Decision, Progress, Run, Step, Task};
@@ -195,6 +195,10 @@ impl Sequencer {
         }
         match self.state {
             BranchState::Tip(tip_id) => self.land_on_tip(tip_id, landing, run),
+            BranchState::Unprotected if landing.kind != LandingKind::Explicit => {
+                let message = format!("{} is no longer protected", self.branch);
+                Err(LandingError::Refused(RefusalReason::NotProtected, message))
+            }
             _ => self.set_first_tip(landing, run),
         }
     }
@@ -217,6 +221,7 @@ impl Sequencer {
         run: &mut Run,
     ) -> Result<Progress, LandingError> {
         let source = self.read_source_info(landing.source)?;
+        landing.refuse_abandoned_source(&self.context)?;
         self.refuse_tag_name(run)?;
         enforce_policy(
             &self.policy,

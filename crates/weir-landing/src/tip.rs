@@ -94,6 +94,7 @@ impl Tip {
                 merged_ids: Vec::new(),
             }),
             Some(Relation::Diverged(divergence)) => {
+                landing.refuse_abandoned_source(context)?;
                 enforce_policy(policy, branch, landing, &context.store, &run.ledgers)?;
                 refuse_on_panic(|| self.land_divergence(context, branch, landing, divergence, run))?
             }

@@ -37,8 +37,8 @@ pub use driver::{PendingRequest, StopReason, get_unix_time};
 pub use error::{IoContext, NodeError};
 pub use files::write_private_file;
 pub use hub::{
-    DeferredLandings, HttpHandler, HubHandle, RecentRequests, TIP_LOG_DIRECTORY, is_abandoned,
-    run_hub, select_landed_manifests, select_landing_sources,
+    DeferredLandings, HttpHandler, HubHandle, RecentRequests, TIP_LOG_DIRECTORY, run_hub,
+    select_landing_sources,
 };
 pub use leaf::{Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
 pub use storage::lock_directory;

@@ -56,6 +56,31 @@ pub struct LandingRequest {
     pub message: Option<String>,
     /// The name of the token that asks. A hub sets it, whatever its client has sent.
     pub requested_by: Option<String>,
+    /// What asks for the landing.
+    pub kind: LandingKind,
+}
+
+/// What asks for a landing. The discriminants are part of the wire format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(u8)]
+pub enum LandingKind {
+    /// The user, by name. The landing protects its branch.
+    Explicit = 0,
+    /// A push of the source, to a branch that the client takes for protected. It is refused if the branch is not.
+    Implied = 1,
+    /// An earlier write of the source. As `Implied`, and it is refused if the source has been closed since.
+    Delayed = 2,
+}
+
+impl LandingKind {
+    pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        match reader.read_byte("landing kind")? {
+            0 => Ok(Self::Explicit),
+            1 => Ok(Self::Implied),
+            2 => Ok(Self::Delayed),
+            tag => Err(make_tag_error("landing kind", tag)),
+        }
+    }
 }
 
 /// A path on which a source conflicts with a tip.
@@ -85,6 +110,10 @@ pub enum RefusalReason {
     Forbidden = 5,
     /// A required check has no result on the source yet.
     ChecksPending = 6,
+    /// The branch is not protected, and the request is not [`LandingKind::Explicit`].
+    NotProtected = 7,
+    /// The source has been closed, and the request is [`LandingKind::Delayed`].
+    Abandoned = 8,
 }
 
 /// The final answer to a [`LandingRequest`].
@@ -98,6 +127,8 @@ pub enum LandingOutcome {
         already_landed: bool,
         /// A committed record whose tip is `id` or descends from it.
         record: BranchRecord,
+        /// Hubs that have stored `record` or a newer one, and so show `id`. The client's hub sets it.
+        stored_by: Vec<String>,
     },
     /// The source conflicts with a committed tip, and the branch is unchanged.
     Conflicted {
@@ -267,17 +298,32 @@ impl BranchRecord {
 }
 
 impl LandingOutcome {
+    /// Returns whether the push that implied the request needs no landing after all.
+    pub fn is_unneeded(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused {
+                reason: RefusalReason::NotProtected | RefusalReason::Abandoned,
+                ..
+            }
+        )
+    }
+
     pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
         match self {
             Self::Landed {
                 id,
                 already_landed,
                 record,
+                stored_by,
             } => {
                 output.push(0);
                 output.extend_from_slice(&id.0);
                 output.push(u8::from(*already_landed));
                 record.write_to(output);
+                write_list(output, stored_by, |output, hub| {
+                    write_bytes(output, hub.as_bytes())
+                });
             }
             Self::Conflicted { conflicts, record } => {
                 output.push(1);
@@ -301,6 +347,7 @@ impl LandingOutcome {
                 id: reader.read_id("landing id")?,
                 already_landed: read_flag(reader)?,
                 record: BranchRecord::read_from(reader)?,
+                stored_by: read_list(reader, read_message)?,
             }),
             1 => {
                 let mut conflicts = Vec::new();
@@ -324,6 +371,8 @@ impl LandingOutcome {
                     4 => RefusalReason::RevertedWork,
                     5 => RefusalReason::Forbidden,
                     6 => RefusalReason::ChecksPending,
+                    7 => RefusalReason::NotProtected,
+                    8 => RefusalReason::Abandoned,
                     tag => return Err(make_tag_error("refusal reason", tag)),
                 };
                 Ok(Self::Refused {

@@ -9,8 +9,8 @@ use crate::branch::{make_tag_error, read_branch, read_message, read_records, wri
 use crate::codec::{read_error, read_list, read_option, write_error, write_list, write_option};
 use crate::tag::read_requested_tags;
 use crate::{
-    ADMIN_TOKEN_NAME, Access, BranchRecord, CheckResult, ErrorCode, LandingOutcome, LandingRequest,
-    LockOutcome, LockRequest, Policy, SyncError, Tag, TagOutcome, Token,
+    ADMIN_TOKEN_NAME, Access, BranchRecord, CheckResult, ErrorCode, LandingKind, LandingOutcome,
+    LandingRequest, LockOutcome, LockRequest, Policy, SyncError, Tag, TagOutcome, Token,
 };
 
 /// A request that needs a majority of the voters.
@@ -208,6 +208,7 @@ impl BranchRequest {
                 }
                 let token_name = request.requested_by.as_deref().unwrap_or_default();
                 write_bytes(output, token_name.as_bytes());
+                output.push(request.kind as u8);
             }
             Self::ConfirmTips => output.push(1),
             Self::SetProtection { branch, policy } => {
@@ -265,6 +266,7 @@ impl BranchRequest {
                     branch,
                     message,
                     requested_by: (!token_name.is_empty()).then(|| token_name.to_owned()),
+                    kind: LandingKind::read_from(reader)?,
                 }))
             }
             1 => Ok(Self::ConfirmTips),

@@ -23,8 +23,8 @@ pub use admin::{
     hash_token,
 };
 pub use branch::{
-    BranchRecord, BranchState, LandingConflict, LandingOutcome, LandingRequest, RefusalReason,
-    TipPosition,
+    BranchRecord, BranchState, LandingConflict, LandingKind, LandingOutcome, LandingRequest,
+    RefusalReason, TipPosition,
 };
 pub use branch_lock::{
     LOCK_LEASE_SECONDS, LockAction, LockOutcome, LockRequest, MAX_LOCK_BRANCH_COUNT,

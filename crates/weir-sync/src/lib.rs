@@ -38,6 +38,7 @@ pub use tips::{
 };
 pub use token_activity::{TokenActivity, select_busiest_tokens};
 pub use transfer::{TransferMeter, TransferProgress};
+pub use weir_landing::{is_abandoned, select_landed_manifests};
 pub use weir_protocol::{
     Access, AdminChange, AdminKey, BatchHash, BatchIdentity, BranchRule, Capabilities, Condition,
     Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, Listing, ListingQuery, Membership,

@@ -9,7 +9,7 @@ use weir_format::{Id, Lane, Record, Reference, encode_records, parse_records};
 use weir_node::{ClientConfig, WireClient};
 use weir_protocol::{
     BranchMessage, BranchRecord, BranchRequest, BranchResponse, CheckResult, CheckState,
-    HubAddress, LandingOutcome, LandingRequest, Message,
+    HubAddress, LandingKind, LandingOutcome, LandingRequest, Message,
 };
 
 /// A hub closes a connection that is silent for 30 s.
@@ -62,6 +62,7 @@ impl Connection {
             branch: "main".to_owned(),
             message: None,
             requested_by: None,
+            kind: LandingKind::Explicit,
         };
         match self.request(BranchRequest::Land(request)).await? {
             BranchResponse::Landing(outcome) => Ok(outcome),

@@ -7,9 +7,9 @@ use weir_format::{
 use weir_protocol::{
     AdminChange, BatchHash, BatchIdentity, BranchMessage, BranchRecord, BranchRequest,
     BranchResponse, BranchRule, BranchState, Capabilities, Condition, DeltaFetch, DeltaTarget,
-    Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, LandingConflict, LandingOutcome,
-    LandingRequest, Listing, ListingQuery, Message, NodeState, OrderingMessage, PeerState,
-    Progress, RefusalReason, SyncError, TipPosition, Welcome, parse_frame_header,
+    Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, LandingConflict, LandingKind,
+    LandingOutcome, LandingRequest, Listing, ListingQuery, Message, NodeState, OrderingMessage,
+    PeerState, Progress, RefusalReason, SyncError, TipPosition, Welcome, parse_frame_header,
 };
 
 use crate::format::create_records;
@@ -143,6 +143,7 @@ fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
         branch: record.branch.clone(),
         message: Some("Land".to_owned()),
         requested_by: None,
+        kind: LandingKind::Explicit,
     });
     let conflicts = vec![LandingConflict {
         path: b"a/b".to_vec(),
@@ -153,6 +154,7 @@ fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
             id,
             already_landed: true,
             record: record.clone(),
+            stored_by: vec!["hub-1".to_owned()],
         },
         LandingOutcome::Conflicted {
             conflicts,

@@ -9,7 +9,7 @@ use weir_lib::operations::push::LandingRecord;
 use weir_lib::operations::tag::CreateTagResult;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_protocol::{
-    BranchRequest, BranchResponse, LandingOutcome, LandingRequest, RefusalReason, Tag,
+    BranchRequest, BranchResponse, LandingKind, LandingOutcome, LandingRequest, RefusalReason, Tag,
 };
 
 use super::GitServer;
@@ -96,6 +96,7 @@ fn land_commit(session: &HubSession<'_>, branch: &str, sources: &[Id]) -> Result
             branch: branch.to_owned(),
             message: None,
             requested_by: None,
+            kind: LandingKind::Implied,
         };
         let outcome = match session
             .ask_leader(&BranchRequest::Land(request))

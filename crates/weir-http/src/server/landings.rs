@@ -14,9 +14,10 @@ use weir_lib::operations::land::build_refusal_error;
 use weir_lib::operations::push::LandingRecord;
 use weir_lib::text::format_count;
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
-use weir_node::{NodeError, is_abandoned, select_landed_manifests, select_landing_sources};
-use weir_protocol::{BranchRequest, LandingOutcome, LandingRequest, hash_token};
+use weir_node::{NodeError, select_landing_sources};
+use weir_protocol::{BranchRequest, LandingKind, LandingOutcome, LandingRequest, hash_token};
 use weir_store::ManifestInfo;
+use weir_sync::{is_abandoned, select_landed_manifests};
 
 use super::access::Caller;
 use super::body::RequestBody;
@@ -66,6 +67,7 @@ pub(super) async fn post_landing(
             branch,
             message,
             requested_by: Some(caller.name),
+            kind: LandingKind::Explicit,
         },
         LANDING_TIMEOUT,
     )
@@ -186,7 +188,8 @@ pub(super) async fn land_written_manifests(
         let mut requests = Vec::new();
         for request in select_landing_sources(&visible) {
             // A repeated write must not land what has been closed since.
-            if !is_abandoned(queries.store(), request.source)? {
+            let tip = queries.find_tip(&request.branch)?;
+            if !is_abandoned(queries.store(), request.source, tip)? {
                 requests.push(request);
             }
         }
@@ -199,14 +202,14 @@ pub(super) async fn land_written_manifests(
         request.requested_by = Some(caller.name.clone());
         let timeout = deadline.saturating_duration_since(Instant::now());
         let result = request_landing(context, request.clone(), timeout).await;
-        (
-            request.source,
-            LandingRecord::from_result(request.source, request.branch, result),
-        )
+        let is_needed = !result.as_ref().is_ok_and(LandingOutcome::is_unneeded);
+        let record = LandingRecord::from_result(request.source, request.branch, result);
+        is_needed.then_some((request.source, record))
     };
     let records: HashMap<_, _> = stream::iter(requests)
         .map(land)
         .buffered(PIPELINE_DEPTH)
+        .filter_map(std::future::ready)
         .collect()
         .await;
     let sources: HashSet<Id> = records.keys().copied().collect();

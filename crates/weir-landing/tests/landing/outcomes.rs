@@ -2,7 +2,7 @@
 
 use weir_format::{Id, LandingTerm};
 use weir_landing::build_closing_manifest;
-use weir_protocol::{LandingOutcome, LandingRequest, RefusalReason};
+use weir_protocol::{LandingKind, LandingOutcome, LandingRequest, RefusalReason};
 
 use crate::support::{Fixture, UNIX_TIME, make_text};
 
@@ -72,6 +72,7 @@ fn landing_has_the_old_tip_first_the_source_author_and_the_leader_time() {
         branch: "main".to_owned(),
         message: Some("Text".to_owned()),
         requested_by: None,
+        kind: LandingKind::Explicit,
     };
     fixture.leader.land(100, request);
     fixture.drain();

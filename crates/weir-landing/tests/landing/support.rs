@@ -11,8 +11,8 @@ use weir_format::{
 use weir_history::History;
 use weir_landing::{Answer, Host, Job, Leader, LedgerTask, Proposal};
 use weir_protocol::{
-    BranchRecord, BranchState, ErrorCode, LandingOutcome, LandingRequest, Policy, SyncError,
-    TipPosition,
+    BranchRecord, BranchState, ErrorCode, LandingKind, LandingOutcome, LandingRequest, Policy,
+    SyncError, TipPosition,
 };
 use weir_store::disk::MemoryDisk;
 use weir_store::{Arrival, HeadQuery, Store, StoreOptions, StoreWriter, VerifiedRecords};
@@ -315,6 +315,7 @@ impl Fixture {
             branch: branch.to_owned(),
             message: None,
             requested_by: self.token_name.map(str::to_owned),
+            kind: LandingKind::Explicit,
         };
         self.leader.land(self.last_ticket, request);
         self.last_ticket

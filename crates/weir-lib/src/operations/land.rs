@@ -4,7 +4,9 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
-use weir_protocol::{BranchRecord, BranchRequest, LandingOutcome, LandingRequest, RefusalReason};
+use weir_protocol::{
+    BranchRecord, BranchRequest, LandingKind, LandingOutcome, LandingRequest, RefusalReason,
+};
 use weir_sync::Request;
 use weir_worktree::{MergeCommit, MergeRequest};
 
@@ -52,6 +54,8 @@ pub(super) struct Landing {
     already_landed: bool,
     /// A committed tip that is `id` or descends from it.
     tip: Id,
+    /// Hubs that show `id`.
+    stored_by: Vec<String>,
 }
 
 impl Operation for LandRequest {
@@ -93,7 +97,7 @@ impl Operation for LandRequest {
             None => record.run_attempt(&[], session, context, |_| Ok(current_id))?,
         };
         let scan_time = Instant::now();
-        let hubs = session
+        session
             .push_manifest(source, context)
             .map_err(add_retry_hint)?;
         let push_time = Instant::now();
@@ -102,6 +106,7 @@ impl Operation for LandRequest {
             branch: branch.to_owned(),
             message: self.message.clone(),
             requested_by: None,
+            kind: LandingKind::Explicit,
         };
         let landing = land_or_merge(request, session, context).or_else(|error| {
             // The hubs have refused the source, so no later `land` may take it for its own.
@@ -143,7 +148,7 @@ impl Operation for LandRequest {
             branch: branch.to_owned(),
             changed_file_count,
             conflicts: Vec::new(),
-            acknowledged_by: Some(hubs),
+            acknowledged_by: Some(landing.stored_by),
             landing: None,
             timings,
         };
@@ -239,6 +244,7 @@ pub(super) fn land_or_merge(
                 id,
                 already_landed,
                 record,
+                stored_by,
             } => {
                 context.get_caller().announce_commit(id);
                 record_landing(request.source, &request.branch, session).map_err(|error| {
@@ -250,6 +256,7 @@ pub(super) fn land_or_merge(
                     id,
                     already_landed,
                     tip: require_tip(&record)?,
+                    stored_by,
                 });
             }
             LandingOutcome::Refused { reason, message } => {
@@ -344,6 +351,7 @@ pub fn build_refusal_error(reason: RefusalReason, message: String) -> ApiError {
         RefusalReason::UnrelatedHistories => ApiError::new(ErrorCode::InvalidState, message).with_hint("if joining them is intended, run `weir merge BRANCH` first"),
         RefusalReason::ClosingManifest => ApiError::new(ErrorCode::InvalidState, message).with_hint("to land the closed work, run `weir checkout HEAD~1` first"),
         RefusalReason::RevertedWork => ApiError::new(ErrorCode::InvalidState, message).with_hint("to land without the reverted work instead, run `weir merge BRANCH` first"),
+        RefusalReason::NotProtected | RefusalReason::Abandoned => ApiError::new(ErrorCode::InvalidState, message).with_hint("`weir land` lands the commit all the same"),
         RefusalReason::InvalidResult => ApiError::new(ErrorCode::InvalidState, message).with_hint("run `weir merge BRANCH`, check the result, and land that"),
     }
 }

@@ -4,8 +4,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Manifest};
-use weir_protocol::LandingRequest;
-use weir_sync::NodeState;
+use weir_protocol::{LandingKind, LandingRequest};
 
 use super::land::land_or_merge;
 use super::push::{LandingRecord, LandingReport, land_pushed_commit};
@@ -96,7 +95,7 @@ impl CommitOutcome {
             };
             if let Some(target) = target {
                 let landing = target.land(id, &unlanded, session, context);
-                landings.push(landing.map_err(|error| describe_push_error(error, id))?);
+                landings.extend(landing.map_err(|error| describe_push_error(error, id))?);
             }
         }
         Ok(CommitResult {
@@ -143,21 +142,26 @@ impl LandingTarget {
         unlanded: &UnlandedSet,
         session: &Session,
         context: &Context,
-    ) -> ApiResult<LandingRecord> {
+    ) -> ApiResult<Option<LandingRecord>> {
         match self {
-            Self::OwnBranch(branch) => {
-                land_pushed_commit(UnlandedCommit { branch, id }, unlanded, session, context)
-            }
+            Self::OwnBranch(branch) => land_pushed_commit(
+                UnlandedCommit { branch, id },
+                LandingKind::Implied,
+                unlanded,
+                session,
+                context,
+            ),
             Self::ConflictedLand(branch) => {
                 let request = LandingRequest {
                     source: id,
                     branch: branch.clone(),
                     message: None,
                     requested_by: None,
+                    kind: LandingKind::Explicit,
                 };
                 let landing = land_or_merge(request, session, context)?;
                 session.leaf.show_landed_tip(&branch, context);
-                Ok(LandingRecord::from_landing(id, branch, landing.id))
+                Ok(Some(LandingRecord::from_landing(id, branch, landing.id)))
             }
         }
     }
@@ -183,8 +187,11 @@ fn record_unlanded(
     let header = manifest.header();
     let is_ordinary_commit = target.is_none() && !header.closed;
     let offline_commits = UnlandedSet::of_offline_commits(session);
-    if is_ordinary_commit && !push && session.leaf.node.shared().get_state() != NodeState::Serving {
+    // No leaf can be sure that it has heard of the latest protection.
+    if is_ordinary_commit {
         offline_commits.insert(manifest.id(), &header.branch)?;
+    } else if push {
+        offline_commits.remove(manifest.id())?;
     }
     for &parent in &header.parents {
         offline_commits.remove(parent)?;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path};
-use weir_protocol::{LandingOutcome, LandingRequest};
+use weir_protocol::{LandingKind, LandingOutcome, LandingRequest};
 use weir_sync::list_unresolvable_commits;
 
 use super::imported_tags::create_queued_tags;
@@ -11,7 +11,7 @@ use super::record::OperationRecord;
 use super::unlanded::{UnlandedCommit, UnlandedSet};
 use super::{Access, Operation};
 use crate::leaf::WithoutMajority;
-use crate::text::format_count;
+use crate::text::{escape_text, format_count};
 use crate::{ApiResult, Context, Session};
 
 /// Waits until every local commit is acknowledged by two hubs. Then lands the commits that this working
@@ -97,14 +97,10 @@ pub(super) fn push_and_land(
     let unresolvable_ids = list_unresolvable_commits(session.leaf.queries.store());
     let mut landings = Vec::new();
     for (set, commit) in commits {
-        if !set.needs_landing(&commit, session, context)?
-            || session
-                .leaf
-                .queries
-                .find_closing_manifest(commit.id)?
-                .is_some()
-        {
+        if set.is_obsolete(&commit, session)? {
             set.remove(commit.id)?;
+        } else if set.is_provisional() && !session.leaf.is_protected(&commit.branch, context)? {
+            continue;
         } else if unresolvable_ids.contains(&commit.id) {
             landings.push(LandingRecord {
                 source: commit.id,
@@ -114,7 +110,8 @@ pub(super) fn push_and_land(
                 reason: Some("the hubs lacked its history when it was pushed".to_owned()),
             });
         } else {
-            landings.push(land_pushed_commit(commit, set, session, context)?);
+            let kind = LandingKind::Delayed;
+            landings.extend(land_pushed_commit(commit, kind, set, session, context)?);
         }
     }
     create_queued_tags(session, context)?;
@@ -125,21 +122,32 @@ pub(super) fn push_and_land(
 }
 
 /// Requests the landing of an acknowledged commit, and removes it from `set` if it lands. The push has
-/// succeeded whatever becomes of the request.
+/// succeeded whatever becomes of the request. Returns `None` if the leader finds that it needs no landing.
 pub(super) fn land_pushed_commit(
     commit: UnlandedCommit,
+    kind: LandingKind,
     set: &UnlandedSet,
     session: &Session,
     context: &Context,
-) -> ApiResult<LandingRecord> {
+) -> ApiResult<Option<LandingRecord>> {
     let UnlandedCommit { branch, id: source } = commit;
     let request = LandingRequest {
         source,
         branch: branch.clone(),
         message: find_landing_message(source, &branch, session)?,
         requested_by: None,
+        kind,
     };
     let result = session.leaf.land(request, WithoutMajority::Fail, context);
+    if let Ok(outcome @ LandingOutcome::Refused { message, .. }) = &result
+        && outcome.is_unneeded()
+    {
+        set.remove(source)?;
+        context.report_notice(&escape_text(&format!(
+            "{source:.12} is not landed: {message}"
+        )));
+        return Ok(None);
+    }
     let record = LandingRecord::from_result(source, branch, result);
     if record.landed == Some(true) {
         set.remove(source)?;
@@ -147,7 +155,7 @@ pub(super) fn land_pushed_commit(
     } else {
         set.sync()?;
     }
-    Ok(record)
+    Ok(Some(record))
 }
 
 impl LandingRecord {

@@ -13,7 +13,7 @@ use weir_format::{Id, Origin, parse_records};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_store::{HeadQuery, Store};
-use weir_sync::read_branch_record;
+use weir_sync::{is_abandoned, read_branch_record, select_landed_manifests};
 
 use super::DEFAULT_BRANCH;
 use crate::{ApiResult, Context, PathContext, Session};
@@ -24,8 +24,6 @@ const LEAF_SET_DIRECTORY: &str = "unlanded-imports";
 const OFFLINE_SET_DIRECTORY: &str = "offline-commits";
 /// How many of a landed source's nearest ancestors are searched for commits that landed with it.
 const SEARCHED_ANCESTOR_COUNT: usize = 1024;
-/// How many of its latest writes a leaf of version 0.3.0 searches for heads of `main`.
-const MIGRATED_WRITE_COUNT: u64 = 256;
 
 /// A commit that is meant for a protected branch, and is not known to be in it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,6 +40,34 @@ impl UnlandedCommit {
         let queries = &session.leaf.queries;
         Ok(queries.store().is_head(self.id)? && queries.find_tip(&self.branch)? != Some(self.id))
     }
+
+    fn is_abandoned(&self, session: &Session) -> ApiResult<bool> {
+        let queries = &session.leaf.queries;
+        Ok(is_abandoned(
+            queries.store(),
+            self.id,
+            queries.find_tip(&self.branch)?,
+        )?)
+    }
+
+    /// Returns whether the commit is known to be neither landed nor closed. A child retires it as a head, be that
+    /// another fork or a deposed leader's proposal, and a scoped leaf cannot tell that from a landing.
+    fn is_pending(&self, session: &Session) -> ApiResult<bool> {
+        let queries = &session.leaf.queries;
+        let store = queries.store();
+        if store.is_scoped() || store.is_head(self.id)? {
+            return self.is_fork(session);
+        }
+        let Some(info) = store.get_manifest_info(self.id)? else {
+            return Ok(false);
+        };
+        if let Some(tip) = queries.find_tip(&self.branch)?
+            && !select_landed_manifests(store, tip, &[&info])?.is_empty()
+        {
+            return Ok(false);
+        }
+        Ok(!self.is_abandoned(session)?)
+    }
 }
 
 /// Lists the commits that a `push` would land, without those that the leaf knows to be landed or closed.
@@ -52,7 +78,10 @@ pub(super) fn list_unlanded_commits(
     let mut commits = Vec::new();
     for set in UnlandedSet::list_sets(session) {
         for commit in set.list()? {
-            if commit.is_fork(session)? && set.needs_landing(&commit, session, context)? {
+            if !set.is_obsolete(&commit, session)?
+                && session.leaf.is_protected(&commit.branch, context)?
+                && commit.is_pending(session)?
+            {
                 commits.push(commit);
             }
         }
@@ -73,7 +102,7 @@ impl UnlandedSet {
         Self(session.leaf.directory.join(LEAF_SET_DIRECTORY))
     }
 
-    /// The commits that the tree made without a feed, on branches that may have become protected meanwhile.
+    /// The heads that the tree made on branches that the leaf took for unprotected.
     pub(super) fn of_offline_commits(session: &Session) -> Self {
         let state_directory = session.tree_root.join(LEAF_DIRECTORY);
         Self(state_directory.join(OFFLINE_SET_DIRECTORY))
@@ -88,17 +117,21 @@ impl UnlandedSet {
         ]
     }
 
-    /// Returns whether the branch of `commit`, which is in this set, is known to be protected.
-    pub(super) fn needs_landing(
+    /// Returns whether the set's commits are meant to land only if their branches turn out to be protected.
+    pub(super) fn is_provisional(&self) -> bool {
+        self.0.ends_with(OFFLINE_SET_DIRECTORY)
+    }
+
+    /// Returns whether `commit`, which is in this set, is known to need no request for its landing.
+    pub(super) fn is_obsolete(
         &self,
         commit: &UnlandedCommit,
         session: &Session,
-        context: &Context,
     ) -> ApiResult<bool> {
-        if !self.0.ends_with(OFFLINE_SET_DIRECTORY) {
-            return Ok(true);
+        if self.is_provisional() {
+            return Ok(!commit.is_fork(session)?);
         }
-        Ok(session.leaf.is_protected(&commit.branch, context)? && commit.is_fork(session)?)
+        commit.is_abandoned(session)
     }
 
     /// Removes the commits for `branch` that a later commit on it has replaced as heads, except `kept_id`.
@@ -212,9 +245,12 @@ pub(crate) fn migrate_unlanded_commits(leaf_directory: &Path, store: &Store) -> 
         .iter()
         .map(|head| head.id)
         .collect();
-    let mut own_heads = Vec::new();
+    let mut own_heads = HashSet::new();
     let last_sequence = store.get_durable_sequence(Origin::OUTBOX);
-    for sequence in last_sequence.saturating_sub(MIGRATED_WRITE_COUNT) + 1..=last_sequence {
+    for sequence in (1..=last_sequence).rev() {
+        if own_heads.len() == heads.len() {
+            break;
+        }
         if let Some(batch) = store.read_batch(Origin::OUTBOX, sequence)? {
             own_heads.extend(
                 parse_records(batch.body)?

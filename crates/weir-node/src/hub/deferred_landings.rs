@@ -12,11 +12,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use weir_format::Id;
-use weir_protocol::{ErrorCode, LandingOutcome, LandingRequest, NodeState, SyncError};
+use weir_protocol::{ErrorCode, LandingKind, LandingOutcome, LandingRequest, NodeState, SyncError};
 use weir_store::disk::{Disk, FileDisk};
 use weir_store::{ManifestInfo, Store};
 
-use super::{HubHandle, is_abandoned};
+use super::HubHandle;
 use crate::error::{IoContext, NodeError};
 use crate::get_unix_time;
 
@@ -164,6 +164,7 @@ pub fn select_landing_sources(manifests: &[ManifestInfo]) -> Vec<LandingRequest>
             branch: info.branch.clone(),
             message: None,
             requested_by: None,
+            kind: LandingKind::Implied,
         })
         .collect()
 }
@@ -193,16 +194,7 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
         run_blocking(hub, move |landings| landings.find_visible(&store)).await?;
     // Each is a write of its own, so it lands whatever becomes of its children.
     for request in visible.chunks(1).flat_map(select_landing_sources) {
-        // A landing would protect the branch again.
-        let record = weir_sync::read_branch_record(hub.store(), &request.branch)?;
-        if record.is_some_and(|record| !record.is_protected()) {
-            continue;
-        }
-        // The closing manifest may have been written through another hub.
-        let (store, source) = (hub.store().clone(), request.source);
-        if run_blocking(hub, move |_| Ok(is_abandoned(&store, source)?)).await? {
-            continue;
-        }
+        let source = request.source;
         if !land_as_writers(hub, request).await? {
             tracing::info!("manifest {source} is visible now, and stays a fork: it cannot land");
         }
@@ -211,9 +203,11 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
     Ok(has_deferred)
 }
 
-/// Requests a landing for each token that wrote its source and is still valid. Returns whether one succeeded.
+/// Requests a landing for each token that wrote its source and is still valid. Returns whether one succeeded,
+/// or none is needed any more.
 async fn land_as_writers(hub: &HubHandle, mut request: LandingRequest) -> Result<bool, NodeError> {
     let source = request.source;
+    request.kind = LandingKind::Delayed;
     let token_hashes = run_blocking(hub, move |landings| {
         Ok(landings.state.lock().token_hashes.get(&source).cloned())
     })
@@ -227,9 +221,8 @@ async fn land_as_writers(hub: &HubHandle, mut request: LandingRequest) -> Result
     for token_hash in token_hashes.unwrap_or_default() {
         if let Ok(token) = membership.check_token(token_hash, get_unix_time()) {
             request.requested_by = Some(token.name.clone());
-            if let LandingOutcome::Landed { .. } =
-                hub.land(request.clone(), LANDING_TIMEOUT).await?
-            {
+            let outcome = hub.land(request.clone(), LANDING_TIMEOUT).await?;
+            if outcome.is_unneeded() || matches!(outcome, LandingOutcome::Landed { .. }) {
                 return Ok(true);
             }
         }

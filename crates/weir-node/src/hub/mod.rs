@@ -5,7 +5,6 @@ mod listener;
 mod position;
 mod recent;
 mod startup;
-mod written_manifests;
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -25,7 +24,6 @@ use weir_sync::{
 
 pub use deferred_landings::{DeferredLandings, select_landing_sources};
 pub use recent::RecentRequests;
-pub use written_manifests::{is_abandoned, select_landed_manifests};
 
 use crate::config::HubConfig;
 use crate::driver::{Dialer, DriverHandle, StopReason, get_unix_time, start_driver};

@@ -527,3 +527,22 @@ fn unfinished_work_of_version_0_4_0_lands_after_the_upgrade() {
     );
     assert_eq!(subjects.trim(), "Private\nCommit while the hubs are down");
 }
+
+#[test]
+fn unpushed_commit_on_main_lands_after_the_upgrade_however_many_writes_followed_it() {
+    let name = "full-unpushed-land";
+    let cluster = unpack_release("0.3.0-unprotected", &[name]);
+    let agent = Agent::new(cluster.get_root().join(name), name);
+    agent.run_json(&["checkout", "--new-branch", "later"]);
+    for index in 0..260 {
+        agent.write_file("counter", index.to_string());
+        agent.run_json(&["commit", "-m", "Count"]);
+    }
+    // The next command migrates the leaf again, as if the old release had made these commits.
+    std::fs::remove_dir_all(agent.directory.join(".weir/unlanded-imports")).unwrap();
+    cluster.restart();
+    let reader = cluster.clone_agent("reader", &[]);
+    assert_heads_are_landed(&cluster, &reader);
+    assert_eq!(agent.run_json(&["push"])["landed"], true);
+    assert!(crate::landing::list_main_files(&reader).contains(&name.to_owned()));
+}

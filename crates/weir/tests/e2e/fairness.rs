@@ -6,7 +6,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity}
 use tokio::task::JoinSet;
 use weir_format::{Id, Kind, Lane, Record};
 use weir_node::{ClientConfig, NodeError, WireClient};
-use weir_protocol::{BranchRequest, LandingRequest};
+use weir_protocol::{BranchRequest, LandingKind, LandingRequest};
 use weir_sync::{ErrorCode, SyncError};
 
 use crate::support::Cluster;
@@ -30,6 +30,7 @@ async fn flood_landings(config: &ClientConfig, source: Id) -> SyncError {
                 branch: "main".to_owned(),
                 message: None,
                 requested_by: None,
+                kind: LandingKind::Explicit,
             });
             requests.spawn(async move { client.ask_leader(request).await });
         }

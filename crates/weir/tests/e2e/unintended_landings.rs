@@ -1,5 +1,7 @@
 //! A protected branch gains and loses only what a command asked for.
 
+mod implied;
+
 use serde_json::json;
 
 use crate::landing::{commit_task, land_task, list_main_files, start_repository};

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use weir_format::Id;
 use weir_protocol::{
-    BranchRequest, BranchResponse, CheckState, LandingOutcome, LandingRequest, Policy,
+    BranchRequest, BranchResponse, CheckState, LandingKind, LandingOutcome, LandingRequest, Policy,
     RefusalReason, Tag,
 };
 use weir_sync::{Input, Request, Response};
@@ -97,6 +97,7 @@ impl LedgerClients {
                         source,
                         branch: GATED_BRANCH.to_owned(),
                         message: None,
+                        kind: LandingKind::Explicit,
                         requested_by: Some(
                             choose(random, &[ALLOWED_TOKEN, ALLOWED_TOKEN, "other"]).to_owned(),
                         ),

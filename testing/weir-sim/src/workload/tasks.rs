@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use weir_format::{Id, ManifestHeader, Reference};
-use weir_protocol::{BranchRequest, BranchResponse, LandingOutcome, LandingRequest};
+use weir_protocol::{BranchRequest, BranchResponse, LandingKind, LandingOutcome, LandingRequest};
 use weir_store::Store;
 use weir_sync::{Input, Request, Response, SyncError, Time};
 
@@ -426,6 +426,7 @@ fn build_request(
             branch: task.target_branch.to_owned(),
             message: None,
             requested_by: None,
+            kind: LandingKind::Explicit,
         })),
         Step::ConfirmTips => Request::Branch(BranchRequest::ConfirmTips),
         Step::Done => unreachable!("a finished task sends nothing"),

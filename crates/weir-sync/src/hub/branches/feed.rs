@@ -15,6 +15,8 @@ pub(super) struct RecordFeed {
     groups: [Group; SLOT_COUNT + 1],
     /// The clients that connected during the recovery, which get no answer until it ends (I9).
     early_clients: Vec<ConnectionId>,
+    /// The branches whose last record in this feed was protected.
+    protected_branches: BTreeSet<String>,
 }
 
 /// Clients that get the same messages.
@@ -100,7 +102,7 @@ impl RecordFeed {
     }
 
     /// Sends the changes: to a scoped leaf at most once for each of its slots, and to other clients at most once
-    /// in a heartbeat interval.
+    /// in a heartbeat interval. A new protection goes out at once, since it decides whether the next push lands.
     pub(super) fn poll(
         &mut self,
         replica: &mut Replica,
@@ -110,6 +112,15 @@ impl RecordFeed {
         if replica.get_state() != NodeState::Recovering {
             for id in std::mem::take(&mut self.early_clients) {
                 self.attach_connection(replica, tips, id);
+            }
+        }
+        let mut has_new_protection = false;
+        for record in &shown_records {
+            if !record.is_protected() {
+                self.protected_branches.remove(&record.branch);
+            } else if !self.protected_branches.contains(&record.branch) {
+                self.protected_branches.insert(record.branch.clone());
+                has_new_protection = true;
             }
         }
         for (index, group) in self.groups.iter_mut().enumerate() {
@@ -122,7 +133,7 @@ impl RecordFeed {
             if group.changes.is_empty() {
                 continue;
             }
-            if replica.now < group.next_send_time {
+            if replica.now < group.next_send_time && !has_new_protection {
                 replica.wake_at(group.next_send_time);
                 continue;
             }

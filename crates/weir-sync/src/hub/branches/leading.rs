@@ -11,8 +11,8 @@ use weir_format::{Id, LandingTerm, Ledger, VersionVector};
 use weir_history::History;
 use weir_landing::{Answer, Leader, LedgerTask};
 use weir_protocol::{
-    BranchRecord, BranchRequest, BranchResponse, Fence, LandingOutcome, LandingRequest,
-    OrderingMessage, Policy, RefusalReason,
+    BranchRecord, BranchRequest, BranchResponse, Fence, LandingKind, LandingOutcome,
+    LandingRequest, OrderingMessage, Policy, RefusalReason,
 };
 
 use self::fences::Fences;
@@ -58,8 +58,8 @@ impl Origin {
     }
 }
 
-/// The source, the branch and the token of a landing. A policy may give each token another answer.
-type LandingKey = (Id, String, Option<String>);
+/// The source, the branch, the token and the kind of a landing. A policy may give each token another answer.
+type LandingKey = (Id, String, Option<String>, LandingKind);
 
 /// A landing with all the concurrent requests for it. Retries of a slow merge thus share one.
 struct PendingLanding {
@@ -74,6 +74,8 @@ struct PendingLanding {
 enum HeldTask {
     SetProtection(String, Option<Policy>),
     CreateTag(LedgerTask),
+    /// A delayed landing, whose source may have been closed through other hubs.
+    Land(LandingRequest),
     /// The adoption of [`Leading::held_adoptions`].
     Adopt,
 }
@@ -92,7 +94,7 @@ pub(super) struct Leading {
     leader: Leader,
     quorum: SourceQuorum,
     catch_up: CatchUp,
-    /// The tickets in `catch_up` that are not landings.
+    /// The tickets in `catch_up`, but for the landings that choose a first tip.
     held_tasks: BTreeMap<u64, HeldTask>,
     /// The protected branches that are to get their first tips from their heads.
     held_adoptions: Vec<String>,
@@ -282,6 +284,9 @@ impl Leading {
                     landing.caught_up_origin_count = landing.origins.len();
                     self.catch_up.add_ticket(ticket);
                 }
+                Ok(Continuation::Land(request)) if request.kind == LandingKind::Delayed => {
+                    self.hold_task(ticket, HeldTask::Land(request))
+                }
                 Ok(Continuation::Land(request)) => self.leader.land(ticket, request),
                 Ok(Continuation::Record(task @ LedgerTask::CreateTag(_))) => {
                     self.hold_task(ticket, HeldTask::CreateTag(task))
@@ -395,6 +400,10 @@ impl Leading {
                 (Some(HeldTask::CreateTag(task)), _) if round.has_reachable_pushes => {
                     self.leader.add_ledger_task(ticket, task)
                 }
+                // A majority suffices to land, so the same holds for a closing manifest.
+                (Some(HeldTask::Land(request)), _) if round.has_reachable_pushes => {
+                    self.leader.land(ticket, request)
+                }
                 (Some(HeldTask::Adopt), Ok(())) => {
                     for branch in self.held_adoptions.drain(..) {
                         self.leader.begin_adoption(&branch);
@@ -446,6 +455,7 @@ impl Leading {
             request.source,
             request.branch.clone(),
             request.requested_by.clone(),
+            request.kind,
         );
         let ticket = match self.tickets.entry(key) {
             Entry::Occupied(entry) => {
@@ -500,14 +510,19 @@ impl Leading {
                 self.catch_up.add_ticket(ticket);
                 replica.wake_at(replica.now);
             } else if let Some(request) = landing.request {
-                let key = (request.source, request.branch, request.requested_by);
+                let key = (
+                    request.source,
+                    request.branch,
+                    request.requested_by,
+                    request.kind,
+                );
                 self.tickets.remove(&key);
             }
             // A landing that is requested after this answer must not share one that was decided before it.
             match &result {
                 Ok(Answer::Protection(_)) => self.tickets.clear(),
                 Ok(Answer::Checks(id, _)) => {
-                    let first_key = (*id, String::new(), None);
+                    let first_key = (*id, String::new(), None, LandingKind::Explicit);
                     while let Some((key, _)) = self.tickets.range(&first_key..).next()
                         && key.0 == *id
                     {
@@ -523,12 +538,14 @@ impl Leading {
                         id,
                         already_landed,
                         record,
+                        ..
                     })) => {
                         let outcome = LandingOutcome::Landed {
                             id: *id,
                             // Only the first of the requests made the landing.
                             already_landed: std::mem::replace(already_landed, true),
                             record: record.clone(),
+                            stored_by: Vec::new(),
                         };
                         origin.answer(replica, mesh, Ok(BranchResponse::Landing(outcome)));
                     }

@@ -81,6 +81,16 @@ impl HubRecords {
             || self.shown.includes(record)
     }
 
+    /// Returns the hubs that are known to have stored the replicated `record`. After a restart that may be only this one.
+    pub(super) fn list_holders(&self, record: &BranchRecord, own_name: &str) -> Vec<String> {
+        match self.copies.get(&record.branch) {
+            Some(copies) if copies.replicated_position >= Some(record.position) => {
+                copies.holders.iter().map(Arc::to_string).collect()
+            }
+            _ => vec![own_name.to_owned()],
+        }
+    }
+
     /// Makes [`Self::has_recovered`] wait for `records`.
     pub(super) fn require_for_recovery(&mut self, records: &[BranchRecord]) {
         self.recovery_records.extend_from_slice(records);
@@ -119,6 +129,8 @@ struct RecordCopies {
     /// The newest stored record, and the first hub that announced it.
     newest: Option<(Arc<str>, BranchRecord)>,
     replicated_position: Option<TipPosition>,
+    /// The two hubs that have stored `replicated_position`.
+    holders: [Arc<str>; 2],
 }
 
 impl RecordCopies {
@@ -129,6 +141,7 @@ impl RecordCopies {
             return None;
         };
         let is_second_hub = holder != hub;
+        let mut holders = [holder.clone(), hub.clone()];
         let older = if record.position > newest.position {
             *holder = hub.clone();
             std::mem::replace(newest, record)
@@ -138,7 +151,11 @@ impl RecordCopies {
         if !is_second_hub {
             return None;
         }
-        self.replicated_position = self.replicated_position.max(Some(older.position));
+        if self.replicated_position <= Some(older.position) {
+            self.replicated_position = Some(older.position);
+            holders.sort();
+            self.holders = holders;
+        }
         Some(older)
     }
 }

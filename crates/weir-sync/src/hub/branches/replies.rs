@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_protocol::{BranchMessage, BranchResponse};
+use weir_protocol::{BranchMessage, BranchResponse, LandingOutcome};
 
 use super::records::HubRecords;
 use crate::replica::Replica;
@@ -79,7 +79,7 @@ impl HeldReplies {
     /// Sends the responses whose records two hubs have stored. A caller in this process reads the store next, so its
     /// response also waits until the hub shows them.
     pub(super) fn poll(&mut self, replica: &mut Replica, records: &HubRecords) {
-        for reply in std::mem::take(&mut self.replies) {
+        for mut reply in std::mem::take(&mut self.replies) {
             let required = reply.response.list_records();
             let is_replicated = required.iter().all(|record| records.is_replicated(record));
             let is_ready = match reply.caller {
@@ -89,6 +89,12 @@ impl HeldReplies {
                     .all(|record| records.shown().includes(record)),
             };
             if is_ready {
+                if let BranchResponse::Landing(LandingOutcome::Landed {
+                    record, stored_by, ..
+                }) = &mut reply.response
+                {
+                    *stored_by = records.list_holders(record, &replica.name);
+                }
                 reply.caller.reply(replica, Ok(reply.response));
             } else if !is_replicated && replica.get_age(reply.start_time) >= REPLICATION_TIMEOUT {
                 let message = format!(

@@ -9,7 +9,9 @@ mod tips;
 mod unknown_branches;
 
 use weir_format::{Id, Record};
-use weir_protocol::{BranchRecord, BranchRequest, BranchResponse, LandingOutcome, LandingRequest};
+use weir_protocol::{
+    BranchRecord, BranchRequest, BranchResponse, LandingKind, LandingOutcome, LandingRequest,
+};
 use weir_store::HeadQuery;
 use weir_sync::{Request, Response, SyncError, read_branch_record};
 
@@ -21,6 +23,7 @@ fn make_landing_request(source: Id) -> BranchRequest {
         branch: "main".to_owned(),
         message: None,
         requested_by: None,
+        kind: LandingKind::Explicit,
     })
 }
 

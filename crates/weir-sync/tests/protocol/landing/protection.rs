@@ -1,7 +1,9 @@
 //! Changes of protection and check results, when messages are delayed or the leader lags.
 
+use weir_format::{Kind, Manifest, ManifestHeader, Record};
 use weir_protocol::{
-    BranchRequest, BranchResponse, CheckResult, CheckState, LandingRequest, Policy,
+    BranchRequest, BranchResponse, CheckResult, CheckState, LandingKind, LandingOutcome,
+    LandingRequest, Policy, RefusalReason,
 };
 use weir_sync::{JobKind, Request, Response, read_branch_record};
 
@@ -81,6 +83,7 @@ fn first_tip_contains_an_acknowledged_head_that_the_leader_lacks() {
                 branch: "release".to_owned(),
                 message: None,
                 requested_by: None,
+                kind: LandingKind::Explicit,
             }),
             false => make_protection_request("release", "unit"),
         };
@@ -94,5 +97,46 @@ fn first_tip_contains_an_acknowledged_head_that_the_leader_lacks() {
             first_tip = cluster.list_parents(hub, first_tip)[0];
         }
         assert_eq!(first_tip, newest_id);
+    }
+}
+
+#[test]
+fn delayed_landing_is_refused_for_an_acknowledged_close_that_the_leader_lacks() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let hub = &followers[0];
+    let source = cluster.push_task(hub, root);
+    cluster.run_for(seconds(0.1));
+    let info = cluster.get_store(hub).get_manifest_info(source).unwrap();
+    let header = ManifestHeader {
+        parents: vec![source],
+        baseline: Some(source),
+        closed: true,
+        branch: info.unwrap().branch,
+        ..ManifestHeader::default()
+    };
+    let manifest = Manifest::build(&header, []).unwrap();
+    let closing = Record::from_content(Kind::Manifest, manifest.bytes().clone()).unwrap();
+    let closing_id = closing.id;
+    cluster.network.get_node(&leader).hung_job_kind = Some(JobKind::StoreFlush);
+    cluster.push_to_hub(hub, &[closing]).unwrap();
+    let request = BranchRequest::Land(LandingRequest {
+        source,
+        branch: "main".to_owned(),
+        message: None,
+        requested_by: None,
+        kind: LandingKind::Delayed,
+    });
+    let request_id = cluster.begin_request(hub, Request::Branch(request));
+    cluster.run_for(seconds(0.3));
+    assert!(!cluster.get_store(&leader).is_visible(closing_id).unwrap());
+    cluster.network.get_node(&leader).hung_job_kind = None;
+    match cluster.wait_for_reply(hub, request_id) {
+        Ok(Response::Branch(BranchResponse::Landing(LandingOutcome::Refused {
+            reason, ..
+        }))) => {
+            assert_eq!(reason, RefusalReason::Abandoned)
+        }
+        result => panic!("the landing ended with {result:?}"),
     }
 }

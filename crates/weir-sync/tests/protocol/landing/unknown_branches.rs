@@ -1,7 +1,9 @@
 //! Landings into a branch that the leader does not know.
 
 use weir_format::Id;
-use weir_protocol::{BranchRequest, BranchResponse, LandingOutcome, LandingRequest, RefusalReason};
+use weir_protocol::{
+    BranchRequest, BranchResponse, LandingKind, LandingOutcome, LandingRequest, RefusalReason,
+};
 use weir_sync::{ErrorCode, JobKind, Request, Response};
 
 use crate::support::{Cluster, make_manifest, seconds};
@@ -12,6 +14,7 @@ fn make_request(source: Id, branch: &str) -> Request {
         branch: branch.to_owned(),
         message: None,
         requested_by: None,
+        kind: LandingKind::Explicit,
     }))
 }
 

@@ -1,0 +1,159 @@
+//! The landings that a push implies, when the leaf's view of the branch is out of date.
+
+use serde_json::json;
+
+use super::commit_file;
+use crate::landing::{commit_task, list_main_files, start_repository};
+use crate::support::{Agent, Cluster, Signal, collect_field, get_string};
+
+const SCOPE: [&str; 4] = ["--branch", "main", "--depth", "1"];
+
+fn set_protection(cluster: &Cluster, command: &str, branch: &str) {
+    cluster
+        .run_admin_command(&["branch", command, branch])
+        .expect_success();
+}
+
+fn list_unlanded_ids(agent: &Agent) -> Vec<String> {
+    collect_field(&agent.run_json(&["status"])["unlanded"], "id")
+}
+
+/// Commits `path` on `main`, and has the hubs store it as a fork.
+fn push_fork(agent: &Agent, path: &str) -> String {
+    let id = commit_file(agent, path, &[]);
+    // `pull` needs no daemon either, and `blob put` sends the writes before its own.
+    let file = agent.directory.join(path);
+    agent.run_json(&["blob", "put", file.to_str().unwrap()]);
+    id
+}
+
+#[test]
+fn push_does_not_land_a_fork_that_another_agent_has_closed() {
+    let cluster = Cluster::start(3);
+    let founder = start_repository(&cluster);
+    for (name, options, is_continued) in [
+        ("scoped", &SCOPE[..], false),
+        ("offline", &["--no-daemon"], false),
+        ("full", &[], true),
+    ] {
+        let agent = cluster.clone_agent(name, options);
+        let mut id = push_fork(&agent, name);
+        founder.run_json(&["checkout", &id]);
+        if is_continued {
+            id = commit_file(&founder, "continued", &[]);
+        }
+        founder.run_json(&["close", &id, "--push"]);
+        assert_eq!(agent.run_json(&["push"]).get("landed"), None, "{name}");
+        assert_eq!(list_unlanded_ids(&agent), [""; 0]);
+        assert_eq!(list_main_files(&founder), ["config"]);
+    }
+}
+
+#[test]
+fn status_lists_a_commit_that_is_no_head_until_it_lands() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    let id = push_fork(&agent, "draft");
+    founder.run_json(&["checkout", &id]);
+    agent.run_json(&["wait", &push_fork(&founder, "continued")]);
+    assert_eq!(list_unlanded_ids(&agent), [id]);
+    founder.run_json(&["push"]);
+    agent.run_json(&["pull"]);
+    assert_eq!(list_unlanded_ids(&agent), [""; 0]);
+}
+
+#[test]
+fn push_does_not_protect_a_branch_again() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    commit_task(&founder, "release", "notes", "notes");
+    set_protection(&cluster, "protect", "release");
+    let agents = ["first", "second"].map(|name| {
+        let agent = cluster.clone_agent(name, &["--no-daemon"]);
+        agent.run_json(&["checkout", "release"]);
+        commit_file(&agent, name, &[]);
+        agent
+    });
+    set_protection(&cluster, "unprotect", "release");
+    agents[0].run_json(&["pull"]);
+    assert_eq!(list_unlanded_ids(&agents[0]), [""; 0]);
+    assert_eq!(agents[0].run_json(&["push"]).get("landed"), None);
+    agents[1].write_file("more", "more");
+    let commit = agents[1].run_json(&["commit", "-m", "More", "--push"]);
+    assert_eq!(commit.get("landed"), None);
+    founder.run_json(&["pull"]);
+    let branches = founder.run_json(&["branch", "list"]);
+    assert_eq!(collect_field(&branches["branches"], "name"), ["main"]);
+}
+
+#[test]
+fn commit_that_follows_a_protection_lands_on_a_scoped_leaf() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &SCOPE);
+    for index in 0..8 {
+        let branch = format!("release-{index}");
+        commit_file(&agent, &branch, &["--branch", &branch, "--push"]);
+        // A change of `main` starts the interval in which the hub sends a scoped leaf no further tip.
+        commit_file(&founder, &branch, &["--push"]);
+        set_protection(&cluster, "protect", &branch);
+        agent.write_file(&branch, "second");
+        let commit = agent.run_json(&["commit", "-m", "Second", "--push"]);
+        assert_eq!(commit["landed"], true, "{branch}");
+    }
+}
+
+#[test]
+fn push_lands_a_commit_that_was_made_before_the_leaf_heard_of_the_protection() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let base_id = commit_task(&founder, "release", "notes", "base");
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.run_json(&["checkout", &base_id]);
+    // The adoption leaves the older head a fork, as it does a commit that arrives after it.
+    agent.write_file("notes", "agent");
+    let id = agent.commit_and_push("Edit");
+    assert_eq!(agent.run_json(&["push"]).get("landed"), None);
+    founder.write_file("notes", "founder");
+    founder.commit_and_push("Edit");
+    set_protection(&cluster, "protect", "release");
+    agent.run_json(&["pull"]);
+    assert_eq!(list_unlanded_ids(&agent), [id]);
+    founder.write_file("notes", "agent");
+    founder.commit_and_push("Agree");
+    assert_eq!(agent.run_json(&["push"])["landed"], true);
+}
+
+#[test]
+fn land_names_hubs_that_show_the_landing() {
+    let cluster = Cluster::start(5);
+    start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &["--hub", "hub-5"]);
+    let signal_majority = |signal| {
+        for hub in ["hub-1", "hub-2", "hub-3"] {
+            cluster.signal_hub(hub, signal);
+        }
+    };
+    agent.run_json(&["checkout", "--new-branch", "task"]);
+    signal_majority(Signal::STOP);
+    commit_file(&agent, "task", &["--push"]);
+    let landing = std::thread::scope(|scope| {
+        let land = scope.spawn(|| agent.run_json(&["land", "--timeout", "120"]));
+        // `hub-4` acknowledges the source once more, and is gone before the landing exists.
+        agent
+            .try_json(&["land", "--timeout", "2"])
+            .expect_error(4, "outcome_unknown");
+        cluster.kill_hub("hub-4");
+        signal_majority(Signal::CONT);
+        land.join().unwrap()
+    });
+    let hubs = landing["acknowledged_by"].as_array().unwrap();
+    assert_eq!(hubs.len(), 2);
+    assert!(!hubs.contains(&json!("hub-4")), "{landing}");
+    for hub in hubs {
+        let api = crate::http::Api::connect(&cluster, hub.as_str().unwrap());
+        let target = format!("/v1/manifests/{}", get_string(&landing, "id"));
+        api.get(&target).expect_json();
+    }
+}
