@@ -2,15 +2,22 @@
 
 **Found by** the authors (models), whose journal called the remedy a heuristic.
 
-**How it showed.** It did not, on the real programs: 314 commits, each right after stores to up to 2 GB of mappings, on a machine with a load of about 35, missed none.
-Reading the code gave one certain way to miss them, which a unit test shows.
+**How it showed.** The released program missed no store in 324 commits, some beside 2 GB of dirty mappings or four busy writers. But its method was unsound, and a
+variant of it missed a store in two of two runs.
 
-**Cause.** The server waited at most 1 s for the kernel's writeback requests, and then listed the files as if all had arrived.
+**Cause.** The server called `syncfs`, waited until no writeback arrived, and went on in any case after 1 s. On FUSE, `syncfs` promises less than that needs. With the server
+stopped, `cachestat` showed 256 of 384 pages still dirty when `syncfs` returned, and 128 a second later: the kernel skips files while its queue is congested.
 
-**Fix.** After 1 s it stops asking for newly dirtied pages, and waits for those that are queued. After 20 s the command fails, instead of going on.
+**Fix.** The server answers `open` and `release`, and so knows the files that are open for reading and writing, which a writable mapping needs. Before a command lists the tree,
+it fsyncs those through the mount. That waits for exactly their dirty pages. It answers its own fsync without touching the disk. The polling of threads and the time limit are gone.
 
-**Rejected.** Finding the mapped files in `/proc/*/maps`, and fsyncing each, misses other PID namespaces. Waiting without a limit would let one busy writer block every command.
+**Two attempts failed.**
+1. Waiting for an empty queue of writebacks, for up to 20 s. An independent tester (a model) ran four processes that store and `msync` in a loop. The queue was never
+   empty, and every commit failed.
+2. Waiting until one page had been written three times, which shows that an ordered queue has advanced past the `syncfs`. Commits ended, and missed a store. That led to the experiment above.
 
-**Cost.** A command can wait up to 20 s behind a slow disk, where it went on after 1 s. Four commits beside 2 GB of dirty mappings took 21.4 s before and 19.1 s after, in one run each of a debug build.
+**Rejected.** Finding mappings in `/proc/*/maps` misses other PID namespaces. Syncing every cached file would cost each `status` a call for each file that a search has read.
 
-**Test.** `a_slow_writeback_is_awaited`, in crates/weir-worktree/src/mount/server/writeback.rs. It failed without the fix.
+**Cost.** Each `open` in the tree is now a request to the server. [The figures](../docs/performance/mounted-trees.md#opens-and-writes) have the effect on a search.
+
+**Test.** `writers_that_never_stop_storing_through_mappings_block_no_commit`, in crates/weir/tests/e2e/working_tree/mounts.rs. It failed with both attempts. No test fails with the released method.

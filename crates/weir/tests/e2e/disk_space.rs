@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::support::hubs::generate_bytes;
-use crate::support::{Cluster, CommandExt, Outcome, get_string};
+use crate::support::{Cluster, CommandExt, Outcome, get_string, report_skip};
 
 /// Runs the shell `script` in a private mount namespace, in a tmpfs of `size` at `directory`.
 fn run_on_tmpfs(directory: &Path, size: &str, script: &str, cluster: &Cluster) -> Outcome {
@@ -25,10 +25,7 @@ fn create_mount_point(cluster: &Cluster) -> Option<PathBuf> {
     std::fs::create_dir(&directory).unwrap();
     let probe = run_on_tmpfs(&directory, "1m", "true", cluster);
     if probe.exit_status != Some(0) {
-        eprintln!(
-            "skipped, since this user cannot mount a tmpfs: {}",
-            probe.stderr
-        );
+        report_skip(&format!("this user cannot mount a tmpfs: {}", probe.stderr));
         return None;
     }
     Some(directory)

@@ -15,6 +15,7 @@ use super::invalidation::StaleCaches;
 use super::nodes::{Content, Operation, compute_offset};
 use super::update::{UpdateError, apply_changes, write_inline_files};
 use super::volume::{Volume, to_file_mode};
+use super::writeback::collect_dirty_pages;
 use crate::mount::protocol::{
     Channel, ControlReply, ControlRequest, Listing, Marker, UpdateRequest,
 };
@@ -68,9 +69,7 @@ fn list_files(
     paths: &[Bytes],
     opaque_paths: &BTreeSet<Bytes>,
 ) -> io::Result<Listing> {
-    shared
-        .writebacks
-        .collect_dirty_pages(&shared.find_root()?)?;
+    collect_dirty_pages(shared)?;
     let mut state = shared.volume.state.lock();
     let changed_paths = state.take_changed_paths();
     let mut scope = Scope::default();

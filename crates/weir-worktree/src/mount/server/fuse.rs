@@ -1,6 +1,6 @@
 //! Translates the kernel's requests.
 //!
-//! Files and directories are opened without a request, and every answer is cached until an update invalidates it.
+//! Directories are opened without a request, and every answer is cached until an update invalidates it.
 
 use std::ffi::OsStr;
 use std::io;
@@ -11,15 +11,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use fuser::{
-    Errno, FallocateFlags, FileHandle, Filesystem, INodeNo, InitFlags, KernelConfig, LockOwner,
-    Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData, ReplyDirectoryPlus, ReplyEmpty,
-    ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
+    Errno, FallocateFlags, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags, KernelConfig,
+    LockOwner, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
+    SecurityContext, SetAttr, WriteFlags,
 };
 use rustix::fs::FileType;
 
 use super::Shared;
 use super::entries::{self, NewNode, NewNodeKind};
 use super::lookup::{list_directory, look_up_entry};
+use super::mounting::is_isolated_thread;
 use super::replies::{
     reply_with_attributes, reply_with_data, reply_with_entry, reply_with_status, to_errno,
     to_nanoseconds,
@@ -265,11 +267,33 @@ impl Filesystem for RequestHandler {
         });
     }
 
-    /// After this error, the kernel opens files without asking.
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.error(Errno::ENOSYS);
+    fn open(&self, _: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if flags.acc_mode() == OpenAccMode::O_RDWR {
+            self.shared.mappable_files.record_open(id.0);
+        }
+        reply.opened(
+            FileHandle(0),
+            FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
+        );
     }
 
+    fn release(
+        &self,
+        _: &Request,
+        id: INodeNo,
+        _: FileHandle,
+        flags: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        if flags.acc_mode() == OpenAccMode::O_RDWR {
+            self.shared.mappable_files.record_release(id.0);
+        }
+        reply.ok();
+    }
+
+    /// After this error, the kernel opens directories without asking.
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         reply.error(Errno::ENOSYS);
     }
@@ -307,16 +331,11 @@ impl Filesystem for RequestHandler {
         _: FileHandle,
         offset: u64,
         bytes: &[u8],
-        flags: WriteFlags,
+        _: WriteFlags,
         _: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let writeback_count = flags.contains(WriteFlags::FUSE_WRITE_CACHE).into();
-        self.shared
-            .writebacks
-            .started_count
-            .fetch_add(writeback_count, Ordering::SeqCst);
         let bytes = bytes.to_vec();
         self.run_job(request, move |shared, requester| {
             match shared
@@ -326,10 +345,6 @@ impl Filesystem for RequestHandler {
                 Ok(length) => reply.written(length as u32),
                 Err(error) => reply.error(to_errno(error)),
             }
-            shared
-                .writebacks
-                .finished_count
-                .fetch_add(writeback_count, Ordering::SeqCst);
         });
     }
 
@@ -353,6 +368,10 @@ impl Filesystem for RequestHandler {
     }
 
     fn fsync(&self, request: &Request, id: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        // The server's own fsync only collects dirty pages.
+        if is_isolated_thread(Requester(request.pid())) {
+            return reply.ok();
+        }
         self.run_job(request, move |shared, _| {
             reply_with_status(reply, shared.volume.sync_node(id.0))
         });

@@ -49,7 +49,7 @@ use self::read_ahead::ReadAhead;
 use self::state::State;
 use self::store_client::StoreClient;
 use self::volume::Volume;
-use self::writeback::Writebacks;
+use self::writeback::{MappableFiles, collect_dirty_pages};
 use super::listener::Listener;
 use super::{CONTROL_SOCKET, MOUNT_DIRECTORY, is_served};
 use crate::error::IoContext;
@@ -65,7 +65,7 @@ const MAX_LOCK_ATTEMPT_COUNT: usize = 6000;
 struct Shared {
     volume: Volume,
     read_ahead: ReadAhead,
-    writebacks: Writebacks,
+    mappable_files: MappableFiles,
     notifier: OnceLock<Notifier>,
     /// Is held while a request reads or changes the marker.
     update_lock: parking_lot::Mutex<()>,
@@ -120,7 +120,7 @@ impl MountServer {
         let shared = Arc::new(Shared {
             volume: Volume::new(state, files, StoreClient::new(leaf_directory, start_daemon)),
             read_ahead: ReadAhead::default(),
-            writebacks: Writebacks::default(),
+            mappable_files: MappableFiles::default(),
             notifier: OnceLock::new(),
             update_lock: Default::default(),
             stop_sender,
@@ -189,7 +189,7 @@ impl MountServer {
         let detach = || -> io::Result<()> {
             let root = shared.find_root()?;
             // The mount may be gone already.
-            let _ = shared.writebacks.collect_dirty_pages(&root);
+            let _ = collect_dirty_pages(&shared);
             run_isolated(move || {
                 let directory = open_path(&root)?;
                 if read_mount_id(&directory)? == mount_id {

@@ -172,9 +172,9 @@ fn is_disconnected<T>(result: rustix::io::Result<T>) -> bool {
 /// `work` must own none.
 ///
 /// A thread that waits for a request cannot be killed. If it held the connection, a killed server would never end.
-pub(super) fn run_isolated(
-    work: impl FnOnce() -> io::Result<()> + Send + 'static,
-) -> io::Result<()> {
+pub(super) fn run_isolated<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
     let thread = std::thread::Builder::new().spawn(move || {
         // SAFETY: the thread uses only descriptors that it opens.
         unsafe { unshare_descriptors() }?;

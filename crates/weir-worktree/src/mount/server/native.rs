@@ -37,7 +37,7 @@ fn import_directory(
     let mut ids_by_inode = HashMap::new();
     transaction.set_content(id, read_content(&files.get_path(backing_id))?)?;
     while let Some((parent, path)) = directories.pop() {
-        for entry in fs::read_dir(path)? {
+        for entry in fs::read_dir(&path)? {
             let entry = entry?;
             let (name, path) = (entry.file_name().into_encoded_bytes(), entry.path());
             if entry.file_type()?.is_dir() {
@@ -55,6 +55,8 @@ fn import_directory(
                 ids_by_inode.insert(entry.ino(), id);
             }
         }
+        // Its new entries have changed its times.
+        transaction.set_content(parent, read_content(&path)?)?;
     }
     Ok(())
 }
@@ -82,6 +84,7 @@ mod tests {
                 transaction.create_node(ROOT, b"build", Content::Native(1))
             })
             .unwrap();
+        let attributes = to_attributes(&rustix::fs::stat(backing_path.join("deep")).unwrap());
         drop((state, files));
 
         // The second load deletes the backing directory.
@@ -97,6 +100,7 @@ mod tests {
                 find_content("build/deep/empty"),
                 Content::Directory(_)
             ));
+            assert_eq!(find_content("build/deep"), Content::Directory(attributes));
             assert_eq!(fs::read(find_path("build/deep/output")).unwrap(), b"output");
             assert_eq!(find_path("build/link"), find_path("build/deep/output"));
             assert_eq!(

@@ -1,89 +1,75 @@
 //! Collects the stores that processes have made through mappings. The server learns of one only when its page is
-//! written back, and `syncfs` on FUSE queues those requests without waiting for them.
+//! written back. On FUSE only an fsync waits for that, and `syncfs` may even skip the page.
 
-use std::fs::{self, File};
+use std::collections::HashMap;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
 
-use super::mounting::run_isolated;
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 
-/// After this time only the queued pages are awaited, so that a process that never stops storing blocks no command.
-const SYNC_DURATION: Duration = Duration::from_secs(1);
-const TIMEOUT: Duration = Duration::from_secs(20);
-const POLL_INTERVAL: Duration = Duration::from_micros(50);
+use super::Shared;
+use super::mounting::{open_path, run_isolated};
+use super::nodes::NodeId;
 
-/// Counts the requests that write pages back.
+/// How often a file is looked for again, if processes keep renaming it.
+const MAX_ATTEMPT_COUNT: usize = 100;
+
+/// How often each file is open for reading and writing, which a writable mapping needs. The kernel releases a file only
+/// after its last mapping is gone and written back.
 #[derive(Default)]
-pub(super) struct Writebacks {
-    pub started_count: AtomicU64,
-    pub finished_count: AtomicU64,
-}
+pub(super) struct MappableFiles(Mutex<HashMap<NodeId, usize>>);
 
-impl Writebacks {
-    /// Returns once the dirty pages of the mount at `root` are in their backing files, or fails with `ETIMEDOUT`.
-    pub(super) fn collect_dirty_pages(&self, root: &Path) -> io::Result<()> {
-        let start_time = Instant::now();
-        let mut should_sync = true;
-        loop {
-            let finished_count = self.finished_count.load(Ordering::SeqCst);
-            let root = root.to_owned();
-            run_isolated(move || {
-                let root = File::open(root)?;
-                if should_sync {
-                    rustix::fs::syncfs(&root)?;
-                }
-                // Requests are read in order, so after this one each earlier one is with some thread.
-                Ok(rustix::fs::fstatfs(&root).map(drop)?)
-            })?;
-            wait_for_reader_threads(start_time)?;
-            if self.started_count.load(Ordering::SeqCst) == finished_count {
-                return Ok(());
-            }
-            wait_for_next_poll(start_time)?;
-            should_sync = start_time.elapsed() < SYNC_DURATION;
+impl MappableFiles {
+    pub(super) fn record_open(&self, id: NodeId) {
+        *self.0.lock().entry(id).or_default() += 1;
+    }
+
+    pub(super) fn record_release(&self, id: NodeId) {
+        let mut counts = self.0.lock();
+        if let Some(count @ 2..) = counts.remove(&id) {
+            counts.insert(id, count - 1);
         }
     }
 }
 
-fn wait_for_next_poll(start_time: Instant) -> io::Result<()> {
-    if start_time.elapsed() > TIMEOUT {
-        return Err(rustix::io::Errno::TIMEDOUT.into());
-    }
-    std::thread::sleep(POLL_INTERVAL);
-    Ok(())
-}
-
-/// Returns once each of fuser's threads has been seen asleep, and so has counted the request that it had read.
-fn wait_for_reader_threads(start_time: Instant) -> io::Result<()> {
-    for thread in fs::read_dir("/proc/self/task")? {
-        let path = thread?.path().join("stat");
-        while let Ok(stat) = fs::read_to_string(&path)
-            && stat.contains(" (fuser-")
-            && !stat.contains(") S ")
-        {
-            wait_for_next_poll(start_time)?;
-        }
-    }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_slow_writeback_is_awaited() {
-        let writebacks = Writebacks::default();
-        writebacks.started_count.store(1, Ordering::SeqCst);
-        std::thread::scope(|scope| {
-            scope.spawn(|| {
-                std::thread::sleep(Duration::from_millis(1500));
-                writebacks.finished_count.store(1, Ordering::SeqCst);
-            });
-            writebacks.collect_dirty_pages(Path::new("/proc")).unwrap();
-            assert_eq!(writebacks.finished_count.load(Ordering::SeqCst), 1);
+/// Returns once the pages that are dirty now are in their backing files.
+pub(super) fn collect_dirty_pages(shared: &Shared) -> io::Result<()> {
+    let ids = Vec::from_iter(shared.mappable_files.0.lock().keys().copied());
+    let mut files = Vec::from_iter(ids.into_iter().map(|id| (id, Vec::new())));
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let state = shared.volume.state.lock();
+        files.retain_mut(|(id, path)| {
+            let found_path = state.table.find_any_path(*id);
+            found_path.map(|found_path| *path = found_path).is_some()
         });
+        drop(state);
+        if files.is_empty() {
+            return Ok(());
+        }
+        let root = shared.find_root()?;
+        files = run_isolated(move || {
+            files.retain(|(id, path)| write_back_file(&root, *id, path).is_err());
+            Ok(files)
+        })?;
     }
+    Err(Errno::BUSY.into())
+}
+
+/// Fails if `path` no longer leads to the node `id`.
+fn write_back_file(root: &Path, id: NodeId, path: &[u8]) -> io::Result<()> {
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    // The whole path may be too long for one call.
+    let open_child = |parent: OwnedFd, name| rustix::fs::openat(parent, name, flags, Mode::empty());
+    let file = path
+        .split(|&byte| byte == b'/')
+        .try_fold(open_path(root)?, open_child)?;
+    if rustix::fs::fstat(&file)?.st_ino != id {
+        return Err(Errno::STALE.into());
+    }
+    // A failed writeback is reported to the file's writers, as on any file system.
+    let _ = rustix::fs::fdatasync(&file);
+    Ok(())
 }

@@ -4,7 +4,9 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use memmap2::MmapMut;
 use rustix::fs::OFlags;
 
 use crate::support::{
@@ -251,4 +253,48 @@ fn a_process_that_may_not_mount_is_told_so_and_leaves_nothing() {
         "{error}"
     );
     assert!(!directory.exists());
+}
+
+#[test]
+fn writers_that_never_stop_storing_through_mappings_block_no_commit() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--mount"]);
+    agent.write_file(".gitignore", "/large*\n");
+    let map_file = |path: &str, length| {
+        let file = File::create_new(agent.directory.join(path)).unwrap();
+        file.set_len(length).unwrap();
+        // SAFETY: nothing else changes the file.
+        unsafe { MmapMut::map_mut(&file) }.unwrap()
+    };
+    let mut mapping = map_file("small", 3);
+    // The file's latest name is gone.
+    run_script(&agent, "ln small link; rm link");
+    let is_finished = &AtomicBool::new(false);
+    let outcomes = std::thread::scope(|scope| {
+        for index in 0..4 {
+            let mut mapping = map_file(&format!("large-{index}"), 16 << 20);
+            scope.spawn(move || {
+                while !is_finished.load(Ordering::Relaxed) {
+                    for byte in mapping.iter_mut().step_by(8192) {
+                        *byte = byte.wrapping_add(1);
+                    }
+                    mapping.flush().unwrap();
+                }
+            });
+        }
+        let outcomes = ["100", "101", "102"].map(|text| {
+            mapping.copy_from_slice(text.as_bytes());
+            let commit = agent.run(&["commit", "-m", text]);
+            (text, commit, agent.run(&["cat", "HEAD", "small"]))
+        });
+        is_finished.store(true, Ordering::Relaxed);
+        outcomes
+    });
+    for (text, commit, content) in outcomes {
+        commit.expect_success();
+        assert_eq!(content.expect_success(), text);
+    }
 }
