@@ -12,7 +12,7 @@ use crate::HASH_KIND;
 use crate::commits::MANIFEST_HEADER;
 use crate::error::convert_error;
 use crate::files::Files;
-use crate::record::{CommitRecord, Record};
+use crate::record::{Ancestry, CommitRecord, Record};
 use crate::tree::GitFile;
 
 pub(crate) struct CommitGraph<'a> {
@@ -166,6 +166,21 @@ impl<'a> CommitGraph<'a> {
         let left_commits = self.find_reachable_commits(left);
         let mut commits = Vec::from_iter(self.find_reachable_commits(&[right]).into_values());
         commits.retain(|commit| left_commits.contains_key(&commit.git_id));
+        self.select_newest(commits)
+    }
+
+    /// Returns the newest commit without its real parents that `commits` reach, or else the first of them.
+    pub(crate) fn find_newest_boundary(
+        &self,
+        commits: &[&'a CommitRecord],
+    ) -> Option<&'a CommitRecord> {
+        let mut boundaries = Vec::from_iter(self.find_reachable_commits(commits).into_values());
+        boundaries.retain(|commit| commit.ancestry != Ancestry::Complete);
+        self.select_newest(boundaries).or(commits.first().copied())
+    }
+
+    /// Returns one of `commits` that is no ancestor of another.
+    fn select_newest(&self, mut commits: Vec<&'a CommitRecord>) -> Option<&'a CommitRecord> {
         let ancestors = self.find_ancestors(&commits);
         commits.retain(|commit| !ancestors.contains_key(&commit.git_id));
         commits.into_iter().min_by_key(|commit| commit.git_id)

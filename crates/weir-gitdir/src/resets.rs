@@ -126,8 +126,8 @@ pub(crate) fn list_reset_files(
         let old_bases = graph.find_bases(&[entry.old_id])?;
         for new_base in graph.find_bases(&[entry.new_id])? {
             let ancestor = graph.find_common_ancestor(&old_bases, new_base);
-            // Without a common ancestor, a rebase applies all files of the old side again.
-            if let Some(base) = ancestor.or(old_bases.first().copied())
+            // Without a common ancestor, a rebase applies all files of the old side's fork point again.
+            if let Some(base) = ancestor.or_else(|| graph.find_newest_boundary(&old_bases))
                 && base.manifest_id != new_base.manifest_id
                 && contained_commits.contains_key(&new_base.git_id)
                 && (is_reset || ancestor.is_none())

@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{GitUser, land_task, read_from_main, start_project, start_task};
-use crate::support::get_string;
+use crate::support::{Agent, Cluster, get_string};
 
 #[test]
 fn rebase_onto_a_main_that_git_read_before_the_task_replays_no_landing() {
@@ -160,4 +160,48 @@ fn first_parent_of_a_landing_is_on_main_and_not_the_task() {
             .expect_error(1, "invalid_state");
         bob.run_git("reset --hard HEAD~1");
     }
+}
+
+#[test]
+fn rebase_onto_a_shallow_imported_commit_brings_no_deleted_file_back() {
+    let cluster = Cluster::start(2);
+    let project = Agent::new(cluster.get_root().join("project"), "project");
+    project.write_file("kept.txt", "");
+    project.write_file("obsolete.txt", "obsolete\n");
+    for command_line in [
+        "init --initial-branch=main",
+        "commit --allow-empty -m Root",
+        "add --all",
+        "commit -m First",
+    ] {
+        project.run_git(command_line);
+    }
+    let alice = cluster.clone_agent("alice", &[]);
+    alice.run_json(&["git", "import", "../project", "--push"]);
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "task\n");
+    alice.commit_and_push("Task");
+    project.run_git("rm obsolete.txt");
+    project.run_git("commit -m Second");
+    alice.run_json(&["git", "import", "../project", "--push"]);
+
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.run_git("branch newest");
+    bob.run_json(&["checkout", "task"]);
+    assert!(bob.try_git("merge newest").stderr.contains("unrelated"));
+    bob.run_git("rebase newest");
+    let error = bob
+        .try_json(&["commit", "-m", "Rebased"])
+        .expect_error(1, "invalid_state");
+    assert!(
+        get_string(&error, "message").ends_with("to obsolete.txt"),
+        "{error}"
+    );
+
+    // After a merge in weir, `main` is a commit that has the task's fork point as a parent.
+    bob.run_json(&["checkout", "task", "--force"]);
+    bob.run_json(&["merge", "main"]);
+    bob.run_git("rebase main");
+    assert_eq!(bob.run_git("diff --name-only main"), "task.txt");
+    bob.run_git("fsck --strict");
 }
