@@ -205,3 +205,13 @@ fn rebase_onto_a_shallow_imported_commit_brings_no_deleted_file_back() {
     assert_eq!(bob.run_git("diff --name-only main"), "task.txt");
     bob.run_git("fsck --strict");
 }
+
+#[test]
+fn scoped_leaf_learns_from_a_hub_that_a_task_has_landed() {
+    let (_cluster, bob, id) = super::start_scoped_leaf_with_landed_task();
+    bob.run_json(&["checkout", &id]);
+    assert_eq!(
+        bob.run_git("merge-base newest HEAD"),
+        bob.run_git("rev-parse HEAD")
+    );
+}

@@ -12,10 +12,10 @@ mod writes;
 
 use std::process::Command;
 
-use crate::support::{Agent, Cluster, CommandExt, Outcome, collect_field};
+use crate::support::{Agent, Cluster, CommandExt, Outcome, collect_field, get_string};
 
 /// Runs git in an agent's tree.
-trait GitUser {
+pub(crate) trait GitUser {
     fn try_git(&self, command_line: &str) -> Outcome;
 
     /// Returns the words of the output, joined by spaces.
@@ -50,7 +50,7 @@ impl GitUser for Agent {
 }
 
 /// Returns a cluster whose `main` has `library.txt`, `source/main.txt` and a `.gitignore`, and its author.
-fn start_project() -> (Cluster, Agent) {
+pub(crate) fn start_project() -> (Cluster, Agent) {
     let cluster = Cluster::start(2);
     let alice = cluster.clone_agent("alice", &[]);
     alice.write_file(".gitignore", "*.log\n");
@@ -82,4 +82,38 @@ fn list_changed_paths(agent: &Agent) -> Vec<String> {
 fn read_from_main(agent: &Agent, path: &str) -> String {
     agent.run_json(&["pull"]);
     agent.run(&["cat", "main", path]).expect_success()
+}
+
+/// Returns a scoped leaf whose git branch `newest` is the tip, and a task that has landed. The leaf has that task and
+/// its fork point, but not the landings in between.
+pub(crate) fn start_scoped_leaf_with_landed_task() -> (Cluster, Agent, String) {
+    let (cluster, alice) = start_project();
+    land_task(&alice, "before", &["library.txt"]);
+    let base_id = get_string(&alice.run_json(&["status"]), "id");
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "");
+    let id = alice.commit_and_push("Task");
+    land_task(&alice, "between", &["library.txt"]);
+    alice.run_json(&["checkout", &id]);
+    let landing_id = get_string(&alice.run_json(&["land"]), "id");
+    // A clone has the tip's chain of baselines, until a random draw collapses that.
+    let paths = Vec::from_iter((0..50).map(|index| format!("many/{index}")));
+    let mut clones = (0..200).map(|round| {
+        let name = format!("after-{round}");
+        land_task(
+            &alice,
+            &name,
+            &Vec::from_iter(paths.iter().map(String::as_str)),
+        );
+        cluster.clone_agent(&name, &["--branch", "main", "--depth", "1", "--no-daemon"])
+    });
+    let list_ids =
+        |agent: &Agent| collect_field(&agent.run_json(&["log", "--all"])["manifests"], "id");
+    let bob = clones.find(|agent| list_ids(agent).len() == 1).unwrap();
+    for id in [&base_id, &id] {
+        bob.run_json(&["wait", id]);
+    }
+    assert!(!list_ids(&bob).contains(&landing_id));
+    bob.run_git("branch newest");
+    (cluster, bob, id)
 }

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 
+use crate::git_directory::{GitUser, start_project, start_scoped_leaf_with_landed_task};
 use crate::http::{Api, build_manifest};
 use crate::submodules::{format_submodule, import_commit, read_submodule, start_repository};
 use crate::support::{Cluster, get_string, run_git};
@@ -70,5 +71,37 @@ fn tar_reads_a_new_tree() {
         outcome.exit_status,
         Some(0),
         "known issue: tar cannot read a .git in which git has never run"
+    );
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: git clean -ffdx in another repository deletes unpushed commits"
+)]
+fn unpushed_commit_survives_a_clean_in_a_repository_that_weir_did_not_make() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-git", "--no-daemon"]);
+    bob.run_git("init");
+    bob.write_file("library.txt", "unpushed\n");
+    bob.run_json(&["commit", "-m", "Unpushed"]);
+    bob.run_git("clean -ffdx");
+    assert_eq!(
+        bob.run(&["cat", "HEAD", "library.txt"]).exit_status,
+        Some(0),
+        "known issue: git clean -ffdx in another repository deletes unpushed commits"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: without a hub, git does not see that a task has landed")]
+fn scoped_leaf_without_a_hub_gives_git_no_false_merge_base() {
+    let (cluster, bob, id) = start_scoped_leaf_with_landed_task();
+    cluster.stop();
+    bob.run_json(&["--timeout", "2", "checkout", &id]);
+    let outcome = bob.try_git("merge-base newest HEAD");
+    assert!(
+        outcome.exit_status != Some(0)
+            || outcome.get_text().trim() == bob.run_git("rev-parse HEAD"),
+        "known issue: without a hub, git does not see that a task has landed"
     );
 }
