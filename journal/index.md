@@ -69,6 +69,7 @@ in the middle of one was not: the start read only the last page, so every proces
 
 The cost is one system call for each page and process. A page that was used, evicted and then fails still raises the signal, but only
 once: for the next process it is a first use. The test truncates real files, which takes the same path in the kernel; no test has a failing device.
+Runs have since [stopped being mapped](unreadable-index-page-ends-process.md).
 
 ## What did not help
 

@@ -6,8 +6,9 @@
 the merge base of two heads.
 
 **Fix.** `reclone` runs the merge on the new store, and fetches history until it succeeds, so the commit also works offline. `commit` fetches missing history as `merge` does.
-`reclone` also no longer fails for a widening whose revision restored hubs have lost, which a merge can leave behind (found by reading; no test).
+`reclone` also no longer fails for a widening whose revision restored hubs have lost, which a merge can leave behind.
 
 **Cost.** Up to two merges for each pending one, in `reclone` (not measured).
 
-**Test.** `reclone::merge_of_three_heads_is_finished_offline_after_a_reclone`.
+**Test.** `reclone::merge_of_three_heads_is_finished_offline_after_a_reclone`, and for the widening
+`reclone::restored_hubs::leaves_are_recloned_after_the_hubs_lost_a_protection_and_a_widened_revision`.

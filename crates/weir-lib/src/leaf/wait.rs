@@ -212,9 +212,24 @@ impl Leaf {
         let progress = Progress::start(context, "Waiting for the manifest, seconds");
         let start_time = Instant::now();
         let request = self.node.begin_request(Request::WaitUntilVisible { id });
+        let (mut highest_count, mut lowest_count) = (0, 0);
         let result = self.wait_for_request(request, context.get_timeout(), context, || {
             progress.update(start_time.elapsed().as_secs(), 0);
-            Ok(false)
+            if self
+                .node
+                .store()
+                .get_deferred(Reference::manifest(id))
+                .is_none()
+            {
+                return Ok(false);
+            }
+            // Following other branches moves the backlog too, so only a new extreme counts as progress.
+            let count = self.node.get_status()?.backlog_batch_count;
+            if (lowest_count..=highest_count).contains(&count) {
+                return Ok(false);
+            }
+            (highest_count, lowest_count) = (highest_count.max(count), count);
+            Ok(true)
         });
         match result {
             Err(error) if error.code != ErrorCode::Timeout => Err(error),

@@ -18,6 +18,7 @@ use weir_node::{
     ClientConfig, Connectivity, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, LeafHandle, ScopeConfig,
 };
 use weir_os::files::{allow_absence, create_directory, sync_directory};
+use weir_protocol::BranchState;
 use weir_store::{Presence, Store};
 use weir_sync::{
     EpochBoundary, NodeState, Request, Scope, list_branch_records, list_unresolvable_commits,
@@ -294,8 +295,11 @@ fn pull_until_current(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> Ap
         || has_every_manifest(store, old_leaf.node.store(), old_visible_count)?;
     for old in old_records {
         if new_leaf.is_followed(&old.branch)? {
-            is_current &= read_branch_record(store, &old.branch)?
-                .is_some_and(|new| new.position >= old.position);
+            // Restored hubs have no record of a protection that they lost, and the leaf has ended it by itself.
+            is_current &= match read_branch_record(store, &old.branch)? {
+                Some(new) => new.position >= old.position,
+                None => old.state == BranchState::Unprotected,
+            };
         }
     }
     if is_current {

@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use bytes::Bytes;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 use weir_os::files::{create_directory, sync_directory};
@@ -276,29 +275,15 @@ impl DiskFile for OpenFile {
         self.file.set_len(size_bytes)
     }
 
-    fn map(&self, access: Access) -> io::Result<Bytes> {
-        // SAFETY: `DiskFile::map` forbids later modification, and `create` replaces a file by
-        // unlinking it, so the mapped bytes never change.
-        let map = unsafe { memmap2::Mmap::map(&self.file)? };
-        if !map.is_empty() {
-            map.advise(match access {
-                Access::Random => memmap2::Advice::Random,
-                Access::Sequential => memmap2::Advice::Sequential,
-            })?;
-        }
+    fn set_access(&self, access: Access) -> io::Result<()> {
         let advice = match access {
             Access::Random => rustix::fs::Advice::Random,
             Access::Sequential => rustix::fs::Advice::Sequential,
         };
-        // The same for `load_page`.
         rustix::fs::fadvise(&self.file, 0, None, advice)?;
         self.is_read_randomly
             .store(access == Access::Random, Ordering::Relaxed);
-        Ok(Bytes::from_owner(map))
-    }
-
-    fn load_page(&self, end_offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(&mut [0], end_offset - 1)
+        Ok(())
     }
 
     fn is_cached(&self, range: Range<u64>) -> bool {
@@ -325,7 +310,7 @@ impl DiskFile for OpenFile {
                 .pacer
                 .run_operation(priority, step.end - step.start, || {
                     self.prefetch(step.clone());
-                    self.load_page(step.end)
+                    self.file.read_exact_at(&mut [0], step.end - 1)
                 });
             if result.is_err() {
                 return;

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
 
 use super::memory_file::Content;
-use super::{Access, Disk, DiskFile};
+use super::{Disk, DiskFile};
 
 /// A class of operations that [`MemoryDisk::fail_next`] can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -432,11 +431,6 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
-    fn map(&self, _access: Access) -> io::Result<Bytes> {
-        self.lock_disk()?.begin_operation(DiskOperation::Read)?;
-        Ok(Bytes::copy_from_slice(&self.content.lock().cached))
-    }
-
     fn is_cached(&self, range: std::ops::Range<u64>) -> bool {
         self.content.lock().is_cached(range)
     }
@@ -445,7 +439,7 @@ impl DiskFile for MemoryFile {
         self.content.lock().mark_cached(range);
     }
 
-    fn load_page(&self, end_offset: u64) -> io::Result<()> {
-        self.content.lock().read(&mut [0], end_offset as usize - 1)
+    fn read_page(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.content.lock().read(buffer, offset as usize)
     }
 }

@@ -18,8 +18,6 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 pub use file::FileDisk;
 pub use memory::{DiskOperation, MemoryDisk};
 pub use overlay::OverlayDisk;
@@ -58,12 +56,12 @@ pub trait Disk: Debug + Send + Sync {
     fn record_foreground_activity(&self) {}
 }
 
-/// How a memory map will be read.
+/// How a file will be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
-    /// A page fault reads that page alone.
+    /// A cache miss reads that page alone.
     Random,
-    /// A page fault reads ahead.
+    /// A cache miss reads ahead.
     Sequential,
 }
 
@@ -110,12 +108,16 @@ pub trait DiskFile: Debug + Send + Sync {
     /// Truncates the file, or extends it with zeros. Space that was reserved past `size_bytes` is released.
     fn set_size(&self, size_bytes: u64) -> io::Result<()>;
 
-    /// Maps the whole file into memory. The caller must never modify the file afterwards.
-    fn map(&self, access: Access) -> io::Result<Bytes>;
+    /// Declares how the file will be read.
+    fn set_access(&self, _access: Access) -> io::Result<()> {
+        Ok(())
+    }
 
-    /// Reads the page that ends at `end_offset` into the page cache. It fails where a read through a memory map
-    /// would raise `SIGBUS`: on a device error, or past the end of a truncated file.
-    fn load_page(&self, end_offset: u64) -> io::Result<()>;
+    /// Like [`DiskFile::read_exact_at`], for a page of the index. Most of those are cached, so a simulated disk
+    /// fails them only for damage.
+    fn read_page(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
 
     /// Starts to read `range` into the page cache, and returns at once. It is only a hint.
     fn prefetch(&self, _range: Range<u64>) {}

@@ -5,7 +5,6 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
 use super::{Access, Disk, DiskFile, Priority};
@@ -157,28 +156,9 @@ impl DiskFile for OverlayFile {
         Ok(())
     }
 
-    fn map(&self, access: Access) -> io::Result<Bytes> {
-        let changes = self.changes.read();
-        let size = changes.size;
-        if let Some(lower) = &self.lower
-            && changes.writes.is_empty()
-            && size == changes.lower_size
-        {
-            return Ok(lower.map(access)?.slice(..size as usize));
-        }
-        drop(changes);
-        let mut content = vec![0; size as usize];
-        self.read_exact_at(&mut content, 0)?;
-        Ok(content.into())
-    }
-
-    fn load_page(&self, end_offset: u64) -> io::Result<()> {
-        match &self.lower {
-            Some(lower) if end_offset <= self.changes.read().lower_size => {
-                lower.load_page(end_offset)
-            }
-            _ => Ok(()),
-        }
+    fn set_access(&self, access: Access) -> io::Result<()> {
+        let lower = self.lower.as_ref();
+        lower.map_or(Ok(()), |lower| lower.set_access(access))
     }
 
     /// A query has no other work to do while it waits for the device.
@@ -195,6 +175,12 @@ mod tests {
 
     use super::*;
     use crate::disk::FileDisk;
+
+    fn read_file(file: &dyn DiskFile) -> Vec<u8> {
+        let mut content = vec![0; file.get_size().unwrap() as usize];
+        file.read_exact_at(&mut content, 0).unwrap();
+        content
+    }
 
     #[test]
     fn file_matches_a_real_one_and_the_lower_file_never_changes() {
@@ -226,11 +212,11 @@ mod tests {
                         .read_exact_at(&mut buffer, read_offset)
                         .is_ok()
                         .then_some(buffer);
-                    (part, file.map(Access::Random).unwrap().to_vec())
+                    (part, read_file(&**file))
                 });
                 assert_eq!(actual, expected, "seed {seed}");
             }
-            assert_eq!(lower.map(Access::Random).unwrap(), initial);
+            assert_eq!(read_file(&*lower), initial);
         }
     }
 }

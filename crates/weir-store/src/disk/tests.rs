@@ -18,19 +18,14 @@ fn check_contract(disk: &dyn Disk) {
         ErrorKind::UnexpectedEof
     );
     file.set_size(4).unwrap();
-    let map = file.map(super::Access::Random).unwrap();
 
     disk.rename("b", "a").unwrap();
     assert_eq!(disk.open("b").unwrap_err().kind(), ErrorKind::NotFound);
     assert_eq!(disk.open("a").unwrap().get_size().unwrap(), 4);
-    assert!(
-        disk.create("a")
-            .unwrap()
-            .map(super::Access::Random)
-            .unwrap()
-            .is_empty()
-    );
-    assert_eq!(&map[..], b"\0\0ab");
+    assert_eq!(disk.create("a").unwrap().get_size().unwrap(), 0);
+    let mut content = [1; 4];
+    file.read_page(&mut content, 0).unwrap();
+    assert_eq!(&content, b"\0\0ab");
     disk.create("c").unwrap();
     assert_eq!(disk.list().unwrap(), ["a", "c"]);
     disk.remove("a").unwrap();

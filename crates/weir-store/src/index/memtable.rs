@@ -7,7 +7,7 @@ use std::ops::{Bound, Range};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
-use super::merge::Source;
+use super::merge::{self, Source};
 use super::page::get_key_prefix;
 use super::{Key, Table, Value};
 
@@ -114,8 +114,9 @@ impl Memtable {
         let mut copies = Vec::new();
         let mut entries = self.iterate_range(table, range).flatten();
         while limit > 0
-            && let Some((key, value)) = entries.next()
+            && let Some(entry) = entries.next()
         {
+            let (key, value) = entry.get_key_value();
             limit -= usize::from(!table.is_deletion(value) && is_counted(key, value));
             copies.push((key.into(), value.into()));
         }
@@ -142,7 +143,7 @@ impl Memtable {
                 Box::new(
                     entries
                         .into_iter()
-                        .map(|(_, key, value)| Ok((&key[..], &value[..]))),
+                        .map(|(_, key, value)| Ok(merge::Entry::Borrowed((key, value)))),
                 )
             }
             Entries::Consecutive(entries) => {
@@ -151,7 +152,7 @@ impl Memtable {
                 Box::new(
                     entries[start..end.max(start)]
                         .iter()
-                        .map(|(key, value)| Ok((&key[..], &value[..]))),
+                        .map(|(key, value)| Ok(merge::Entry::Borrowed((key, value)))),
                 )
             }
             Entries::Ordered(map) => {
@@ -161,7 +162,7 @@ impl Memtable {
                 );
                 Box::new(
                     map.range::<[u8], _>(bounds)
-                        .map(|(key, value)| Ok((&key[..], &value[..]))),
+                        .map(|(key, value)| Ok(merge::Entry::Borrowed((key, value)))),
                 )
             }
         }

@@ -1,15 +1,31 @@
 //! The merge of sorted sources, for scans and for writing runs.
 
+use super::page::{DataPage, Page};
 use super::{IndexDamage, Table};
 
 pub(super) type KeyValue<'a> = (&'a [u8], &'a [u8]);
-pub(super) type Source<'a> = Box<dyn Iterator<Item = Result<KeyValue<'a>, IndexDamage>> + 'a>;
+pub(super) type Source<'a> = Box<dyn Iterator<Item = Result<Entry<'a>, IndexDamage>> + 'a>;
+
+/// An entry of a memtable, or the one at an index of a run's data page.
+pub(super) enum Entry<'a> {
+    Borrowed(KeyValue<'a>),
+    Paged(Page, usize),
+}
+
+impl Entry<'_> {
+    pub(super) fn get_key_value(&self) -> KeyValue<'_> {
+        match self {
+            Self::Borrowed(entry) => *entry,
+            Self::Paged(page, index) => DataPage(page).get_entry(*index),
+        }
+    }
+}
 
 /// Yields the newest value of each key, in key order. Writes that cancel are left out.
 pub(super) struct MergedEntries<'a> {
     table: Table,
     /// The sources that are not exhausted, oldest first, each with its next entry.
-    sources: Vec<(KeyValue<'a>, Source<'a>)>,
+    sources: Vec<(Entry<'a>, Source<'a>)>,
 }
 
 impl<'a> MergedEntries<'a> {
@@ -24,41 +40,46 @@ impl<'a> MergedEntries<'a> {
         })
     }
 
-    /// Advances every source that is at `key`, and returns their number.
-    fn skip_key(&mut self, key: &[u8]) -> Result<usize, IndexDamage> {
-        let mut write_count = 0;
-        for index in (0..self.sources.len()).rev() {
-            let (entry, source) = &mut self.sources[index];
-            if entry.0 == key {
-                write_count += 1;
-                match source.next().transpose()? {
-                    Some(next_entry) => *entry = next_entry,
-                    None => {
-                        drop(self.sources.remove(index));
-                    }
+    /// Returns the current entry of the source `index`, and advances that source.
+    fn take_entry(&mut self, index: usize) -> Result<Entry<'a>, IndexDamage> {
+        let (entry, source) = &mut self.sources[index];
+        Ok(match source.next().transpose()? {
+            Some(next_entry) => std::mem::replace(entry, next_entry),
+            None => self.sources.remove(index).0,
+        })
+    }
+
+    fn get_key(&self, index: usize) -> &[u8] {
+        self.sources[index].0.get_key_value().0
+    }
+
+    fn take_next(&mut self) -> Result<Option<Entry<'a>>, IndexDamage> {
+        // `min_by_key` returns the first minimum, which in reverse order is the newest.
+        while let Some(newest) = (0..self.sources.len())
+            .rev()
+            .min_by_key(|&index| self.get_key(index))
+        {
+            let entry = self.take_entry(newest)?;
+            let (key, _) = entry.get_key_value();
+            let mut write_count = 1;
+            for index in (0..newest).rev() {
+                if self.get_key(index) == key {
+                    write_count += 1;
+                    self.take_entry(index)?;
                 }
             }
+            if !self.table.has_deletions() || write_count % 2 == 1 {
+                return Ok(Some(entry));
+            }
         }
-        Ok(write_count)
+        Ok(None)
     }
 }
 
 impl<'a> Iterator for MergedEntries<'a> {
-    type Item = Result<KeyValue<'a>, IndexDamage>;
+    type Item = Result<Entry<'a>, IndexDamage>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        loop {
-            // `min_by_key` returns the first minimum, which in reverse order is the newest.
-            let entry = self
-                .sources
-                .iter()
-                .rev()
-                .map(|(entry, _)| *entry)
-                .min_by_key(|entry| entry.0)?;
-            match self.skip_key(entry.0) {
-                Ok(write_count) if self.table.has_deletions() && write_count % 2 == 0 => {}
-                result => return Some(result.map(|_| entry)),
-            }
-        }
+        self.take_next().transpose()
     }
 }

@@ -1,4 +1,4 @@
-//! The derived index: ordered tables in a log-structured merge tree of memory-mapped sorted runs.
+//! The derived index: ordered tables in a log-structured merge tree of sorted runs.
 //!
 //! Writes go to a [`Memtable`]. A checkpoint freezes it and writes it as a [`Run`], and merges keep the number of
 //! runs logarithmic. The log is the index's write-ahead log.
@@ -18,7 +18,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 pub(crate) use self::memtable::Memtable;
-use self::merge::{MergedEntries, Source};
+use self::merge::{Entry, MergedEntries, Source};
 pub(crate) use self::run::Run;
 pub(crate) use self::run_writer::write_run;
 use crate::StoreError;
@@ -116,14 +116,14 @@ pub(crate) struct Layers {
 
 impl Layers {
     /// Returns the newest value of `key`, which may be a deletion.
-    pub(crate) fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, IndexDamage> {
+    pub(crate) fn get(&self, table: Table, key: &[u8]) -> Result<Option<Value>, IndexDamage> {
         if let Some(value) = self
             .frozen
             .iter()
             .rev()
             .find_map(|memtable| memtable.get(table, key))
         {
-            return Ok(Some(value));
+            return Ok(Some(Value::from_slice(value)));
         }
         self.runs
             .iter()
@@ -191,10 +191,11 @@ impl Layers {
         sources.push(Box::new(
             newest_entries
                 .iter()
-                .map(|(key, value)| Ok((&key[..], &value[..]))),
+                .map(|(key, value)| Ok(Entry::Borrowed((key, value)))),
         ));
         for entry in MergedEntries::new(table, sources)? {
-            let (key, value) = entry?;
+            let entry = entry?;
+            let (key, value) = entry.get_key_value();
             if key >= range.end || !(table.is_deletion(value) || visit(key, value)) {
                 break;
             }

@@ -4,12 +4,16 @@
 //! the keys and values.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use super::merge::KeyValue;
 
 pub(super) const PAGE_BYTES: usize = 4096;
 pub(super) const PAYLOAD_BYTES: usize = PAGE_BYTES - 4;
 pub(super) const FENCES_PER_PAGE: usize = PAYLOAD_BYTES / 8;
+
+/// A copy of a page whose checksum was verified.
+pub(super) type Page = Arc<[u8; PAGE_BYTES]>;
 
 /// Returns the first eight bytes of `key`, padded with zeros, as a number that sorts as the key does.
 pub(super) fn get_key_prefix(key: &[u8]) -> u64 {
@@ -47,11 +51,9 @@ pub(super) fn find_partition_point<E>(
 
 /// A data page whose checksum was verified.
 #[derive(Clone, Copy)]
-pub(super) struct DataPage<'a>(pub &'a [u8]);
+pub(super) struct DataPage<'a>(pub &'a Page);
 
 impl<'a> DataPage<'a> {
-    pub(super) const EMPTY: Self = Self(&[0, 0]);
-
     pub(super) fn get_entry_count(self) -> usize {
         self.read_number(0)
     }

@@ -1,30 +1,35 @@
-//! Reads an immutable sorted run through a memory map.
+//! Reads an immutable sorted run.
 //!
 //! For each table, a run has data pages, then fence pages (the first eight key bytes of each data page), then Bloom
-//! filter pages. The last page lists these sections. A page's checksum is verified when it is first used, so opening
-//! a run reads one page.
+//! filter pages. The last page lists these sections. Opening a run reads only that page.
 //!
-//! That first use goes through a system call, so an unreadable page is damage and not `SIGBUS`. The signal remains
-//! possible for a page that becomes unreadable later, and the next process then finds the damage in the same way.
+//! Each page is copied with a system call and verified. Through a memory map, a page that the kernel evicted and could
+//! not read again would raise `SIGBUS`, and one that it read wrongly would pass unchecked.
 
 use std::fmt;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
+use parking_lot::Mutex;
 use weir_format::FormatError;
 use weir_format::codec::{Reader, write_varint};
 
-use super::merge::KeyValue;
+use super::merge::Entry;
 use super::page::{
-    DataPage, FENCES_PER_PAGE, PAGE_BYTES, PAYLOAD_BYTES, compute_checksum, find_partition_point,
-    get_key_prefix,
+    DataPage, FENCES_PER_PAGE, PAGE_BYTES, PAYLOAD_BYTES, Page, compute_checksum,
+    find_partition_point, get_key_prefix,
 };
-use super::{IndexDamage, Key, Table, bloom};
+use super::{IndexDamage, Key, Table, Value, bloom};
 use crate::disk::read_policy::prepare_read;
 use crate::disk::{Access, Disk, DiskFile};
+
+/// A run keeps one in this many of its pages, within these bounds. They serve repeated lookups, as in a walk of the history.
+const CACHE_DIVISOR: usize = 8;
+const CACHED_PAGE_COUNTS: (usize, usize) = (64, 2048);
+
+/// A data page with its index.
+type CacheSlot = Mutex<Option<(usize, Page)>>;
 
 /// The pages of one table in a run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -82,12 +87,12 @@ impl Section {
 pub(crate) struct Run {
     number: u64,
     file: Arc<dyn DiskFile>,
-    bytes: Bytes,
-    /// One bit for each page whose checksum was verified.
-    verified_pages: Box<[AtomicU64]>,
+    size_bytes: u64,
     sections: [Section; Table::ALL.len()],
-    /// Copies of each table's fence and filter pages, with the index of the first. The kernel cannot evict them.
-    pinned_pages: Vec<(usize, Vec<u8>)>,
+    /// Each table's fence and filter pages, kept from their first use, with the index of the first.
+    filter_pages: Vec<(usize, Box<[OnceLock<Page>]>)>,
+    /// Recent data pages, each in the slot that its index selects.
+    cached_pages: Box<[CacheSlot]>,
 }
 
 impl Run {
@@ -99,26 +104,26 @@ impl Run {
         name.strip_suffix(".run")?.parse().ok()
     }
 
-    /// Maps the run `number`. A damaged last page is an `InvalidData` error.
+    /// Opens the run `number`. A damaged last page is an `InvalidData` error.
     pub(crate) fn open(disk: &dyn Disk, number: u64, access: Access) -> io::Result<Self> {
         let file = disk.open(&Self::format_name(number))?;
-        let bytes = file.map(access)?;
-        let page_count = (bytes.len() / PAGE_BYTES).max(1);
-        let verified_pages = (0..page_count.div_ceil(64))
-            .map(|_| AtomicU64::new(0))
-            .collect();
+        file.set_access(access)?;
+        let size_bytes = file.get_size()?;
+        let page_count = (size_bytes as usize / PAGE_BYTES).max(1);
+        let slot_count =
+            (page_count / CACHE_DIVISOR).clamp(CACHED_PAGE_COUNTS.0, CACHED_PAGE_COUNTS.1);
         let mut run = Self {
             number,
             file,
-            bytes,
-            verified_pages,
+            size_bytes,
             sections: Default::default(),
-            pinned_pages: Vec::new(),
+            filter_pages: Vec::new(),
+            cached_pages: (0..slot_count).map(|_| Mutex::default()).collect(),
         };
         let footer = run
             .get_page(page_count - 1)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        let mut reader = Reader::new(footer);
+        let mut reader = Reader::new(&footer[..PAYLOAD_BYTES]);
         let mut sections = run.sections;
         let recorded_page_count = reader
             .read_varint("run page count")
@@ -135,25 +140,21 @@ impl Run {
         run.sections = sections;
         // Every lookup reads fences and filters, which are 3% of a run. Data pages are read on demand.
         for section in &sections {
-            let end_page = section.get_end_page();
-            run.file.prefetch(
-                (section.get_first_fence_page() * PAGE_BYTES) as u64
-                    ..(end_page * PAGE_BYTES) as u64,
-            );
+            let (first_page, end_page) = (section.get_first_fence_page(), section.get_end_page());
+            let pages = (first_page..end_page).map(|_| OnceLock::new()).collect();
+            run.filter_pages.push((first_page, pages));
+            run.file
+                .prefetch((first_page * PAGE_BYTES) as u64..(end_page * PAGE_BYTES) as u64);
         }
         Ok(run)
     }
 
-    /// Copies the fences and filters into memory. Each of their pages is used too seldom to stay in a busy page cache,
-    /// and a lookup would then read every run.
+    /// Reads all fences and filters now, so that no lookup waits for one.
     pub(crate) fn pin_filters(&mut self) -> Result<(), IndexDamage> {
-        for section in self.sections {
-            let pages = section.get_first_fence_page()..section.get_end_page();
-            let mut payloads = Vec::with_capacity(pages.len() * PAYLOAD_BYTES);
-            for page_index in pages.clone() {
-                payloads.extend_from_slice(self.get_page(page_index)?);
+        for section in &self.sections {
+            for page_index in section.get_first_fence_page()..section.get_end_page() {
+                self.get_filter_page(page_index)?;
             }
-            self.pinned_pages.push((pages.start, payloads));
         }
         Ok(())
     }
@@ -163,7 +164,7 @@ impl Run {
     }
 
     pub(crate) fn get_size(&self) -> u64 {
-        self.bytes.len() as u64
+        self.size_bytes
     }
 
     /// Reads about `byte_count` bytes at `offset` from the device and verifies them. Returns the end of that range.
@@ -187,7 +188,7 @@ impl Run {
         self.sections[table as usize].entry_count
     }
 
-    pub(super) fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, IndexDamage> {
+    pub(super) fn get(&self, table: Table, key: &[u8]) -> Result<Option<Value>, IndexDamage> {
         let section = &self.sections[table as usize];
         if self
             .find_bloom_block(section, key)?
@@ -198,10 +199,13 @@ impl Run {
         let Some(page_offset) = self.count_pages_through(section, key)?.checked_sub(1) else {
             return Ok(None);
         };
-        let page = DataPage(self.get_page(section.first_page + page_offset)?);
+        let page = self.get_page(section.first_page + page_offset)?;
+        let page = DataPage(&page);
         let index = page.find_lower_bound(key);
         let entry = (index < page.get_entry_count()).then(|| page.get_entry(index));
-        Ok(entry.filter(|entry| entry.0 == key).map(|entry| entry.1))
+        Ok(entry
+            .filter(|entry| entry.0 == key)
+            .map(|entry| Value::from_slice(entry.1)))
     }
 
     /// Loads the filter blocks of `keys` into the CPU's cache. No branch depends on a load, so their misses overlap.
@@ -242,15 +246,17 @@ impl Run {
         let section = &self.sections[table as usize];
         let next_page = section.first_page + self.count_pages_through(section, start)?;
         let page = if next_page > section.first_page {
-            DataPage(self.get_page(next_page - 1)?)
+            Some(self.get_page(next_page - 1)?)
         } else {
-            DataPage::EMPTY
+            None
         };
         let next_pages = next_page..section.get_first_fence_page();
         Ok(RunEntries {
             run: self,
+            index: page
+                .as_ref()
+                .map_or(0, |page| DataPage(page).find_lower_bound(start)),
             page,
-            index: page.find_lower_bound(start),
             next_pages,
         })
     }
@@ -263,7 +269,7 @@ impl Run {
             if fence != prefix {
                 return Ok(fence < prefix);
             }
-            Ok(DataPage(self.get_page(section.first_page + page_offset)?)
+            Ok(DataPage(&self.get_page(section.first_page + page_offset)?)
                 .get_entry(0)
                 .0
                 <= key)
@@ -280,38 +286,53 @@ impl Run {
 
     #[inline]
     fn get_filter_page(&self, page_index: usize) -> Result<&[u8], IndexDamage> {
-        let pinned = self.pinned_pages.iter().find_map(|(first_page, payloads)| {
-            let start = page_index.checked_sub(*first_page)? * PAYLOAD_BYTES;
-            payloads.get(start..start + PAYLOAD_BYTES)
-        });
-        pinned.map_or_else(|| self.get_page(page_index), Ok)
+        let slot = self
+            .filter_pages
+            .iter()
+            .find_map(|(first_page, pages)| pages.get(page_index.checked_sub(*first_page)?))
+            .expect("the page is a fence or a filter");
+        let page = match slot.get() {
+            Some(page) => page,
+            None => {
+                self.prepare_page(page_index)?;
+                let page = self.read_page(page_index)?;
+                slot.get_or_init(|| page)
+            }
+        };
+        Ok(&page[..PAYLOAD_BYTES])
     }
 
-    #[inline]
-    fn get_page(&self, page_index: usize) -> Result<&[u8], IndexDamage> {
-        let page = self
-            .bytes
-            .get(page_index * PAGE_BYTES..(page_index + 1) * PAGE_BYTES);
-        let damage = IndexDamage {
-            run_number: self.number,
-            page_index,
-        };
-        let page = page.ok_or(damage)?;
-        let offset = (page_index * PAGE_BYTES) as u64;
-        // `Store::discard_index` tells a refused read from damage.
-        prepare_read(&*self.file, offset..offset + PAGE_BYTES as u64).map_err(|_| damage)?;
-        let (word, bit) = (
-            &self.verified_pages[page_index / 64],
-            1 << (page_index % 64),
-        );
-        if word.load(Ordering::Relaxed) & bit == 0 {
-            self.file
-                .load_page(((page_index + 1) * PAGE_BYTES) as u64)
-                .map_err(|_| damage)?;
-            self.verify_page(page_index, page)?;
-            word.fetch_or(bit, Ordering::Relaxed);
+    /// Returns a data page. No lock is held while it is read.
+    fn get_page(&self, page_index: usize) -> Result<Page, IndexDamage> {
+        // Also for a cached page: a preload must leave it with the kernel, since the slot may be reused before the lookup.
+        self.prepare_page(page_index)?;
+        let slot = &self.cached_pages[page_index % self.cached_pages.len()];
+        if let Some((cached_index, page)) = &*slot.lock()
+            && *cached_index == page_index
+        {
+            return Ok(page.clone());
         }
-        Ok(&page[..PAYLOAD_BYTES])
+        let page = self.read_page(page_index)?;
+        *slot.lock() = Some((page_index, page.clone()));
+        Ok(page)
+    }
+
+    /// Applies the thread's read policy. `Store::discard_index` tells a refused read from damage.
+    fn prepare_page(&self, page_index: usize) -> Result<(), IndexDamage> {
+        let offset = (page_index * PAGE_BYTES) as u64;
+        prepare_read(&*self.file, offset..offset + PAGE_BYTES as u64)
+            .map_err(|_| IndexDamage::at_offset(self.number, offset))
+    }
+
+    fn read_page(&self, page_index: usize) -> Result<Page, IndexDamage> {
+        let offset = (page_index * PAGE_BYTES) as u64;
+        let mut page = Arc::new([0; PAGE_BYTES]);
+        let buffer = Arc::get_mut(&mut page).expect("the page is new");
+        self.file
+            .read_page(buffer, offset)
+            .map_err(|_| IndexDamage::at_offset(self.number, offset))?;
+        self.verify_page(page_index, buffer)?;
+        Ok(page)
     }
 
     fn verify_page(&self, page_index: usize, page: &[u8]) -> Result<(), IndexDamage> {
@@ -330,34 +351,34 @@ impl Run {
 
 impl fmt::Debug for Run {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "Run({}, {} bytes)",
-            self.number,
-            self.bytes.len()
-        )
+        write!(formatter, "Run({}, {} bytes)", self.number, self.size_bytes)
     }
 }
 
 /// The entries of one table of a run, in key order.
 pub(super) struct RunEntries<'a> {
     run: &'a Run,
-    page: DataPage<'a>,
+    /// `None` before the first page.
+    page: Option<Page>,
     index: usize,
     next_pages: Range<usize>,
 }
 
 impl<'a> Iterator for RunEntries<'a> {
-    type Item = Result<KeyValue<'a>, IndexDamage>;
+    type Item = Result<Entry<'a>, IndexDamage>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.index == self.page.get_entry_count() {
+        let entry_count = self
+            .page
+            .as_ref()
+            .map_or(0, |page| DataPage(page).get_entry_count());
+        if self.index == entry_count {
             match self.run.get_page(self.next_pages.next()?) {
-                Ok(page) => (self.page, self.index) = (DataPage(page), 0),
+                Ok(page) => (self.page, self.index) = (Some(page), 0),
                 Err(damage) => return Some(Err(damage)),
             }
         }
         self.index += 1;
-        Some(Ok(self.page.get_entry(self.index - 1)))
+        Some(Ok(Entry::Paged(self.page.clone()?, self.index - 1)))
     }
 }

@@ -86,7 +86,8 @@ impl RunWriter {
         let mut fences = Vec::new();
         let mut page = DataPageBuilder::default();
         for entry in MergedEntries::new(table, layers.open_sources(table, &[]..END_KEY)?)? {
-            let entry @ (key, _) = entry?;
+            let entry = entry?;
+            let entry @ (key, _) = entry.get_key_value();
             if !page.has_space_for(entry) {
                 self.write_page(&page.take_payload())?;
             }

@@ -68,7 +68,7 @@ fn layers_match_a_sorted_map_through_checkpoints_and_merges() {
                     .get(table, &key)
                     .unwrap()
                     .filter(|value| !value.is_empty());
-                assert_eq!(actual, model.get(&key).map(|value| &value[..]));
+                assert_eq!(actual.as_ref(), model.get(&key));
             }
             if !table.has_deletions() {
                 let keys: Vec<_> = (0..3000)
@@ -125,7 +125,7 @@ fn a_flipped_bit_in_any_page_is_an_error_and_never_a_wrong_answer() {
             assert!(results.iter().any(Result::is_err), "offset {offset}");
             for (key, result) in keys.iter().zip(results) {
                 assert!(
-                    result.is_err() || result == Ok(Some(&key[..4])),
+                    result.is_err() || result == Ok(Some(Value::from_slice(&key[..4]))),
                     "offset {offset}"
                 );
             }

@@ -173,7 +173,7 @@ impl Store {
         }
     }
 
-    /// Looks `key` up and passes its value to `decode`. No lock is held while a run is read, which may fault.
+    /// Looks `key` up and passes its value to `decode`. No lock is held while a run is read, which may wait for the disk.
     pub(crate) fn get_value<T>(
         &self,
         table: Table,
@@ -199,7 +199,7 @@ impl Store {
             state.layers.clone()
         };
         select_layers(layers)
-            .and_then(|layers| Ok(layers.get(table, key)?.map(decode)))
+            .and_then(|layers| Ok(layers.get(table, key)?.as_deref().map(decode)))
             .map_err(|damage| self.discard_index(damage))
     }
 

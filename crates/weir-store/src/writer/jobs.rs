@@ -167,7 +167,7 @@ fn pace_merge<T>(store: &Store, merge: impl FnOnce() -> T) -> T {
     store.with_priority(Priority::Background, merge)
 }
 
-/// Maps the inputs again, so that the merge reads ahead and leaves their pages out of the long-lived maps.
+/// Opens the inputs again, so that the merge reads ahead and leaves the long-lived runs' caches alone.
 fn merge_runs(
     store: &Store,
     run_number: u64,

@@ -4,14 +4,14 @@ use parking_lot::RwLockReadGuard;
 use weir_format::{Id, Kind, Manifest, Reference};
 
 use crate::gate::{Lookup, References};
-use crate::index::Table;
+use crate::index::{Table, Value};
 use crate::schema::{ArtifactLocation, ScopeKey, make_reference_key};
 use crate::store::State;
 use crate::{Store, StoreError, try_without_waiting};
 
 /// Many lookups under one read lock, which spares each its contended atomic operations.
 ///
-/// Only the writer takes the write lock. So while it holds this guard no reader waits, not even for a page fault,
+/// Only the writer takes the write lock. So while it holds this guard no reader waits, not even for a read of the disk,
 /// and a recursive read lock cannot deadlock.
 pub(super) struct IndexView<'a> {
     pub store: &'a Store,
@@ -26,9 +26,9 @@ impl<'a> IndexView<'a> {
         }
     }
 
-    pub(super) fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, StoreError> {
+    pub(super) fn get(&self, table: Table, key: &[u8]) -> Result<Option<Value>, StoreError> {
         match self.state.memtable.get(table, key) {
-            Some(value) => Ok(Some(value)),
+            Some(value) => Ok(Some(Value::from_slice(value))),
             None => self
                 .state
                 .layers
@@ -37,7 +37,7 @@ impl<'a> IndexView<'a> {
         }
     }
 
-    pub(super) fn get_scope_value(&self, key: ScopeKey<'_>) -> Result<Option<&[u8]>, StoreError> {
+    pub(super) fn get_scope_value(&self, key: ScopeKey<'_>) -> Result<Option<Value>, StoreError> {
         if self.state.checkpoint_state.scope_record_count == 0 {
             Ok(None)
         } else {
@@ -78,7 +78,7 @@ impl Lookup for IndexView<'_> {
         let is_large = || {
             matches!(
                 self.get(Table::Artifacts, &make_reference_key(reference)),
-                Ok(Some(value)) if ArtifactLocation::decode(value).extent.length > max_bytes
+                Ok(Some(value)) if ArtifactLocation::decode(&value).extent.length > max_bytes
             )
         };
         if self.store.expects_cold_reads() {

@@ -268,7 +268,11 @@ pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(
         }
         ScopeRecord::RestoreHead(id) => {
             let view = IndexView::new(store);
-            if view.get_scope_value(ScopeKey::HeadSuppression(id))? == Some(ScopeKey::RETIRED) {
+            if view
+                .get_scope_value(ScopeKey::HeadSuppression(id))?
+                .as_deref()
+                == Some(ScopeKey::RETIRED)
+            {
                 return Ok(());
             }
             let info = if is_head_suppressed(&view, id)? {
@@ -314,7 +318,7 @@ fn find_ordinal(view: &IndexView<'_>, id: Id) -> Result<Option<u64>, StoreError>
         Table::Complete,
         &make_reference_key(Reference::manifest(id)),
     )?;
-    Ok(value.map(|value| decode_numbers::<1>(value)[0]))
+    Ok(value.map(|value| decode_numbers::<1>(&value)[0]))
 }
 
 /// The result may lack the parents.
@@ -324,7 +328,7 @@ fn find_info(view: &IndexView<'_>, id: Id) -> Result<Option<ManifestInfo>, Store
     };
     Ok(view
         .get(Table::Timeline, &key)?
-        .map(|value| decode_manifest_info(&key, value).0))
+        .map(|value| decode_manifest_info(&key, &value).0))
 }
 
 fn is_head(view: &IndexView<'_>, info: &ManifestInfo) -> Result<bool, StoreError> {
@@ -342,7 +346,8 @@ fn is_head(view: &IndexView<'_>, info: &ManifestInfo) -> Result<bool, StoreError
 
 fn is_head_suppressed(view: &IndexView<'_>, id: Id) -> Result<bool, StoreError> {
     Ok(matches!(
-        view.get_scope_value(ScopeKey::HeadSuppression(id))?,
+        view.get_scope_value(ScopeKey::HeadSuppression(id))?
+            .as_deref(),
         Some(ScopeKey::SUPPRESSED | ScopeKey::RETIRED)
     ))
 }

@@ -6,9 +6,8 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, ThreadId};
 use std::time::Duration;
 
-use bytes::Bytes;
 use weir_format::{Artifact, Record, Reference};
-use weir_store::disk::{Access, Disk, DiskFile, MemoryDisk};
+use weir_store::disk::{Disk, DiskFile, MemoryDisk};
 use weir_store::{JobResult, Published, StoreOptions, StoreWriter};
 
 use crate::support::*;
@@ -19,11 +18,15 @@ const READ_LATENCY: Duration = Duration::from_millis(1);
 /// The thread of each read.
 type ReadLog = Arc<Mutex<Vec<ThreadId>>>;
 
-/// A disk or a file whose reads, and first uses of mapped pages, are slow and recorded.
+/// A disk or a file whose reads, and first uses of index pages, are slow and recorded.
 #[derive(Debug)]
-struct Slow<T>(T, ReadLog);
+struct Slow<T>(T, ReadLog, Mutex<HashSet<u64>>);
 
 impl<T> Slow<T> {
+    fn new(inner: T, log: ReadLog) -> Self {
+        Self(inner, log, Mutex::default())
+    }
+
     fn record_read(&self) {
         self.1.lock().unwrap().push(thread::current().id());
         thread::sleep(READ_LATENCY);
@@ -32,10 +35,10 @@ impl<T> Slow<T> {
 
 impl Disk for Slow<MemoryDisk> {
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(Slow(self.0.create(name)?, self.1.clone())))
+        Ok(Arc::new(Slow::new(self.0.create(name)?, self.1.clone())))
     }
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(Slow(self.0.open(name)?, self.1.clone())))
+        Ok(Arc::new(Slow::new(self.0.open(name)?, self.1.clone())))
     }
     fn list(&self) -> io::Result<Vec<String>> {
         self.0.list()
@@ -63,9 +66,11 @@ impl DiskFile for Slow<Arc<dyn DiskFile>> {
         self.record_read();
         self.0.read_uncached_at(buffer, offset)
     }
-    fn load_page(&self, end_offset: u64) -> io::Result<()> {
-        self.record_read();
-        self.0.load_page(end_offset)
+    fn read_page(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if self.2.lock().unwrap().insert(offset) {
+            self.record_read();
+        }
+        self.0.read_page(buffer, offset)
     }
     fn is_cached(&self, range: std::ops::Range<u64>) -> bool {
         self.0.is_cached(range)
@@ -88,9 +93,6 @@ impl DiskFile for Slow<Arc<dyn DiskFile>> {
     fn set_size(&self, size_bytes: u64) -> io::Result<()> {
         self.0.set_size(size_bytes)
     }
-    fn map(&self, access: Access) -> io::Result<Bytes> {
-        self.0.map(access)
-    }
 }
 
 /// A hub's store that has used no page of its index.
@@ -102,7 +104,7 @@ struct ColdStore {
 
 impl ColdStore {
     fn new() -> Self {
-        let disk = Arc::new(Slow(MemoryDisk::new(0), ReadLog::default()));
+        let disk = Arc::new(Slow::new(MemoryDisk::new(0), ReadLog::default()));
         let open_writer = || {
             StoreWriter::open(disk.clone(), StoreOptions::for_hub())
                 .unwrap()

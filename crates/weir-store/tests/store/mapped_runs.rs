@@ -1,4 +1,4 @@
-//! An index run that cannot be read through its memory map costs a rebuild. These tests need real files.
+//! An index run that cannot be read costs a rebuild. These tests need real files.
 
 use std::fs;
 use std::path::Path;
@@ -26,7 +26,7 @@ fn create_checkpointed_store(directory: &Path) -> Workload {
     workload
 }
 
-/// The kernel raises the same `SIGBUS` for a page past the end of a file as for one that the device cannot read.
+/// A page past the end of a file fails as one does that the device cannot read, also through a memory map.
 fn truncate_runs(directory: &Path, size_bytes: u64) {
     let paths = fs::read_dir(directory)
         .unwrap()
@@ -71,4 +71,24 @@ fn a_start_rebuilds_runs_that_were_truncated_under_the_previous_process() {
     let workload = create_checkpointed_store(directory.path());
     truncate_runs(directory.path(), 4096);
     check_rebuild(directory.path(), &workload);
+}
+
+#[test]
+fn a_page_that_is_damaged_after_its_first_use_neither_ends_the_process_nor_changes_an_answer() {
+    for keeps_size in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let workload = create_checkpointed_store(directory.path());
+        let (writer, _) = open_directory(directory.path());
+        let expected = writer.store().list_timeline_after(0, usize::MAX).unwrap();
+        truncate_runs(directory.path(), 0);
+        if keeps_size {
+            truncate_runs(directory.path(), 1 << 20);
+        }
+        match writer.store().list_timeline_after(0, usize::MAX) {
+            Ok(actual) => assert_eq!(actual, expected),
+            Err(error) => assert!(matches!(error, StoreError::Failed { .. }), "{error}"),
+        }
+        drop(writer);
+        check_rebuild(directory.path(), &workload);
+    }
 }

@@ -23,6 +23,7 @@ mod tag_pages;
 
 use std::time::Duration;
 
+use weir_format::Reference;
 use weir_store::{Store, StoreError, StoreWriter};
 
 pub use self::failover::load_membership;
@@ -505,6 +506,25 @@ impl Leaf {
                 .is_some_and(scope::ScopedSync::has_requests)
     }
 
+    /// Explains why a request that has all of its hub's batches still waits for a tip.
+    fn describe_deferred_tip(&self) -> Option<String> {
+        const EXAMINED_COUNT: usize = 16;
+        let store = &self.replica.store;
+        let (branch, tip) = self.branches.list_awaited().find_map(|record| {
+            let tip = record.get_tip().filter(|_| self.scope.is_none())?;
+            store.get_deferred(Reference::manifest(tip))?;
+            Some((&record.branch, tip))
+        })?;
+        let oldest = store.list_deferred(0, EXAMINED_COUNT);
+        let absent = oldest
+            .iter()
+            .find_map(|deferred| deferred.find_absent(store).pop())?;
+        Some(format!(
+            "the tip {tip:.12} of {branch} is deferred, and no hub has supplied {absent}; \
+             if every copy of a file is destroyed, `weir blob put FILE` in any leaf repairs it"
+        ))
+    }
+
     fn has_live_feed(&self) -> bool {
         self.feed.get_small_connection().is_some_and(|id| {
             self.replica.is_responsive(id)
@@ -585,6 +605,7 @@ impl StateMachine for Leaf {
                 .clone()
                 .or_else(|| self.hubs.describe_problem())
                 .or_else(|| self.outbox.describe_problem())
+                .or_else(|| self.describe_deferred_tip())
                 .or_else(|| self.relay.describe_problem()),
             hub: self.hubs.get_current_name().map(str::to_owned),
             uses_relay: self

@@ -380,3 +380,38 @@ fn deltas_on_a_destroyed_blob_block_no_stream() {
         }
     }
 }
+
+#[test]
+fn a_pull_that_waits_for_a_tip_with_a_destroyed_blob_names_that_blob() {
+    let mut cluster = Cluster::start(2);
+    let history = push_history(&mut cluster);
+    let landing = weir_protocol::BranchRequest::Land(weir_protocol::LandingRequest {
+        kind: weir_protocol::LandingKind::Explicit,
+        source: history.manifest_id,
+        branch: "main".to_owned(),
+        message: None,
+        requested_by: None,
+    });
+    cluster
+        .request("hub-a", weir_sync::Request::Branch(landing))
+        .unwrap();
+    cluster.run_for(seconds(1.0));
+    for hub in ["hub-a", "hub-b"] {
+        damage_hub(
+            &mut cluster,
+            hub,
+            &[".log"],
+            &[&history.blobs[1].payload[..32]],
+        );
+    }
+    ["hub-a", "hub-b"]
+        .iter()
+        .for_each(|hub| cluster.start_hub(hub));
+    cluster.start_leaf("leaf", "hub-a");
+    let request_id = cluster.begin_request("leaf", weir_sync::Request::Pull);
+    cluster.wait_until(|cluster| {
+        let detail = cluster.get_status("leaf").detail.unwrap_or_default();
+        detail.contains(&history.blobs[1].id.to_string())
+    });
+    assert!(!cluster.has_reply("leaf", request_id));
+}

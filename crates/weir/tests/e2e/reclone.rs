@@ -277,3 +277,29 @@ fn clone_and_reclone_succeed_after_the_preferred_hub_is_removed() {
     agent.run_json(&["reclone"]);
     cluster.clone_agent("other", &["--no-daemon"]);
 }
+
+#[test]
+fn wait_outlasts_the_default_timeout_while_the_files_arrive() {
+    let cluster = Cluster::start(2);
+    let mut config = cluster.load_client_config();
+    config.hubs.truncate(1);
+    let proxy = Proxy::start(&config.hubs[0].address);
+    config.hubs[0].address.clone_from(&proxy.address);
+    let config_path = cluster.get_root().join("slow.toml");
+    config.save(&config_path).unwrap();
+    let agent = Agent::new(cluster.get_root().join("agent"), "agent");
+    build_command(["clone", "--no-daemon"])
+        .args(SCOPE)
+        .args([&config_path, &agent.directory])
+        .run()
+        .expect_success();
+    let writer = cluster.clone_agent("writer", &[]);
+    writer.run_json(&["checkout", "--new-branch", "task"]);
+    for name in (0..400).map(|index| index.to_string()) {
+        writer.write_file(&name, generate_bytes(&name, 45_000));
+    }
+    let id = writer.commit_and_push("Start");
+    // The 18 MB take 36 s.
+    proxy.set_rate(500_000);
+    agent.run_json(&["wait", &id]);
+}

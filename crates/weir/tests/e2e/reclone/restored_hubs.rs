@@ -172,3 +172,23 @@ fn scoped_leaves_list_the_open_heads_of_the_restored_hubs() {
         lost_child_id
     );
 }
+
+#[test]
+fn leaves_are_recloned_after_the_hubs_lost_a_protection_and_a_widened_revision() {
+    let cluster = start_cluster();
+    let writer = cluster.clone_agent("writer", &SCOPE);
+    push_task(&writer, "release");
+    create_backup(&cluster);
+    push_task(&writer, "fix");
+    writer.run_json(&["land", "--into", "release"]);
+    let lost_id = push_task(&writer, "lost");
+    writer.run_json(&["daemon", "stop"]);
+    let follower = cluster.clone_agent("follower", &["--depth", "1"]);
+    let reader = cluster.clone_agent("reader", &SCOPE);
+    reader.run_json(&["scope", "widen", "--rev", &lost_id]);
+    restore_hubs(&cluster);
+    for agent in [follower, reader] {
+        agent.run_json(&["pull"]);
+        agent.run_json(&["reclone"]);
+    }
+}
