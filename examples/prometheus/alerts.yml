@@ -47,7 +47,7 @@ groups:
         expr: avg_over_time(weir_stalled[2m]) > 0.5
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} waits for over 5 seconds for its fsyncs. Check its disk."
+          summary: "{{ $labels.instance }} waits for over 5 seconds for its disk, or cannot read it. Check its disk."
 
       - alert: WeirDamageNotRepaired
         expr: weir_damaged_artifacts > 0

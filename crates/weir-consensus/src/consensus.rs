@@ -10,6 +10,7 @@ use weir_store::StoreError;
 use weir_store::disk::Disk;
 
 use crate::bound::{Blocker, LowerBound, compute_bound, find_entry_blocker, find_lower_position};
+use crate::flush_timer::FlushTimer;
 use crate::formation::{find_abandonment_reason, find_blocker, plan_group};
 use crate::joiner::{Joiner, NO_EPOCH};
 use crate::log::{LOG_FILE_NAME, LoadedLog, Log, LogWriter, load_log};
@@ -62,7 +63,9 @@ impl Consensus {
                 unix_time: 0,
                 is_serving: false,
                 has_recovered: false,
-                can_flush: true,
+                has_flush_error: false,
+                store_flushes: FlushTimer::default(),
+                log_flushes: FlushTimer::default(),
                 exit_times: BTreeMap::new(),
             },
             writer: LogWriter::new(disk),
@@ -111,6 +114,11 @@ impl Consensus {
     /// Says whether the hub has recovered, is a member and can write. A leader that cannot transfers its leadership.
     pub fn set_serving(&mut self, is_serving: bool) {
         self.environment.is_serving = is_serving;
+    }
+
+    /// Says since when a flush of the hub's store has been running or failing, if one has. Call it before each poll.
+    pub fn set_store_flush_start_time(&mut self, now: Time, start_time: Option<Time>) {
+        self.environment.store_flushes.update(now, start_time);
     }
 
     /// Sets the wall clock, in seconds since the Unix epoch. It only decides the epoch of a new group.
@@ -168,6 +176,7 @@ impl Consensus {
     pub fn finish_flush(&mut self, now: Time, result: FlushResult) {
         self.environment.now = now;
         let is_durable = self.writer.finish_flush(now, result, &mut self.outputs);
+        self.observe_log_writer();
         if let Some(replica) = &mut self.replica {
             replica.finish_flush(&self.environment, is_durable, &mut self.outputs);
         } else {
@@ -188,8 +197,8 @@ impl Consensus {
         if is_tick {
             self.tick_time = now + tuning.tick_interval;
         }
-        self.environment.can_flush = self.writer.is_healthy(now, tuning.flush_timeout);
         self.environment.now = now;
+        self.observe_log_writer();
         self.needs_poll = false;
 
         let mut result = Ok(());
@@ -242,6 +251,12 @@ impl Consensus {
     /// At the moment when this becomes `Some`, every change in the hub's log is committed and has been output.
     pub fn get_leadership(&self) -> Option<Leadership> {
         self.replica.as_ref()?.get_leadership()
+    }
+
+    /// Whether this hub leads, and no majority has stored its next entry within [`crate::STALL_TIMEOUT`].
+    pub fn is_commit_overdue(&self) -> bool {
+        let replica = self.replica.as_ref();
+        replica.is_some_and(|replica| replica.is_commit_overdue(self.environment.now))
     }
 
     /// Appends one entry with `changes`, whose tips must be visible on this hub (I10).
@@ -302,7 +317,12 @@ impl Consensus {
             None => ConsensusStatus::default(),
         };
         status.known_epoch = status.epoch.max(self.joiner.get_known_epoch());
-        status.flush_error = self.writer.get_error().map(str::to_owned);
+        let flush_age = self.environment.log_flushes.get_age(self.environment.now);
+        status.flush_error = self.writer.get_error().map(str::to_owned).or_else(|| {
+            let seconds = flush_age.as_secs();
+            (flush_age >= crate::STALL_TIMEOUT)
+                .then(|| format!("a write has not finished for {seconds} seconds"))
+        });
         if let (None, Some(Blocker::AwaitedHubs(names))) = (&status.leader, &self.blocker) {
             status.awaited_hubs = names.iter().cloned().collect();
         }
@@ -322,6 +342,13 @@ impl Consensus {
         };
         status.needs_rebuild = self.suspects_loss() && membership.list_peers().all(is_confirmed);
         status
+    }
+
+    fn observe_log_writer(&mut self) {
+        let environment = &mut self.environment;
+        environment.has_flush_error = self.writer.get_error().is_some();
+        let start_time = self.writer.get_start_time();
+        environment.log_flushes.update(environment.now, start_time);
     }
 
     fn suspects_loss(&self) -> bool {

@@ -8,6 +8,7 @@
 
 mod bound;
 mod consensus;
+mod flush_timer;
 mod formation;
 mod interface;
 mod joiner;
@@ -21,6 +22,7 @@ mod state;
 mod status;
 
 pub use consensus::Consensus;
+pub use flush_timer::STALL_TIMEOUT;
 pub use interface::{BranchChange, Host, Leadership, Membership, NotLeader, Output, Time};
 pub use log::{FlushJob, FlushResult, LOG_FILE_NAME, mark_restored};
 pub use message::{MessageKind, get_message_kind};

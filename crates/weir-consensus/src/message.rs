@@ -1,5 +1,7 @@
 //! The messages between hubs, in weir's own encoding, which keeps the library's protobuf parser off the network.
 
+use std::time::Duration;
+
 use raft::prelude::{MessageType, Snapshot};
 use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::{FormatError, Id};
@@ -160,6 +162,8 @@ pub(crate) struct RaftEnvelope {
     pub(crate) nonce: u64,
     /// Whether the sender serves, has reached its bound and can flush.
     pub(crate) can_lead: bool,
+    /// The longest of the sender's recent and unfinished flushes, in whole milliseconds.
+    pub(crate) flush_duration: Duration,
     pub(crate) message: raft::prelude::Message,
 }
 
@@ -316,6 +320,7 @@ impl RaftEnvelope {
         write_varint(output, self.epoch);
         write_varint(output, self.nonce);
         output.push(u8::from(self.can_lead));
+        write_varint(output, self.flush_duration.as_millis() as u64);
         output.push(get_raft_tag(message) as u8);
         for field in [
             message.from,
@@ -342,6 +347,7 @@ impl RaftEnvelope {
         let epoch = read_counter(reader, "epoch")?;
         let nonce = reader.read_varint("nonce")?;
         let can_lead = read_flag(reader, "can lead")?;
+        let flush_duration = Duration::from_millis(reader.read_varint("flush duration")?);
         let tag = reader.read_byte("Raft message type")?;
         let Some(&(msg_type, _)) = RAFT_TYPES.get(usize::from(tag)) else {
             return Err(make_tag_error("Raft message type", tag));
@@ -378,6 +384,7 @@ impl RaftEnvelope {
             epoch,
             nonce,
             can_lead,
+            flush_duration,
             message,
         })
     }

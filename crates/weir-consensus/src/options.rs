@@ -25,7 +25,7 @@ pub struct Tuning {
     pub tick_interval: Duration,
     /// How long a voter may be unreachable or unable to lead before a learner replaces it.
     pub voter_timeout: Duration,
-    /// How long a leader's flush may take before it transfers its leadership.
+    /// How long a leader's flush may take before it transfers its leadership to a far faster voter.
     pub flush_timeout: Duration,
     /// The applied entries that stay in memory. A follower that lacks older ones gets a snapshot.
     pub compaction_entry_count: usize,

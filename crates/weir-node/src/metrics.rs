@@ -148,7 +148,7 @@ impl Snapshot {
             ),
             (
                 "stalled",
-                "Whether an fsync has not returned for 5 seconds",
+                "Whether an fsync or a read has not returned for 5 seconds, or reads fail",
                 self.is_stalled.into(),
             ),
             (

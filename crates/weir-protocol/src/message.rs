@@ -202,6 +202,8 @@ pub struct Progress {
     pub state: NodeState,
     /// Whether the sending hub gets most of its peers' batches late. A leaf then looks for a better one.
     pub is_lagging: bool,
+    /// Whether a flush of the sender's store has hung, so that it confirms no push.
+    pub is_stalled: bool,
     /// The total body length of the batches from this connection that the sender has made durable or discarded.
     pub consumed_bytes: u64,
     /// Between hubs: the entries of the sender's durable vector that changed since it last reported.

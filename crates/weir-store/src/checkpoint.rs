@@ -8,12 +8,27 @@ use weir_format::codec::{Reader, write_bytes, write_reference, write_varint};
 use weir_format::{FormatError, Id, Reference, VersionVector};
 
 use crate::disk::Disk;
-use crate::log::{Extent, LogCursor};
+use crate::log::{Extent, LogCursor, is_absence};
+use crate::{Store, StoreError};
 
 pub(crate) const CHECKPOINT_NAME: &str = "checkpoint";
 pub(crate) const TEMPORARY_CHECKPOINT_NAME: &str = "checkpoint.new";
 /// Change it with the encoding of the index or of this file. An index of another version is rebuilt from the log.
 const PREAMBLE: &[u8] = b"weir index 2\n";
+
+impl Store {
+    /// Reads one byte from the device, past the page cache, so it blocks or fails if the device does. The byte is
+    /// the checkpoint's, which no other read needs in the cache. A store without a checkpoint passes.
+    pub fn probe_device(&self) -> Result<(), StoreError> {
+        let file = self.shared.segments.disk.open(CHECKPOINT_NAME);
+        match file.and_then(|file| file.read_uncached_at(&mut [0], 0)) {
+            Err(error) if !is_absence(&error) => {
+                Err(StoreError::from_io("read the checkpoint", &error))
+            }
+            _ => Ok(()),
+        }
+    }
+}
 /// The version of releases up to 0.3.0, which a start upgrades in place.
 const VERSION_1_PREAMBLE: &[u8] = b"weir index 1\n";
 

@@ -167,6 +167,7 @@ struct SharedFields {
     state: RwLock<NodeState>,
     membership: RwLock<Arc<Membership>>,
     may_lack_revocations: AtomicBool,
+    read_fault: RwLock<Option<String>>,
     attempts: Mutex<HashMap<Reference, FetchAttempts>>,
 }
 
@@ -188,6 +189,12 @@ impl SharedState {
     /// Whether a hub has lost data, and no peer has told it yet which tokens are revoked.
     pub fn may_lack_revocations(&self) -> bool {
         self.0.may_lack_revocations.load(Ordering::Acquire)
+    }
+
+    /// Returns why a hub's disk cannot be read, for as long as its reads block or fail.
+    pub fn get_read_fault(&self) -> Option<String> {
+        let fault = self.0.read_fault.read();
+        fault.unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Returns the requests made since the start of the process for what the deferred `reference` lacks.
@@ -212,6 +219,11 @@ impl SharedState {
 
     pub(crate) fn set_may_lack_revocations(&self, value: bool) {
         self.0.may_lack_revocations.store(value, Ordering::Release);
+    }
+
+    pub(crate) fn set_read_fault(&self, fault: Option<String>) {
+        let previous = self.0.read_fault.write();
+        *previous.unwrap_or_else(PoisonError::into_inner) = fault;
     }
 
     pub(crate) fn remove_attempts(&self, visible_ids: &[weir_format::Id]) {

@@ -102,7 +102,8 @@ pub(crate) struct LogWriter {
     /// `None` after a start or a failure, when the page cache may hold bytes that no fsync will write. The next flush
     /// then replaces the file.
     file: Option<OpenFile>,
-    /// When the running job was started.
+    is_running: bool,
+    /// When the first job since the last successful one was started.
     start_time: Option<Time>,
     retry_time: Time,
     error: Option<String>,
@@ -113,6 +114,7 @@ impl LogWriter {
         Self {
             disk,
             file: None,
+            is_running: false,
             start_time: None,
             retry_time: Time::ZERO,
             error: None,
@@ -120,12 +122,12 @@ impl LogWriter {
     }
 
     pub(crate) fn can_start_flush(&self, now: Time) -> bool {
-        self.start_time.is_none() && now >= self.retry_time
+        !self.is_running && now >= self.retry_time
     }
 
-    /// Whether the last flush succeeded, and no flush has been running for `timeout`.
-    pub(crate) fn is_healthy(&self, now: Time, timeout: Duration) -> bool {
-        self.error.is_none() && self.start_time.is_none_or(|time| now < time + timeout)
+    /// Returns since when a flush has been running or failing.
+    pub(crate) fn get_start_time(&self) -> Option<Time> {
+        self.start_time
     }
 
     pub(crate) fn get_error(&self) -> Option<&str> {
@@ -141,7 +143,8 @@ impl LogWriter {
         change: LogChange,
     ) -> FlushJob {
         assert!(self.can_start_flush(now));
-        self.start_time = Some(now);
+        self.is_running = true;
+        self.start_time.get_or_insert(now);
         if let (Some(file), LogChange::After(index)) = (self.file.take(), change) {
             let frame = encode_update_frame(log, index, file.offset);
             if file.offset + frame.len() <= file.size_bytes {
@@ -165,9 +168,10 @@ impl LogWriter {
         result: FlushResult,
         outputs: &mut Vec<Output>,
     ) -> bool {
-        self.start_time = None;
+        self.is_running = false;
         match result.0 {
             Ok(file) => {
+                self.start_time = None;
                 self.file = Some(file);
                 if self.error.take().is_some() {
                     outputs.push(Output::make_info(format!(

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::Time;
+use crate::message::RaftEnvelope;
 use crate::state::RaftId;
 
 struct Contact {
@@ -12,6 +13,7 @@ struct Contact {
     /// The time of the last message which said that the node can lead.
     healthy_time: Option<Time>,
     can_lead: bool,
+    flush_duration: Duration,
 }
 
 pub(super) struct Contacts {
@@ -27,15 +29,18 @@ impl Contacts {
         }
     }
 
-    pub(super) fn record_message(&mut self, now: Time, id: RaftId, name: &str, can_lead: bool) {
+    pub(super) fn record_message(&mut self, now: Time, name: &str, envelope: &RaftEnvelope) {
+        let (id, can_lead) = (envelope.message.from, envelope.can_lead);
         let contact = self.by_id.entry(id).or_insert_with(|| Contact {
             name: name.to_owned(),
             time: now,
             healthy_time: None,
             can_lead,
+            flush_duration: Duration::ZERO,
         });
         contact.time = now;
         contact.can_lead = can_lead;
+        contact.flush_duration = envelope.flush_duration;
         if can_lead {
             contact.healthy_time = Some(now);
         }
@@ -47,6 +52,10 @@ impl Contacts {
 
     pub(super) fn get_healthy_time(&self, id: RaftId) -> Option<Time> {
         self.by_id.get(&id)?.healthy_time
+    }
+
+    pub(super) fn get_flush_duration(&self, id: RaftId) -> Option<Duration> {
+        Some(self.by_id.get(&id)?.flush_duration)
     }
 
     pub(super) fn has_sent_after(&self, id: RaftId, time: Time) -> bool {

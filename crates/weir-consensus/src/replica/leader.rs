@@ -9,6 +9,7 @@ use super::contacts::Contacts;
 use super::node::Node;
 use super::reads::Reads;
 use super::reconfiguration::{Observations, plan_configuration};
+use crate::flush_timer::{STALL_TIMEOUT, is_far_slower};
 use crate::message::Message;
 use crate::state::{Command, Configuration, LogPosition, Nodes, has_name};
 use crate::{BranchChange, Leadership, Output, Time};
@@ -31,6 +32,8 @@ pub(super) struct Leader {
     pub(super) is_accepting: bool,
     /// Proposals are accepted, at first and after a pause, only once this entry is applied.
     last_proposal_index: u64,
+    /// The applied index, and the last time at which it rose or no entry was waiting.
+    commit_progress: (u64, Time),
     /// The last entry that followers were offered.
     broadcast_index: u64,
     pub(super) reads: Reads,
@@ -49,6 +52,7 @@ impl Leader {
             start_time: now,
             is_accepting: false,
             last_proposal_index: last_index,
+            commit_progress: (0, now),
             broadcast_index: 0,
             reads: Reads::default(),
             barriers: BTreeMap::new(),
@@ -130,6 +134,18 @@ impl Leader {
         }
     }
 
+    pub(super) fn observe_commits(&mut self, now: Time, node: &Node) {
+        let applied_index = node.get_state().position.index;
+        if applied_index > self.commit_progress.0 || applied_index == node.get_last_position().index
+        {
+            self.commit_progress = (applied_index, now);
+        }
+    }
+
+    pub(super) fn is_commit_overdue(&self, now: Time) -> bool {
+        now >= self.commit_progress.1 + STALL_TIMEOUT
+    }
+
     pub(super) fn update_acceptance(
         &mut self,
         node: &Node,
@@ -153,7 +169,8 @@ impl Leader {
         }
     }
 
-    /// Transfers the leadership to the voter that can lead and has the longest log, if there is one.
+    /// Transfers the leadership to the voter that can lead and has the longest log, if there is one. A leader that is
+    /// only slow needs a far faster one: hubs on equally slow disks would hand it on before any landing finished.
     pub(super) fn transfer_leadership(
         &mut self,
         environment: &Environment,
@@ -166,8 +183,13 @@ impl Leader {
             return;
         }
         let voters = node.get_state().configuration.voters.iter();
+        let must_transfer = !environment.is_eligible() || !node.is_voter();
+        let is_far_faster = |id| {
+            let duration = contacts.get_flush_duration(id);
+            duration.is_some_and(|duration| is_far_slower(environment.get_flush_age(), duration))
+        };
         let target = voters
-            .filter(|&(&id, _)| contacts.can_lead(now, id))
+            .filter(|&(&id, _)| contacts.can_lead(now, id) && (must_transfer || is_far_faster(id)))
             .max_by_key(|&(&id, _)| (node.get_matched_index(id), contacts.get_healthy_time(id)));
         if let Some((&id, name)) = target {
             outputs.push(Output::make_info(format!(

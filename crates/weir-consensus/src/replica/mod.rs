@@ -24,6 +24,7 @@ use self::leader::Leader;
 pub(crate) use self::node::BoundState;
 use self::node::Node;
 pub(crate) use self::two_voters::replace_other_voter;
+use crate::flush_timer::{FlushTimer, STALL_TIMEOUT, is_far_slower};
 use crate::formation::FOUNDING_INDEX;
 use crate::log::{Log, LogChange, LogWriter};
 use crate::message::{Message, RaftEnvelope, read_snapshot};
@@ -48,15 +49,49 @@ pub(crate) struct Environment {
     pub(crate) unix_time: u64,
     pub(crate) is_serving: bool,
     pub(crate) has_recovered: bool,
-    /// Whether the last flush succeeded, and none hangs.
-    pub(crate) can_flush: bool,
+    /// Whether the last flush of the log failed.
+    pub(crate) has_flush_error: bool,
+    pub(crate) store_flushes: FlushTimer,
+    pub(crate) log_flushes: FlushTimer,
     /// When each peer's process seemed to exit, unless it has connected since.
     pub(crate) exit_times: BTreeMap<String, Time>,
 }
 
 impl Environment {
+    /// Whether the hub could lead, however slow its disk is.
+    fn is_eligible(&self) -> bool {
+        self.is_serving
+            && !self.has_flush_error
+            && self.membership.members.contains(&self.options.name)
+    }
+
     fn can_lead(&self) -> bool {
-        self.is_serving && self.can_flush && self.membership.members.contains(&self.options.name)
+        self.is_eligible() && self.get_flush_age() < self.options.tuning.flush_timeout
+    }
+
+    /// Returns for how long the oldest unfinished flush has been running or failing.
+    fn get_flush_age(&self) -> Duration {
+        let store_age = self.store_flushes.get_age(self.now);
+        store_age.max(self.log_flushes.get_age(self.now))
+    }
+
+    /// Returns the longest of the recent and the unfinished flushes.
+    fn get_flush_duration(&self) -> Duration {
+        let peak = self.store_flushes.get_peak();
+        peak.max(self.log_flushes.get_peak())
+            .max(self.get_flush_age())
+    }
+
+    /// A stalled hub can store no entry, so it must count towards no majority.
+    fn is_stalled(&self) -> bool {
+        self.get_flush_age() >= STALL_TIMEOUT
+    }
+
+    /// Whether the store's flush is overdue even for this disk. No landing would finish (I10).
+    fn is_store_flush_overdue(&self) -> bool {
+        let age = self.store_flushes.get_age(self.now);
+        age >= self.options.tuning.flush_timeout
+            && is_far_slower(age, self.store_flushes.get_peak())
     }
 }
 
@@ -104,15 +139,14 @@ impl Replica {
     }
 
     pub(crate) fn handle_envelope(&mut self, now: Time, sender: &str, envelope: RaftEnvelope) {
-        let message = envelope.message;
         if envelope.epoch != self.node.get_epoch()
-            || message.to != self.node.get_id()
+            || envelope.message.to != self.node.get_id()
             || self.node.get_bound() == BoundState::Unknown
         {
             return;
         }
-        self.contacts
-            .record_message(now, message.from, sender, envelope.can_lead);
+        self.contacts.record_message(now, sender, &envelope);
+        let message = envelope.message;
         if matches!(
             message.msg_type,
             MessageType::MsgAppend | MessageType::MsgSnapshot
@@ -144,6 +178,11 @@ impl Replica {
         let leader = self.leader.as_ref()?;
         let is_current = self.node.get_leadership() == Some(leader.leadership);
         (leader.is_accepting && is_current).then_some(leader.leadership)
+    }
+
+    pub(crate) fn is_commit_overdue(&self, now: Time) -> bool {
+        let leader = self.leader.as_ref();
+        leader.is_some_and(|leader| leader.is_commit_overdue(now))
     }
 
     /// Returns the leader's state, unless a message has deposed it since the last poll.
@@ -205,6 +244,9 @@ impl Replica {
                 progress.recent_active |= self.contacts.is_reachable(environment.now, id);
             }
         }
+        if environment.is_stalled() {
+            self.node.step_down();
+        }
         if self.flushes.has_flushed() {
             self.node.advance_timers(environment.can_lead());
         }
@@ -262,8 +304,10 @@ impl Replica {
         self.node.raw.mut_store().compact_entries(retained_count);
         self.update_leader(environment.now, outputs);
         if let Some(leader) = &mut self.leader {
+            leader.observe_commits(environment.now, &self.node);
             leader.answer_requests(&self.node, outputs);
-            leader.update_acceptance(&self.node, environment.is_serving, outputs);
+            let can_land = environment.is_serving && !environment.is_store_flush_overdue();
+            leader.update_acceptance(&self.node, can_land, outputs);
         }
     }
 
@@ -410,6 +454,10 @@ impl Replica {
                     .raw
                     .report_snapshot(message.to, raft::SnapshotStatus::Finish);
             }
+            // Its responses to heartbeats would keep a leader that can commit nothing. It still hears who leads.
+            if environment.is_stalled() {
+                continue;
+            }
             let configuration = &self.node.get_state().configuration;
             if message.msg_type == MessageType::MsgHeartbeat
                 && configuration.learners.contains_key(&message.to)
@@ -429,6 +477,7 @@ impl Replica {
                 epoch: self.node.get_epoch(),
                 nonce: self.node.nonce,
                 can_lead: environment.can_lead() && self.node.get_bound() == BoundState::Reached,
+                flush_duration: environment.get_flush_duration(),
                 message,
             };
             outputs.push(Message::Raft(Box::new(envelope)).into_output(name));

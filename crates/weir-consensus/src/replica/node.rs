@@ -300,6 +300,14 @@ impl Node {
         }
     }
 
+    /// Ends the node's leadership, if it has one, as the library does when no majority responds.
+    pub(super) fn step_down(&mut self) {
+        let raft = &mut self.raw.raft;
+        if raft.state == StateRole::Leader {
+            raft.become_follower(raft.term, INVALID_ID);
+        }
+    }
+
     /// Skips most of the election timeout. Pre-votes keep the leader if the other voters still hear it.
     pub(super) fn expire_lease(&mut self) {
         let raft = &mut self.raw.raft;

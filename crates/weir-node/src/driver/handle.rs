@@ -32,6 +32,7 @@ struct DriverHandleInner {
     scheduler: Arc<FairScheduler>,
     client_frame_memory: FrameMemory,
     flush_timer: StallTimer,
+    tip_log_timer: StallTimer,
     machine_timer: StallTimer,
     /// Numbers requests and inbound connections.
     next_id: AtomicU64,
@@ -59,6 +60,7 @@ impl DriverHandle {
             metrics,
             client_frame_memory: FrameMemory::new(MAX_CLIENT_FRAME_MEMORY_BYTES - MAX_FRAME_BYTES),
             flush_timer: StallTimer::default(),
+            tip_log_timer: StallTimer::default(),
             machine_timer: StallTimer::default(),
             next_id: AtomicU64::new(0),
             stop_reason: watch::Sender::new(None),
@@ -188,14 +190,19 @@ impl DriverHandle {
         &self.0.flush_timer
     }
 
+    pub(super) fn tip_log_timer(&self) -> &StallTimer {
+        &self.0.tip_log_timer
+    }
+
     pub(super) fn machine_timer(&self) -> &StallTimer {
         &self.0.machine_timer
     }
 
-    /// Says which thread is blocked, if one is. It does not wait for the state machine.
+    /// Says which thread is blocked, or why reads fail. It does not wait for the state machine.
     pub(crate) fn describe_stall(&self) -> Option<String> {
         [
             (&self.0.flush_timer, "a write to its log"),
+            (&self.0.tip_log_timer, "a write to its tip log"),
             (&self.0.machine_timer, "a step of its state machine"),
         ]
         .into_iter()
@@ -205,6 +212,7 @@ impl DriverHandle {
                 .as_secs();
             Some(format!("{step} has not finished for {seconds} seconds"))
         })
+        .or_else(|| self.0.shared.get_read_fault())
     }
 
     pub(super) fn publish_visible_count(&self) {

@@ -29,7 +29,11 @@ impl JobRunner {
             handle.flush_timer().end_step();
         })?;
         let tip_log_flushes = if is_hub {
-            let run = |handle: &DriverHandle, job| run_job(handle, job, Stage::TipLogFlush);
+            let run = |handle: &DriverHandle, job| {
+                handle.tip_log_timer().begin_step(Instant::now());
+                run_job(handle, job, Stage::TipLogFlush);
+                handle.tip_log_timer().end_step();
+            };
             Some(start_flush_thread("weir-tip-log", handle.clone(), run)?)
         } else {
             None

@@ -3,9 +3,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-
-/// A loaded disk takes a second or two for a group commit.
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+use weir_consensus::STALL_TIMEOUT;
 
 /// Times the steps of one thread.
 #[derive(Default)]

@@ -23,6 +23,7 @@ pub(super) fn decode_message(body: &Bytes) -> Result<Message, SyncError> {
         3 => Message::Progress(Progress {
             state: read_state(reader)?,
             is_lagging: read_flag(reader)?,
+            is_stalled: read_flag(reader)?,
             consumed_bytes: reader.read_varint("consumed bytes")?,
             durable_changes: read_vector(reader)?,
         }),

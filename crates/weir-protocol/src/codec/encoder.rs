@@ -21,6 +21,7 @@ pub(super) fn write_fields(message: &Message, output: &mut Vec<u8>) {
         }
         Message::Progress(progress) => {
             output.extend_from_slice(&[3, progress.state as u8, progress.is_lagging.into()]);
+            output.push(progress.is_stalled.into());
             write_varint(output, progress.consumed_bytes);
             progress.durable_changes.write_to(output);
         }

@@ -32,7 +32,7 @@ pub(crate) fn is_media_error(error: &io::Error) -> bool {
 }
 
 /// Whether `error` means that the file, or that part of it, does not exist.
-pub(super) fn is_absence(error: &io::Error) -> bool {
+pub(crate) fn is_absence(error: &io::Error) -> bool {
     matches!(
         error.kind(),
         io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound

@@ -331,6 +331,14 @@ impl Hub {
         let description = match replica.get_state() {
             NodeState::Serving => return None,
             NodeState::Recovering => format!("is recovering: {}", self.describe_recovery()),
+            NodeState::Isolated
+                if self
+                    .peers
+                    .values()
+                    .any(|peer| peer.is_stalled && peer.is_responsive(replica)) =>
+            {
+                "reaches no peer whose disk works, and cannot acknowledge a push alone".into()
+            }
             NodeState::Isolated => format!(
                 "lost its peers {} seconds ago, and cannot acknowledge a push alone",
                 replica.get_state_age().as_secs()

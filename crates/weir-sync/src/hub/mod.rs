@@ -15,6 +15,7 @@ mod membership;
 mod peers;
 mod pushes;
 mod quotas;
+mod read_probe;
 mod rebuild;
 mod recovery;
 mod slots;
@@ -59,6 +60,7 @@ pub struct Hub {
     branches: branches::Branches,
     quotas: quotas::Quotas,
     lag_monitor: lag::LagMonitor,
+    read_probe: read_probe::ReadProbe,
     recovery: recovery::Recovery,
     rebuild: rebuild::Rebuild,
     lost_batches: LostBatchRecovery,
@@ -92,6 +94,7 @@ pub(crate) enum HubOutput {
     LostBatchesRead(Result<LostBatchRecoveryStep, StoreError>),
     /// The tokens that are past their quota.
     QuotasCounted(BTreeSet<String>),
+    ReadProbed(Result<(), StoreError>),
 }
 
 impl From<HubOutput> for Output {
@@ -131,6 +134,7 @@ impl Hub {
             branches: branches::Branches::open(&mut replica, tip_log_disk)?,
             quotas: quotas::Quotas::default(),
             lag_monitor: lag::LagMonitor::default(),
+            read_probe: read_probe::ReadProbe::new(now),
             recovery: recovery::Recovery::new(&replica),
             rebuild: rebuild::Rebuild::default(),
             lost_batches: LostBatchRecovery::load(&replica),
@@ -382,6 +386,7 @@ impl Hub {
             }
             HubOutput::LostBatchesRead(result) => self.lost_batches.finish_job(replica, result),
             HubOutput::QuotasCounted(tokens) => self.quotas.finish_count(tokens),
+            HubOutput::ReadProbed(result) => self.read_probe.finish_job(replica, result),
         }
     }
 
@@ -447,22 +452,21 @@ impl Hub {
     }
 
     fn update_state(&mut self) {
-        let state = if !self.advance_recovery() {
-            NodeState::Recovering
-        } else if let Some(state) = self
-            .administration
-            .update_removal_state(&self.replica, &self.peers)
-        {
-            state
-        } else if self
-            .peers
-            .values()
-            .any(|peer| peer.can_confirm() && peer.is_responsive(&self.replica))
-        {
-            NodeState::Serving
-        } else {
-            NodeState::Isolated
-        };
+        let state =
+            if !self.advance_recovery() {
+                NodeState::Recovering
+            } else if let Some(state) = self
+                .administration
+                .update_removal_state(&self.replica, &self.peers)
+            {
+                state
+            } else if self.peers.values().any(|peer| {
+                peer.can_confirm() && !peer.is_stalled && peer.is_responsive(&self.replica)
+            }) {
+                NodeState::Serving
+            } else {
+                NodeState::Isolated
+            };
         let previous_state = self.replica.get_state();
         self.replica.set_state(state);
         if self.replica.get_state() != previous_state {
@@ -507,6 +511,7 @@ impl Hub {
         let voters = self.branches.get_status().voters;
         self.lag_monitor.check_voters(replica, peers, &voters);
         self.lag_monitor.tick(replica, peers);
+        self.read_probe.tick(replica);
         self.recovery.tick(replica, peers, &mut self.lost_batches);
         self.lost_batches
             .tick(replica, peers, &mut self.replication.batch_repair);

@@ -43,6 +43,8 @@ pub(super) struct Peer {
     pub state: Option<NodeState>,
     /// Whether the peer reports that it is lagging.
     pub is_lagging: bool,
+    /// Whether the peer reports that its flush has hung.
+    pub is_stalled: bool,
     /// The streams that the peer's current process writes.
     pub origins: Option<PerLane<Origin>>,
     /// What the peer last reported as durable.
@@ -66,6 +68,7 @@ impl Peer {
             connections: [None; 2],
             state: None,
             is_lagging: false,
+            is_stalled: false,
             origins: None,
             durable: VersionVector::default(),
             remembered: VersionVector::default(),
@@ -358,6 +361,7 @@ impl Peers {
         {
             peer.durable.merge(&progress.durable_changes);
             peer.is_lagging = progress.is_lagging;
+            peer.is_stalled = progress.is_stalled;
             peer.set_state(replica.now, progress.state);
             for (origin, _) in progress.durable_changes.iter() {
                 self.update_feed_limit(replica, origin);

@@ -174,9 +174,12 @@ impl Replica {
             Lag::ClusterWide => connection.role == Role::Peer,
             Lag::BehindPeers => true,
         };
+        let flush_start_time = self.storage.get_flush_start_time();
         let mut progress = Progress {
             state: self.state,
             is_lagging,
+            is_stalled: flush_start_time
+                .is_some_and(|time| self.now >= time + weir_consensus::STALL_TIMEOUT),
             consumed_bytes: connection.record_progress(self.now),
             ..Progress::default()
         };

@@ -30,6 +30,8 @@ pub(crate) struct Storage {
     /// The bulk bytes that wait for the next flush.
     staged_bulk_bytes: usize,
     last_flush_time: Option<Time>,
+    /// When the first flush since the last successful one was started. A full disk ends it too.
+    flush_start_time: Option<Time>,
     /// A frame that is published one poll late, so that the disk writes the next one meanwhile.
     unpublished_frame: Option<DurableFrame>,
     /// Whether the poll that starts the next flush is over.
@@ -60,6 +62,7 @@ impl Storage {
             durable_position: 0,
             staged_bulk_bytes: 0,
             last_flush_time: None,
+            flush_start_time: None,
             unpublished_frame: None,
             is_publication_due: false,
             disk_full_retry_time: None,
@@ -81,8 +84,9 @@ impl Storage {
         self.writer.get_staged_bytes()
     }
 
-    pub(crate) fn get_staged_position(&self) -> LogPosition {
-        self.staged_position
+    /// Returns since when a flush has been running or failing.
+    pub(crate) fn get_flush_start_time(&self) -> Option<Time> {
+        self.flush_start_time
     }
 
     pub(crate) fn is_durable(&self, position: LogPosition) -> bool {
@@ -263,6 +267,7 @@ impl Storage {
             return (None, Time::MAX);
         };
         self.last_flush_time = Some(now);
+        self.flush_start_time.get_or_insert(now);
         if std::mem::take(&mut self.staged_bulk_bytes) == 0 {
             return (Some(job), Time::MAX);
         }
@@ -283,6 +288,9 @@ impl Storage {
         );
         self.may_have_jobs = true;
         let result = self.writer.complete_flush(result);
+        if matches!(result, Ok(_) | Err(StoreError::DiskFull)) {
+            self.flush_start_time = None;
+        }
         if matches!(result, Err(StoreError::DiskFull)) {
             self.disk_full_retry_time = Some(now + DISK_FULL_RETRY_INTERVAL);
         }

@@ -38,6 +38,7 @@ fn list_examples() -> Vec<Message> {
         }),
         Message::Refused(error.clone()),
         Message::Progress(Progress {
+            is_stalled: true,
             state,
             is_lagging: true,
             consumed_bytes: 9,

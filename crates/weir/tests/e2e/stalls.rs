@@ -63,26 +63,49 @@ fn hubs_whose_log_pipe_is_full_acknowledge_pushes() {
     cluster.assert_converged(&names, &[cluster.push_check_in("hub-1", "unlogged")]);
 }
 
+fn is_first_hub_healthy(cluster: &Cluster) -> bool {
+    let output = run_curl(cluster, "127.0.0.1", "/healthz", &[]);
+    output.status.success()
+}
+
+/// Applies strace's `fault` to each `system_call` of hub-1, until the result is dropped.
+fn inject_fault(cluster: &Cluster, system_call: &str, fault: &str) -> ChildProcess {
+    let pid = std::fs::read_to_string(cluster.get_directory().join("hub-1.pid")).unwrap();
+    ChildProcess::spawn(Command::new("strace").args([
+        "-f",
+        "-e",
+        &format!("trace={system_call}"),
+        "-e",
+        &format!("inject={system_call}:{fault}"),
+        "-p",
+        pid.trim(),
+    ]))
+}
+
+#[test]
+#[ignore = "needs strace and curl"]
+fn external_tools_show_that_a_hub_whose_reads_fail_is_unhealthy() {
+    let cluster = Cluster::start(3);
+    assert!(is_first_hub_healthy(&cluster));
+    let tracer = inject_fault(&cluster, "pread64", "error=EIO");
+    wait_until("hub-1 is unhealthy", || !is_first_hub_healthy(&cluster));
+    let metrics = run_curl(&cluster, "127.0.0.1", "/metrics", &[]).stdout;
+    assert!(
+        String::from_utf8(metrics)
+            .unwrap()
+            .contains("\nweir_stalled 1\n")
+    );
+    drop(tracer);
+    wait_until("hub-1 is healthy", || is_first_hub_healthy(&cluster));
+}
+
 #[test]
 #[ignore = "needs strace and curl"]
 fn external_tools_show_that_a_hub_whose_fsync_blocks_is_unhealthy() {
     let cluster = Cluster::start(3);
-    let is_healthy = || {
-        run_curl(&cluster, "127.0.0.1", "/healthz", &[])
-            .status
-            .success()
-    };
+    let is_healthy = || is_first_hub_healthy(&cluster);
     assert!(is_healthy());
-    let pid = std::fs::read_to_string(cluster.get_directory().join("hub-1.pid")).unwrap();
-    let tracer = ChildProcess::spawn(Command::new("strace").args([
-        "-f",
-        "-e",
-        "trace=fdatasync",
-        "-e",
-        "inject=fdatasync:delay_enter=120s",
-        "-p",
-        pid.trim(),
-    ]));
+    let tracer = inject_fault(&cluster, "fdatasync", "delay_enter=120s");
     let mut push_count = 0;
     wait_until("hub-1 is unhealthy", || {
         push_count += 1;

@@ -24,8 +24,8 @@ use weir_consensus::{Consensus, ConsensusStatus, FlushResult, Leadership};
 use weir_format::{Id, Reference};
 use weir_history::History;
 use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, OrderingMessage, TipPosition};
+use weir_store::StoreError;
 use weir_store::disk::Disk;
-use weir_store::{LogPosition, StoreError};
 
 use self::feed::RecordFeed;
 use self::forwarder::Forwarder;
@@ -40,11 +40,8 @@ use crate::job::Output;
 use crate::replica::{Replica, Role};
 use crate::{
     Action, AdminChange, ConnectionId, ErrorCode, Job, JobKind, ListingQuery, Membership,
-    NodeState, Removal, SyncError, Time,
+    NodeState, Removal, SyncError,
 };
-
-/// A leader whose store's flush takes longer hands over its leadership.
-const STORE_FLUSH_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(700);
 
 /// The result of a job that [`Branches`] started.
 #[derive(Debug)]
@@ -76,8 +73,8 @@ pub(super) struct Branches {
     /// manifests that it has written and not proposed.
     suspended: Option<Leading>,
     feed: RecordFeed,
-    /// A position of the store's log, and when it was found staged.
-    flush_probe: (LogPosition, Time),
+    /// Whether this hub leads and commits nothing, as with full disks on most voters. It then only confirms tips.
+    is_commit_overdue: bool,
 }
 
 impl Branches {
@@ -110,7 +107,7 @@ impl Branches {
             leading: None,
             suspended: None,
             feed: RecordFeed::default(),
-            flush_probe: (0, replica.now),
+            is_commit_overdue: false,
         })
     }
 
@@ -303,13 +300,25 @@ impl Branches {
             replica.get_state(),
             NodeState::Serving | NodeState::Isolated
         );
-        let is_flush_stalled = self.probe_flush(replica);
+        let can_read = replica.shared.get_read_fault().is_none();
         self.consensus
-            .set_serving(is_serving && !is_stopping && !is_flush_stalled);
+            .set_serving(is_serving && !is_stopping && can_read);
+        self.consensus
+            .set_store_flush_start_time(replica.now, replica.storage.get_flush_start_time());
         self.consensus
             .set_recovered(replica.get_state() != NodeState::Recovering);
         self.consensus.set_unix_time(replica.unix_time);
         self.watches.remove_expired(replica.now);
+        let was_overdue = self.is_commit_overdue;
+        self.is_commit_overdue = self.consensus.is_commit_overdue();
+        if let (Some(leading), false, true) =
+            (&mut self.leading, was_overdue, self.is_commit_overdue)
+        {
+            replica.log_warning(
+                "refusing landings: no majority of the voters stores the next entry".to_owned(),
+            );
+            leading.redirect_requests(replica, &mut self.mesh);
+        }
         loop {
             self.forwarder
                 .poll(replica, &self.consensus, &mut self.mesh);
@@ -376,14 +385,6 @@ impl Branches {
         }
     }
 
-    /// Returns whether a flush of the store is overdue. A leader's heartbeats would go on, and no landing (I10).
-    fn probe_flush(&mut self, replica: &Replica) -> bool {
-        if replica.storage.is_durable(self.flush_probe.0) {
-            self.flush_probe = (replica.storage.get_staged_position(), replica.now);
-        }
-        replica.get_age(self.flush_probe.1) > STORE_FLUSH_TIMEOUT
-    }
-
     fn deliver(
         &mut self,
         replica: &mut Replica,
@@ -405,10 +406,12 @@ impl Branches {
                     request_id,
                 };
                 match &mut self.leading {
-                    Some(leading) => {
+                    Some(leading)
+                        if !self.is_commit_overdue || request == BranchRequest::ConfirmTips =>
+                    {
                         leading.add_request(replica, origin, request, is_source_visible)
                     }
-                    None => origin.redirect(replica, &mut self.mesh),
+                    _ => origin.redirect(replica, &mut self.mesh),
                 }
             }
             OrderingMessage::Answer { request_id, result } => {

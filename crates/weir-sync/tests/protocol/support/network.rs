@@ -25,6 +25,8 @@ pub(crate) struct Node {
     pub is_paused: bool,
     /// The jobs that do not finish while this is set.
     pub hung_job_kind: Option<JobKind>,
+    /// How long each flush of the store or the tip log takes.
+    pub flush_time: Duration,
     /// The bytes a second of a first-in, first-out link that all of the node's connections send through.
     pub link_rate: Option<f64>,
     link_free_time: Time,
@@ -78,6 +80,7 @@ impl Network {
             relay: None,
             is_paused: false,
             hung_job_kind: None,
+            flush_time: JOB_TIME,
             link_rate: None,
             link_free_time: Time::ZERO,
             replies: BTreeMap::new(),
@@ -358,7 +361,14 @@ impl Network {
                 self.send(&(name.to_owned(), connection), frames)
             }
             Action::Close { connection } => self.close(&(name.to_owned(), connection)),
-            Action::RunJob(job) => node.jobs.push((now + JOB_TIME, job)),
+            Action::RunJob(job) => {
+                let duration = if job.is_flush() {
+                    node.flush_time
+                } else {
+                    JOB_TIME
+                };
+                node.jobs.push((now + duration, job));
+            }
             Action::Reply { request_id, result } => {
                 assert!(
                     node.replies.insert(request_id, result).is_none(),
