@@ -32,6 +32,17 @@ Without any load the hub still needed over 7 minutes to catch up, so the rate of
 **One false conflict is unexplained.** The task had 14 files, so it was a real agent's. After a conflicted `land` the agent records the tip that its leaf shows, and the checker assumes
 that this is not older than the merged one. A leaf of the lagging hub might break that assumption; otherwise the merge was wrong. The records do not tell which.
 
+## An attempt at a smaller scale
+
+Neither fault was reproduced, and neither is fixed. Each of these is one run of three hubs on one loaded machine, in the dev profile, with a tree of 10,000 files.
+
+| Run | Result |
+|---|---|
+| 3,000 pushes a second for 80 s. A follower was stopped for 90 ms of every 100, for 45 s | It fell 68,000 manifests behind, with at most 1,271 deferred. It caught up within 35 s of the last stop, at about 5,000 manifests a second, under load for most of that time |
+| 400,000 pushes offered in 240 s, with one follower under `heaptrack` | The profile covers only 87 s. Of 161 MB live, 65 MB was the cache of delta bases, at its limit, and 27 MB records read from the log. It shows no leak, and says nothing of the leader |
+
+At that rate a backlog of over 300,000 manifests cannot meet P5's 60 s, whatever the links carry. The soak's hub was behind for half an hour, so its backlog alone may explain the 7 minutes.
+
 ## Faults of the generator
 
 Every fifth connection made all the landings, which was over one client's share. At low rates, connections without heartbeats were closed.

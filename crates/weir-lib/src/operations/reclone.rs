@@ -79,6 +79,8 @@ impl StagedStore {
             catch_up(&leaf, old_leaf, &mut own_commits, context).inspect_err(|_| leaf.close())?;
             Ok(leaf)
         });
+        let result =
+            result.or_else(|error| Err(explain_lost_revision(error, old_leaf.node.store())?));
         if result.as_ref().is_err_and(|error| !error.retryable) {
             remove_directory(&directory)?;
         }
@@ -148,8 +150,7 @@ fn open_new_leaf(old_leaf: &Leaf, lock: &LeafLock, context: &Context) -> ApiResu
         .hub
         .or(config.preferred_hub.take());
     config.preferred_hub = preferred_hub.filter(|name| config.find_hub(name).is_ok());
-    let rules = read_scope_rules(old_leaf.node.store())?.unwrap_or_default();
-    config.scope = match rules.into_iter().next() {
+    config.scope = match list_scope_rules(old_leaf.node.store())?.into_iter().next() {
         Some(rule) => ScopeConfig {
             branches: rule.branches,
             depth: rule.depth,
@@ -174,7 +175,7 @@ fn catch_up(
         error.with_context("the old store is kept until its commits are on the hubs")
     })?;
     let old_store = old_leaf.node.store();
-    for rule in read_scope_rules(old_store)?.into_iter().flatten().skip(1) {
+    for rule in list_scope_rules(old_store)?.into_iter().skip(1) {
         repeat_widening(new_leaf, old_store, rule, context)?;
     }
     pull_until_current(new_leaf, old_leaf, context)?;
@@ -206,6 +207,42 @@ fn catch_up(
 fn is_from_earlier_epoch(store: &Store, id: Id) -> ApiResult<bool> {
     let info = store.get_manifest_info(id)?;
     Ok(info.is_some_and(|info| EpochBoundary::load(store).is_from_earlier_epoch(&info)))
+}
+
+/// Returns the clone's rule and then the widenings. A revision of the clone that the hubs may have lost becomes a
+/// widening, which can be left out, if the clone has branches too.
+fn list_scope_rules(store: &Store) -> ApiResult<Vec<Scope>> {
+    let mut rules = read_scope_rules(store)?.unwrap_or_default();
+    if let Some(first) = rules.first_mut()
+        && !first.branches.is_empty()
+        && let Some(&id) = first.revisions.first()
+        && is_from_earlier_epoch(store, id)?
+    {
+        let revision_rule = Scope {
+            branches: Vec::new(),
+            depth: first.depth,
+            revisions: std::mem::take(&mut first.revisions),
+        };
+        rules.insert(1, revision_rule);
+    }
+    Ok(rules)
+}
+
+/// Makes `error` final if it is about the revision that the leaf was cloned at, and restored hubs have lost that.
+fn explain_lost_revision(error: ApiError, old_store: &Store) -> ApiResult<ApiError> {
+    let rules = read_scope_rules(old_store)?.unwrap_or_default();
+    if error.code == ErrorCode::UnknownId
+        && let Some(&id) = rules.first().and_then(|rule| rule.revisions.first())
+        && is_from_earlier_epoch(old_store, id)?
+    {
+        let message = format!(
+            "this leaf was cloned at {id}, which the hubs no longer show, so the old store is kept"
+        );
+        return Ok(ApiError::new(ErrorCode::HistoryMissing, message)
+            .with_hint("push this leaf's commits, and replace it with a new clone")
+            .with_detail("id", id));
+    }
+    Ok(error)
 }
 
 /// Adds `rule` to the scope of `new_leaf`, without the revisions that restored hubs have lost.

@@ -34,6 +34,8 @@ const MAX_RETURN_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
 /// How many heartbeats a hub may miss while something is waiting for it.
 const MAX_MISSED_HEARTBEAT_COUNT: u32 = 2;
+/// How long a hub must miss no two heartbeats in a row before the limits on its silence are the shortest again.
+const SILENCE_BACKOFF_DURATION: Duration = Duration::from_secs(10);
 /// How long the leaf accepts lagging hubs after it has found no other, as when most voters are down.
 const LAG_TOLERANCE_DURATION: Duration = Duration::from_secs(30);
 
@@ -71,6 +73,10 @@ pub(super) struct HubLinks {
     /// Recent moves away from a hub that was slow to answer. Each doubles the time that an answer may take, so
     /// overload or a slow link does not make the leaf move forever.
     pub timeout_backoff_exponent: u32,
+    /// Recent moves away from a silent hub. Each after the first doubles the limits on silence, since on a slow link
+    /// one TLS record takes longer than they allow.
+    silent_move_count: u32,
+    last_silence_time: Time,
     push_hedge: PushHedge,
     next_return_time: Time,
     return_count: u32,
@@ -133,6 +139,8 @@ impl HubLinks {
             lag_tolerance_end_time: Time::ZERO,
             last_error: None,
             timeout_backoff_exponent: 0,
+            silent_move_count: 0,
+            last_silence_time: replica.now,
             push_hedge: PushHedge::default(),
             next_return_time: replica.now,
             return_count: 0,
@@ -243,6 +251,9 @@ impl HubLinks {
     /// Looks for another hub while the current one is suspect. Returns whether the leaf has moved.
     pub(super) fn update(&mut self, replica: &mut Replica, usage: &HubUsage<'_>) -> bool {
         self.update_lag_tolerance(replica);
+        self.update_silence_backoff(replica);
+        let is_silent = self.is_awaited_hub_silent(replica, usage)
+            || self.get_connections()[0].is_some_and(|id| self.is_feed_silent(replica, usage, id));
         let is_slow = self.is_hub_slow(replica, usage);
         let is_hedge_due = self
             .get_hedge_deadline(usage.outbox)
@@ -250,7 +261,7 @@ impl HubLinks {
         let is_suspect = is_slow
             || is_hedge_due
             || !self.is_hub_healthy(replica, usage)
-            || self.is_awaited_hub_silent(replica, usage)
+            || is_silent
             || usage.lacks_majority
             || usage.is_stalled;
         for candidate in self
@@ -269,6 +280,7 @@ impl HubLinks {
                 || (!is_reachable && candidate.state != Some(NodeState::Recovering))
             {
                 self.timeout_backoff_exponent += u32::from(is_slow);
+                self.silent_move_count += u32::from(is_silent);
                 if is_hedge_due {
                     self.push_hedge.record_move();
                 }
@@ -333,7 +345,25 @@ impl HubLinks {
     }
 
     fn is_feed_silent(&self, replica: &Replica, usage: &HubUsage<'_>, id: ConnectionId) -> bool {
-        usage.feed_connection == Some(id) && !replica.is_responsive(id)
+        let exponent = self.silent_move_count.saturating_sub(1);
+        let timeout = compute_backoff(replica.tuning.failover_timeout, exponent, Duration::MAX);
+        usage.feed_connection == Some(id)
+            && replica
+                .connections
+                .get(&id)
+                .is_none_or(|connection| connection.get_silence(replica.now) >= timeout)
+    }
+
+    fn update_silence_backoff(&mut self, replica: &Replica) {
+        let [id, _] = self.get_connections();
+        let threshold = replica.tuning.heartbeat_interval * MAX_MISSED_HEARTBEAT_COUNT;
+        if let Some(connection) = id.and_then(|id| replica.connections.get(&id))
+            && connection.get_silence(replica.now) >= threshold
+        {
+            self.last_silence_time = replica.now;
+        } else if replica.get_age(self.last_silence_time) >= SILENCE_BACKOFF_DURATION {
+            self.silent_move_count = 0;
+        }
     }
 
     fn is_hub_healthy(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
@@ -355,7 +385,8 @@ impl HubLinks {
         };
         let timeout = compute_backoff(
             replica.tuning.heartbeat_interval * MAX_MISSED_HEARTBEAT_COUNT,
-            self.timeout_backoff_exponent,
+            self.timeout_backoff_exponent
+                .max(self.silent_move_count.saturating_sub(1)),
             Duration::MAX,
         );
         connection.get_silence(replica.now) >= timeout

@@ -303,3 +303,32 @@ fn wait_outlasts_the_default_timeout_while_the_files_arrive() {
     proxy.set_rate(500_000);
     agent.run_json(&["wait", &id]);
 }
+
+#[test]
+fn clones_finish_although_one_tls_record_takes_longer_than_the_failover_timeout() {
+    let cluster = Cluster::start(3);
+    let writer = cluster.clone_agent("writer", &[]);
+    for name in (0..40).map(|index| index.to_string()) {
+        writer.write_file(&name, generate_bytes(&name, 4000));
+    }
+    writer.commit_and_push("Start");
+    let mut config = cluster.load_client_config();
+    let mut proxies = Vec::new();
+    for hub in &mut config.hubs {
+        let proxy = Proxy::start(&hub.address);
+        proxy.set_rate(30_000);
+        hub.address.clone_from(&proxy.address);
+        proxies.push(proxy);
+    }
+    let config_path = cluster.get_root().join("slow.toml");
+    config.save(&config_path).unwrap();
+    for (name, options) in [("full", &[][..]), ("scoped", &SCOPE)] {
+        let directory = cluster.get_root().join(name);
+        build_command(["--timeout", "60", "clone", "--no-daemon"])
+            .args(options)
+            .args([&config_path, &directory])
+            .run()
+            .expect_success();
+        assert!(directory.join("39").exists());
+    }
+}

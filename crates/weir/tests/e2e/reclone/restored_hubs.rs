@@ -186,9 +186,16 @@ fn leaves_are_recloned_after_the_hubs_lost_a_protection_and_a_widened_revision()
     let follower = cluster.clone_agent("follower", &["--depth", "1"]);
     let reader = cluster.clone_agent("reader", &SCOPE);
     reader.run_json(&["scope", "widen", "--rev", &lost_id]);
+    let pinned = cluster.clone_agent("pinned", &["--depth", "1", "--rev", &lost_id]);
+    let both = cluster.clone_agent("both", &[&SCOPE[..], &["--rev", &lost_id]].concat());
+    both.run_json(&["checkout", "main"]);
     restore_hubs(&cluster);
-    for agent in [follower, reader] {
+    for agent in [follower, reader, both] {
         agent.run_json(&["pull"]);
         agent.run_json(&["reclone"]);
     }
+    pinned.run_json(&["pull"]);
+    pinned
+        .try_json(&["reclone"])
+        .expect_error(1, "history_missing");
 }
