@@ -10,4 +10,4 @@ at the median, and git 123. A scoped leaf has a hub do all of it: the alternativ
 | **Myers with the indent heuristic** | 93 |
 
 I first compared with `git blame --histogram`, and took the differences for faults of the walk. git 2.47 accepts that option, and the results follow its default diff
-all the same. I did not examine the last 93. On random histories whose versions have only one shortest diff, with merges and renames, no line differs.
+all the same. The rest are [lines that repeat in their file](blame-differs-on-repeated-lines.md). On random histories whose versions have only one shortest diff, with merges and renames, no line differs.

@@ -11,4 +11,4 @@ API then report no landing. Confirming the tips first was rejected, since the pr
 
 **Cost.** The wire protocol changed.
 
-**Test:** `unintended_landings::implied::push_does_not_protect_a_branch_again`.
+**Tests:** `unintended_landings::implied::push_does_not_protect_a_branch_again`, and `only_an_explicit_landing_protects_its_branch` in weir-sync.

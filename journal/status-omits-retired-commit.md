@@ -11,4 +11,5 @@ so there it is listed only while it is a head; `push` lands it all the same.
 
 **Cost.** For such a commit, `status` walks from the tip back to its generation. Not measured.
 
-**Test:** `unintended_landings::implied::status_lists_a_commit_that_is_no_head_until_it_lands`.
+**Test:** `unintended_landings::implied::status_lists_a_commit_that_is_no_head_until_it_lands`. For scoped leaves, the expected failure
+`known_issues::landing::scoped_leaf_lists_an_unlanded_commit_that_has_a_child`. Listing every such commit there was rejected, since it would list landed ones.

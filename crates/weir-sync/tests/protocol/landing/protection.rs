@@ -140,3 +140,32 @@ fn delayed_landing_is_refused_for_an_acknowledged_close_that_the_leader_lacks() 
         result => panic!("the landing ended with {result:?}"),
     }
 }
+
+#[test]
+fn only_an_explicit_landing_protects_its_branch() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let commit = make_manifest("release", &[root], Some(root), &[]);
+    let source = commit.id;
+    cluster.push_to_hub("hub-a", &[commit]).unwrap();
+    for kind in [
+        LandingKind::Implied,
+        LandingKind::Delayed,
+        LandingKind::Explicit,
+    ] {
+        let request = BranchRequest::Land(LandingRequest {
+            source,
+            branch: "release".to_owned(),
+            message: None,
+            requested_by: None,
+            kind,
+        });
+        let response = cluster.request("hub-a", Request::Branch(request));
+        let Ok(Response::Branch(BranchResponse::Landing(outcome))) = response else {
+            panic!("the landing ended with {response:?}");
+        };
+        cluster.run_for(seconds(1.0));
+        let record = read_branch_record(&cluster.get_store("hub-a"), "release").unwrap();
+        assert_eq!(record.is_some(), kind == LandingKind::Explicit, "{kind:?}");
+        assert_eq!(outcome.is_unneeded(), record.is_none(), "{outcome:?}");
+    }
+}

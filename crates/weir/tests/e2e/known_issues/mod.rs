@@ -4,3 +4,4 @@
 mod backups;
 mod git;
 mod http;
+mod landing;
