@@ -198,6 +198,12 @@ impl DriverHandle {
         &self.0.machine_timer
     }
 
+    /// Whether the state machine is blocked, so that it applies no message of a peer.
+    pub(crate) fn is_machine_stalled(&self) -> bool {
+        let now = std::time::Instant::now();
+        self.0.machine_timer.get_stall_duration(now).is_some()
+    }
+
     /// Says which thread is blocked, or why reads fail. It does not wait for the state machine.
     pub(crate) fn describe_stall(&self) -> Option<String> {
         [

@@ -233,14 +233,20 @@ impl HubHandle {
         let may_lack_revocations = self.shared().may_lack_revocations();
         let membership = self.shared().get_membership();
         let token = membership.authenticate_token(secret, get_unix_time())?;
-        if may_lack_revocations && token.name != ADMIN_TOKEN_NAME {
-            let message = format!(
-                "{} has lost data, and does not know yet which tokens are revoked",
-                self.name
-            );
-            return Err(SyncError::new(ErrorCode::Unavailable, message).into());
-        }
-        Ok(token.clone())
+        let cause = if token.name == ADMIN_TOKEN_NAME {
+            return Ok(token.clone());
+        } else if may_lack_revocations {
+            "has lost data"
+        } else if self.driver.is_machine_stalled() {
+            "is waiting for its disk"
+        } else {
+            return Ok(token.clone());
+        };
+        let message = format!(
+            "{} {cause}, and does not know yet which tokens are revoked",
+            self.name
+        );
+        Err(SyncError::new(ErrorCode::Unavailable, message).into())
     }
 
     /// Returns the hub's state, peers and counters.

@@ -101,6 +101,35 @@ fn external_tools_show_that_a_hub_whose_reads_fail_is_unhealthy() {
 
 #[test]
 #[ignore = "needs strace and curl"]
+fn external_tools_show_that_a_hub_whose_reads_block_refuses_a_revoked_token() {
+    let cluster = Cluster::start(3);
+    let request_membership = || {
+        let options = ["--max-time", "20", "--write-out", "%{http_code}"];
+        run_curl(&cluster, "127.0.0.1", "/v1/membership", &options).stdout
+    };
+    assert!(request_membership().ends_with(b"200"));
+    let _tracer = inject_fault(&cluster, "pread64", "delay_enter=300s");
+    wait_until("hub-1 is unhealthy", || !is_first_hub_healthy(&cluster));
+    // The hub's state machine blocks as it reads this record, so it never learns of the next.
+    let output_path = cluster.get_root().join("other.toml");
+    let arguments = [
+        "token",
+        "create",
+        "other",
+        "--output",
+        output_path.to_str().unwrap(),
+    ];
+    cluster.run_admin_command(&arguments).expect_success();
+    cluster
+        .run_admin_command(&["token", "revoke", "default"])
+        .expect_success();
+    wait_until("hub-1 refuses the token", || {
+        matches!(&request_membership()[..], b"401" | b"503")
+    });
+}
+
+#[test]
+#[ignore = "needs strace and curl"]
 fn external_tools_show_that_a_hub_whose_fsync_blocks_is_unhealthy() {
     let cluster = Cluster::start(3);
     let is_healthy = || is_first_hub_healthy(&cluster);
