@@ -9,4 +9,4 @@
 **Cost.** None otherwise. A command that runs without a connection, such as `status` without a daemon, still fails with the hint to run `weir wait`. The automatically merged
 files of such a tree's pending merge stay in the tree, but `restore` cannot bring them back.
 
-**Test.** `reclone::tree_that_was_moved_before_a_reclone_fetches_its_commit`.
+**Test.** `reclone::tree_that_was_moved_before_a_reclone_fetches_its_commit`. The case without a daemon is an expected failure in `known_issues::reclone`.

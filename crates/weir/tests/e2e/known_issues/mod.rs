@@ -5,3 +5,4 @@ mod backups;
 mod git;
 mod http;
 mod landing;
+mod reclone;
