@@ -12,6 +12,9 @@ Every hub lost its disk, and the service manager started them on empty ones. The
 **Fix.** The position file has the position of the last commit. Empty hubs that know of one form no group until a restore or `cluster rebuild`. Without position files they do form one, and a
 restored hub then [refuses it](second-cluster.md). `backup create` compares each hub's lineage with the backup's records, and refuses hubs that neither continue them nor follow a rebuild.
 
+A second tester (a model) did the same with old disks on every hub, which keep their epoch. Hubs now ask for a rebuild if a position file has a commit that no log has, and a hub in the backup's epoch must have
+all of the backup's batches (`hubs_that_are_all_rolled_back_replace_no_tip_of_the_backup`).
+
 **Cost.** Hubs that are all emptied on purpose need `cluster rebuild`. After a restore of an older backup, a newer one can no longer be updated. Each update opens the store once more. Not measured.
 
 **Test.** `hubs_that_start_empty_replace_neither_the_backup_nor_its_restored_tips` in `crates/weir/tests/e2e/backups.rs`.

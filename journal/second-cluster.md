@@ -29,6 +29,10 @@ In the last case the hubs have exactly the files and messages of a cluster's fir
 | The earlier group wins by itself | It drops the landings that the second cluster acknowledged, and is wrong for an old disk that returns after a restore |
 | An id of the first group in the tip log | It misses first hubs that were restored from a backup older than the growth |
 
+A second tester (a model) then broke the first version twice. A restore forgets the groups before its backup's, so an older backup of the same history counted as a second one, and
+stopped every hub. For a group that the later hub does not know, the version vectors now decide. And a new cluster took the last commit from an old cluster's position files, which now name their repository.
+The tests are `backup_from_before_two_restores_seeds_a_hub_and_is_updated` and `new_cluster_ignores_the_position_files_of_another`.
+
 ## Cost
 
 - A cluster from `cluster init`, or one that is restored without position files, first serves 5 s later. `cluster up` writes empty position files, and does not wait.

@@ -7,7 +7,7 @@ use std::io;
 use bytes::Bytes;
 use tokio::io::{ReadHalf, WriteHalf};
 use weir_format::limits::MAX_FRAME_BYTES;
-use weir_format::{Lane, Record, encode_records};
+use weir_format::{Lane, Record, VersionVector, encode_records};
 use weir_protocol::{BranchMessage, BranchRequest, BranchResponse};
 use weir_sync::{Hello, HubAddress, Message, NodeState};
 
@@ -107,6 +107,16 @@ impl WireClient {
                     return Err(error.into());
                 }
                 _ => {}
+            }
+        }
+    }
+
+    /// Returns the vector of all that the hub has staged. Discards all other messages.
+    pub async fn fetch_vector(&mut self) -> Result<VersionVector, NodeError> {
+        self.sender.send(&Message::Pull { request_id: 0 }).await?;
+        loop {
+            if let Message::Position { vector, .. } = self.receiver.receive().await? {
+                return Ok(vector);
             }
         }
     }

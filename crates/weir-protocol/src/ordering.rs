@@ -52,8 +52,13 @@ pub enum OrderingMessage {
     },
     /// Committed records that the sender has stored durably: all on a new connection, and then those that change.
     StoredRecords(Vec<BranchRecord>),
-    /// The greatest known position of each group, oldest first. It precedes the sender's first message of any group.
-    Lineage(Vec<TipPosition>),
+    /// What the sender's records descend from. It precedes the sender's first message of any group.
+    Lineage {
+        /// The greatest known position of each group, oldest first.
+        positions: Vec<TipPosition>,
+        /// What the sender holds durably.
+        vector: VersionVector,
+    },
 }
 
 impl OrderingMessage {
@@ -117,9 +122,10 @@ impl OrderingMessage {
                 output.push(9);
                 write_records(&mut output, records);
             }
-            Self::Lineage(positions) => {
+            Self::Lineage { positions, vector } => {
                 output.push(10);
                 TipPosition::write_list(&mut output, positions);
+                vector.write_to(&mut output);
             }
         }
         output.into()
@@ -156,7 +162,10 @@ impl OrderingMessage {
                 vector: VersionVector::read_from(&mut reader)?,
             },
             9 => Self::StoredRecords(read_records(&mut reader)?),
-            10 => Self::Lineage(TipPosition::read_list(&mut reader)?),
+            10 => Self::Lineage {
+                positions: TipPosition::read_list(&mut reader)?,
+                vector: VersionVector::read_from(&mut reader)?,
+            },
             tag => {
                 let reason = format!("unknown value {tag}");
                 return Err(FormatError::malformed("ordering message", reason));
@@ -200,7 +209,10 @@ mod tests {
             OrderingMessage::WatchVisible(vec![Id([1; 32]), Id([2; 32])]),
             OrderingMessage::Visible(vec![Id([3; 32])]),
             OrderingMessage::StoredRecords(Vec::new()),
-            OrderingMessage::Lineage(vec![TipPosition { epoch: 2, index: 3 }]),
+            OrderingMessage::Lineage {
+                positions: vec![TipPosition { epoch: 2, index: 3 }],
+                vector: VersionVector::default(),
+            },
             OrderingMessage::QueryVector { nonce: u64::MAX },
             OrderingMessage::DurableVector {
                 nonce: u64::MAX,

@@ -360,8 +360,8 @@ impl Hub {
         }
         if let Some(peer) = self.branches.find_omitted_peer() {
             return format!(
-                "its voters started without landings that {peer} has. To keep those, stop every hub that reports this, \
-                 and start them with empty data directories"
+                "its voters started without landings that {peer} has. To keep this hub's landings instead, stop {peer} and \
+                 empty its data directory. To keep those of {peer}, do that with every hub that reports this"
             );
         }
         match self.administration.get_unreadable_id() {

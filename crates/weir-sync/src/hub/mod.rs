@@ -145,8 +145,11 @@ impl Hub {
             replication: Replication::default(),
         };
         hub.apply_admin_records(&hub.replica.store.list_admin_ids()?);
-        let recorded = recovery::RecordedCluster::decode(options.recorded_position.as_deref())
-            .unwrap_or_default();
+        let recorded = recovery::RecordedCluster::decode(
+            options.recorded_position.as_deref(),
+            &hub.replica.repository,
+        )
+        .unwrap_or_default();
         hub.branches.set_recorded_commit(recorded.last_commit);
         hub.recovery.set_last_commit(recorded.last_commit);
         if let Err(error) = hub.apply_signed_records(&recorded.hub_records) {

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::slice;
 use std::time::Duration;
 
-use weir_format::Id;
+use weir_format::{Id, VersionVector};
 use weir_lib::progress::{Progress, ProgressDeadline};
 use weir_lib::secrets::{IGNORE_FILE, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode, HubClient};
-use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, LeafHandle, NodeError};
+use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, LeafHandle, NodeError, WireClient};
 use weir_protocol::BranchRecord;
 use weir_store::{Store, StoreStatus};
 use weir_sync::{
@@ -17,6 +18,7 @@ use weir_sync::{
 };
 
 use super::directory::is_present;
+use super::membership::call_any_hub;
 use super::status::{PROBE_TIMEOUT, map_hubs};
 use super::store_copy::list_files;
 use crate::context::Context;
@@ -24,6 +26,9 @@ use crate::context::Context;
 pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// How often an update pulls from every hub, while each round brings a new tag ahead of its commit.
 const MAX_ROUND_COUNT: usize = 10;
+
+/// The tips, policies and ledgers of a store, and its vector.
+type History = (Vec<BranchRecord>, VersionVector);
 
 /// A backup that no leaf has open.
 pub(super) struct UpdatedBackup {
@@ -38,10 +43,10 @@ pub(super) fn update_backup(
     config: &ClientConfig,
     context: &Context,
 ) -> ApiResult<UpdatedBackup> {
-    let records = list_stored_records(directory, config)?;
+    let history = read_history(directory, config)?;
     let mut earlier_targets = BTreeSet::new();
     for _ in 0..MAX_ROUND_COUNT {
-        let (hub_names, known_hubs) = pull_from_serving_hubs(directory, config, &records, context)?;
+        let (hub_names, known_hubs) = pull_from_serving_hubs(directory, config, &history, context)?;
         let leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
         check_absent_hubs(leaf.store(), &known_hubs, &hub_names)?;
         // A commit that is absent after a whole round is absent on the hubs too.
@@ -56,13 +61,13 @@ pub(super) fn update_backup(
     Err(ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again"))
 }
 
-/// Returns the tips, policies and ledgers of the backup in `directory`, which may be new.
-fn list_stored_records(directory: &Path, config: &ClientConfig) -> ApiResult<Vec<BranchRecord>> {
+/// Reads the backup in `directory`, which may be new.
+fn read_history(directory: &Path, config: &ClientConfig) -> ApiResult<History> {
     if !is_present(&directory.join(LEAF_CONFIG_FILE))? {
-        return Ok(Vec::new());
+        return Ok(History::default());
     }
     let leaf = LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?;
-    Ok(list_shown_records(leaf.store())?)
+    Ok((list_shown_records(leaf.store())?, leaf.store().get_vector()))
 }
 
 /// An acknowledged push is on two hubs, which need not include any given one, so this pulls from each, including
@@ -70,12 +75,12 @@ fn list_stored_records(directory: &Path, config: &ClientConfig) -> ApiResult<Vec
 fn pull_from_serving_hubs(
     directory: &Path,
     config: &ClientConfig,
-    records: &[BranchRecord],
+    (records, vector): &History,
     context: &Context,
 ) -> ApiResult<(Vec<String>, Vec<HubAddress>)> {
     let mut pending_hubs = find_serving_hubs(config, &config.hubs)?;
     let mut asked_hubs = config.hubs.clone();
-    let mut pulled_names = Vec::new();
+    let (mut pulled_names, mut refused_name) = (Vec::new(), None);
     while !pending_hubs.is_empty() {
         let Status {
             name,
@@ -91,13 +96,13 @@ fn pull_from_serving_hubs(
         };
         LeafHandle::create(directory, &leaf_config)?;
         exclude_backup_from_commits(directory)?;
-        if !continues_records(&consensus.unwrap_or_default(), records) {
-            let message = format!(
-                "{name} has lost landings that this backup holds, and an update would replace them"
-            );
-            return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
-                "restore this backup; to back up the hubs as they are, use a new directory",
-            ));
+        let hub = slice::from_ref(leaf_config.find_hub(&name)?);
+        let hub_vector =
+            call_any_hub(config, hub, context.get_timeout(), WireClient::fetch_vector)?;
+        if !continues_records(&consensus.unwrap_or_default(), &hub_vector, records, vector) {
+            // It may only be behind the others.
+            refused_name = Some(name);
+            continue;
         }
         let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&config.token))?;
         pull_while_progressing(&leaf, context)?;
@@ -121,6 +126,14 @@ fn pull_from_serving_hubs(
         // A new hub may have the address of a removed one.
         asked_hubs.retain(|asked| new_hubs.iter().all(|hub| hub.address != asked.address));
         asked_hubs.extend(new_hubs);
+    }
+    if let Some(name) = refused_name.filter(|_| pulled_names.is_empty()) {
+        let message = format!(
+            "{name} and its peers lack data that this backup holds, and an update could replace its tips"
+        );
+        return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
+            "restore this backup; to back up the hubs as they are, use a new directory",
+        ));
     }
     Ok((pulled_names, asked_hubs))
 }

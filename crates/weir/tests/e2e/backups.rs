@@ -261,3 +261,67 @@ fn hubs_that_start_empty_replace_neither_the_backup_nor_its_restored_tips() {
         create_backup(&cluster).expect_success();
     }
 }
+
+#[test]
+fn backup_from_before_two_restores_seeds_a_hub_and_is_updated() {
+    let cluster = Cluster::start(2);
+    let root = cluster.get_root();
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    for name in ["monthly", "daily"] {
+        agent.write_file(name, name);
+        agent.commit_and_push(name);
+        create_backup(&cluster).expect_success();
+        restore_cluster(&cluster);
+        fs::rename(root.join("backup"), root.join(name)).unwrap();
+    }
+    run_backup(
+        &cluster,
+        &[
+            "restore",
+            "monthly",
+            "--config",
+            "cluster/hub-2.toml",
+            "--data-directory",
+            "seed",
+        ],
+    )
+    .expect_success();
+    run_backup(&cluster, &["create", "cluster/client.toml", "monthly"]).expect_success();
+    cluster.kill_hub("hub-2");
+    let data_directory = cluster.get_hub("hub-2").data_directory;
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(root.join("seed"), data_directory).unwrap();
+    cluster.restart();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+}
+
+#[test]
+fn hubs_that_are_all_rolled_back_replace_no_tip_of_the_backup() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    let land_file = |name: &str| {
+        agent.write_file(name, name);
+        agent.commit_and_push(name);
+    };
+    let run_script = |script: &str| {
+        cluster.stop();
+        let mut command = Command::new("sh");
+        command
+            .args(["-c", script])
+            .current_dir(cluster.get_root())
+            .run()
+            .expect_success();
+        cluster.restart();
+    };
+    land_file("kept");
+    run_script("mkdir snapshot && cp -a cluster/*.data snapshot");
+    land_file("lost");
+    create_backup(&cluster).expect_success();
+    run_script("rm -r cluster/*.data && cp -a snapshot/*.data cluster");
+    create_backup(&cluster).expect_error(1, "invalid_state");
+    wait_until("the position files reveal the lost landing", || {
+        cluster.run_cluster_command(&["status"]).expect_json()["consensus"]["needs_rebuild"] == true
+    });
+    cluster.run_cluster_command(&["rebuild"]).expect_success();
+    create_backup(&cluster).expect_success();
+}

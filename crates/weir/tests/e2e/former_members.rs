@@ -215,3 +215,21 @@ fn wait_lasts_until_the_pushes_of_a_removed_hub_have_a_second_copy() {
     network.heal();
     cluster.run_cluster_command(&["wait"]).expect_success();
 }
+
+#[test]
+fn new_cluster_ignores_the_position_files_of_another() {
+    let [old_cluster, cluster] = [(); 2].map(|()| Cluster::start(FIRST_HUBS.len()));
+    land_commit(&old_cluster, "old");
+    old_cluster.stop();
+    cluster.stop();
+    remove_first_disks(&cluster, true);
+    for name in FIRST_HUBS.map(|name| format!("{name}.position")) {
+        fs::copy(
+            old_cluster.get_directory().join(&name),
+            cluster.get_directory().join(&name),
+        )
+        .unwrap();
+    }
+    cluster.restart();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+}

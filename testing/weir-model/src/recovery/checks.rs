@@ -275,7 +275,7 @@ fn check_production_rule(runner: &mut Runner) {
         ),
         (
             "waiver-during-promotion",
-            new(4, 2, 2)
+            new(4, 2, 1)
                 .with_configurations(&[0b0111, 0b1111])
                 .with_faults(0, 2)
                 .with_disk_loss(),
@@ -376,9 +376,16 @@ fn check_two_voters(runner: &mut Runner) {
         let group = if expected == Holds { "full" } else { "quick" };
         runner.check_model(&format!("{group}/two-voters/{name}"), expected, model);
     }
-    for (name, expected, checks_removal, restarts) in [
-        ("quick/two-voters/unfinished-removal", Fails, false, 0),
-        ("full/two-voters/after-removal", Holds, true, 1),
+    for (name, expected, checks_removal, node_count, restarts) in [
+        ("quick/two-voters/unfinished-removal", Fails, false, 4, 0),
+        ("full/two-voters/after-removal", Holds, true, 4, 0),
+        (
+            "full/two-voters/after-removal-with-restarts",
+            Holds,
+            true,
+            3,
+            2,
+        ),
     ] {
         let solo_rule = SoloRule {
             checks_pending_change: true,
@@ -386,7 +393,7 @@ fn check_two_voters(runner: &mut Runner) {
             checks_recovery: true,
             adds_replacement: true,
         };
-        let model = RecoveryModel::new(Rule::PRODUCTION, 4, 2, 3)
+        let model = RecoveryModel::new(Rule::PRODUCTION, node_count, 2, 3)
             .with_configurations(SHRINK_TO_TWO)
             .with_faults(0, restarts)
             .with_disk_loss()

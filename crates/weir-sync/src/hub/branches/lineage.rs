@@ -3,11 +3,13 @@
 //! Of two records the one with the later epoch wins. That is right only if the later group started from all that the
 //! earlier one had committed, or if an operator gave that up with a rebuild. journal/second-cluster.md has the cases.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use weir_consensus::ConsensusStatus;
+use weir_format::VersionVector;
 use weir_format::codec::Reader;
-use weir_protocol::{BranchRecord, BranchState, TipPosition};
+use weir_protocol::{BranchRecord, BranchState, OrderingMessage, TipPosition};
 use weir_store::{Store, StoreError};
 
 use crate::replica::Replica;
@@ -42,7 +44,7 @@ impl Lineage {
     }
 
     /// Returns the greatest position of each group, oldest first.
-    pub(super) fn list_positions(&self) -> Vec<TipPosition> {
+    fn list_positions(&self) -> Vec<TipPosition> {
         let entries = self.indexes.iter();
         entries
             .map(|(&epoch, &index)| TipPosition { epoch, index })
@@ -80,23 +82,56 @@ impl Lineage {
         std::mem::take(&mut self.has_changes)
     }
 
+    pub(super) fn make_message(&self, replica: &Replica) -> OrderingMessage {
+        OrderingMessage::Lineage {
+            positions: self.list_positions(),
+            vector: replica.storage.durable.clone(),
+        }
+    }
+
     /// Returns whose group is the later one, if it lacks a commit of the other's. A rebuild has given up the commits of
     /// the groups below `min_epoch`.
     pub(super) fn find_divergence(
         &self,
         peer_positions: &[TipPosition],
+        [own_vector, peer_vector]: [&VersionVector; 2],
         min_epoch: u64,
     ) -> Option<LaterGroup> {
         let mut peer = Self::default();
         peer.add_positions(peer_positions);
-        let (earlier, later, later_group) =
-            match self.get_latest_epoch().cmp(&peer.get_latest_epoch()) {
-                std::cmp::Ordering::Less => (self, &peer, LaterGroup::Peer),
-                std::cmp::Ordering::Equal => return None,
-                std::cmp::Ordering::Greater => (&peer, self, LaterGroup::Own),
-            };
-        let TipPosition { epoch, index } = earlier.find_last_commit()?;
-        (epoch >= min_epoch && later.indexes.get(&epoch) < Some(&index)).then_some(later_group)
+        match self.get_latest_epoch().cmp(&peer.get_latest_epoch()) {
+            Ordering::Less if !peer.continues(self, [peer_vector, own_vector], min_epoch) => {
+                Some(LaterGroup::Peer)
+            }
+            Ordering::Greater if !self.continues(&peer, [own_vector, peer_vector], min_epoch) => {
+                Some(LaterGroup::Own)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether this lineage is still in the group of the last commit of `earlier`, has started from that, or has given it up.
+    fn continues(
+        &self,
+        earlier: &Self,
+        [own_vector, earlier_vector]: [&VersionVector; 2],
+        min_epoch: u64,
+    ) -> bool {
+        let Some(TipPosition { epoch, index }) = earlier.find_last_commit() else {
+            return true;
+        };
+        match self.indexes.get(&epoch) {
+            _ if epoch < min_epoch => true,
+            // Hubs that are all rolled back use the same indexes again, and never have the lost batches.
+            Some(_) if epoch == self.get_latest_epoch() => own_vector.includes(earlier_vector),
+            Some(&known_index) => known_index >= index,
+            // A restore forgets the groups before its backup's, but keeps their batches, which a second cluster lacks.
+            None => {
+                epoch < self.get_latest_epoch()
+                    && earlier_vector.iter().next().is_some()
+                    && own_vector.includes(earlier_vector)
+            }
+        }
     }
 
     /// Returns the newest position of a record that a new cluster would not have.
@@ -114,21 +149,21 @@ impl Lineage {
     }
 }
 
-/// Whether the hub that reports `group` is in the group of `records`, or in one that has started from them or follows a rebuild.
-pub fn continues_records(group: &ConsensusStatus, records: &[BranchRecord]) -> bool {
+/// Whether the hub that reports `group` and `hub_vector` has lost none of `records` except by a rebuild. `vector` is that
+/// of their store.
+pub fn continues_records(
+    group: &ConsensusStatus,
+    hub_vector: &VersionVector,
+    records: &[BranchRecord],
+    vector: &VersionVector,
+) -> bool {
     let hub = Lineage {
         indexes: group.lineage.iter().copied().collect(),
         has_changes: false,
     };
-    let mut own = Lineage::default();
-    own.add_records(records);
-    own.find_last_commit()
-        .is_none_or(|TipPosition { epoch, .. }| {
-            (epoch < group.min_epoch || hub.indexes.contains_key(&epoch))
-                && own
-                    .find_divergence(&hub.list_positions(), group.min_epoch)
-                    .is_none()
-        })
+    let mut earlier = Lineage::default();
+    earlier.add_records(records);
+    hub.continues(&earlier, [hub_vector, vector], group.min_epoch)
 }
 
 #[cfg(test)]
@@ -157,8 +192,16 @@ mod tests {
             let (earlier, later) = (make_lineage(earlier), make_lineage(later));
             assert_eq!(
                 [
-                    earlier.find_divergence(&later.list_positions(), min_epoch),
-                    later.find_divergence(&earlier.list_positions(), min_epoch),
+                    earlier.find_divergence(
+                        &later.list_positions(),
+                        [&VersionVector::default(); 2],
+                        min_epoch
+                    ),
+                    later.find_divergence(
+                        &earlier.list_positions(),
+                        [&VersionVector::default(); 2],
+                        min_epoch
+                    ),
                 ],
                 [LaterGroup::Peer, LaterGroup::Own].map(|group| is_diverged.then_some(group)),
                 "{:?}, {:?}",

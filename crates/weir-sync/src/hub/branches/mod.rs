@@ -21,7 +21,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::Rng;
 use weir_consensus::{Consensus, ConsensusStatus, FlushResult, Leadership};
-use weir_format::{Id, Reference};
+use weir_format::{Id, Reference, VersionVector};
 use weir_history::History;
 use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, OrderingMessage, TipPosition};
 use weir_store::StoreError;
@@ -149,7 +149,7 @@ impl Branches {
             let peer = connection.name.clone();
             self.mesh.attach_connection(peer.clone(), id);
             self.consensus.handle_connect(&peer);
-            let message = OrderingMessage::Lineage(self.lineage.list_positions());
+            let message = self.lineage.make_message(replica);
             self.mesh.send(replica, &peer, message);
             let message = OrderingMessage::StoredRecords(self.records.list_stored());
             self.mesh.send(replica, &peer, message);
@@ -284,7 +284,7 @@ impl Branches {
     /// Returns the newest position of a tip, policy or ledger that this machine has known, on any disk.
     pub(super) fn get_last_commit(&self) -> TipPosition {
         let position = self.lineage.find_last_commit();
-        position.unwrap_or(self.recorded_commit)
+        position.unwrap_or_default().max(self.recorded_commit)
     }
 
     /// Returns a peer that has a commit without which this hub's group started.
@@ -359,8 +359,13 @@ impl Branches {
         replica: &mut Replica,
         peer: Arc<str>,
         positions: &[TipPosition],
+        vector: &VersionVector,
     ) -> Result<(), SyncError> {
-        let Some(later_group) = self.lineage.find_divergence(positions, self.min_epoch) else {
+        let vectors = [&replica.storage.durable, vector];
+        let Some(later_group) = self
+            .lineage
+            .find_divergence(positions, vectors, self.min_epoch)
+        else {
             self.diverged_peers.remove(&peer);
             self.lineage.add_positions(positions);
             self.publish_lineage(replica);
@@ -380,7 +385,7 @@ impl Branches {
     /// Stores and sends any change of the lineage. Call it before a record or message of a new group follows.
     fn publish_lineage(&mut self, replica: &mut Replica) {
         if self.lineage.save_changes(replica) {
-            let message = OrderingMessage::Lineage(self.lineage.list_positions());
+            let message = self.lineage.make_message(replica);
             self.mesh.broadcast(replica, &message);
         }
     }
@@ -425,8 +430,8 @@ impl Branches {
                     }
                 }
             }
-            OrderingMessage::Lineage(positions) => {
-                self.merge_lineage(replica, sender, &positions)?
+            OrderingMessage::Lineage { positions, vector } => {
+                self.merge_lineage(replica, sender, &positions, &vector)?
             }
             OrderingMessage::StoredRecords(records) => {
                 self.lineage.add_records(&records);
@@ -584,22 +589,22 @@ impl weir_consensus::Host for ConsensusHost<'_> {
         self.records.list_stored()
     }
 
-    /// A hub with an empty disk reports the commit in its position file, so that no first group forms without it.
+    /// A hub that has lost data reports the commit in its position file, so that no group goes on without that.
     fn get_stored_position(&self) -> TipPosition {
-        let positions = self
-            .records
-            .list_stored()
-            .into_iter()
-            .map(|record| record.position);
-        positions
-            .max()
-            .unwrap_or_else(|| match self.recorded_commit {
+        let records = self.records.list_stored();
+        match records.into_iter().map(|record| record.position).max() {
+            Some(position) if position.epoch == self.recorded_commit.epoch => {
+                position.max(self.recorded_commit)
+            }
+            Some(position) => position,
+            None => match self.recorded_commit {
                 position @ TipPosition { index: 0, .. } => position,
                 // The founding records are stored only once the next entry has committed.
                 TipPosition { epoch, index } => TipPosition {
                     epoch,
                     index: index.max(2),
                 },
-            })
+            },
+        }
     }
 }

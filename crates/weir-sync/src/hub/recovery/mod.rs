@@ -79,7 +79,10 @@ impl Recovery {
             target_requests: Vec::new(),
             rollbacks: RollbackDetector::new(replica),
             recorder: PositionRecorder::default(),
-            cluster: RecordedCluster::default(),
+            cluster: RecordedCluster {
+                repository: replica.repository.to_string(),
+                ..RecordedCluster::default()
+            },
             has_recorded_members: false,
             discovery_start_time: None,
         }
@@ -147,7 +150,8 @@ impl Recovery {
             self.record_loss(replica, loss);
         }
         if let Some(Ok(position)) = position {
-            self.has_recorded_members = position.cluster.is_some();
+            self.has_recorded_members =
+                RecordedCluster::decode(recorded_position, &replica.repository).is_some();
             // An empty store leaves only the configured tokens, whose revocations are in the position file.
             if self.has_recorded_members && self.get_loss() == Some(Loss::EmptyDisk) {
                 replica.shared.set_may_lack_revocations(false);

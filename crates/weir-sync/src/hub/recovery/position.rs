@@ -29,6 +29,8 @@ pub(super) struct RecordedPosition {
 /// What keeps hubs that have lost their disks from starting as a new cluster.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct RecordedCluster {
+    /// The repository id. It is empty in the empty file of a new cluster.
+    pub repository: String,
     /// The newest position of a tip, policy or ledger that the hub has known.
     pub last_commit: TipPosition,
     /// The signed changes to the configured hubs and tokens.
@@ -36,12 +38,14 @@ pub(crate) struct RecordedCluster {
 }
 
 impl RecordedCluster {
-    /// Returns that part of the bytes of a position file, if it has one.
-    pub(crate) fn decode(recorded_position: Option<&[u8]>) -> Option<Self> {
-        RecordedPosition::decode(recorded_position?).ok()?.cluster
+    /// Returns that part of the bytes of a position file, unless another cluster than `repository` wrote it.
+    pub(crate) fn decode(recorded_position: Option<&[u8]>, repository: &str) -> Option<Self> {
+        let cluster = RecordedPosition::decode(recorded_position?).ok()?.cluster;
+        cluster.filter(|cluster| cluster.repository.is_empty() || cluster.repository == repository)
     }
 
     fn write_to(&self, output: &mut Vec<u8>) {
+        write_bytes(output, self.repository.as_bytes());
         write_varint(output, self.last_commit.epoch);
         write_varint(output, self.last_commit.index);
         for record in &self.hub_records {
@@ -50,6 +54,7 @@ impl RecordedCluster {
     }
 
     fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        let repository = reader.read_text("repository id", usize::MAX)?.to_owned();
         let last_commit = TipPosition {
             epoch: reader.read_varint("epoch")?,
             index: reader.read_varint("log index")?,
@@ -60,6 +65,7 @@ impl RecordedCluster {
             hub_records.push(Bytes::copy_from_slice(record));
         }
         Ok(Self {
+            repository,
             last_commit,
             hub_records,
         })
@@ -190,13 +196,15 @@ mod tests {
         assert!(RecordedPosition::decode(&bytes[..bytes.len() - 1]).is_err());
         assert_eq!(RecordedPosition::decode(&bytes).unwrap().cluster, None);
 
-        bytes.extend(b"\0\x02\x03\x06signed");
+        bytes.extend(b"\0\x02id\x02\x03\x06signed");
         let position = RecordedPosition::decode(&bytes).unwrap();
         let expected = RecordedCluster {
+            repository: "id".to_owned(),
             last_commit: TipPosition { epoch: 2, index: 3 },
             hub_records: vec!["signed".into()],
         };
-        assert_eq!(position.cluster, Some(expected));
+        assert_eq!(RecordedCluster::decode(Some(&bytes), "id"), Some(expected));
+        assert_eq!(RecordedCluster::decode(Some(&bytes), "other"), None);
         assert_eq!(position.encode(), bytes);
     }
 }
