@@ -29,8 +29,7 @@ Without any load the hub still needed over 7 minutes to catch up, so the rate of
 
 **The hubs' memory did not level,** and the trim did not bring the leader back after a burst. No heap profile was taken.
 
-**One false conflict is unexplained.** The task had 14 files, so it was a real agent's. After a conflicted `land` the agent records the tip that its leaf shows, and the checker assumes
-that this is not older than the merged one. A leaf of the lagging hub might break that assumption; otherwise the merge was wrong. The records do not tell which.
+**One false conflict** was reported, for a real agent's task. [soak-false-conflict.md](soak-false-conflict.md) traces such reports to the checker.
 
 ## An attempt at a smaller scale
 

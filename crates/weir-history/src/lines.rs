@@ -16,6 +16,7 @@ const SEGMENT_LINE_COUNT: usize = 4096;
 const MAX_UNSEGMENTED_BYTES: usize = 1 << 20;
 
 /// The lines `old` of one text are replaced by the lines `new` of another.
+#[derive(Clone)]
 pub(crate) struct Hunk {
     pub old: Range<usize>,
     pub new: Range<usize>,

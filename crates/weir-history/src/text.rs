@@ -7,7 +7,7 @@ use weir_format::codec::write_bytes;
 use weir_format::limits::MAX_TEXT_LINE_COUNT;
 use weir_format::{Id, Kind};
 
-use crate::lines::{Hunk, LineComparer};
+use crate::lines::{Hunk, LineComparer, Lines};
 
 /// A NUL byte this close to the start makes a file binary, as in git.
 const BINARY_PROBE_BYTES: usize = 8000;
@@ -79,7 +79,8 @@ pub(crate) struct MergedText {
     pub changed_line_counts: [usize; 2],
 }
 
-/// Merges the changes from `base` to each of `sides`. Different changes that overlap or touch are a conflict.
+/// Merges the changes from `base` to each of `sides`. Different changes that overlap or touch are a conflict, and with
+/// [`OverlapStyle::Markers`] so are those whose order the texts do not decide.
 pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) -> MergedText {
     let mut comparer = LineComparer::new(base);
     let [(left_lines, left_hunks), (right_lines, right_hunks)] =
@@ -90,7 +91,13 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
         .any(|hunk| !hunk.old.is_empty());
     let base_lines = comparer.base;
     let side_lines = [left_lines, right_lines];
-    let mut hunks = [left_hunks, right_hunks].map(|hunks| hunks.into_iter().peekable());
+    let mut hunks = [left_hunks, right_hunks];
+    if matches!(style, OverlapStyle::Markers) {
+        for (hunks, lines) in hunks.iter_mut().zip(&side_lines) {
+            join_hunks_across_runs(hunks, &base_lines, lines);
+        }
+    }
+    let mut hunks = hunks.map(|hunks| hunks.into_iter().peekable());
     let mut merged = MergedText {
         content: Vec::with_capacity(sides[0].len().max(sides[1].len()) + base.len() / 8),
         has_conflicts: false,
@@ -116,15 +123,31 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
         // Grow a region of the base until no hunk touches its end. Each side's hunks in it become one.
         let mut end = start;
         let mut joined: [Option<Hunk>; 2] = [None, None];
+        let mut last: Option<(usize, Hunk)> = None;
+        let is_order_ambiguous = |last: &Option<(usize, Hunk)>, side: usize, hunk: &Hunk| {
+            last.as_ref().is_some_and(|(last_side, last)| {
+                matches!(style, OverlapStyle::Markers)
+                    && *last_side != side
+                    && may_cross(
+                        &base_lines,
+                        [(last, &side_lines[*last_side]), (hunk, &side_lines[side])],
+                    )
+            })
+        };
         while let Some((side, hunk)) = (0..2).find_map(|side| {
             Some((
                 side,
                 hunks[side].next_if(|hunk| {
-                    hunk.old.start <= end || is_gap_ambiguous(start..end, &hunk.old)
+                    hunk.old.start <= end
+                        || is_gap_ambiguous(start..end, &hunk.old)
+                        || is_order_ambiguous(&last, side, hunk)
                 })?,
             ))
         }) {
-            end = end.max(hunk.old.end);
+            if hunk.old.end >= end {
+                end = hunk.old.end;
+                last = Some((side, hunk.clone()));
+            }
             merged.changed_line_counts[side] += hunk.old.len() + hunk.new.len();
             joined[side] = Some(match joined[side].take() {
                 Some(first) => Hunk {
@@ -167,6 +190,50 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
         }
     }
     merged
+}
+
+/// Joins the hunks of `side` between which lie only copies of a line that one of them also has there. A diff could
+/// equally have kept other copies, so the other side's change among them has no certain position.
+fn join_hunks_across_runs(hunks: &mut Vec<Hunk>, base: &Lines<'_>, side: &Lines<'_>) {
+    let is_movable = |lines: &Lines<'_>, first: &Range<usize>, second: &Range<usize>| {
+        let kept = lines.get_text(first.end..second.start);
+        second.start - first.end > 1
+            && (!first.is_empty() && kept == lines.get_text(first.end - 1..second.start - 1)
+                || !second.is_empty() && kept == lines.get_text(first.end + 1..second.start + 1))
+    };
+    hunks.dedup_by(|second, first| {
+        let is_joined =
+            is_movable(base, &first.old, &second.old) || is_movable(side, &first.new, &second.new);
+        if is_joined {
+            first.old.end = second.old.end;
+            first.new.end = second.new.end;
+        }
+        is_joined
+    });
+}
+
+/// Returns whether one of two successive hunks of different sides could equally lie beyond the start of the other.
+///
+/// Among repeated lines, an insertion or a deletion gives the same text at several positions, and a diff picks one.
+fn may_cross(base: &Lines<'_>, hunks: [(&Hunk, &Lines<'_>); 2]) -> bool {
+    let [(first, _), (second, _)] = hunks;
+    // Only two insertions have no order at one position.
+    let distance = second.old.start - first.old.end
+        + usize::from(!first.old.is_empty() || !second.old.is_empty());
+    hunks.into_iter().enumerate().any(|(index, (hunk, side))| {
+        let (lines, range) = match (hunk.old.is_empty(), hunk.new.is_empty()) {
+            (true, _) => (side, &hunk.new),
+            (_, true) => (base, &hunk.old),
+            _ => return false,
+        };
+        let Some(start) = range.start.checked_sub(index * distance) else {
+            return false;
+        };
+        let shifted_start = start + range.len();
+        shifted_start + distance <= lines.count_lines()
+            && lines.get_text(start..start + distance)
+                == lines.get_text(shifted_start..shifted_start + distance)
+    })
 }
 
 /// Earlier unions may have ordered the same lines differently on each side, and a union of two such moves has a line

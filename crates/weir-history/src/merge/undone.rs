@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
+use weir_format::path::split_path;
 use weir_format::{FileState, Id};
 
 use super::tree::Path;
@@ -148,7 +150,20 @@ impl History {
                 .binary_search_by(|change| change.path[..].cmp(path))
                 .is_ok()
         };
-        self.detect_renames(self.list_structural_changes(old, new), is_changed)
+        let later_changes = self.list_structural_changes(old, new);
+        // A merge pairs no empty files, and none with equal rivals. Here any copy with the same name will do.
+        let mut added_paths = HashMap::default();
+        for change in later_changes.iter().filter(|change| change.old.is_none()) {
+            added_paths.insert((split_path(&change.path).1, change.new), &change.path);
+        }
+        let mut renames = BTreeMap::new();
+        for change in later_changes.iter().filter(|change| change.new.is_none()) {
+            if let Some(&path) = added_paths.get(&(split_path(&change.path).1, change.old)) {
+                renames.insert(change.path.clone(), path.clone());
+            }
+        }
+        renames.extend(self.detect_renames(later_changes, is_changed)?);
+        Ok(renames)
     }
 
     fn compare_parts(&self, change: &Change, current: Option<FileState>) -> Result<LaterParts> {

@@ -164,6 +164,8 @@ enum Outcome {
     RenameCollision,
     /// One side replaced a file with two exact copies. git gives the other side's edit to the first, and weir conflicts.
     AmbiguousRename,
+    /// Only repeated lines separate two changes. git takes the order that its diff gives, and weir conflicts.
+    AmbiguousOrder,
 }
 
 fn classify_outcome(fixture: &Fixture, case: &Case, merge: &GitMerge) -> Option<Outcome> {
@@ -211,6 +213,17 @@ fn classify_outcome(fixture: &Fixture, case: &Case, merge: &GitMerge) -> Option<
         Some(Outcome::SameConflicts)
     } else if has_conflicting_bases(fixture, &case.bases) {
         Some(Outcome::ConflictInVirtualBase)
+    } else if are_other_files_equal
+        && git_paths.is_subset(&paths)
+        && !extra_paths.is_empty()
+        && extra_paths.iter().all(|path| {
+            let file = files[2].get(path.as_bytes());
+            file.is_some_and(|&file| {
+                has_conflicts_only_across_repeated_lines(&fixture.read_text(file))
+            })
+        })
+    {
+        Some(Outcome::AmbiguousOrder)
     } else if (&merge.differing_paths - &(&paths | &merge.conflict_paths))
         .iter()
         .all(is_copy_of_conflicted_file)
@@ -225,6 +238,15 @@ fn classify_outcome(fixture: &Fixture, case: &Case, merge: &GitMerge) -> Option<
         (is_collision && !merge.is_clean && are_other_files_equal)
             .then_some(Outcome::RenameCollision)
     }
+}
+
+/// Returns whether `text` has conflicts, and the base of each has two equal lines in a row.
+fn has_conflicts_only_across_repeated_lines(text: &str) -> bool {
+    text.contains("||||||| base")
+        && text.split("||||||| base\n").skip(1).all(|rest| {
+            let lines = Vec::from_iter(rest.lines().take_while(|&line| line != "======="));
+            lines.windows(2).any(|pair| pair[0] == pair[1])
+        })
 }
 
 fn has_conflicting_bases(fixture: &Fixture, bases: &[Id]) -> bool {

@@ -11,7 +11,7 @@ use weir_format::Id;
 use weir_history::{MergeCache, PathMergeRequest};
 
 use crate::git_oracle::merge_with_git;
-use crate::support::{Fixture, make_random};
+use crate::support::{Fixture, make_random, merge_texts};
 
 const AGENT_COUNT: usize = 8;
 const ROUND_COUNT: usize = 12;
@@ -154,6 +154,25 @@ fn count_errors(has_unique_separators: bool) -> [ErrorCounts; 3] {
 }
 
 #[test]
+fn changes_whose_order_a_diff_must_guess_are_a_conflict() {
+    for (texts, is_conflict) in [
+        // `r` may be added before `x` or after it.
+        (["a r r b", "a r x r b", "a r r r b"], true),
+        // The deleted `r` may be one before `x` or one after it.
+        (["a r r r b", "a r x r r b", "a r r b"], true),
+        // The old lines `r` may be the first two or the last two.
+        (["a r r b", "a r x r b", "a y r r r z b"], true),
+        // Every position of the new `r` is after `x`.
+        (["a r r b", "x r r b", "a r r r b"], false),
+    ] {
+        let [base, ours, theirs] =
+            texts.map(|text| [("file".to_owned(), text.replace(' ', "\n") + "\n")].into());
+        let (_, conflicts) = merge_texts(&base, &ours, &theirs);
+        assert_eq!(!conflicts.is_empty(), is_conflict, "{texts:?}");
+    }
+}
+
+#[test]
 fn repetitive_blocks_between_unique_lines_merge_as_on_the_true_base() {
     let [counts, _, true_base_counts] = count_errors(true);
     assert_eq!(counts.wrong_result_count, 0);
@@ -163,6 +182,12 @@ fn repetitive_blocks_between_unique_lines_merge_as_on_the_true_base() {
 #[test]
 fn repetitive_blocks_between_repeated_lines_conflict_no_more_than_in_git() {
     let [counts, git_counts, true_base_counts] = count_errors(false);
-    assert!(counts.wrong_result_count <= true_base_counts.wrong_result_count);
+    assert_eq!(
+        [
+            counts.wrong_result_count,
+            true_base_counts.wrong_result_count
+        ],
+        [0; 2]
+    );
     assert!(counts.false_conflict_count <= git_counts.false_conflict_count);
 }

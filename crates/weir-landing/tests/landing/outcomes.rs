@@ -7,6 +7,23 @@ use weir_protocol::{LandingKind, LandingOutcome, LandingRequest, RefusalReason};
 use crate::support::{Fixture, UNIX_TIME, make_text};
 
 #[test]
+fn moved_empty_file_is_not_taken_for_a_revert() {
+    for (new_path, is_refused) in [("new/__init__.py", false), ("other", true)] {
+        let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+        let task = fixture.commit_empty_file("task", root, [None, Some("old/__init__.py")]);
+        let landing = fixture.land_cleanly(task);
+        let paths = [Some("old/__init__.py"), Some(new_path)];
+        let rename = fixture.commit_empty_file("other", landing, paths);
+        fixture.land_cleanly(rename);
+        let fix = fixture.commit("task", &[task], &[("fix", "fix")]);
+        let ticket = fixture.land(fix, "main");
+        let outcome = fixture.get_outcome(ticket);
+        let actual = matches!(outcome, LandingOutcome::Refused { .. });
+        assert_eq!(actual, is_refused, "{new_path}");
+    }
+}
+
+#[test]
 fn refusal_names_every_reverted_landing_of_a_task_oldest_first() {
     let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
     let mut source = root;

@@ -225,6 +225,29 @@ impl Fixture {
         self.write_manifest(records, manifest)
     }
 
+    /// Deletes the first of `paths`, and adds the second as an empty file.
+    pub fn commit_empty_file(&mut self, branch: &str, parent: Id, paths: [Option<&str>; 2]) -> Id {
+        let record = Record::from_content(Kind::Blob, String::new()).unwrap();
+        let file = FileState {
+            mode: Mode::File,
+            content: record.reference(),
+        };
+        let entries = paths
+            .into_iter()
+            .zip([None, Some(file)])
+            .filter_map(|(path, file)| {
+                let path = path?.as_bytes();
+                Some(Entry { path, file })
+            });
+        let header = ManifestHeader {
+            parents: vec![parent],
+            branch: branch.to_owned(),
+            ..ManifestHeader::default()
+        };
+        let manifest = self.history.build_manifest(header, Some(parent), entries);
+        self.write_manifest(vec![record], manifest.unwrap())
+    }
+
     /// Abandons `head`, as `weir close` does.
     pub fn close_head(&mut self, head: Id) {
         let header = ManifestHeader {

@@ -34,8 +34,12 @@ pub(super) fn describe_tags(store: &Store) -> ApiResult<TagList> {
         created_by: tag.created_by,
         time: format_unix_time(tag.time),
     };
-    let tags = weir_sync::list_tags(store)?.into_iter().map(to_record);
-    Ok(TagList {
-        tags: tags.collect(),
-    })
+    let mut tags = Vec::new();
+    for tag in weir_sync::list_tags(store)? {
+        // A page does not reference its commits, so it may arrive first. A scoped leaf fetches one when it is named.
+        if store.is_scoped() || store.is_visible(tag.target)? {
+            tags.push(to_record(tag));
+        }
+    }
+    Ok(TagList { tags })
 }

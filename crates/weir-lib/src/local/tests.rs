@@ -141,6 +141,35 @@ fn generate_history(random: &mut ChaCha8Rng) -> Vec<Manifest> {
 }
 
 #[test]
+fn tag_is_listed_only_once_its_commit_is_visible() {
+    let mut node = Node::new();
+    let header = ManifestHeader {
+        branch: "main".to_owned(),
+        ..ManifestHeader::default()
+    };
+    let commit = Manifest::build(&header, []).unwrap();
+    let mut value = Vec::new();
+    let tag = weir_protocol::Tag::new("v1".to_owned(), commit.id(), Vec::new());
+    tag.unwrap().write_to(&mut value);
+    let ledger = weir_format::Ledger::Tags;
+    let page = weir_format::LedgerPage::build(ledger, None, &[(b"v1".to_vec(), value)]).unwrap();
+    let record = weir_protocol::BranchRecord {
+        branch: weir_protocol::BranchRecord::get_ledger_name(ledger).to_owned(),
+        position: Default::default(),
+        state: weir_protocol::BranchState::Ledger(page.to_head()),
+        policy: Default::default(),
+    };
+    let mut value = vec![1];
+    record.write_to(&mut value);
+    let key = format!("branch/{}", record.branch);
+    node.writer.set_metadata(&key, value.into()).unwrap();
+    node.add_records(&[Record::from_artifact(&Artifact::LedgerPage(page))]);
+    assert_eq!(node.queries.list_tags().unwrap().tags.len(), 0);
+    node.add_manifests([&commit]);
+    assert_eq!(node.queries.list_tags().unwrap().tags.len(), 1);
+}
+
+#[test]
 fn every_page_size_gives_the_same_list() {
     for seed in 0..4 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
+use weir_node::Connectivity;
 use weir_protocol::{BranchRequest, BranchResponse, Tag, TagOutcome};
 
 use super::branch::{check_name_has_no_credential, refresh_branch};
@@ -108,7 +109,21 @@ impl Operation for ListTagsRequest {
         Access::Query
     }
 
-    fn run(&self, session: &Session, _: &Context) -> ApiResult<TagList> {
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<TagList> {
+        let store = session.leaf.queries.store();
+        for tag in weir_sync::list_tags(store)? {
+            if !store.is_scoped()
+                && !store.is_visible(tag.target)?
+                && (session.leaf.connectivity == Connectivity::Offline
+                    || session
+                        .leaf
+                        .wait_until_visible(tag.target, context)
+                        .is_err())
+            {
+                context.report_notice("this list omits tags whose commits have not arrived");
+                break;
+            }
+        }
         session.leaf.queries.list_tags()
     }
 }

@@ -238,7 +238,11 @@ impl Agent<'_> {
                 Err(conflicts) => conflicts,
             };
             self.recorder.add_sample("land_conflicts", time, 1.0);
-            let tip = self.read_main_tip()?;
+            // The leaf may show a newer tip by now, whose landings the resolution does not contain.
+            let mut status = self.client.run("status", json!({}))?;
+            let parents: Vec<Id> = serde_json::from_value(status["merge_parents"].take())?;
+            let tip = parents.into_iter().find(|&id| id != source);
+            let tip = tip.context("the merge has no tip")?;
             if !self.resolve(&mut task, tip, &conflicts, random)? {
                 return Ok(());
             }

@@ -54,7 +54,7 @@ pub(super) struct MachineRecord {
     pub(super) checkouts: Vec<Checkout>,
     /// The source and the landing of each acknowledged request.
     pub(super) landings: Vec<(Id, Id)>,
-    /// Each task that had a conflict, with a tip at or after the one that it conflicted with.
+    /// Each task that had a conflict, with the tip that it conflicted with.
     pub(super) conflicts: Vec<(Task, Id)>,
     pub(super) failures: Vec<String>,
 }

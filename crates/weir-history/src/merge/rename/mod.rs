@@ -73,3 +73,57 @@ impl History {
         find_renames(&diff, is_relevant, &mut contents)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::{Rng, SeedableRng};
+    use weir_format::{FileState, Kind, Mode, Record};
+
+    use super::*;
+    use crate::{MemoryRepository, RecordSink};
+
+    #[test]
+    fn search_from_one_file_finds_only_pairs_that_a_comparison_of_all_files_finds() {
+        let mut pair_count = 0;
+        for seed in 0..40 {
+            let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+            let repository = Arc::new(MemoryRepository::default());
+            let history = History::new(repository.clone());
+            let mut changes = Vec::new();
+            for index in 0..20 {
+                let mut lines = Vec::from_iter((0..40).map(|index| format!("line {index:08}\n")));
+                for is_source in [true, false] {
+                    for _ in 0..random.random_range(0..4) {
+                        lines[random.random_range(0..40)] = format!("{}\n", random.random::<u64>());
+                    }
+                    let record = Record::from_content(Kind::Blob, lines.concat()).unwrap();
+                    let file = FileState {
+                        mode: Mode::File,
+                        content: record.reference(),
+                    };
+                    repository.write_record(record).unwrap();
+                    let name = random.random_range(0..6);
+                    changes.push(Change {
+                        path: format!("module{index}/{is_source}/name{name}").into(),
+                        old: is_source.then_some(file),
+                        new: (!is_source).then_some(file),
+                    });
+                }
+            }
+            let expected = history.detect_renames(changes.clone(), |_| true).unwrap();
+            for change in &changes {
+                let is_relevant = |path: &[u8]| path == change.path;
+                for (source, target) in history
+                    .detect_renames(changes.clone(), is_relevant)
+                    .unwrap()
+                {
+                    assert_eq!(expected.get(&source), Some(&target), "seed {seed}");
+                    pair_count += 1;
+                }
+            }
+        }
+        assert!(pair_count > 100, "{pair_count}");
+    }
+}

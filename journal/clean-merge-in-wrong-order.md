@@ -1,0 +1,24 @@
+# Merges of repetitive text were clean and wrong
+
+**Found by** the authors (models): 3 of 57,600 generated merges, as many as git's.
+
+**How it showed.** The result had both sides' lines, in the wrong order.
+
+**Cause.** In each case the other side's change lay within a run of equal lines, and this side had changed that run. A diff must guess which copies are the old ones, and the guess decided the order.
+
+**Fix.** Such a merge conflicts. An insertion or a deletion counts at every position at which it gives the same text, and two hunks are one if only such a run separates them. Virtual bases and `merge=union` are
+unchanged, so recorded merges replay as before.
+
+| Rule | Wrong | False conflicts, of 57,600 |
+|---|---|---|
+| None | 3 | 1,125 |
+| Insertions and deletions at every position | 1 | 1,177 |
+| Also any gap that continues into a hunk | 0 | 4,097 |
+| **Instead, join hunks across a run** | 0 | 1,180 |
+
+git has 1,963. The rules were derived from these three cases, so the 0 is no independent measurement. No rule can be exact: a commit records texts and not edits, and an author who deletes a block and writes
+the same lines elsewhere leaves the same texts as one who does not.
+
+**Cost.** Those 55 further conflicts, and 2 in the 26,524 merges that are compared with git. That test has a new class of differences for them.
+
+**Test:** `changes_whose_order_a_diff_must_guess_are_a_conflict` in `crates/weir-history/tests/history/repetitive_text.rs`.
