@@ -30,6 +30,10 @@ If A and B go on in the first run, they lose that landing in the second. The sec
 heals and A dies, again with two of three hubs up. So with silence one of these runs has no leader, or P6 fails. We keep the third run available, as it is in plain Raft. If C exits and B restarts at the
 same moment, nothing can have been agreed. Both cases still need the dead hub, or `remove-hub --force`.
 
+A proxy or firewall that resets a live hub's connections looks like an exit, and a second tester (a model) showed the third run with one. Requiring a refused connection would not tell them apart: a firewall refuses
+too, and an exited hub behind a proxy does not. We keep the demotion, since a crash and a later restart are commoner than such a partition with a death before it heals, and neither loses a landing.
+`a_voter_whose_connections_were_reset_votes_when_another_dies` is expected to fail.
+
 **Cost.** A hub that is down for over a second is demoted and promoted again. While three of five hubs have exited, a landing has two copies and not three. Speed was not measured.
 
 **Tests.** In `crates/weir-consensus/tests/consensus`: `test_no_restart_waits_for_a_voter_that_has_exited`, `test_one_lost_log_needs_no_rebuild_after_an_exit_has_left_two_voters`,

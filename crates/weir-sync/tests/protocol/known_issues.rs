@@ -31,6 +31,25 @@ fn a_restart_beside_a_silent_voter_leaves_a_leader() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the demoted hub and the survivor have no leader")]
+fn a_voter_whose_connections_were_reset_votes_when_another_dies() {
+    let mut cluster = Cluster::start(3);
+    cluster.run_for(seconds(2.0));
+    assert!(has_leader(&mut cluster, "hub-a"));
+    cluster.network.reset_connections("hub-c");
+    cluster.run_for(seconds(0.01));
+    cluster.partition("hub-c", &["hub-a", "hub-b"]);
+    cluster.run_for(seconds(3.0));
+    cluster.network.kill("hub-a");
+    cluster.network.blocked.clear();
+    cluster.run_for(seconds(60.0));
+    assert!(
+        has_leader(&mut cluster, "hub-b"),
+        "known issue: the demoted hub and the survivor have no leader"
+    );
+}
+
+#[test]
 #[should_panic(expected = "known issue: the rolled-back hub answers without its manifest")]
 fn a_rolled_back_machine_that_reaches_only_a_stale_peer_shows_what_it_showed() {
     let mut cluster = Cluster::start(3);
