@@ -14,4 +14,5 @@ a round trip to the leader, and a scoped leaf the newest tip.
 **Cost.** One symlink is created and one deleted for each commit. Not measured.
 
 **Tests:** `unintended_landings::implied::commit_that_follows_a_protection_lands_on_a_scoped_leaf` and
-`push_lands_a_commit_that_was_made_before_the_leaf_heard_of_the_protection`.
+`push_lands_a_commit_that_was_made_before_the_leaf_heard_of_the_protection`. A first version forgot a head that had a child on another branch:
+`commit_on_another_branch_does_not_hide_a_head_whose_branch_is_protected`.

@@ -8,11 +8,15 @@ upgrade, and on any leaf if the closed head was a descendant.
 **Cause.** The leaf looked for a closing child in its own store, and the leader landed any source.
 
 **Fix.** A landing request has a kind. For one that an earlier write implies, the leader catches up with the other hubs, and refuses a source that is closed,
-itself or through a later commit. Deferred HTTP writes use the same kind. Pulling before the push was rejected: a scoped leaf follows no closed head, and its
+itself or through later commits. Deferred HTTP writes use the same kind. Pulling before the push was rejected: a scoped leaf follows no closed head, and its
 hub may lag.
 
-**Cost.** The wire protocol changed. Such a landing takes one more round trip between the hubs, and 2 s more while two are down. A close that only unreachable
-hubs hold counts as later than the landing, since a majority must suffice to land. Not measured.
+**A first version failed** under another tester. It used the catch-up that a first tip needs, so `push` waited for unrelated bulk uploads, for ever beside a
+recovering hub, and 2 s for each commit while two hubs were down. The leader now waits only for the small lane of the hubs that answer. That version also took a
+closed merge for a close of every fork in it, and dropped such a commit without a notice.
+
+**Cost.** The wire protocol changed. Such a landing takes one more round trip between the hubs. A close counts as later than the landing if only hubs that do not
+answer hold it, since a majority must suffice to land, or if it was pushed with bulk data that is still in transit. Not measured.
 
 **Tests:** `unintended_landings::implied::push_does_not_land_a_fork_that_another_agent_has_closed`, and
-`delayed_landing_is_refused_for_an_acknowledged_close_that_the_leader_lacks` in weir-sync.
+`push_lands_a_fork_although_another_agent_has_closed_a_merge_of_it`; the tests `landing::protection::delayed_landing*` in weir-sync.

@@ -53,7 +53,7 @@ pub fn select_landed_manifests(
     Ok(ids.filter(|id| ancestors.contains(id)).collect())
 }
 
-/// Returns whether the visible manifest `id` has been closed, itself or through a later commit, and neither `tip` nor
+/// Returns whether the visible manifest `id` has been closed, itself or through later commits that are no merges, and neither `tip` nor
 /// a fork of its branch contains it.
 pub fn is_abandoned(store: &Store, id: Id, tip: Option<Id>) -> Result<bool, HistoryError> {
     let Some(info) = store.get_manifest_info(id)? else {
@@ -68,7 +68,7 @@ pub fn is_abandoned(store: &Store, id: Id, tip: Option<Id>) -> Result<bool, Hist
     };
     let heads = store.list_heads(query, usize::MAX)?;
     // A leader closes landed sources and uncommitted landings, which abandons nothing.
-    let is_made_by_leader = |child: &ManifestInfo| {
+    let is_made_by_leader = |child: &ManifestInfo| -> Result<bool, HistoryError> {
         if !child.closed && child.parents.len() < 2 {
             return Ok(false);
         }
@@ -78,11 +78,15 @@ pub fn is_abandoned(store: &Store, id: Id, tip: Option<Id>) -> Result<bool, Hist
         Ok(header.get_landing_term().is_some() || header.get_landed_source().is_some())
     };
     let is_in_heads = |closed| {
+        // Closing a merge gives up the merge, and says nothing of the forks that it joined.
+        let is_boundary = |child: &ManifestInfo| {
+            Ok((closed && child.parents.len() > 1) || is_made_by_leader(child)?)
+        };
         let ids = heads
             .iter()
             .filter(|head| head.closed == closed)
             .map(|head| head.id);
-        collect_ancestors(store, ids.collect(), info.generation, is_made_by_leader)
+        collect_ancestors(store, ids.collect(), info.generation, is_boundary)
             .map(|ancestors| ancestors.contains(&id))
     };
     if !is_in_heads(true)? || is_in_heads(false)? {

@@ -16,6 +16,7 @@ use super::history::merge_with_history;
 use super::landing_message::{find_landing_message, save_landing_message};
 use super::merge::build_conflict_error;
 use super::outcome::CommitResult;
+use super::push::report_unneeded_landing;
 use super::record::OperationRecord;
 use super::revision::require_current_id;
 use super::status::require_clean_tree;
@@ -120,6 +121,12 @@ impl Operation for LandRequest {
                 record.remove_attempt()?;
             }
             Err(error)
+        })?;
+        let landing = landing.ok_or_else(|| {
+            ApiError::new(
+                ErrorCode::Internal,
+                "the leader passed over an explicit landing",
+            )
         })?;
         // Until the tree leaves the source and its landing, a retry needs no record.
         if landing.already_landed {
@@ -226,11 +233,12 @@ fn find_earlier_source(
 
 /// Lands the checked-out, pushed commit. If it conflicts, the tip is merged into the working tree, and the
 /// error lists the conflicts. `commit --push` then lands the commit that finishes the merge.
+/// Returns `None` if the request is an implied one, and needs no landing.
 pub(super) fn land_or_merge(
     mut request: LandingRequest,
     session: &Session,
     context: &Context,
-) -> ApiResult<Landing> {
+) -> ApiResult<Option<Landing>> {
     if request.message.is_none() {
         request.message = find_landing_message(request.source, &request.branch, session)?;
     }
@@ -239,6 +247,9 @@ pub(super) fn land_or_merge(
             .leaf
             .land(request.clone(), WithoutMajority::WaitForTimeout, context)
             .map_err(describe_unknown_outcome)?;
+        if report_unneeded_landing(request.source, &outcome, context) {
+            return Ok(None);
+        }
         let tip = match outcome {
             LandingOutcome::Landed {
                 id,
@@ -252,12 +263,12 @@ pub(super) fn land_or_merge(
                         .with_context(format!("landed as {id}"))
                         .with_detail("id", id)
                 })?;
-                return Ok(Landing {
+                return Ok(Some(Landing {
                     id,
                     already_landed,
                     tip: require_tip(&record)?,
                     stored_by,
-                });
+                }));
             }
             LandingOutcome::Refused { reason, message } => {
                 return Err(build_refusal_error(reason, message));

@@ -157,9 +157,12 @@ impl LandingTarget {
                     branch: branch.clone(),
                     message: None,
                     requested_by: None,
-                    kind: LandingKind::Explicit,
+                    kind: LandingKind::Implied,
                 };
-                let landing = land_or_merge(request, session, context)?;
+                let Some(landing) = land_or_merge(request, session, context)? else {
+                    unlanded.remove(id)?;
+                    return Ok(None);
+                };
                 session.leaf.show_landed_tip(&branch, context);
                 Ok(Some(LandingRecord::from_landing(id, branch, landing.id)))
             }
@@ -194,7 +197,10 @@ fn record_unlanded(
         offline_commits.remove(manifest.id())?;
     }
     for &parent in &header.parents {
-        offline_commits.remove(parent)?;
+        // A child on another branch leaves its parent a head.
+        if !session.leaf.queries.store().is_head(parent)? {
+            offline_commits.remove(parent)?;
+        }
     }
     for parent in unlanded.list()? {
         if !header.parents.contains(&parent.id) {

@@ -98,7 +98,12 @@ pub(super) fn push_and_land(
     let mut landings = Vec::new();
     for (set, commit) in commits {
         if set.is_obsolete(&commit, session)? {
-            set.remove(commit.id)?;
+            if set.remove(commit.id)? && !set.is_provisional() {
+                context.report_notice(&format!(
+                    "{:.12} is not landed: it has been closed",
+                    commit.id
+                ));
+            }
         } else if set.is_provisional() && !session.leaf.is_protected(&commit.branch, context)? {
             continue;
         } else if unresolvable_ids.contains(&commit.id) {
@@ -139,13 +144,10 @@ pub(super) fn land_pushed_commit(
         kind,
     };
     let result = session.leaf.land(request, WithoutMajority::Fail, context);
-    if let Ok(outcome @ LandingOutcome::Refused { message, .. }) = &result
-        && outcome.is_unneeded()
+    if let Ok(outcome) = &result
+        && report_unneeded_landing(source, outcome, context)
     {
         set.remove(source)?;
-        context.report_notice(&escape_text(&format!(
-            "{source:.12} is not landed: {message}"
-        )));
         return Ok(None);
     }
     let record = LandingRecord::from_result(source, branch, result);
@@ -156,6 +158,22 @@ pub(super) fn land_pushed_commit(
         set.sync()?;
     }
     Ok(Some(record))
+}
+
+/// Returns whether `outcome` says that `source` needs no landing, and if so tells the caller why.
+pub(super) fn report_unneeded_landing(
+    source: Id,
+    outcome: &LandingOutcome,
+    context: &Context,
+) -> bool {
+    if let LandingOutcome::Refused { message, .. } = outcome
+        && outcome.is_unneeded()
+    {
+        context.report_notice(&escape_text(&format!(
+            "{source:.12} is not landed: {message}"
+        )));
+    }
+    outcome.is_unneeded()
 }
 
 impl LandingRecord {

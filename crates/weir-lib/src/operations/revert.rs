@@ -17,7 +17,7 @@ use super::pick_description::PickDescription;
 use super::record::OperationRecord;
 use super::repeat::{Repeat, ResolvedCommand, classify_repeat, load_outcome};
 use super::revision::wait_for_revision;
-use super::{Access, Operation, check_message};
+use super::{Access, DEFAULT_BRANCH, Operation, check_message};
 use crate::context::Context;
 use crate::leaf::Session;
 use crate::{ApiError, ApiResult, ErrorCode, LogQuery, PageRequest};
@@ -149,7 +149,6 @@ fn check_revert_target(target: &Manifest, session: &Session, context: &Context) 
     if header.parents.len() < 2 || header.get_landing_term().is_some() {
         return Ok(());
     }
-    let is_protected = leaf.is_protected(&header.branch, context)?;
     for &parent_id in &header.parents {
         leaf.wait_until_visible(parent_id, context)?;
     }
@@ -160,7 +159,8 @@ fn check_revert_target(target: &Manifest, session: &Session, context: &Context) 
             continue;
         };
         let branch = &record.branch;
-        if is_protected && *branch != header.branch {
+        // Any branch may land on the default one, which itself may drop what it took from another.
+        if header.branch == DEFAULT_BRANCH && branch != DEFAULT_BRANCH {
             continue;
         }
         if has_merged_landed_work(target, tip, session, context)? {

@@ -542,3 +542,17 @@ fn landed_merge_of_a_task_is_reverted_only_if_that_task_landed_with_it() {
         assert_eq!(revert["changed_file_count"], 1);
     }
 }
+
+#[test]
+fn merge_of_main_into_a_protected_task_cannot_be_reverted() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_task(&agent, "task", "ours", "ours");
+    agent.run_json(&["land", "--into", "task"]);
+    land_new_file(&founder, "landed");
+    agent.run_json(&["pull"]);
+    agent.run_json(&["merge", "main", "--push"]);
+    let outcome = agent.try_json(&["revert", "HEAD"]);
+    outcome.expect_error(1, "invalid_state");
+}

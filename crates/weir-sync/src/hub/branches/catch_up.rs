@@ -2,12 +2,12 @@
 //!
 //! An acknowledged push is durable on two hubs (P1), so the durable vectors of all members but one cover it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use weir_format::VersionVector;
+use weir_format::{Lane, VersionVector};
 use weir_protocol::OrderingMessage;
 
 use super::mesh::Mesh;
@@ -24,6 +24,10 @@ pub(super) struct CatchUp {
     /// The tickets for the next round. The vectors of the current one may be older than their requests.
     queued_tickets: Vec<u64>,
     round: Option<Round>,
+    /// Whether a round waits only for the small pushes of the hubs that answer, so that a majority suffices.
+    is_partial: bool,
+    /// The hubs that have not answered since a round timed out, as a recovering one does not.
+    silent_hubs: BTreeSet<Arc<str>>,
 }
 
 struct Round {
@@ -39,11 +43,19 @@ struct Round {
 pub(super) struct FinishedRound {
     pub(super) tickets: Vec<u64>,
     pub(super) result: Result<(), SyncError>,
-    /// Whether the leader has all that the hubs which it hears had.
+    /// Whether the leader has all that the hubs which answer it had.
     pub(super) has_reachable_pushes: bool,
 }
 
 impl CatchUp {
+    /// Returns one for requests that depend only on closing manifests, which are small.
+    pub(super) fn new_partial() -> Self {
+        Self {
+            is_partial: true,
+            ..Self::default()
+        }
+    }
+
     pub(super) fn add_ticket(&mut self, ticket: u64) {
         self.queued_tickets.push(ticket);
     }
@@ -54,6 +66,7 @@ impl CatchUp {
     }
 
     pub(super) fn add_vector(&mut self, hub: Arc<str>, nonce: u64, vector: VersionVector) {
+        self.silent_hubs.remove(&hub);
         if let Some(round) = &mut self.round
             && round.nonce == nonce
         {
@@ -75,29 +88,43 @@ impl CatchUp {
         let round = self.round.as_mut()?;
         let mut awaited_peers = mesh.list_members().to_vec();
         awaited_peers.retain(|hub| match round.vectors.get(hub.as_str()) {
-            Some(vector) => !replica.storage.durable.includes(vector),
+            Some(vector) => vector.iter().any(|(origin, sequence)| {
+                replica.storage.durable.get(origin) < sequence
+                    && !(self.is_partial && origin.lane() == Lane::Bulk)
+            }),
             None => **hub != *replica.name,
         });
-        let result = if awaited_peers.len() <= 1 && replica.storage.is_fully_promoted() {
+        if replica.now >= round.next_query_time {
+            round.next_query_time = replica.now + QUERY_INTERVAL;
+            let nonce = round.nonce;
+            for peer in &awaited_peers {
+                mesh.send(replica, peer, OrderingMessage::QueryVector { nonce });
+            }
+        }
+        let is_timed_out = replica.get_age(round.start_time) >= ROUND_TIMEOUT;
+        if is_timed_out {
+            let hubs = awaited_peers.iter().map(|hub| Arc::from(hub.as_str()));
+            self.silent_hubs
+                .extend(hubs.filter(|hub| !round.vectors.contains_key(hub)));
+        }
+        let is_unreachable = |hub: &String| {
+            self.silent_hubs.contains(hub.as_str())
+                || mesh.find_responsive_route(replica, hub).is_none()
+        };
+        let is_promoted = replica.storage.is_fully_promoted();
+        let is_complete = is_promoted && awaited_peers.len() <= 1;
+        let has_reachable_pushes =
+            is_complete || (is_promoted && awaited_peers.iter().all(is_unreachable));
+        let result = if is_complete || (self.is_partial && has_reachable_pushes) {
             Ok(())
-        } else if replica.get_age(round.start_time) >= ROUND_TIMEOUT {
+        } else if is_timed_out {
             Err(make_timeout_error(&replica.name, &awaited_peers))
         } else {
-            if replica.now >= round.next_query_time {
-                round.next_query_time = replica.now + QUERY_INTERVAL;
-                let nonce = round.nonce;
-                for peer in &awaited_peers {
-                    mesh.send(replica, peer, OrderingMessage::QueryVector { nonce });
-                }
-            }
             return None;
         };
         if !self.queued_tickets.is_empty() {
             replica.wake_at(replica.now);
         }
-        let is_unreachable = |hub: &String| mesh.find_responsive_route(replica, hub).is_none();
-        let has_reachable_pushes = result.is_ok()
-            || awaited_peers.iter().all(is_unreachable) && replica.storage.is_fully_promoted();
         self.round.take().map(|round| FinishedRound {
             tickets: round.tickets,
             result,

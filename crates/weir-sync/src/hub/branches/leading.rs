@@ -74,8 +74,6 @@ struct PendingLanding {
 enum HeldTask {
     SetProtection(String, Option<Policy>),
     CreateTag(LedgerTask),
-    /// A delayed landing, whose source may have been closed through other hubs.
-    Land(LandingRequest),
     /// The adoption of [`Leading::held_adoptions`].
     Adopt,
 }
@@ -94,7 +92,9 @@ pub(super) struct Leading {
     leader: Leader,
     quorum: SourceQuorum,
     catch_up: CatchUp,
-    /// The tickets in `catch_up`, but for the landings that choose a first tip.
+    /// Holds the delayed landings, whose sources may have been closed through other hubs.
+    partial_catch_up: CatchUp,
+    /// The tickets in `catch_up` that are not landings.
     held_tasks: BTreeMap<u64, HeldTask>,
     /// The protected branches that are to get their first tips from their heads.
     held_adoptions: Vec<String>,
@@ -144,6 +144,7 @@ impl Leading {
             ),
             quorum: SourceQuorum::default(),
             catch_up: CatchUp::default(),
+            partial_catch_up: CatchUp::new_partial(),
             held_tasks: BTreeMap::new(),
             held_adoptions,
             fences: Fences::new(leadership),
@@ -226,6 +227,8 @@ impl Leading {
     }
 
     pub(super) fn add_peer_vector(&mut self, hub: Arc<str>, nonce: u64, vector: VersionVector) {
+        self.partial_catch_up
+            .add_vector(hub.clone(), nonce, vector.clone());
         self.catch_up.add_vector(hub, nonce, vector);
     }
 
@@ -285,7 +288,7 @@ impl Leading {
                     self.catch_up.add_ticket(ticket);
                 }
                 Ok(Continuation::Land(request)) if request.kind == LandingKind::Delayed => {
-                    self.hold_task(ticket, HeldTask::Land(request))
+                    self.partial_catch_up.add_ticket(ticket)
                 }
                 Ok(Continuation::Land(request)) => self.leader.land(ticket, request),
                 Ok(Continuation::Record(task @ LedgerTask::CreateTag(_))) => {
@@ -297,6 +300,9 @@ impl Leading {
                 }
                 Err(error) => self.answers.push((ticket, Err(error))),
             }
+        }
+        if let Some(round) = self.partial_catch_up.poll(replica, mesh) {
+            self.release_tasks(replica, round);
         }
         if let Some(round) = self.catch_up.poll(replica, mesh) {
             self.release_tasks(replica, round);
@@ -399,10 +405,6 @@ impl Leading {
                 // A branch that only unreachable hubs hold counts as pushed after the tag.
                 (Some(HeldTask::CreateTag(task)), _) if round.has_reachable_pushes => {
                     self.leader.add_ledger_task(ticket, task)
-                }
-                // A majority suffices to land, so the same holds for a closing manifest.
-                (Some(HeldTask::Land(request)), _) if round.has_reachable_pushes => {
-                    self.leader.land(ticket, request)
                 }
                 (Some(HeldTask::Adopt), Ok(())) => {
                     for branch in self.held_adoptions.drain(..) {

@@ -1,6 +1,6 @@
 //! Changes of protection and check results, when messages are delayed or the leader lags.
 
-use weir_format::{Kind, Manifest, ManifestHeader, Record};
+use weir_format::{Id, Kind, Manifest, ManifestHeader, Record};
 use weir_protocol::{
     BranchRequest, BranchResponse, CheckResult, CheckState, LandingKind, LandingOutcome,
     LandingRequest, Policy, RefusalReason,
@@ -168,4 +168,58 @@ fn only_an_explicit_landing_protects_its_branch() {
         assert_eq!(record.is_some(), kind == LandingKind::Explicit, "{kind:?}");
         assert_eq!(outcome.is_unneeded(), record.is_none(), "{outcome:?}");
     }
+}
+
+/// Lands a task with a delayed request, and returns whether that took less than half a second.
+fn is_delayed_landing_prompt(cluster: &mut Cluster, hub: &str, root: Id) -> bool {
+    let request = BranchRequest::Land(LandingRequest {
+        source: cluster.push_task(hub, root),
+        branch: "main".to_owned(),
+        message: None,
+        requested_by: None,
+        kind: LandingKind::Delayed,
+    });
+    let deadline = cluster.network.now + seconds(0.5);
+    let request_id = cluster.begin_request(hub, Request::Branch(request));
+    cluster.finish_landing(hub, request_id);
+    cluster.network.now < deadline
+}
+
+#[test]
+fn delayed_landing_does_not_wait_for_dead_hubs() {
+    let (mut cluster, root) = Cluster::start_with_root(5);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    for hub in &followers[..2] {
+        cluster.network.kill(hub);
+    }
+    cluster.run_for(seconds(1.0));
+    assert!(is_delayed_landing_prompt(&mut cluster, &leader, root));
+}
+
+#[test]
+fn delayed_landings_wait_at_most_once_for_a_recovering_hub() {
+    let (mut cluster, root) = Cluster::start_with_root(5);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    cluster.network.kill(&followers[0]);
+    cluster.restart_with_empty_disk(&followers[1]);
+    cluster.run_for(seconds(1.0));
+    is_delayed_landing_prompt(&mut cluster, &leader, root);
+    assert!(is_delayed_landing_prompt(&mut cluster, &leader, root));
+    let state = cluster.get_status(&followers[1]).state;
+    assert_eq!(state, weir_sync::NodeState::Recovering);
+}
+
+#[test]
+fn delayed_landing_does_not_wait_for_a_bulk_push() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    for hub in &followers {
+        let direction = (hub.clone(), leader.clone());
+        cluster.network.bandwidths.insert(direction, 1e6);
+    }
+    for _ in 0..10 {
+        let [blob, _] = cluster.make_task(root, 2 << 20);
+        cluster.push_to_hub(&followers[0], &[blob]).unwrap();
+    }
+    assert!(is_delayed_landing_prompt(&mut cluster, &leader, root));
 }

@@ -157,3 +157,48 @@ fn land_names_hubs_that_show_the_landing() {
         api.get(&target).expect_json();
     }
 }
+
+#[test]
+fn push_lands_a_fork_although_another_agent_has_closed_a_merge_of_it() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    let id = push_fork(&agent, "ours");
+    push_fork(&founder, "trial");
+    founder.run_json(&["merge", &id]);
+    founder.run_json(&["close", "HEAD", "--push"]);
+    agent.run_json(&["pull"]);
+    assert_eq!(list_unlanded_ids(&agent), [id]);
+    assert_eq!(agent.run_json(&["push"])["landed"], true);
+    assert_eq!(list_main_files(&founder), ["config", "ours"]);
+}
+
+#[test]
+fn resolution_of_a_conflicted_land_does_not_protect_its_branch_again() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    commit_task(&agent, "release", "config", "release");
+    set_protection(&cluster, "protect", "release");
+    commit_task(&agent, "task", "config", "task");
+    let outcome = agent.try_json(&["land", "--into", "release"]);
+    outcome.expect_error(3, "merge_conflict");
+    set_protection(&cluster, "unprotect", "release");
+    agent.write_file("config", "resolved");
+    assert_eq!(agent.run_json(&["commit", "--push"]).get("landed"), None);
+    agent.run_json(&["pull"]);
+    let branches = agent.run_json(&["branch", "list"]);
+    assert_eq!(collect_field(&branches["branches"], "name"), ["main"]);
+}
+
+#[test]
+fn commit_on_another_branch_does_not_hide_a_head_whose_branch_is_protected() {
+    let cluster = Cluster::start(2);
+    commit_task(&start_repository(&cluster), "release", "notes", "notes");
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.run_json(&["checkout", "release"]);
+    set_protection(&cluster, "protect", "release");
+    let id = commit_file(&agent, "fix", &[]);
+    agent.run_json(&["checkout", "--new-branch", "task"]);
+    commit_file(&agent, "task", &[]);
+    assert_eq!(agent.run_json(&["push"])["landing_id"], id);
+}
