@@ -7,6 +7,7 @@ use std::io;
 use bstr::ByteSlice;
 use foldhash::HashSet;
 use gix_hash::ObjectId;
+use gix_object::CommitRefIter;
 
 use crate::HASH_KIND;
 use crate::files::Files;
@@ -14,7 +15,11 @@ use crate::graph::CommitGraph;
 use crate::record::{Ancestry, Record};
 use crate::tree::GitFile;
 
-/// Returns the paths that such reverts have changed. One is known by its message, or by having changed all its paths.
+/// The new version of each path that a private commit or the index changes.
+type Edit = BTreeMap<Vec<u8>, Option<GitFile>>;
+
+/// Returns the paths that such reverts have changed. One is known by its message, or by an edit that changes all its
+/// paths.
 pub(crate) fn list_reverted_paths(
     files: &Files,
     record: &Record,
@@ -24,6 +29,7 @@ pub(crate) fn list_reverted_paths(
 ) -> io::Result<Vec<Vec<u8>>> {
     let (bases, private_ids) = graph.walk_private_commits(record.head.commit.as_slice())?;
     let named_ids = list_named_ids(files, graph, &private_ids)?;
+    let edits = list_edits(record, graph, &private_ids, current_files, staged_files)?;
     let contained_commits = graph.find_reachable_commits(&bases);
     let mut reverted_paths = Vec::new();
     for commit in &record.commits {
@@ -44,21 +50,64 @@ pub(crate) fn list_reverted_paths(
         {
             let old_tree = parent.map(|id| graph.find_tree(id)).transpose()?;
             let trees = [old_tree, Some(graph.find_tree(commit.git_id)?)];
-            let (mut paths, mut has_old_file) = (Vec::new(), false);
-            let is_complete = graph.visit_changes(trees, |path, [old, _]| {
-                let staged = staged_files.get(path).copied();
-                has_old_file |= staged == old;
+            let mut paths = Vec::new();
+            // Each edit that has changed all paths so far, and whether it has restored one.
+            let mut candidates = Vec::from_iter(edits.iter().map(|edit| (edit, false)));
+            graph.visit_changes(trees, |path, [old, _]| {
                 paths.push(path.to_vec());
-                is_named
-                    || staged != current_files.get(path).copied()
-                        && (parent.is_some() || staged.is_none())
+                candidates.retain_mut(|(edit, has_old_file)| {
+                    edit.get(path).is_some_and(|&new| {
+                        *has_old_file |= new == old;
+                        parent.is_some() || new.is_none()
+                    })
+                });
+                is_named || !candidates.is_empty()
             })?;
-            if is_named || is_complete && has_old_file {
+            if is_named || candidates.iter().any(|&(_, has_old_file)| has_old_file) {
                 reverted_paths.extend(paths);
             }
         }
     }
     Ok(reverted_paths)
+}
+
+/// Returns the changes that may come from a `git revert`.
+///
+/// During a merge the index also has the other side's changes, which may rightly undo a commit. Only the private
+/// commits that do not conclude a merge count then.
+fn list_edits(
+    record: &Record,
+    graph: &CommitGraph<'_>,
+    private_ids: &HashSet<ObjectId>,
+    current_files: &BTreeMap<Vec<u8>, GitFile>,
+    staged_files: &BTreeMap<Vec<u8>, GitFile>,
+) -> io::Result<Vec<Edit>> {
+    let Some([ours, theirs, ..]) = record.position.as_ref().map(|at| &at.parents[..]) else {
+        let paths = current_files.keys().chain(staged_files.keys());
+        let changes = paths
+            .filter(|&path| staged_files.get(path) != current_files.get(path))
+            .map(|path| (path.clone(), staged_files.get(path).copied()));
+        return Ok(vec![changes.collect()]);
+    };
+    let mut edits = Vec::new();
+    for &id in private_ids {
+        let object = graph.read_object(id)?.unwrap_or_default();
+        let parent_ids = Vec::from_iter(CommitRefIter::from_bytes(&object, HASH_KIND).parent_ids());
+        // The commit that concludes weir's pending revert or cherry-pick has one parent too.
+        if let [parent_id] = parent_ids[..]
+            && (private_ids.contains(&parent_id) || ours != theirs)
+            && graph.read_object(parent_id)?.is_some()
+        {
+            let trees = [graph.find_tree(parent_id)?, graph.find_tree(id)?];
+            let mut edit = Edit::new();
+            graph.visit_changes(trees.map(Some), |path, [_, new]| {
+                edit.insert(path.to_vec(), new);
+                true
+            })?;
+            edits.push(edit);
+        }
+    }
+    Ok(edits)
 }
 
 /// Returns the commits that an unfinished `git revert`, or the default message of one of `private_ids`, names.

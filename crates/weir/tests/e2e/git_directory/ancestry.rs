@@ -141,6 +141,88 @@ fn revert_of_a_landing_in_git_undoes_no_other_landing() {
     }
 }
 
+/// Returns alice and bob. In bob's `.git`, the fork point of his task seems to add `other.txt` and to change
+/// `library.txt`. The task has changed `source/main.txt`.
+fn start_task_at_abridged_commit() -> (Cluster, Agent, Agent) {
+    let (cluster, alice) = start_project();
+    land_task(&alice, "first", &["library.txt"]);
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.run_git("status");
+    land_task(&alice, "second", &["other.txt"]);
+    land_task(&alice, "third", &["library.txt"]);
+    start_task(&bob, "task");
+    bob.write_file("source/main.txt", "task\n");
+    bob.commit_and_push("Task");
+    (cluster, alice, bob)
+}
+
+#[test]
+fn merge_that_undoes_an_abridged_commit_is_not_taken_for_a_git_revert() {
+    for (command, is_committed_in_git) in [("land", false), ("merge", false), ("merge", true)] {
+        let (_cluster, alice, bob) = start_task_at_abridged_commit();
+        fs::remove_file(alice.directory.join("other.txt")).unwrap();
+        alice.write_file("library.txt", "fourth\n");
+        alice.write_file("source/main.txt", "fourth\n");
+        alice.commit_and_push("Fourth");
+        bob.run_json(&["pull"]);
+        let arguments = [command, "main"];
+        bob.try_json(&arguments[..if command == "land" { 1 } else { 2 }])
+            .expect_error(3, "merge_conflict");
+        bob.write_file("source/main.txt", "resolved\n");
+        if is_committed_in_git {
+            bob.run_git("commit --all -m Resolved");
+        }
+        bob.commit_and_push("Resolved");
+        if command != "land" {
+            bob.run_json(&["land"]);
+        }
+        assert_eq!(read_from_main(&alice, "source/main.txt"), "resolved\n");
+        assert_eq!(read_from_main(&alice, "library.txt"), "fourth\n");
+    }
+}
+
+#[test]
+fn git_revert_with_its_own_message_is_refused_after_a_git_merge() {
+    let (_cluster, alice, bob) = start_task_at_abridged_commit();
+    land_task(&alice, "fourth", &["newest.txt"]);
+    bob.run_json(&["pull"]);
+    bob.run_json(&["checkout", "main"]);
+    bob.run_git("branch newest");
+    bob.run_json(&["checkout", "task"]);
+    let fork_point = bob.run_git("rev-parse HEAD~1");
+    bob.run_git(&format!("revert --no-commit {fork_point}"));
+    bob.run_git("commit -m Undo");
+    bob.run_git("merge --no-edit newest");
+    let error = bob.try_json(&["commit"]).expect_error(1, "invalid_state");
+    assert!(
+        get_string(&error, "message").contains("other.txt"),
+        "{error}"
+    );
+}
+
+#[test]
+fn pending_revert_that_undoes_an_abridged_commit_is_not_taken_for_a_git_revert() {
+    for is_committed_in_git in [false, true] {
+        let (cluster, alice) = start_project();
+        land_task(&alice, "first", &["library.txt"]);
+        let bob = cluster.clone_agent("bob", &[]);
+        bob.run_git("status");
+        land_task(&alice, "second", &["library.txt", "other.txt"]);
+        let landing_id = get_string(&alice.run_json(&["status"]), "id");
+        land_task(&alice, "third", &["library.txt"]);
+        start_task(&bob, "task");
+        bob.try_json(&["revert", &landing_id])
+            .expect_error(3, "merge_conflict");
+        bob.write_file("library.txt", "resolved\n");
+        if is_committed_in_git {
+            bob.run_git("commit --all -m Resolved");
+        }
+        bob.commit_and_push("Resolved");
+        bob.run_json(&["land"]);
+        assert_eq!(read_from_main(&alice, "library.txt"), "resolved\n");
+    }
+}
+
 #[test]
 fn first_parent_of_a_landing_is_on_main_and_not_the_task() {
     let (cluster, alice) = start_project();
