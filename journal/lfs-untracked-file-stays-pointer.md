@@ -11,7 +11,10 @@ that loses the attribute.
 
 **Rejected.** Also converting the files that gain the attribute would change more existing ids, and git checks those files out correctly.
 
-**Cost.** In a history that already has such a commit, a new export or mirror gives it and its descendants other ids than an old one, whose commits
-were wrong. An export looks up the attributes of every file below a changed `.gitattributes`; the time was not measured.
+**The first fix broke upgrades.** It applied to commits of any age. An independent tester (a model) showed that a new mirror then gave stored commits, pushed ones and their
+tags other ids than the old mirror, and refused the pushes of existing clones. Now only commits with the extension `attributes` are converted. Each new merge has it,
+because an export may compare a merge with any parent. `a_stored_commit_that_took_a_file_out_of_lfs_keeps_its_git_id` failed with the first fix.
+
+**Cost.** Stored commits keep their pointers, and a merge is 12 bytes longer. An export looks up the attributes of every file below a changed `.gitattributes`; the time was not measured.
 
 **Test.** `a_file_that_an_agent_takes_out_of_lfs_is_exported_as_content` in crates/weir-git/tests/bridge/lfs.rs, which fails without the fix.

@@ -83,7 +83,7 @@ impl RefManifestWriter<'_> {
     }
 
     /// Returns whether the former head `id` was retired only by what imports and git pushes wrote. If a commit, a
-    /// landing or `weir close` continues it or a pointer to it, git is merely behind.
+    /// landing or `weir close` continues it or a pointer to it, or closes a descendant, git is merely behind.
     fn was_moved_by_git(
         &self,
         branch: &str,
@@ -104,6 +104,11 @@ impl RefManifestWriter<'_> {
                 continue;
             }
             if !is_imported(header) && !header.extensions.contains_key(REF_EXTENSION) {
+                if header.closed
+                    && history.find_independent_heads(&[current_id, commit])? == [current_id]
+                {
+                    return Ok(false);
+                }
                 for &parent in &header.parents {
                     if self.bridge.is_visible(parent)?
                         && skip_ref_manifests(history, parent)? == commit

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use weir_format::limits::MAX_BASELINE_CHAIN_LENGTH;
-use weir_format::path::iterate_ancestors;
-use weir_format::{Entry, Id, Manifest, ManifestHeader};
+use weir_format::path::{iterate_ancestors, split_path};
+use weir_format::{Entry, GIT_HEADERS_EXTENSION, Id, Manifest, ManifestHeader};
 
 use crate::merge::inherit_submodules;
 use crate::tree::{Overlay, OverlayEntry};
@@ -15,6 +15,9 @@ use crate::{Change, History, Result, Tree};
 const SKIP_EXTENSION: &str = "skip";
 /// Its value on a landing, if that way is along first parents. Other manifests keep the ids that 0.3.0 gave them.
 const MAINLINE_SKIP: &[u8] = b"mainline";
+/// The extension header of a commit that may take files out of Git LFS: a merge, or one that changes a `.gitattributes`.
+/// A commit without it keeps their pointers in git, and so its git id.
+pub const ATTRIBUTES_EXTENSION: &str = "attributes";
 /// How many parents of a merge are tried as its baseline. Each costs a diff.
 const MAX_CANDIDATE_PARENT_COUNT: usize = 16;
 /// The length at which the first attempt at each parent's diff gives up.
@@ -84,6 +87,15 @@ impl Tree {
     ) -> Result<Manifest> {
         header.baseline = self.id();
         inherit_submodules(&mut header, self, changes)?;
+        let is_attributes_file = |change: &Change| split_path(&change.path).1 == b".gitattributes";
+        if !header.closed
+            && !header.extensions.contains_key(GIT_HEADERS_EXTENSION)
+            && (header.parents.len() > 1 || changes.iter().any(is_attributes_file))
+        {
+            header
+                .extensions
+                .insert(ATTRIBUTES_EXTENSION.to_owned(), Vec::new());
+        }
         let delta = Manifest::build(&header, changes.iter().map(Change::to_entry))?;
         let chain = self.derive_tree(&delta).expect("the baseline is this tree");
         let entry_counts: Vec<usize> = chain

@@ -7,7 +7,8 @@ use bstr::ByteSlice;
 use gix_validate::path::component;
 use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, Reference, escape_path};
 use weir_history::{
-    Change, GitAttributes, SubmoduleCache, Tree, get_git_mode, is_occupied, quote_path,
+    ATTRIBUTES_EXTENSION, Change, GitAttributes, SubmoduleCache, Tree, get_git_mode, is_occupied,
+    quote_path,
 };
 
 use super::ExportedRef;
@@ -301,7 +302,9 @@ impl<'a> StreamWriter<'a> {
                 .filter_map(|path| Some((path, tree.find_file(path)?))),
         );
         // git has pointers for these, which it would check out as they are.
-        let former_lfs_files = if is_imported(header) || self.destination.is_none() {
+        let former_lfs_files = if !header.extensions.contains_key(ATTRIBUTES_EXTENSION)
+            || self.destination.is_none()
+        {
             Vec::new()
         } else {
             let trees = [&history.load_tree(parent)?, &tree];

@@ -1,6 +1,6 @@
 //! Building the manifest of each parsed commit, or finding the one that it already is.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
 use weir_history::{GitAttributes, HistoryError, SubmoduleCache, Tree, find_submodules};
@@ -177,12 +177,13 @@ impl Builder<'_> {
             }
         }
 
-        if commit.absent_lfs_path.is_some() && tree.find_file(b".lfsconfig").is_none() {
+        let absent_lfs_path = find_new_pointer(commit.absent_lfs_paths, &tree, &parent_snapshots);
+        if absent_lfs_path.is_some() && tree.find_file(b".lfsconfig").is_none() {
             self.built
                 .ids_without_lfs_objects
                 .extend(commit.git_id.clone());
         }
-        self.built.absent_lfs_path = commit.absent_lfs_path.or(self.built.absent_lfs_path.take());
+        self.built.absent_lfs_path = absent_lfs_path.or(self.built.absent_lfs_path.take());
         let mut header = ManifestHeader {
             parents,
             branch: branch.to_owned(),
@@ -270,6 +271,28 @@ impl Builder<'_> {
             submodules: self.submodules.load_present_submodules(history, id)?,
         })
     }
+}
+
+/// Returns one of the pointers at `paths` of `tree` that is neither taken from a parent nor renamed.
+fn find_new_pointer(paths: Vec<Vec<u8>>, tree: &Tree, parents: &[Snapshot]) -> Option<Vec<u8>> {
+    let mut old_contents = HashSet::new();
+    if let (Some(parent), false) = (parents.first(), paths.is_empty()) {
+        let changes = parent.tree.diff(tree);
+        old_contents.extend(
+            changes
+                .iter()
+                .filter_map(|change| Some(change.old?.content)),
+        );
+    }
+    paths.into_iter().find(|path| {
+        let find_content = |tree: &Tree| tree.find_file(path).map(|file| file.content);
+        find_content(tree).is_some_and(|content| {
+            !old_contents.contains(&content)
+                && parents
+                    .iter()
+                    .all(|parent| find_content(&parent.tree) != Some(content))
+        })
+    })
 }
 
 fn list_lfs_changes(commit: &Commit, parent_tree: &Tree) -> LfsChanges {

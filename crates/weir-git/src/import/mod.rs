@@ -97,8 +97,8 @@ struct Commit {
     operations: Vec<(u64, Operation)>,
     /// The paths at which `operations` have the content of a Git LFS pointer.
     lfs_paths: Vec<Vec<u8>>,
-    /// A path at which `operations` have a pointer whose object is absent.
-    absent_lfs_path: Option<Vec<u8>>,
+    /// The paths at which `operations` have a pointer whose object is absent.
+    absent_lfs_paths: Vec<Vec<u8>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

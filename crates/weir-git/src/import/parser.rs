@@ -232,7 +232,7 @@ impl<'a> Parser<'a> {
                 .then_some((line_number, Operation::DeleteAll)),
         );
         while self.parse_operation(&mut operations)? {}
-        let (lfs_paths, absent_lfs_path) = self.replace_lfs_pointers(&mut operations);
+        let (lfs_paths, absent_lfs_paths) = self.replace_lfs_pointers(&mut operations);
 
         let object = if ref_name.starts_with("refs/notes/") {
             Object::Skipped
@@ -254,7 +254,7 @@ impl<'a> Parser<'a> {
                 parents,
                 operations,
                 lfs_paths,
-                absent_lfs_path,
+                absent_lfs_paths,
             });
             Object::Commit(Revision::Parsed(self.stream.commits.len() - 1))
         };
@@ -266,12 +266,12 @@ impl<'a> Parser<'a> {
     }
 
     /// Replaces each Git LFS pointer whose object is present with that object, and returns their paths, and
-    /// the path of one whose object is absent.
+    /// those of the pointers whose objects are absent.
     fn replace_lfs_pointers(
         &mut self,
         operations: &mut [(u64, Operation)],
-    ) -> (Vec<Vec<u8>>, Option<Vec<u8>>) {
-        let (mut paths, mut absent_path) = (Vec::new(), None);
+    ) -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
+        let (mut paths, mut absent_paths) = (Vec::new(), Vec::new());
         for (_, operation) in operations {
             let Operation::Set(path, Item::File(file)) = operation else {
                 continue;
@@ -286,7 +286,7 @@ impl<'a> Parser<'a> {
                 }
                 Some(object) => {
                     if matches!(object, LfsObject::Absent) {
-                        absent_path = Some(path.clone());
+                        absent_paths.push(path.clone());
                     }
                     let message = "a version is stored as its Git LFS pointer, because the source lacks its content";
                     self.stream.warnings.insert(Warning::new(
@@ -298,7 +298,7 @@ impl<'a> Parser<'a> {
                 None => {}
             }
         }
-        (paths, absent_path)
+        (paths, absent_paths)
     }
 
     fn parse_commit_text(&mut self) -> Result<CommitText> {

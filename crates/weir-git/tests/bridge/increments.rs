@@ -181,3 +181,22 @@ fn a_branch_that_git_rewound_gets_a_second_head_and_one_that_an_agent_continued_
         ["continued", "rewound", "rewound"]
     );
 }
+
+#[test]
+fn an_import_that_is_behind_does_not_reopen_a_branch_that_was_closed_at_a_later_commit() {
+    let leaf = Leaf::new();
+    let git = Git::from_stream(format_commit("task", 1, "") + &format_commit("task", 2, ""));
+    let tip = leaf.import_repository(&git).branches[0].id;
+    let header = ManifestHeader {
+        parents: vec![tip],
+        branch: "task".to_owned(),
+        closed: true,
+        ..ManifestHeader::default()
+    };
+    let closing = leaf.history.build_manifest(header, Some(tip), []).unwrap();
+    leaf.sink.write_manifest(&closing).unwrap();
+    leaf.sink.flush().unwrap();
+    git.run(&["branch", "--force", "task", "task^"], "");
+    leaf.import_repository(&git);
+    assert_eq!(leaf.list_open_branches(), [""; 0]);
+}

@@ -4,7 +4,9 @@ use std::fs;
 use std::path::PathBuf;
 
 use sha2::{Digest, Sha256};
+use weir_format::{Entry, Manifest, ManifestHeader};
 use weir_git::{GitError, ImportOptions, ImportReport, WarningKind};
+use weir_history::RecordSink;
 
 use crate::support::{Git, Leaf, commit_file, format_commit, list_names};
 
@@ -161,4 +163,46 @@ fn a_commit_that_differs_from_an_earlier_one_only_in_a_pointer_keeps_its_id() {
         leaf.export_repository().0.list_branches(),
         git.list_branches()
     );
+}
+
+#[test]
+fn a_stored_commit_that_took_a_file_out_of_lfs_keeps_its_git_id() {
+    let (leaf, git) = (Leaf::new(), create_repository());
+    let tip = import_with_pointers(&leaf, &git).branches[0].id;
+    // 0.4.0 wrote it without an extension, and exported the pointer.
+    let header = ManifestHeader {
+        parents: vec![tip],
+        baseline: Some(tip),
+        branch: "main".to_owned(),
+        ..ManifestHeader::default()
+    };
+    let deletion = Entry {
+        path: b".gitattributes",
+        file: None,
+    };
+    leaf.sink
+        .write_manifest(&Manifest::build(&header, [deletion]).unwrap())
+        .unwrap();
+    leaf.sink.flush().unwrap();
+    let (exported, _) = leaf.export_repository();
+    assert_eq!(
+        exported.run(&["show", "main:a.bin"], ""),
+        format_pointer("present").trim()
+    );
+}
+
+#[test]
+fn a_pointer_that_a_parent_has_is_merged_and_renamed_without_its_object() {
+    let (leaf, git) = (Leaf::new(), create_repository());
+    import_with_pointers(&leaf, &git);
+    let pointer = format_pointer("absent");
+    let format_file =
+        |path: &str| format!("M 644 inline {path}\ndata {}\n{pointer}\n", pointer.len());
+    let merge = format!(
+        "from refs/heads/main~5\nmerge refs/heads/main^0\n{}",
+        format_file("b.bin")
+    );
+    let rename = format!("D b.bin\n{}", format_file("c.bin"));
+    git.import_stream(format_commit("task", 7, &merge) + &format_commit("task", 8, &rename));
+    assert_eq!(leaf.import_repository(&git).imported_count, 2);
 }
