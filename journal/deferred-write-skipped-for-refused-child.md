@@ -7,7 +7,10 @@ the first write was then neither landed nor a head. A child that conflicts had t
 
 **Cause.** The hub treated all its deferred writes as one push, of which only the newest manifest of each line is landed.
 
-**Fix.** That selection is made for each request, when it is recorded. Each recorded write is then landed, oldest first, as it would have been without the deferral.
+**Fix.** The hub records which children came in the same request, and passes over a visible manifest only for such a child. The others are landed oldest first, as they would have been without the deferral.
+
+**The first fix** recorded only the newest manifest of each request. An independent tester (a model) showed that a parent then never landed while its child stayed deferred.
+`a_deferred_write_lands_while_a_child_of_the_same_push_stays_deferred` has that case; only the tester's script was run against the first fix.
 
 **Rejected.** Trying the newest first and falling back to its parents needs fewer landings, but lets a younger write win a conflict with an older one.
 

@@ -9,7 +9,8 @@ variant of it missed a store in two of two runs.
 stopped, `cachestat` showed 256 of 384 pages still dirty when `syncfs` returned, and 128 a second later: the kernel skips files while its queue is congested.
 
 **Fix.** The server answers `open` and `release`, and so knows the files that are open for reading and writing, which a writable mapping needs. Before a command lists the tree,
-it fsyncs those through the mount. That waits for exactly their dirty pages. It answers its own fsync without touching the disk. The polling of threads and the time limit are gone.
+it fsyncs those through the mount. That waits for exactly their dirty pages. It answers its own fsync without touching the disk. A file that no path reaches is invalidated by its id, which also writes its pages; at first such a
+file failed the command, as an independent tester (a model) showed with one below another mount. The polling of threads and the time limit are gone.
 
 **Two attempts failed.**
 1. Waiting for an empty queue of writebacks, for up to 20 s. An independent tester (a model) ran four processes that store and `msync` in a loop. The queue was never

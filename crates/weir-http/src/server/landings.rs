@@ -167,17 +167,11 @@ pub(super) async fn land_written_manifests(
             }
         }
         if !deferred.is_empty() {
-            let mut parents = HashSet::new();
-            for manifest in &deferred {
-                parents.extend(manifest.parents.iter().map(|&id| (id, &manifest.branch)));
-            }
-            let ids: Vec<Id> = deferred
+            let ids = deferred
                 .iter()
-                .filter(|manifest| !parents.contains(&(manifest.id, &manifest.branch)))
-                .map(|manifest| manifest.id)
-                .collect();
+                .map(|manifest| (manifest.id, &manifest.parents[..]));
             hub.deferred_landings()
-                .add_manifests(&ids, token_hash)
+                .add_manifests(&ids.collect(), token_hash)
                 .map_err(|error| {
                     ApiError::new(ErrorCode::Unavailable, error.to_string())
                         .with_hint("retry at another hub")

@@ -1,6 +1,7 @@
 //! Lands the manifests that HTTP writes left deferred on protected branches, once they are visible.
 //!
-//! Each id is in a file with the hash of the token that wrote it, so a restart forgets none.
+//! Each id is in a file with the hash of the token that wrote it, so a restart forgets none. A further entry has
+//! the id of a child from the same write in place of that hash.
 //! Landing is idempotent, so the file may keep ids that are done.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -76,8 +77,19 @@ impl DeferredLandings {
         open().with_operation(|| format!("read {FILE_NAME}"))
     }
 
-    /// Returns once `ids`, which the token with `token_hash` wrote, are recorded durably.
-    pub fn add_manifests(&self, ids: &[Id], token_hash: Id) -> Result<(), NodeError> {
+    /// Returns once the manifests of one write, which are the keys of `parents`, are recorded durably. The token with
+    /// `token_hash` wrote them.
+    pub fn add_manifests(
+        &self,
+        parents: &BTreeMap<Id, &[Id]>,
+        token_hash: Id,
+    ) -> Result<(), NodeError> {
+        let mut entries = Vec::new();
+        for (&id, parent_ids) in parents {
+            entries.push([id, token_hash]);
+            let written_ids = parent_ids.iter().filter(|id| parents.contains_key(id));
+            entries.extend(written_ids.map(|&parent_id| [parent_id, id]));
+        }
         let mut state = self.state.lock();
         let append = || {
             let file = if state.stored_count == 0 {
@@ -85,13 +97,13 @@ impl DeferredLandings {
             } else {
                 self.disk.open(FILE_NAME)?
             };
-            let entries = encode_entries(ids.iter().map(|&id| [id, token_hash]));
-            file.write_all_at(&entries, (state.stored_count * ENTRY_BYTES) as u64)?;
+            let bytes = encode_entries(entries.iter().copied());
+            file.write_all_at(&bytes, (state.stored_count * ENTRY_BYTES) as u64)?;
             file.sync_data()?;
             self.disk.sync_directory()
         };
         append().with_operation(|| format!("write {FILE_NAME}"))?;
-        for &id in ids {
+        for [id, token_hash] in entries {
             state.add_entry(id, token_hash);
         }
         self.addition.notify_one();
@@ -192,10 +204,22 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
     let store = hub.store().clone();
     let (visible, has_deferred) =
         run_blocking(hub, move |landings| landings.find_visible(&store)).await?;
-    // Each is a write of its own, so it lands whatever becomes of its children.
+    let branches: BTreeMap<Id, &String> =
+        visible.iter().map(|info| (info.id, &info.branch)).collect();
     for request in visible.chunks(1).flat_map(select_landing_sources) {
         let source = request.source;
-        if !land_as_writers(hub, request).await? {
+        let token_hashes = run_blocking(hub, move |landings| {
+            Ok(landings.state.lock().token_hashes.get(&source).cloned())
+        });
+        let token_hashes = token_hashes.await?.unwrap_or_default();
+        // Of one write, only the newest visible manifest of each line lands.
+        if token_hashes
+            .iter()
+            .any(|id| branches.get(id) == Some(&&request.branch))
+        {
+            continue;
+        }
+        if !land_as_writers(hub, request, token_hashes).await? {
             tracing::info!("manifest {source} is visible now, and stays a fork: it cannot land");
         }
     }
@@ -205,20 +229,19 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
 
 /// Requests a landing for each token that wrote its source and is still valid. Returns whether one succeeded,
 /// or none is needed any more.
-async fn land_as_writers(hub: &HubHandle, mut request: LandingRequest) -> Result<bool, NodeError> {
-    let source = request.source;
+async fn land_as_writers(
+    hub: &HubHandle,
+    mut request: LandingRequest,
+    token_hashes: BTreeSet<Id>,
+) -> Result<bool, NodeError> {
     request.kind = LandingKind::Delayed;
-    let token_hashes = run_blocking(hub, move |landings| {
-        Ok(landings.state.lock().token_hashes.get(&source).cloned())
-    })
-    .await?;
     let shared = hub.shared();
     // A hub that is catching up may lack a token, or its revocation.
     if shared.get_state() == NodeState::Recovering {
         return Err(SyncError::new(ErrorCode::Unavailable, "the hub is recovering").into());
     }
     let membership = shared.get_membership();
-    for token_hash in token_hashes.unwrap_or_default() {
+    for token_hash in token_hashes {
         if let Ok(token) = membership.check_token(token_hash, get_unix_time()) {
             request.requested_by = Some(token.name.clone());
             let outcome = hub.land(request.clone(), LANDING_TIMEOUT).await?;

@@ -6,7 +6,6 @@ use foldhash::HashMap;
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use weir_format::FileState;
-use weir_format::path::to_prefix;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::mount::protocol::Marker;
@@ -186,17 +185,6 @@ impl NodeTable {
         }
         names.reverse();
         Some(names.join(&b'/'))
-    }
-
-    /// Returns a path of a node with any number of entries. If its latest entry is gone, this reads the whole table.
-    pub(super) fn find_any_path(&self, id: NodeId) -> Option<Vec<u8>> {
-        self.nodes.get(&id).filter(|node| node.link_count > 0)?;
-        self.find_path(id).or_else(|| {
-            self.nodes.iter().find_map(|(&parent, directory)| {
-                let entry = directory.iterate_entries().find(|entry| entry.node == id)?;
-                Some([&to_prefix(&self.find_path(parent)?), entry.name].concat())
-            })
-        })
     }
 
     /// Applies `operation`, and returns the one that undoes it. A new node needs none: it has no entry yet.

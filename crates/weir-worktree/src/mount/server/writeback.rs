@@ -6,6 +6,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 
+use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
@@ -13,9 +14,6 @@ use rustix::io::Errno;
 use super::Shared;
 use super::mounting::{open_path, run_isolated};
 use super::nodes::NodeId;
-
-/// How often a file is looked for again, if processes keep renaming it.
-const MAX_ATTEMPT_COUNT: usize = 100;
 
 /// How often each file is open for reading and writing, which a writable mapping needs. The kernel releases a file only
 /// after its last mapping is gone and written back.
@@ -38,24 +36,28 @@ impl MappableFiles {
 /// Returns once the pages that are dirty now are in their backing files.
 pub(super) fn collect_dirty_pages(shared: &Shared) -> io::Result<()> {
     let ids = Vec::from_iter(shared.mappable_files.0.lock().keys().copied());
-    let mut files = Vec::from_iter(ids.into_iter().map(|id| (id, Vec::new())));
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        let state = shared.volume.state.lock();
-        files.retain_mut(|(id, path)| {
-            let found_path = state.table.find_any_path(*id);
-            found_path.map(|found_path| *path = found_path).is_some()
-        });
-        drop(state);
-        if files.is_empty() {
-            return Ok(());
-        }
-        let root = shared.find_root()?;
-        files = run_isolated(move || {
-            files.retain(|(id, path)| write_back_file(&root, *id, path).is_err());
-            Ok(files)
-        })?;
+    let state = shared.volume.state.lock();
+    let is_linked = |&id: &NodeId| state.table.get(id).is_ok_and(|node| node.link_count > 0);
+    let ids = ids.into_iter().filter(is_linked);
+    let mut files = Vec::from_iter(ids.map(|id| (id, state.table.find_path(id))));
+    drop(state);
+    if files.is_empty() {
+        return Ok(());
     }
-    Err(Errno::BUSY.into())
+    let root = shared.find_root()?;
+    let unreachable_files = run_isolated(move || {
+        files.retain(|(id, path)| {
+            path.as_ref()
+                .is_none_or(|path| write_back_file(&root, *id, path).is_err())
+        });
+        Ok(files)
+    })?;
+    // A file may have been renamed meanwhile, or be hidden by a mount. An invalidation needs no path, but writes
+    // each dirty page by itself and evicts the file.
+    for (id, _) in unreachable_files {
+        shared.notifier.wait().inval_inode(INodeNo(id), 0, 0)?;
+    }
+    Ok(())
 }
 
 /// Fails if `path` no longer leads to the node `id`.
@@ -63,10 +65,13 @@ fn write_back_file(root: &Path, id: NodeId, path: &[u8]) -> io::Result<()> {
     let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
     // The whole path may be too long for one call.
     let open_child = |parent: OwnedFd, name| rustix::fs::openat(parent, name, flags, Mode::empty());
+    let root = open_path(root)?;
+    let device = rustix::fs::fstat(&root)?.st_dev;
     let file = path
         .split(|&byte| byte == b'/')
-        .try_fold(open_path(root)?, open_child)?;
-    if rustix::fs::fstat(&file)?.st_ino != id {
+        .try_fold(root, open_child)?;
+    let stat = rustix::fs::fstat(&file)?;
+    if (stat.st_dev, stat.st_ino) != (device, id) {
         return Err(Errno::STALE.into());
     }
     // A failed writeback is reported to the file's writers, as on any file system.

@@ -362,3 +362,23 @@ fn protect_returns_once_each_hub_shows_it_or_names_the_hub() {
     let branches = lagging_api.get("/v1/branches").expect_json();
     assert_eq!(branches["branches"][1]["name"], "release");
 }
+
+#[test]
+fn a_deferred_write_lands_while_a_child_of_the_same_push_stays_deferred() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let root = api.push_manifest(&build_commit("main", &[], "file", "root"));
+    let build_deferred = |parent: &str, text: &str| {
+        let entries = json!([{"path": "file", "mode": "file", "id": hash_blob(text)}]);
+        build_manifest(&[parent], text, entries)
+    };
+    let parent = build_deferred(&root, "late");
+    let parent_id = compute_id(&api, &parent);
+    let child = build_deferred(&parent_id, "never");
+    api.post_json("/v1/push", &json!({"manifests": [parent, child]}))
+        .expect_json();
+    api.send("POST", "/v1/blobs", b"late").expect_json();
+    wait_until("the parent has landed", || {
+        get_main(&api)["tip"] == parent_id
+    });
+}

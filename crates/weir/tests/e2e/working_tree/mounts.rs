@@ -270,8 +270,6 @@ fn writers_that_never_stop_storing_through_mappings_block_no_commit() {
         unsafe { MmapMut::map_mut(&file) }.unwrap()
     };
     let mut mapping = map_file("small", 3);
-    // The file's latest name is gone.
-    run_script(&agent, "ln small link; rm link");
     let is_finished = &AtomicBool::new(false);
     let outcomes = std::thread::scope(|scope| {
         for index in 0..4 {
@@ -287,6 +285,11 @@ fn writers_that_never_stop_storing_through_mappings_block_no_commit() {
         }
         let outcomes = ["100", "101", "102"].map(|text| {
             mapping.copy_from_slice(text.as_bytes());
+            if text == "102" {
+                // The server then knows no path of the file.
+                fs::hard_link(agent.directory.join("small"), agent.directory.join("link")).unwrap();
+                fs::remove_file(agent.directory.join("link")).unwrap();
+            }
             let commit = agent.run(&["commit", "-m", text]);
             (text, commit, agent.run(&["cat", "HEAD", "small"]))
         });
