@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 
 use weir_format::path::iterate_ancestors;
-use weir_format::{GIT_HEADERS_EXTENSION, Id, Manifest, ManifestHeader, validate_path};
+use weir_format::{GIT_HEADERS_EXTENSION, Id, Kind, Manifest, ManifestHeader, validate_path};
 
 use super::{Conflict, ConflictKind, PickDirection, TreeMerge};
 use crate::{Change, History, HistoryError, Result, Tree};
@@ -65,18 +65,15 @@ pub(crate) fn inherit_submodules(
     if header.extensions.contains_key(GIT_HEADERS_EXTENSION) {
         return Ok(());
     }
-    let inherited = parent
-        .layers()
-        .first()
-        .filter(|manifest| header.parents == [manifest.id()] && has_submodule_list(manifest));
+    let parent_manifest = parent.layers().first();
+    let parent_list = parent_manifest.and_then(|manifest| find_submodules(manifest.header()));
+    // An imported parent without submodules has no list. With `.gitmodules`, an empty one saves a search of the history.
+    let is_inherited = parent_manifest.is_some_and(|manifest| header.parents == [manifest.id()])
+        && may_have_submodules(parent);
+    let inherited = parent_list.filter(|_| is_inherited);
     let submodules = match (find_submodules(header), inherited) {
         (Some(submodules), _) => Rc::new(submodules),
-        (None, Some(manifest)) => remove_replaced(
-            find_submodules(manifest.header())
-                .unwrap_or_default()
-                .into(),
-            parent,
-        ),
+        (None, Some(submodules)) => remove_replaced(submodules.into(), parent),
         (None, None) => return Ok(()),
     };
     let submodules = if submodules.is_empty() {
@@ -106,12 +103,15 @@ fn remove_replaced(mut submodules: Rc<Submodules>, tree: &Tree) -> Rc<Submodules
     submodules
 }
 
-/// Returns whether a search of the history is warranted. Without a list, `.gitmodules` is the sign of submodules.
+/// Returns whether a search of the history is warranted. Without a list, a `.gitmodules` that is not empty is the sign
+/// of submodules.
 fn may_have_submodules(tree: &Tree) -> bool {
     tree.layers()
         .first()
         .is_some_and(|manifest| has_submodule_list(manifest))
-        || tree.find_file(b".gitmodules").is_some()
+        || tree
+            .find_file(b".gitmodules")
+            .is_some_and(|file| file.content.id != Id::compute(Kind::Blob, b""))
 }
 
 fn has_submodule_list(manifest: &Manifest) -> bool {

@@ -152,3 +152,23 @@ fn http_writes_do_not_hide_a_conflict_of_submodules() {
         reply.parse_json()
     );
 }
+
+#[test]
+fn a_scoped_leaf_reverts_offline_if_gitmodules_describes_no_submodule() {
+    for content in ["", "[submodule \"removed\"]\n"] {
+        let length = content.len();
+        let (cluster, agent) = start_repository(&format!(
+            "M 644 inline .gitmodules\ndata {length}\n{content}"
+        ));
+        agent.run_json(&["checkout", "main"]);
+        for index in 0..80 {
+            agent.write_file("file", index.to_string());
+            agent.run_json(&["commit", "-m", "Count"]);
+        }
+        agent.run_json(&["push"]);
+        let scoped = cluster.clone_agent("scoped", &["--branch", "main", "--depth", "3"]);
+        cluster.stop();
+        scoped.run_json(&["--timeout", "10", "revert", "main"]);
+        assert_eq!(scoped.read_file("file"), "78");
+    }
+}
