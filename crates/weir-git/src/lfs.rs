@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use bstr::ByteSlice;
 use sha2::{Digest, Sha256};
@@ -197,6 +197,38 @@ impl LfsStore {
         fs::create_dir_all(path.with_file_name(""))?;
         file.persist(path).map_err(io::Error::from)?;
         Ok(pointer)
+    }
+
+    /// Returns the directory that contains `objects`. It need not exist.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns a pointer for each object, from the name and the size of its file.
+    pub fn list_objects(&self) -> Result<Vec<Pointer>> {
+        let directory = self.directory.join("objects");
+        let mut pointers = Vec::new();
+        if directory.try_exists()? {
+            for entry in walkdir::WalkDir::new(directory).min_depth(3).max_depth(3) {
+                let entry = entry.map_err(io::Error::from)?;
+                let length = entry.metadata().map_err(io::Error::from)?.len();
+                let pointer = Pointer::new(&entry.file_name().to_string_lossy(), length);
+                pointers.extend(
+                    pointer.filter(|pointer| self.get_object_path(pointer) == entry.path()),
+                );
+            }
+        }
+        Ok(pointers)
+    }
+
+    /// Returns whether the object of `pointer` has its hash and size.
+    pub fn is_object_intact(&self, pointer: &Pointer) -> Result<bool> {
+        let mut reader = HashingReader {
+            source: File::open(self.get_object_path(pointer))?,
+            hasher: PointerHasher::default(),
+        };
+        io::copy(&mut reader, &mut io::sink())?;
+        Ok(reader.hasher.finish() == *pointer)
     }
 
     /// Returns the file of the object of `pointer`, which need not exist.

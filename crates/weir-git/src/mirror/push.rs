@@ -64,15 +64,39 @@ impl Mirror {
     }
 
     /// Returns the branches that [`Mirror::import_push`] may move for `updates`.
-    pub fn list_unprotected_branches(&self, updates: &[RefUpdate]) -> BTreeSet<String> {
+    pub fn list_unprotected_branches<'a>(
+        &self,
+        updates: impl IntoIterator<Item = &'a RefUpdate>,
+    ) -> BTreeSet<String> {
         let state = self.state.lock();
         updates
-            .iter()
+            .into_iter()
             .filter(|update| !state.refs.protected_names.contains(&update.name))
             .filter_map(|update| update.name.strip_prefix(BRANCH_PREFIX))
             .filter(|branch| validate_branch(branch).is_ok())
             .map(str::to_owned)
             .collect()
+    }
+
+    /// Returns each unprotected name that is a directory of a branch that `updates` may create, with that branch.
+    pub fn list_new_branch_directories(&self, updates: &[RefUpdate]) -> Vec<(String, String)> {
+        let creations = updates
+            .iter()
+            .filter(|update| update.old_id.is_none() && update.new_id.is_some());
+        let branches = self.list_unprotected_branches(creations);
+        let state = self.state.lock();
+        let mut directories = Vec::new();
+        for branch in &branches {
+            for (end, _) in branch.match_indices('/') {
+                let directory = &branch[..end];
+                let name = format!("{BRANCH_PREFIX}{directory}");
+                if validate_branch(directory).is_ok() && !state.refs.protected_names.contains(&name)
+                {
+                    directories.push((directory.to_owned(), branch.clone()));
+                }
+            }
+        }
+        directories
     }
 
     /// Sends the commits of `updates` to `sink`, and moves unprotected branches. No other push may change those
@@ -140,9 +164,19 @@ impl PushImporter<'_> {
         let current_refs = self.read_current_refs(updates)?;
         let mut outcomes = Vec::new();
         let mut accepted_names = BTreeSet::new();
+        let mut deleted_branches = BTreeSet::new();
+        for (update, current) in updates.iter().zip(&current_refs) {
+            if update.new_id.is_none()
+                && self
+                    .check_update(update, current, &accepted_names, &deleted_branches)?
+                    .is_ok()
+            {
+                deleted_branches.extend(update.name.strip_prefix(BRANCH_PREFIX));
+            }
+        }
         let mut transaction = String::new();
         for (update, current) in updates.iter().zip(&current_refs) {
-            let outcome = self.check_update(update, current, &accepted_names)?;
+            let outcome = self.check_update(update, current, &accepted_names, &deleted_branches)?;
             if let (Ok(()), Some(new_id)) = (&outcome, &update.new_id) {
                 transaction += &format!("create {} {new_id}\n", update.name);
                 accepted_names.insert(update.name.clone());

@@ -20,12 +20,14 @@ const ABSENT_OBJECT_REASON: &str = "Git LFS objects are missing; run `git lfs pu
 const MAX_SEARCHED_COMMIT_COUNT: usize = 256;
 
 impl PushImporter<'_> {
-    /// Checks `update` by its name and by the `current` ref. `accepted_names` are the earlier updates of the push.
+    /// Checks `update` by its name and by the `current` ref. `accepted_names` are the earlier updates of the push,
+    /// and `deleted_branches` its accepted deletions.
     pub(super) fn check_update(
         &self,
         update: &RefUpdate,
         current: &CurrentRef,
         accepted_names: &BTreeSet<String>,
+        deleted_branches: &BTreeSet<&str>,
     ) -> Result<RefOutcome> {
         let refuse = |reason: &dyn ToString| Ok(Err(reason.to_string()));
         if update.new_id.is_some()
@@ -45,7 +47,7 @@ impl PushImporter<'_> {
         if update.new_id.is_some()
             && !current.is_protected
             && self.bridge.store.list_heads(Some(branch), true)?.is_empty()
-            && let Some(other) = self.find_prefix_conflict(branch)?
+            && let Some(other) = self.find_prefix_conflict(branch, deleted_branches)?
         {
             return refuse(&format!("git cannot hold it beside the branch {other}"));
         }
@@ -95,8 +97,12 @@ impl PushImporter<'_> {
         Ok(Err(reason))
     }
 
-    /// Returns a protected or open branch that is a directory of `branch`, or the reverse.
-    fn find_prefix_conflict(&self, branch: &str) -> Result<Option<String>> {
+    /// Returns a protected or open branch that is a directory of `branch`, or the reverse, except `deleted_branches`.
+    fn find_prefix_conflict(
+        &self,
+        branch: &str,
+        deleted_branches: &BTreeSet<&str>,
+    ) -> Result<Option<String>> {
         let store = self.bridge.store;
         for name in &self.mirror.state.lock().refs.protected_names {
             let other = &name[BRANCH_PREFIX.len()..];
@@ -105,10 +111,17 @@ impl PushImporter<'_> {
                 return Ok(Some(other.to_owned()));
             }
         }
-        let mut heads = store.list_open_heads(&format!("{branch}/"), 1)?;
+        let prefix = format!("{branch}/");
+        let has_deletions = deleted_branches
+            .range(prefix.as_str()..)
+            .next()
+            .is_some_and(|other| other.starts_with(&prefix));
+        let limit = if has_deletions { usize::MAX } else { 1 };
+        let mut heads = store.list_open_heads(&prefix, limit)?;
         for (end, _) in branch.match_indices('/') {
             heads.extend(store.list_heads(Some(&branch[..end]), true)?);
         }
+        heads.retain(|head| !deleted_branches.contains(head.branch.as_str()));
         Ok(heads.pop().map(|head| head.branch))
     }
 

@@ -102,7 +102,7 @@ fn store_object(
 
 /// Returns whether the hubs hold the object of `pointer` as an upload, which every server can find. One that only the
 /// mirror has is sent to them, since the client need not have it.
-fn confirm_upload(
+pub(super) fn confirm_upload(
     server: &GitServer,
     session: &HubSession<'_>,
     pointer: &LfsPointer,

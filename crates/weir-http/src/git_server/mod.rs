@@ -5,6 +5,7 @@ mod branch_locks;
 mod hub_session;
 mod hub_sink;
 mod lfs;
+mod old_uploads;
 mod push;
 mod routes;
 
@@ -20,6 +21,7 @@ use weir_node::ClientConfig;
 use weir_node::https::HttpsListener;
 
 use self::hub_session::HubSession;
+use self::old_uploads::OldUploads;
 use crate::server::{convert_join_error, serve_connection};
 
 /// The pause between exports of the tips. A client's request does not wait for it, but exports what remains.
@@ -47,6 +49,7 @@ pub struct GitServer {
     leaf: Box<dyn ServedLeaf>,
     mirror: Mirror,
     hub_index: AtomicUsize,
+    old_uploads: OldUploads,
 }
 
 impl GitServer {
@@ -55,6 +58,7 @@ impl GitServer {
         let mirror = Mirror::open(&leaf.get_bridge(), directory)?;
         let hub_index = AtomicUsize::new(std::process::id() as usize);
         let server = Self {
+            old_uploads: OldUploads::open(mirror.lfs_store())?,
             leaf,
             mirror,
             hub_index,
@@ -66,6 +70,27 @@ impl GitServer {
         server.mirror.update(&server.leaf.get_bridge())?;
         server.mirror.compress_first_export()?;
         Ok(server)
+    }
+
+    /// Sends the Git LFS uploads that an earlier release kept only in the mirror to the hubs, with the leaf's token.
+    /// Pushes send what remains. It blocks, and needs the context of a runtime.
+    pub fn send_old_uploads(&self) {
+        if self.old_uploads.is_empty() {
+            return;
+        }
+        tracing::info!("sending the Git LFS objects of the mirror to the hubs");
+        let session = self
+            .leaf
+            .get_config()
+            .and_then(|config| HubSession::open(config, &self.hub_index));
+        if let Ok(session) = session {
+            self.old_uploads.send_objects(self, &session, None);
+        }
+        if !self.old_uploads.is_empty() {
+            tracing::warn!(
+                "the mirror may have the only copy of Git LFS objects; keep it until pushes, or a start with a token that may write, have sent them to the hubs"
+            );
+        }
     }
 
     /// Answers the clients of `listener`, and keeps the mirror current, until the future is dropped.

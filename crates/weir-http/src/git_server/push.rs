@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::time::Duration;
 
 use weir_format::Id;
 use weir_git::{ImportedPush, PushRequest, RefChange, RefUpdate, Warning};
@@ -16,6 +17,9 @@ use super::GitServer;
 use super::branch_locks::BranchLocks;
 use super::hub_session::HubSession;
 use super::hub_sink::HubSink;
+
+/// How long a push goes on sending uploads of an earlier release.
+const MAX_OLD_UPLOAD_DURATION: Duration = Duration::from_secs(2);
 
 /// Carries out the push in `body`, and returns its report.
 pub(super) fn receive_push(
@@ -57,6 +61,9 @@ pub(super) fn receive_push(
         );
         outcomes.push(outcome);
     }
+    server
+        .old_uploads
+        .send_objects(server, session, Some(MAX_OLD_UPLOAD_DURATION));
     Ok(request.encode_report(&outcomes, &messages))
 }
 
@@ -69,14 +76,25 @@ fn store_commits(
 ) -> ApiResult<ImportedPush> {
     let (mirror, leaf) = (&server.mirror, &*server.leaf);
     let objects = mirror.index_pack(updates, pack)?;
-    let (locks, earlier_heads) =
-        BranchLocks::acquire(session, mirror.list_unprotected_branches(updates))?;
+    // git cannot hold `a` beside `a/b`, so the creation of `a/b` takes the lock of `a` too.
+    let directories = mirror.list_new_branch_directories(updates);
+    let mut branches = mirror.list_unprotected_branches(updates);
+    branches.extend(directories.iter().map(|(directory, _)| directory.clone()));
+    let (locks, earlier_heads) = BranchLocks::acquire(session, branches)?;
     let sink = HubSink::new(session, leaf, Some(&locks));
     let result = leaf
         .wait_until_visible(&earlier_heads)
         .and_then(|()| Ok(mirror.import_push(&leaf.get_bridge(), updates, &objects, &sink)?));
     match &result {
-        Ok(push) => locks.release(&push.heads)?,
+        Ok(push) => {
+            let mut heads = push.heads.clone();
+            for (directory, branch) in directories {
+                if let Some(&head) = push.heads.get(&branch) {
+                    heads.entry(directory).or_insert(head);
+                }
+            }
+            locks.release(&heads)?;
+        }
         // A manifest that is still in transit could move a branch under the next owner, so the lease must run out.
         // Whatever the error, a branch may have moved, so it is no refusal.
         Err(error) if sink.has_sent_manifests() => {

@@ -70,6 +70,10 @@ pub(crate) fn run_serve(arguments: &ServeArguments, context: &Context) -> ApiRes
     );
     start_absent_daemon(&location, context)?;
     let server = GitServer::open(Box::new(leaf), &directory)?;
+    {
+        let _context = runtime.enter();
+        server.send_old_uploads();
+    }
     runtime.spawn(server.serve(listener));
 
     let result = runtime.block_on(async {

@@ -171,6 +171,45 @@ fn each_branch_is_refused_or_listed() {
 }
 
 #[test]
+fn one_push_renames_a_branch_to_a_name_below_it_and_back() {
+    let (_cluster, _agent, _server, person) = start_repository(2);
+    person.commit_file("task", "work");
+    person.run_git(&["push", "origin", "HEAD:refs/heads/rel"]);
+    person.run_git(&["push", "origin", ":rel", "HEAD:refs/heads/rel/1"]);
+    assert_eq!(person.list_remote_branches(), ["main", "rel/1"]);
+    person.run_git(&["push", "origin", "HEAD:refs/heads/rel", ":rel/1"]);
+    assert_eq!(person.list_remote_branches(), ["main", "rel"]);
+
+    let [first, second] = ["team/1", "team/2"].map(|name| format!("HEAD:refs/heads/{name}"));
+    person.run_git(&["push", "origin", &first, &second]);
+    person.expect_failure(
+        &["push", "origin", ":team/1", "HEAD:refs/heads/team"],
+        "beside the branch team/2",
+    );
+}
+
+#[test]
+fn of_concurrent_pushes_of_a_branch_and_one_below_it_exactly_one_succeeds() {
+    let (cluster, _agent, _server, person) = start_repository(2);
+    let other_server = Server::start(&cluster, "other-server");
+    let rival = Person::clone_from(&cluster, &other_server, "rival", [&[], &[]]);
+    for round in 0..4 {
+        let pushes = [(&person, ""), (&rival, "/1")].map(|(person, suffix)| {
+            person.commit_file("task", format!("{round}{suffix}"));
+            (person, format!("HEAD:refs/heads/rel-{round}{suffix}"))
+        });
+        let results = std::thread::scope(|scope| {
+            pushes
+                .map(|(person, refspec)| {
+                    scope.spawn(move || person.try_git(&["push", "origin", &refspec]))
+                })
+                .map(|thread| thread.join().unwrap().exit_status == Some(0))
+        });
+        assert_ne!(results[0], results[1], "round {round}");
+    }
+}
+
+#[test]
 fn a_fetch_fails_if_the_hubs_cannot_confirm_the_tips() {
     let (cluster, _agent, _server, person) = start_repository(3);
     cluster.kill_hub("hub-1");

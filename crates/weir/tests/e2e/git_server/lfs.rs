@@ -4,11 +4,18 @@ use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
-use super::{Server, read_file, start_repository};
+use super::{Person, Server, read_file, start_repository};
 use crate::support::CommandExt;
 
 const CONTENT: &str = "content";
 const HASH: &str = "ed7002b439e9ac845f22357d822bac1444730fbdb6016d3ec9432297b9ec9f73";
+
+fn format_pointer() -> String {
+    format!(
+        "version https://git-lfs.github.com/spec/v1\noid sha256:{HASH}\nsize {}\n",
+        CONTENT.len()
+    )
+}
 
 fn build_request(server: &Server, token: &str, name: &str) -> Command {
     let mut command = Command::new("curl");
@@ -62,14 +69,57 @@ fn external_tools_an_acknowledged_upload_needs_nothing_of_its_server() {
     assert_eq!(download.expect_success(), CONTENT);
 }
 
+/// Restarts `server` with the mirror of an earlier release, which has the only copy of an upload, and a damaged one.
+fn restart_with_old_upload(server: &mut Server) {
+    server.kill_process();
+    let directory = server
+        .leaf
+        .directory
+        .join(".weir/git-server/mirror.git/lfs");
+    let _ = fs::remove_dir_all(&directory);
+    for hash in [HASH, &"0".repeat(64), &"f".repeat(64)] {
+        let path = directory.join(format!("objects/{}/{}/{hash}", &hash[..2], &hash[2..4]));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, CONTENT).unwrap();
+    }
+    (server.process, server.url, _) = Server::spawn_process(&server.leaf);
+}
+
+#[test]
+#[ignore = "needs curl"]
+fn external_tools_a_server_with_write_access_sends_old_uploads_to_the_hubs_at_its_start() {
+    let (cluster, _agent, server, person) = start_repository(2);
+    let leaf = cluster.clone_with_token("old-server", &[]);
+    let (process, url, certificate_path) = Server::spawn_process(&leaf);
+    let mut old_server = Server {
+        process,
+        url,
+        certificate_path,
+        leaf,
+    };
+    restart_with_old_upload(&mut old_server);
+    assert!(is_downloadable(&server, &person.token));
+}
+
+#[test]
+#[ignore = "needs curl"]
+fn external_tools_a_read_only_server_sends_old_uploads_to_the_hubs_with_pushes() {
+    let (cluster, _agent, server, person) = start_repository(2);
+    let mut old_server = Server::start(&cluster, "old-server");
+    restart_with_old_upload(&mut old_server);
+    let writer = Person::clone_from(&cluster, &old_server, "writer", [&[], &[]]);
+    // Each push handles at least one of the three objects.
+    for index in 0..3 {
+        writer.run_git(&["push", "origin", &format!("main:task-{index}")]);
+    }
+    assert!(is_downloadable(&server, &person.token));
+}
+
 #[test]
 #[ignore = "needs curl"]
 fn external_tools_a_pointer_is_refused_until_some_server_has_acknowledged_its_object() {
     let (cluster, agent, _server, person) = start_repository(2);
-    let pointer = format!(
-        "version https://git-lfs.github.com/spec/v1\noid sha256:{HASH}\nsize {}\n",
-        CONTENT.len()
-    );
+    let pointer = format_pointer();
     fs::write(
         person.directory.join(".gitattributes"),
         "*.bin filter=lfs\n",
