@@ -84,3 +84,25 @@ impl FlushQueue {
         None
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_flush_that_began_before_a_snapshot_reaches_no_bound() {
+        for has_snapshot in [false, true] {
+            let mut flushes = FlushQueue::new();
+            flushes.start_flush().unwrap();
+            flushes.hold_batch(Batch {
+                reaches_bound: true,
+                ..Batch::default()
+            });
+            if has_snapshot {
+                flushes.record_snapshot();
+            }
+            let batch = flushes.finish_flush(true).unwrap();
+            assert_eq!(batch.reaches_bound, !has_snapshot);
+        }
+    }
+}

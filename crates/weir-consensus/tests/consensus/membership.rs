@@ -1,5 +1,6 @@
 //! Adding, removing and replacing voters.
 
+use rand::Rng;
 use weir_consensus::{MessageKind, Role};
 
 use crate::cluster::{Cluster, DiskImage, TICK};
@@ -278,4 +279,40 @@ fn test_restart_waits_for_a_removed_voter_until_another_configuration_commits() 
     cluster.restart_hub('b');
     cluster.deliver_within("ab");
     assert_eq!(cluster.get_status('b').awaited_hubs, ["c"]);
+}
+
+#[test]
+fn test_joining_hub_reports_its_bound_only_once_its_snapshot_is_durable() {
+    for seed in 0..300 {
+        let mut cluster = Cluster::form_group("ab", seed);
+        for _ in 0..30 {
+            cluster.propose_tip('a');
+            cluster.deliver_within("ab");
+        }
+        let tip = cluster.get_tip('a');
+        let snapshot_index = cluster.get_status('a').commit_index;
+        cluster.add_hub('c');
+        cluster.get_hub('c').holds_flushes = true;
+        let is_reported = |cluster: &Cluster| {
+            cluster.get_tip('c') == tip && cluster.get_status('c').has_reached_bound
+        };
+        for step in 0.. {
+            assert!(step < 100_000, "seed {seed}: c reports no bound");
+            match cluster.random.random_range(0..20) {
+                _ if is_reported(&cluster) => break,
+                0 => cluster.finish_flush('c'),
+                choice @ 1..4 => cluster.advance_clock(['a', 'b', 'c'][choice - 1], TICK),
+                _ if cluster.network.is_empty() => {}
+                _ => {
+                    let index = cluster.random.random_range(0..cluster.network.len());
+                    let packet = cluster.network.remove(index);
+                    cluster.deliver_packet(&packet);
+                }
+            }
+        }
+        let synced_image = cluster.copy_disk('c');
+        cluster.restore_hub('c', &synced_image);
+        let last_index = cluster.get_status('c').last_index;
+        assert!(last_index >= snapshot_index, "seed {seed}: {last_index}");
+    }
 }

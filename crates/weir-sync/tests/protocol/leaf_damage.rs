@@ -1,7 +1,7 @@
 //! A leaf whose own log is damaged, or whose hubs have lost what they acknowledged.
 
 use weir_format::Id;
-use weir_store::disk::Disk;
+use weir_store::disk::{Disk, DiskOperation};
 use weir_sync::{ErrorCode, NodeState, Request, Scope};
 
 use crate::support::*;
@@ -233,4 +233,36 @@ fn a_leaf_that_lost_a_frame_is_recovering_across_restarts_until_it_shows_all_tha
     cluster.network.kill("leaf");
     start_offline_leaf(&mut cluster);
     assert_eq!(cluster.get_status("leaf").state, NodeState::Isolated);
+}
+
+#[test]
+fn a_pull_does_not_succeed_on_a_store_that_failed_during_a_promotion() {
+    let mut cluster = Cluster::start(2);
+    cluster.store_options.promotion_step_size = 1;
+    cluster.start_leaf("leaf", "hub-a");
+    let blob = make_blob(1, 100);
+    let manifests = Vec::from_iter(
+        (0..2000)
+            .map(|index| make_manifest(&format!("task-{index}"), &[], None, &[blob.reference()])),
+    );
+    cluster.push_to_hub("hub-a", &manifests).unwrap();
+    cluster.request("leaf", Request::Pull).unwrap();
+    cluster.push_to_hub("hub-a", &[blob]).unwrap();
+    let pull_id = cluster.begin_request("leaf", Request::Pull);
+    let store = cluster.get_store("leaf");
+    let count_visible = || store.list_timeline_after(0, usize::MAX).unwrap().len();
+    cluster.wait_until(|_| count_visible() > 1000);
+
+    cluster
+        .network
+        .get_node("leaf")
+        .disk
+        .fail_next(DiskOperation::Sync);
+    let records = store.verify_records(&[make_blob(2, 100)]).unwrap();
+    cluster.begin_request("leaf", Request::Write { records });
+    cluster.wait_until(|_| store.get_status().failure.is_some());
+    cluster.run_for(seconds(1.0));
+    assert!(count_visible() < manifests.len());
+    let reply = cluster.network.nodes["leaf"].replies.get(&pull_id);
+    assert!(!matches!(reply, Some(Ok(_))), "{reply:?}");
 }

@@ -1,7 +1,8 @@
 //! The tips that hubs show, confirm and announce (I11).
 
 use weir_protocol::BranchMessage;
-use weir_sync::{JobKind, Message};
+use weir_store::disk::Disk;
+use weir_sync::{JobKind, Message, NodeState};
 
 use crate::support::{Cluster, READ_TOKEN, make_blob, make_manifest, seconds};
 
@@ -157,4 +158,40 @@ fn first_group_lands_the_heads_that_main_already_has() {
     assert_eq!(cluster.list_open_heads("hub-c"), [tip]);
     let history = weir_history::History::new(std::sync::Arc::new(cluster.get_store("hub-c")));
     assert_eq!(history.load_tree(tip).unwrap().iterate_files().count(), 3);
+}
+
+#[test]
+fn hub_that_lost_the_frame_that_showed_a_tip_answers_with_no_older_tip() {
+    let (mut cluster, root) = Cluster::start_with_root(2);
+    let source = cluster.push_task("hub-a", root);
+    let (landing, _) = cluster.land("hub-a", source);
+    cluster.run_for(seconds(0.5));
+    // A later frame tells the loss from a torn write.
+    cluster.push_to_hub("hub-a", &[make_blob(0, 100)]).unwrap();
+    let disk = cluster.network.get_node("hub-a").disk.clone();
+    disk.write_back();
+    cluster.network.kill("hub-a");
+    // The record is written twice, and the second entry shows it.
+    let key = b"branch/main";
+    for name in disk.list().unwrap() {
+        let content = disk.read_file(&name).unwrap();
+        if name == "checkpoint" {
+            disk.remove(&name).unwrap();
+        } else if let Some(offset) = content.windows(key.len()).rposition(|bytes| bytes == key) {
+            disk.flip_bit(&name, offset as u64, 0).unwrap();
+        }
+    }
+    cluster.restart_with_empty_disk("hub-b");
+    cluster.network.get_node("hub-b").disk.set_capacity(Some(0));
+    cluster.start_hub("hub-a");
+    assert_eq!(cluster.get_shown_tip("hub-a"), Some(root));
+
+    let repair_time = cluster.network.now + seconds(20.0);
+    cluster.wait_until(|cluster| {
+        if cluster.network.now > repair_time {
+            cluster.network.get_node("hub-b").disk.set_capacity(None);
+        }
+        cluster.get_status("hub-a").state != NodeState::Recovering
+    });
+    assert_eq!(cluster.get_shown_tip("hub-a"), Some(landing));
 }

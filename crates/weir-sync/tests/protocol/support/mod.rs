@@ -92,6 +92,8 @@ pub(crate) struct Cluster {
     pub network: Network,
     pub hubs: Vec<HubAddress>,
     pub tuning: Tuning,
+    /// The options of the stores that are opened from now on.
+    pub store_options: StoreOptions,
 }
 
 impl Cluster {
@@ -108,6 +110,10 @@ impl Cluster {
             network: Network::default(),
             hubs,
             tuning,
+            store_options: StoreOptions {
+                max_prewritten_bytes: 64 << 10,
+                ..StoreOptions::for_leaf()
+            },
         };
         for name in &names {
             cluster.network.add_node(name).recorded_position = Some(Default::default());
@@ -120,10 +126,7 @@ impl Cluster {
     }
 
     fn open_store(&mut self, name: &str) -> (StoreWriter, weir_store::RecoveryReport) {
-        let options = StoreOptions {
-            max_prewritten_bytes: 64 << 10,
-            ..StoreOptions::for_leaf()
-        };
+        let options = self.store_options.clone();
         StoreWriter::open(Arc::new(self.network.add_node(name).disk.clone()), options).unwrap()
     }
 
