@@ -39,7 +39,7 @@ The likely reason for no findings is that all four read through one bounds-check
 - The sanitizers need a nightly compiler, so a memory error within zstd's C code would show only as a crash.
 - Inputs are at most 4 KiB, libFuzzer's default.
 - The fuzzer cannot forge a hash, so mutated manifests reach the parser through the manifest target, not as valid records.
-- Sequences of messages are the simulator's job. The store's own files and the HTTP API's JSON are not fuzzed.
+- Sequences of messages are the simulator's job. The store's own files and the HTTP API's JSON have [seeded tests](eased-checks.md#new-tests) only.
 
 ## The parsers of protected branches
 

@@ -108,6 +108,12 @@ pub(super) fn create_input_error(message: impl Into<String>) -> ApiError {
 /// Parses a JSON body. The error names the field.
 pub(super) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
     let body = &*normalize_encoding(body);
+    // serde would take the elements for the fields, in the order of their declaration.
+    if body.trim_ascii_start().starts_with(b"[") {
+        return Err(create_input_error(
+            "invalid JSON body: expected an object, found an array",
+        ));
+    }
     serde_json::from_slice(body).map_err(|error| {
         // Tracking the field costs time, so only a body that has failed is parsed that way.
         let tracked = serde_path_to_error::deserialize::<_, T>(

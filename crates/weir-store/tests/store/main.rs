@@ -10,6 +10,7 @@ mod fetched;
 mod io_errors;
 mod mapped_runs;
 mod model;
+mod mutation;
 mod own_writes;
 mod queries;
 mod scope;

@@ -380,3 +380,12 @@ fn invalid_queries_are_refused() {
         id
     );
 }
+
+#[test]
+fn an_array_is_refused_as_a_body() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let reply = api.post_json("/v1/push", &json!([[{"text": "a"}]]));
+    expect_refusal(&reply, "invalid_input", "expected an object");
+    expect_empty_store(&api);
+}

@@ -7,6 +7,7 @@ mod invalid_files;
 mod invalid_input;
 mod landings;
 mod many_lines;
+mod mutation;
 mod openapi;
 mod repository;
 mod status_page;
