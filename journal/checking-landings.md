@@ -59,7 +59,7 @@ bug was "caught" by a panic in 1,000 seeds of 1,000, and another by a real fault
 
 **Regression seeds test nothing after a change.** They drive one random stream. We planted their bugs instead, and expected a profile of failing leaf disks to find them. It found one of the
 five bugs of leaves in 3,000 seeds, and the two bugs of lost batches escaped 1,000 and 8,000 seeds of data loss. So each names a protocol test that must fail. One of them had no test, and
-another needs a second edit now that a full disk's metadata is written later. The seventh, a pull that trusts a failed store, is caught by no seed or test that we ran, and is not in the list.
+another needs a second edit now that a full disk's metadata is written later. The seventh, a pull that trusts a failed store, got its test [later](eased-checks.md#new-tests).
 
 The profile stayed: it catches the bug of trusting the page cache after a failed fsync within 20 seeds, where the default took about 1,000.
 

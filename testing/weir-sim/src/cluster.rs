@@ -99,8 +99,9 @@ impl Cluster {
             leaves.map(|(kind, index)| (format!("leaf-{index}"), Role::Leaf(kind.clone())));
         let make_node = |(index, (name, role))| {
             let mut node = Node::new(index, name, role, hubs.clone(), scheduler.random.random());
-            // As after `weir cluster up`, the first hubs know that no others exist.
-            node.recorded_position = node.is_hub().then(Default::default);
+            // `weir cluster up` writes an empty position file. Without one, the first start waits 5 s, so few seeds have none.
+            let has_position_file = node.is_hub() && scenario.seed % 8 != 7;
+            node.recorded_position = has_position_file.then(Default::default);
             node
         };
         Self {

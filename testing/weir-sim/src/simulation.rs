@@ -164,14 +164,9 @@ impl Simulation {
         }
         let visible = check_convergence(&self.cluster, &self.checkers, agents)?;
         self.checkers.tags.check_convergence(&self.cluster)?;
-        if !self.is_majority_lost {
-            self.checkers
-                .branches
-                .check_closed_heads(&self.cluster.model, &visible)?;
-            self.checkers
-                .branches
-                .check_revert_refusals(&self.cluster.model)?;
-        }
+        let (branches, model) = (&self.checkers.branches, &self.cluster.model);
+        branches.check_closed_heads(model, &visible, !self.is_majority_lost)?;
+        branches.check_revert_refusals(model)?;
         self.checkers.check_leader_manifests(&mut self.cluster)
     }
 

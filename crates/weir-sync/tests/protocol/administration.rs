@@ -191,10 +191,14 @@ fn an_operator_removes_the_peer_that_recovering_hubs_wait_for() {
     assert!(error.message.contains("hub-c"), "{error}");
     let removal = get_admin_key().sign_change(&make_removal("hub-c")).unwrap();
     // The hubs apply it, and then wait for any hub that their configuration lacks. The operator's command retries.
-    cluster.wait_until(|cluster| {
+    let duration = cluster.wait_until(|cluster| {
         let records = std::slice::from_ref(&removal);
-        cluster.push_from_client("operator", records, false).is_ok()
+        let result = cluster.push_from_client("operator", records, false);
+        result
+            .inspect_err(|error| assert_eq!(error.code, ErrorCode::Unavailable, "{error}"))
+            .is_ok()
     });
+    assert!(duration < seconds(5.5), "{duration:?}");
     assert_eq!(cluster.get_status("hub-b").state, NodeState::Serving);
 }
 

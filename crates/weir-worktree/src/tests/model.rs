@@ -14,6 +14,9 @@ use super::operation::{Command, Edit, IGNORE_RULE, get_seed_count, store_random_
 use crate::scan::Exception;
 use crate::{Error, PendingMerge, TreeState};
 
+/// Seeds that reach a restore that would discard merged changes, and a commit of a moved file with markers.
+const REFUSAL_SEEDS: [u64; 2] = [195, 663];
+
 /// The tree before a command.
 struct Model {
     state: TreeState,
@@ -505,7 +508,8 @@ pub(super) fn random_commands_match_the_model() {
 
 pub(super) fn check_random_commands(seed_count: u64) {
     let mut outcome_counts: BTreeMap<&str, usize> = BTreeMap::new();
-    for seed in 0..seed_count {
+    let later_seeds = REFUSAL_SEEDS.into_iter().filter(|&seed| seed >= seed_count);
+    for seed in (0..seed_count).chain(later_seeds) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut fixture = Fixture::new(seed % 3 != 0);
         FAULTS.with_borrow_mut(|faults| {

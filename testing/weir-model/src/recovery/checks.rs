@@ -404,6 +404,20 @@ fn check_two_voters(runner: &mut Runner) {
 
 fn sample_large_models(runner: &mut Runner) {
     let new = |rule, voter_count| RecoveryModel::new(rule, voter_count, 6, 6).with_faults(4, 3);
+    let new_with_disk_loss = |configurations: &[u8]| {
+        RecoveryModel::new(Rule::PRODUCTION, 4, 3, 4)
+            .with_configurations(configurations)
+            .with_faults(0, 2)
+            .with_disk_loss()
+    };
+    let new_after_removal = |checks_removal| {
+        new_with_disk_loss(SHRINK_TO_TWO).with_solo_rule(SoloRule {
+            checks_pending_change: true,
+            checks_removal,
+            checks_recovery: true,
+            adds_replacement: true,
+        })
+    };
     let growth = [0b00111, 0b01111, 0b11111, 0b11101, 0b11101];
     for (name, expected, model) in [
         ("half-reports-n5", Fails, new(Rule::HALF_REPORTS, 5)),
@@ -415,6 +429,17 @@ fn sample_large_models(runner: &mut Runner) {
             Holds,
             new(Rule::PRODUCTION, 5).with_configurations(&growth),
         ),
+        (
+            "disk-loss/during-promotion",
+            Holds,
+            new_with_disk_loss(&[0b0111, 0b1111]),
+        ),
+        (
+            "disk-loss/unfinished-removal",
+            Fails,
+            new_after_removal(false),
+        ),
+        ("disk-loss/after-removal", Holds, new_after_removal(true)),
     ] {
         runner.sample_model(&format!("random/{name}"), expected, 100_000_000, model);
     }

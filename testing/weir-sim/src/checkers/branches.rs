@@ -236,8 +236,14 @@ impl BranchChecker {
         Ok(())
     }
 
-    /// Checks the final `visible` set: landed sources and failed proposals are closed, and no leader has closed a tip.
-    pub(crate) fn check_closed_heads(&self, model: &Model, visible: &BTreeSet<Id>) -> CheckResult {
+    /// Checks that no leader has closed a tip in the final `visible` set. With `has_majority`, landed sources and
+    /// failed proposals must also be closed, which needs a leader.
+    pub(crate) fn check_closed_heads(
+        &self,
+        model: &Model,
+        visible: &BTreeSet<Id>,
+        has_majority: bool,
+    ) -> CheckResult {
         let known_tips = self.get_known_tips();
         let epoch = self.newest_epoch;
         for head in model.compute_heads(visible) {
@@ -259,13 +265,13 @@ impl BranchChecker {
                     "a leader closed the committed landing {:?}",
                     header.parents[0]
                 );
-            } else if header.is_proposal(epoch) {
+            } else if has_majority && header.is_proposal(epoch) {
                 require!(
                     is_committed(head),
                     P6,
                     "the proposal {head:?} is neither committed nor closed"
                 );
-            } else if tip.is_none() {
+            } else if has_majority && tip.is_none() {
                 let is_landed = self
                     .landings
                     .keys()

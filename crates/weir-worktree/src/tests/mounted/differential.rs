@@ -207,7 +207,9 @@ fn compare_sides() {
                     .run_operation(operation)
                     .map_err(|error| error.to_string());
                 // A plain tree questions a hole that an edit leaves in one of its unsynced files.
-                side.fixture.flush();
+                if side.fixture.mount.is_none() {
+                    side.fixture.flush();
+                }
                 (result, describe_directory(&side.fixture.root))
             });
             assert_eq!(

@@ -81,7 +81,7 @@ impl Drop for TestMount {
 
 #[test]
 fn random_commands_match_the_model() {
-    run_mounted(|| check_random_commands(get_seed_count(40)));
+    run_mounted(|| check_random_commands(get_seed_count(150)));
 }
 
 macro_rules! repeat_on_mounts {

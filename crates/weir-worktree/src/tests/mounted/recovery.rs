@@ -21,9 +21,9 @@ fn cut_power(fixture: &mut Fixture) {
     let mut log = fs::read(fixture.get_path(LOG_PATH)).unwrap();
     log.truncate(u64::from_le_bytes(log[16..24].try_into().unwrap()) as usize);
     fixture.mount = None;
-    for path in [LOG_PATH, ".weir/mount/nodes.copy"] {
-        fs::write(fixture.get_path(path), &log).unwrap();
-    }
+    fs::write(fixture.get_path(LOG_PATH), log).unwrap();
+    // The copy is never fsynced.
+    fs::write(fixture.get_path(".weir/mount/nodes.copy"), "").unwrap();
     fixture.reboot();
 }
 

@@ -1,0 +1,54 @@
+# Checks that were eased
+
+A checker that is changed after a failing run may hide the bug that it found. A model that wrote none of the changes judged each by two questions:
+was the old check wrong, and is the new one as strict as the promise allows? Restoring what was not wrong showed no bug of the product.
+
+## Up to c3cb4a4
+
+| Change | Verdict | Now |
+|---|---|---|
+| 1cb4ef8: the simulator's checks of tips after a lost record or leader | The old checks were right. 20273dc restored their files exactly | |
+| 531c172, 1cb4ef8: without a majority, closed heads and refusals as reverted work are not checked | Too wide. Closing a head needs a leader, but a wrong refusal or a closed tip is wrong without one | Those two are checked in every run |
+| 531c172: a second loss of data waits until the group has settled | Right. Before that it is a second simultaneous loss, which P1 and P6 exclude | Kept |
+| de5a525: a deferred acknowledgement is no second copy | The old check was wrong, since that acknowledgement does not cover absent references. It counts again once they are acknowledged | Kept |
+| 93ca210: a restored fork has no client's intent | The old check was wrong. The new one requires the branch, the parent, a landing of it and its tree | Kept |
+| 40b10d6: any `already_exists` from a leaf that lost its disk | Too wide. It excused every command and name for the rest of the run | The error must name a branch that had a commit before the loss |
+| 40b10d6: the upgrade test sorts `log --all` | Acceptable: the same manifests are compared, and other tests check the order | Kept |
+| 9342406: reverts are compared by slot | The old check was wrong, since a tip can undo one slot and edit another | Kept |
+| 9c5c930: an epoch without a change may end without a rebuild | The old count was wrong, and also missed an ended epoch with no later tip | Kept |
+| d4f6ba5: the fleet benchmark compares tips, not digests | The old check was wrong, since a pull also fetches the tree's branch. The new one is weaker, and the figure claims only tips. The simulator compares a scoped leaf's heads | Kept |
+| fe30d6f: the tree's model predicts two refusals | The old model was wrong, and a predicted refusal is also required. But no default seed reached them | Seeds 195 and 663 always run. Each fails without its prediction |
+| e82aa96: 40 seeds of that model on mounts | Eased only for speed | 150 |
+| a3c9af5: the differential test flushes both trees after each call | Only the plain tree needs it. It hid every unflushed state of the mount | Only the plain tree is flushed |
+
+After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `rollback` had no violation, both with and without position files at the first start.
+
+## Since c3cb4a4
+
+| Change | Verdict | Now |
+|---|---|---|
+| Simulated hubs first start with an empty position file | Eased: no run had a first start without one | One seed in eight has none |
+| A removal from recovering hubs is retried | The wait is needed, but the test allowed any error for 60 s | Only `unavailable`, for under 5.5 s |
+| A mount's power loss writes the synced log to its copy too | Too kind, since the copy is never fsynced | The copy is emptied |
+| Two new configurations of the recovery model were made smaller | They did not finish | Larger ones are sampled: `random/disk-loss` holds for 100 million steps each, and finds the planted bug in 4 million |
+| The planted bug `apply-delayed-check-result` | No longer caught in 2,000 seeds, because fences also refuse the delayed copy | It disables both defences. The nonce has its own test |
+| The simulator accepts a refusal for one undone slot or file | It follows the new rule. It still cannot see a missing refusal, which weir-landing's tests cover | Kept |
+| The model's lone voter checks for an unfinished removal | It follows the product's fix, and the old rule is kept as a check that must fail | Kept |
+| Tests stop two hubs at once; a plain `remove-hub` must fail before `--force`; releases are read on copies | Each keeps its situation under the new rules, and no assertion went | Kept |
+| The test of pruning bounds the packs in every round | The old one depended on the phase of the cycle. The bound is the documented 16, and git's own | Kept |
+| The comparison with `git merge` allows conflicts across repeated lines | It follows the fix of wrong clean merges. Each such conflict must have a repeated line in its base, and the required share of equal results stayed | Kept |
+| Assertions that build directories are bind mounts | The mounts are gone, and every assertion on behaviour stayed | Kept |
+| Aborts, retried reverts, a repeated `branch protect`, absent LFS objects, streams without their last line, unidentified file systems, backups | The old tests asserted the bugs, or relied on them. The new ones assert the right results | Kept |
+
+## New tests
+
+Each was seen to fail without its fix.
+
+| Fix | Test |
+|---|---|
+| A hub shows its stored tips after a lost frame | `hub_that_lost_the_frame_that_showed_a_tip_answers_with_no_older_tip`, also as a planted bug |
+| A joining voter reports its bound after its snapshot is durable | `test_joining_hub_reports_its_bound_only_once_its_snapshot_is_durable`. Its 300 schedules never have a snapshot arrive during the flush that reaches the bound, so that half has `test_flush_that_began_before_a_snapshot_reaches_no_bound` |
+| A pull does not trust a failed store | `a_pull_does_not_succeed_on_a_store_that_failed_during_a_promotion`, also as a planted bug |
+
+Seeded mutations of a store's files found nothing in 20,000 seeds. They cannot forge a checksum, so the parsers behind one see only content that was moved.
+Mutations of the HTTP API's bodies found [one fault](json-array-accepted-as-body.md). Neither is guided by coverage.
