@@ -8,6 +8,7 @@ use weir_format::limits::{
     MAX_AUTHOR_BYTES, MAX_MESSAGE_BYTES, MAX_TIME_MICROSECONDS, MIN_TIME_MICROSECONDS,
 };
 use weir_format::{Id, ManifestHeader};
+pub(crate) use weir_history::RESTORED_EXTENSION;
 use weir_history::{History, HistoryError, encode_submodules};
 pub(crate) use weir_history::{Submodules, is_git_id};
 
@@ -21,8 +22,6 @@ const MESSAGE_EXTENSION: &str = "git-message";
 pub(crate) const ID_EXTENSION: &str = ManifestHeader::GIT_ID_EXTENSION;
 /// Marks a manifest that only gives a branch a head, or closes one. In git it is its parent.
 pub(crate) const REF_EXTENSION: &str = "git-ref";
-/// Marks a commit that restores a submodule which its first parent still lists, although files replace it there.
-pub(crate) const RESTORED_EXTENSION: &str = "git-restores-submodule";
 
 /// A git commit without its tree and parents.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

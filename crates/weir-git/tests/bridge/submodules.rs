@@ -1,9 +1,10 @@
 //! Submodules through imports and merges.
 
-use weir_format::{Entry, Manifest, ManifestHeader};
+use weir_format::{Entry, Id, Manifest, ManifestHeader};
 use weir_git::WarningKind;
 use weir_history::{
-    Conflict, ConflictKind, MergeRequest, RecordSink, encode_submodules, find_submodules,
+    Change, Conflict, ConflictKind, MergeRequest, PickDirection, RecordSink, encode_submodules,
+    find_submodules,
 };
 
 use crate::support::{Git, Leaf, commit_file, format_commit, list_names};
@@ -85,9 +86,8 @@ fn a_merge_in_weir_keeps_the_submodule_changes_of_both_sides_and_names_conflicts
     assert_eq!(leaf.import_repository(&exported).imported_count, 0);
 }
 
-#[test]
-fn a_submodule_that_an_earlier_release_still_lists_below_files_can_be_restored() {
-    let leaf = Leaf::new();
+/// Replaces the submodule `lib` with files as an earlier release did, and returns that commit.
+fn commit_listed_replacement(leaf: &Leaf) -> Id {
     let git = Git::from_stream(format_commit("main", 1, &format_submodule(1, "lib")));
     let root = leaf
         .history
@@ -115,7 +115,37 @@ fn a_submodule_that_an_earlier_release_still_lists_below_files_can_be_restored()
     .unwrap();
     leaf.sink.write_manifest(&vendored).unwrap();
     leaf.sink.flush().unwrap();
+    vendored.id()
+}
 
+#[test]
+fn a_revert_restores_a_submodule_that_an_earlier_release_still_lists_below_files() {
+    let leaf = Leaf::new();
+    let id = commit_listed_replacement(&leaf);
+    let (history, direction) = (&leaf.history, PickDirection::Reverse);
+    let mut result = history.pick_changes(id, id, direction, &leaf.sink).unwrap();
+    history
+        .pick_submodules([id, id], direction, true, &mut result)
+        .unwrap();
+    let header = ManifestHeader {
+        parents: vec![id],
+        branch: "main".to_owned(),
+        extensions: result.extensions,
+        ..ManifestHeader::default()
+    };
+    let entries = result.changes.iter().map(Change::to_entry);
+    let revert = history.build_manifest(header, Some(id), entries).unwrap();
+    leaf.sink.write_manifest(&revert).unwrap();
+    leaf.sink.flush().unwrap();
+    let (git, _) = leaf.export_repository();
+    let listing = git.run(&["ls-tree", "main", "lib"], "");
+    assert!(listing.starts_with("160000 commit"), "{listing:?}");
+}
+
+#[test]
+fn a_submodule_that_an_earlier_release_still_lists_below_files_can_be_restored() {
+    let leaf = Leaf::new();
+    commit_listed_replacement(&leaf);
     let (git, _) = leaf.export_repository();
     let commands = format!(
         "from refs/heads/main^0\nD lib\n{}",

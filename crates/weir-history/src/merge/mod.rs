@@ -33,7 +33,8 @@ pub use self::paths::{PathMerge, PathMergeRequest};
 use self::record::MergeRecord;
 pub(crate) use self::submodules::inherit_submodules;
 pub use self::submodules::{
-    SubmoduleCache, Submodules, encode_submodules, find_submodules, is_git_id, is_occupied,
+    RESTORED_EXTENSION, SubmoduleCache, Submodules, encode_submodules, find_submodules, is_git_id,
+    is_occupied,
 };
 pub use self::undone::UndoneQuery;
 use crate::{Change, History, HistoryError, RecordSink, Result};

@@ -16,6 +16,8 @@ use crate::{Change, History, HistoryError, Result, Tree};
 
 /// Every submodule of the tree, as `COMMIT PATH` and a NUL byte.
 const SUBMODULES_EXTENSION: &str = "git-submodules";
+/// Marks a commit that restores a submodule which its parent still lists, although files replace it there.
+pub const RESTORED_EXTENSION: &str = "git-restores-submodule";
 
 /// The commit id of each submodule, by path.
 pub type Submodules = BTreeMap<Vec<u8>, String>;
@@ -70,7 +72,7 @@ pub(crate) fn inherit_submodules(
     // An imported parent without submodules has no list. With `.gitmodules`, an empty one saves a search of the history.
     let is_inherited = parent_manifest.is_some_and(|manifest| header.parents == [manifest.id()])
         && may_have_submodules(parent);
-    let inherited = parent_list.filter(|_| is_inherited);
+    let inherited = parent_list.clone().filter(|_| is_inherited);
     let submodules = match (find_submodules(header), inherited) {
         (Some(submodules), _) => Rc::new(submodules),
         (None, Some(submodules)) => remove_replaced(submodules.into(), parent),
@@ -84,6 +86,15 @@ pub(crate) fn inherit_submodules(
             &parent.apply_changes(changes.iter().map(Change::to_entry))?,
         )
     };
+    if parent_list
+        .unwrap_or_default()
+        .keys()
+        .any(|path| submodules.contains_key(path) && is_occupied(parent, path))
+    {
+        header
+            .extensions
+            .insert(RESTORED_EXTENSION.to_owned(), Vec::new());
+    }
     header.extensions.extend([encode_submodules(&submodules)]);
     Ok(())
 }
