@@ -71,12 +71,14 @@ pub(crate) fn needs_lfs_pointer(
     Ok(!content.is_empty() && !is_pointer(&content))
 }
 
-/// Returns the files of `tree` that lose the attribute `filter=lfs` by its `changes` from `old_tree`.
-pub(crate) fn list_files_leaving_lfs(
+/// Returns the files of `tree` that gain the attribute `filter=lfs` by its `changes` from `old_tree` if `uses_lfs`, and
+/// otherwise those that lose it.
+pub(crate) fn list_files_changing_filter(
     history: &History,
     attributes: &mut GitAttributes,
     [old_tree, tree]: [&Tree; 2],
     changes: &[Change],
+    uses_lfs: bool,
 ) -> Result<Vec<(Vec<u8>, FileState)>> {
     let mut prefixes: Vec<&[u8]> = changes
         .iter()
@@ -89,8 +91,8 @@ pub(crate) fn list_files_leaving_lfs(
     for prefix in prefixes {
         let directory = tree.iterate_files_from(prefix);
         for (path, file) in directory.take_while(|(path, _)| path.starts_with(prefix)) {
-            if attributes.uses_lfs(history, old_tree, path)?
-                && !attributes.uses_lfs(history, tree, path)?
+            if attributes.uses_lfs(history, old_tree, path)? != uses_lfs
+                && attributes.uses_lfs(history, tree, path)? == uses_lfs
             {
                 files.push((path.to_vec(), file));
             }

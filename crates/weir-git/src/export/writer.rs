@@ -17,7 +17,7 @@ use super::tags::{ExportedTags, write_tag_command};
 use crate::commit::{
     CommitText, RESTORED_EXTENSION, format_identity, is_imported, parse_identity_time,
 };
-use crate::lfs::{LfsStore, list_files_leaving_lfs, needs_lfs_pointer, read_lfs_changes};
+use crate::lfs::{LfsStore, list_files_changing_filter, needs_lfs_pointer, read_lfs_changes};
 use crate::process::GitRepository;
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, Result, Warning, WarningKind};
@@ -207,10 +207,7 @@ impl<'a> StreamWriter<'a> {
         if is_first_parent {
             return Ok(String::new());
         }
-        writeln!(self.output, "ls {commit_name} \"\"")?;
-        self.output.flush()?;
-        let mut reply = String::new();
-        destination.replies.read_line(&mut reply)?;
+        let reply = self.read_entry(id, "\"\"")?;
         let ["040000", "tree", tree_id, ..] = reply.split_whitespace().collect::<Vec<_>>()[..]
         else {
             return Err(
@@ -308,7 +305,7 @@ impl<'a> StreamWriter<'a> {
             Vec::new()
         } else {
             let trees = [&history.load_tree(parent)?, &tree];
-            list_files_leaving_lfs(history, &mut self.attributes, trees, &changes)?
+            list_files_changing_filter(history, &mut self.attributes, trees, &changes, false)?
         };
         files.extend(former_lfs_files.iter().map(|(path, file)| (path, *file)));
 
@@ -317,6 +314,13 @@ impl<'a> StreamWriter<'a> {
             commands += &format!("D {}\n", quote_path(&change.path));
         }
         commands += &self.format_submodule_commands(id, header, &tree, parent)?;
+        if let Some(base_id) = parent
+            && parents.len() > 1
+            && header.extensions.contains_key(ATTRIBUTES_EXTENSION)
+            && self.destination.is_some()
+        {
+            commands += &self.format_conversion_commands(&tree, base_id, &changes, parents)?;
+        }
         let mut entries = Vec::new();
         let mut blob_ids = Vec::new();
         for (path, file) in files {
@@ -358,6 +362,70 @@ impl<'a> StreamWriter<'a> {
             );
         }
         Ok(commands)
+    }
+
+    /// Returns the commands that give the merge `tree` another parent's entries for the files that its side may have
+    /// converted to Git LFS pointers. Their content is unchanged, so `changes` from the parent `base_id` lack them.
+    fn format_conversion_commands(
+        &mut self,
+        tree: &Tree,
+        base_id: Id,
+        changes: &[Change],
+        parents: &[Id],
+    ) -> Result<String> {
+        let history = self.bridge.history;
+        let base_tree = history.load_tree(base_id)?;
+        let new_lfs_files = list_files_changing_filter(
+            history,
+            &mut self.attributes,
+            [&base_tree, tree],
+            changes,
+            true,
+        )?;
+        let mut commands = String::new();
+        for &id in parents.iter().filter(|&&id| id != base_id) {
+            let parent_tree = history.load_tree(id)?;
+            let mut paths = read_lfs_changes(parent_tree.layers()[0].header());
+            paths.retain(|_, is_pointer| *is_pointer);
+            paths.extend(new_lfs_files.iter().map(|(path, _)| (path.clone(), true)));
+            for path in paths.keys() {
+                if let Some(file) = tree.find_file(path)
+                    && [&base_tree, &parent_tree]
+                        .iter()
+                        .all(|side| side.find_file(path) == Some(file))
+                    && self.attributes.uses_lfs(history, &parent_tree, path)?
+                    && self.attributes.uses_lfs(history, tree, path)?
+                    && let [_, "blob", blob_id, ..] = self
+                        .read_entry(id, &quote_path(path))?
+                        .split_whitespace()
+                        .collect::<Vec<_>>()[..]
+                {
+                    commands += &format!(
+                        "M {} {blob_id} {}\n",
+                        get_git_mode(file.mode),
+                        quote_path(path)
+                    );
+                }
+            }
+        }
+        Ok(commands)
+    }
+
+    /// Returns the destination's answer to `ls` for `quoted_path` in the commit `id`.
+    fn read_entry(&mut self, id: Id, quoted_path: &str) -> Result<String> {
+        writeln!(
+            self.output,
+            "ls {} {quoted_path}",
+            self.format_commit_name(id)
+        )?;
+        self.output.flush()?;
+        let destination = self
+            .destination
+            .as_mut()
+            .expect("only a destination answers");
+        let mut reply = Vec::new();
+        destination.replies.read_until(b'\n', &mut reply)?;
+        Ok(reply.to_str_lossy().into_owned())
     }
 
     fn format_submodule_commands(

@@ -164,3 +164,35 @@ fn external_tools_an_upload_that_was_opened_before_its_token_was_revoked_has_no_
     let token = cluster.read_client_setting("token");
     assert!(!is_downloadable(&server, &token));
 }
+
+#[test]
+#[ignore = "needs curl"]
+fn external_tools_a_landing_with_a_merge_keeps_a_conversion_to_a_pointer() {
+    let pointer = format_pointer();
+    for is_tracked_earlier in [false, true] {
+        let (_cluster, agent, server, person) = start_repository(2);
+        person.commit_file("model.bin", CONTENT);
+        person.commit_file("raw.bin", "not converted");
+        let track_files = || person.commit_file(".gitattributes", "*.bin filter=lfs\n");
+        if is_tracked_earlier {
+            track_files();
+        }
+        person.run_git(&["push"]);
+        agent.run_json(&["pull"]);
+        agent.run_json(&["checkout", "main"]);
+        agent.write_file("file", "second\n");
+        agent.commit_and_push("Move main");
+
+        upload_object(&server, &person.token);
+        person.commit_file("model.bin", &pointer);
+        if !is_tracked_earlier {
+            track_files();
+        }
+        person.run_git(&["push"]);
+        person.run_git(&["fetch"]);
+        assert_eq!(
+            person.run_git(&["diff", "--name-only", "HEAD", "origin/main"]),
+            "file"
+        );
+    }
+}

@@ -1,0 +1,19 @@
+# A landing's merge undid a conversion to Git LFS
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A person ran `git lfs track` and `git add --renormalize`, and pushed to `main`, which had moved. In git, the merge had the new `.gitattributes` and the
+old blob, so each new clone showed the file as modified. Agents had the right content.
+
+**Cause.** The conversion does not change a manifest's files, and the export took a merge's unchanged entries from one parent.
+
+**Fix.** The export of a merge takes the other parent's entry for an unchanged file that gains `filter=lfs` in the merge, or that this parent itself converted.
+It does so only for merges with the extension `attributes`, so those of earlier releases keep their git ids.
+
+**Open.** A conversion is still dropped if both sides had the attribute already, and the converting commit is not itself a parent of the merge. Finding it needs
+a search of the merged commits, or a comparison of every LFS file, in the export of each merge. Neither was tried.
+
+**Cost.** One request to `git fast-import` for each such file. It was not measured.
+
+**Test.** `external_tools_a_landing_with_a_merge_keeps_a_conversion_to_a_pointer` in crates/weir/tests/e2e/git_server/lfs.rs.
+`a_merge_keeps_the_conversion_of_a_file_that_already_had_the_lfs_attribute` in known_issues/git.rs is expected to fail.
