@@ -61,6 +61,16 @@ pub(crate) fn load_hubs(path: &Path) -> Result<Vec<Hub>> {
     Ok(config.hubs.into_iter().map(create_hub).collect())
 }
 
+impl Hub {
+    /// Returns a client of the same hub with the token `secret`.
+    pub(crate) fn with_token(&self, secret: &str) -> Self {
+        Self {
+            authorization: format!("Bearer {secret}"),
+            ..self.clone()
+        }
+    }
+}
+
 fn parse_json(body: &[u8]) -> Response {
     serde_json::from_slice(body).map_err(Failure::from_malformed)
 }

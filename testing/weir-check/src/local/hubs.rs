@@ -174,11 +174,25 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Waits until a hub reports its status, which it must also do while it is recovering.
+    /// Waits until a hub reports its status, which it must also do while it is recovering. One that has lost data may
+    /// not know which tokens are revoked, and then gives any but the administrator's a retryable error.
     pub(super) fn wait_until_listening(&self, index: usize) -> Result<()> {
+        let admin: toml::Table =
+            fs::read_to_string(self.cli.directory.join("admin.toml"))?.parse()?;
+        let secret = admin["client"]["token"]
+            .as_str()
+            .context("token is no string")?;
         self.wait_for_hubs([index], "report its status", |hub| {
-            hub.get_json("/v1/status")
-        })
+            hub.with_token(secret).get_json("/v1/status")
+        })?;
+        if let Err(failure) = self.create_client(index)?.get_json("/v1/status") {
+            let name = &self.hubs[index].name;
+            ensure!(
+                failure.is_retryable,
+                "{name} refuses a valid token for good: {failure:?}"
+            );
+        }
+        Ok(())
     }
 
     /// Waits until a hub rewrites its position file, which it does once a second under load.
