@@ -6,7 +6,7 @@
 
 **Cause.** In each case the other side's change lay within a run of equal lines, and this side had changed that run. A diff must guess which copies are the old ones, and the guess decided the order.
 
-**Fix.** Such a merge conflicts. An insertion or a deletion counts at every position at which it gives the same text, and two hunks are one if only such a run separates them. Virtual bases and `merge=union` are
+**Partial fix.** Such a merge conflicts. An insertion or a deletion counts at every position at which it gives the same text, and two hunks are one if only such a run separates them. Virtual bases and `merge=union` are
 unchanged, so recorded merges replay as before.
 
 | Rule | Wrong | False conflicts, of 57,600 |
@@ -16,7 +16,10 @@ unchanged, so recorded merges replay as before.
 | Also any gap that continues into a hunk | 0 | 4,097 |
 | **Instead, join hunks across a run** | 0 | 1,180 |
 
-git has 1,963. The rules were derived from these three cases, so the 0 is no independent measurement. No rule can be exact: a commit records texts and not edits, and an author who deletes a block and writes
+git has 1,963. The rules were derived from these three cases, so the 0 is no independent measurement. **On 86,400 further merges, 15 were still wrong** (git: 20), so the fault stays open. Those 15 were
+not examined, and the old rule was not run on them. `change_inside_a_block_that_the_other_side_repeated_is_a_conflict` is an expected failure with one constructed case.
+
+No rule can be exact: a commit records texts and not edits, and an author who deletes a block and writes
 the same lines elsewhere leaves the same texts as one who does not.
 
 **Cost.** Those 55 further conflicts, and 2 in the 26,524 merges that are compared with git. That test has a new class of differences for them.

@@ -173,6 +173,21 @@ fn changes_whose_order_a_diff_must_guess_are_a_conflict() {
 }
 
 #[test]
+#[should_panic(
+    expected = "known issue: a change inside a repeated block is merged into a guessed copy"
+)]
+fn change_inside_a_block_that_the_other_side_repeated_is_a_conflict() {
+    // Either `r s` of the last text may be the old one, in which `x` belongs.
+    let [base, ours, theirs] = ["a r s b", "a r x s b", "a y r s r s z b"]
+        .map(|text| [("file".to_owned(), text.replace(' ', "\n") + "\n")].into());
+    let (_, conflicts) = merge_texts(&base, &ours, &theirs);
+    assert!(
+        !conflicts.is_empty(),
+        "known issue: a change inside a repeated block is merged into a guessed copy"
+    );
+}
+
+#[test]
 fn repetitive_blocks_between_unique_lines_merge_as_on_the_true_base() {
     let [counts, _, true_base_counts] = count_errors(true);
     assert_eq!(counts.wrong_result_count, 0);
