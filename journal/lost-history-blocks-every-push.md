@@ -10,6 +10,9 @@ sends the absent references in a new message, Unresolvable. If the leaf lacks th
 outbox; a note lists its commits. `push` in a tree that is at such a commit sends it again, so it never reports success for it. Closing
 such a commit fails no push. `reclone` gives a final error if a tree needs a commit that the hubs lost.
 
+**A fault of the first version.** `push` read that note from the store, which has it only after the next flush. On a loaded machine a second `push` therefore succeeded. It now asks
+the outbox, also after its wait, since another tree's push may get the report.
+
 **Rejected** on paper: giving up after a number of rejections, which would also give up during a split of the hubs; and pushing without requiring
 visibility, which would acknowledge a commit that nobody can check out.
 

@@ -175,6 +175,9 @@ pub enum Request {
     /// Leaf: like [`Request::WaitUntilAcknowledged`], but waits only for the write whose last manifest is `id`. That
     /// manifest is then visible on two hubs, so they hold all that it needs.
     WaitUntilManifestAcknowledged { id: Id },
+    /// Leaf: replies [`Response::Commits`] at once, with those that it has stopped pushing because no node has their
+    /// history. The store lists them only after its next flush.
+    ListUnresolvableCommits,
     /// Leaf: records the acknowledged commits of the store that this one replaces. After its next start, it pushes
     /// those that it shows again if the hubs lose them. Replies [`Response::Done`] once that is durable.
     InheritCommits { ids: Vec<Id> },
@@ -220,6 +223,8 @@ pub enum Response {
     Branch(BranchResponse),
     /// In order of branch name.
     BranchRecords(Vec<BranchRecord>),
+    /// Sorted by id.
+    Commits(Vec<Id>),
     /// The best common ancestors, sorted.
     MergeBases(Vec<Id>),
 }

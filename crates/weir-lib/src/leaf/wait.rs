@@ -165,6 +165,15 @@ impl Leaf {
         }
     }
 
+    /// Returns the commits that the outbox has dropped, because no node has their history.
+    pub(crate) fn list_unresolvable_commits(&self) -> ApiResult<Vec<Id>> {
+        let mut request = self.node.begin_request(Request::ListUnresolvableCommits);
+        match request.wait(DEFAULT_TIMEOUT)? {
+            Response::Commits(ids) => Ok(ids),
+            response => unreachable!("a request for commits was answered with {response:?}"),
+        }
+    }
+
     /// Waits for the response to `request`, within the timeout.
     pub(crate) fn run_request(&self, request: Request, context: &Context) -> ApiResult<Response> {
         self.finish_request(self.node.begin_request(request), context)

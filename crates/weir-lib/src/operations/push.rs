@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path};
 use weir_protocol::{LandingKind, LandingOutcome, LandingRequest};
-use weir_sync::list_unresolvable_commits;
 
 use super::imported_tags::create_queued_tags;
 use super::landing_message::find_landing_message;
@@ -67,20 +66,30 @@ impl Operation for PushRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<PushResult> {
         let sets = UnlandedSet::list_sets(session);
         let records = OperationRecord::list_awaiting_push(session.tree_root)?;
-        // The outbox has dropped such a commit, and only pushing it again tells whether its history is back.
-        let unresolvable_ids = list_unresolvable_commits(session.leaf.queries.store());
-        if !unresolvable_ids.is_empty()
-            && let Some(id) = session.get_current_id(context)?
-            && unresolvable_ids.contains(&id)
-        {
-            session.push_manifest(id, context)?;
-        }
+        let was_dropped = push_dropped_commit(session, context)?;
         let result = push_and_land(&sets, session, context)?;
+        // Another tree's push may have got the report meanwhile.
+        if !was_dropped {
+            push_dropped_commit(session, context)?;
+        }
         for record in records {
             record.remove_attempt()?;
         }
         Ok(result)
     }
+}
+
+/// Pushes the tree's commit again, and returns true, if the outbox has dropped it. Only that tells whether its history is back.
+fn push_dropped_commit(session: &Session, context: &Context) -> ApiResult<bool> {
+    let unresolvable_ids = session.leaf.list_unresolvable_commits()?;
+    if !unresolvable_ids.is_empty()
+        && let Some(id) = session.get_current_id(context)?
+        && unresolvable_ids.contains(&id)
+    {
+        session.push_manifest(id, context)?;
+        return Ok(true);
+    }
+    Ok(false)
 }
 
 /// Pushes everything, lands the commits of `sets`, and creates the tags of imports.
@@ -94,7 +103,7 @@ pub(super) fn push_and_land(
         commits.extend(set.list()?.into_iter().map(|commit| (set, commit)));
     }
     let acknowledged_by = session.leaf.push(context)?;
-    let unresolvable_ids = list_unresolvable_commits(session.leaf.queries.store());
+    let unresolvable_ids = session.leaf.list_unresolvable_commits()?;
     let mut landings = Vec::new();
     for (set, commit) in commits {
         if set.is_obsolete(&commit, session)? {

@@ -287,6 +287,10 @@ impl Leaf {
                 self.outbox
                     .add_waiter(&mut self.replica, request_id, Some(id))
             }
+            (Request::ListUnresolvableCommits, _) => {
+                let ids = self.outbox.list_abandoned_commits();
+                self.replica.reply(request_id, Ok(Response::Commits(ids)))
+            }
             (Request::InheritCommits { ids }, _) => {
                 if own_commits::save_inherited_commits(&mut self.replica, &ids) {
                     self.replica.request_flush(request_id)

@@ -415,3 +415,20 @@ fn a_pull_that_waits_for_a_tip_with_a_destroyed_blob_names_that_blob() {
     });
     assert!(!cluster.has_reply("leaf", request_id));
 }
+
+#[test]
+fn a_dropped_commit_is_listed_before_its_note_is_durable() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_leaf("leaf", "hub-a");
+    let id = cluster.commit("leaf", "task", &[Id([9; 32])]);
+    cluster.network.get_node("leaf").hung_job_kind = Some(weir_sync::JobKind::StoreFlush);
+    let error = cluster
+        .request("leaf", weir_sync::Request::WaitUntilAcknowledged)
+        .unwrap_err();
+    assert_eq!(error.code, weir_sync::ErrorCode::UnresolvableWrite);
+    assert!(weir_sync::list_unresolvable_commits(&cluster.get_store("leaf")).is_empty());
+    assert_eq!(
+        cluster.request("leaf", weir_sync::Request::ListUnresolvableCommits),
+        Ok(weir_sync::Response::Commits(vec![id]))
+    );
+}

@@ -84,6 +84,10 @@ fn is_closing_manifest(store: &Store, id: Id) -> bool {
 }
 
 impl Outbox {
+    pub(in crate::leaf) fn list_abandoned_commits(&self) -> Vec<Id> {
+        self.unresolvable.abandoned_ids.iter().copied().collect()
+    }
+
     /// Takes the hub's report that the writes `sequences` lack `references`, which no hub holds.
     pub(in crate::leaf) fn handle_unresolvable(
         &mut self,

@@ -15,11 +15,12 @@ fn tree_that_was_moved_before_a_reclone_works_without_a_daemon() {
     linked.run_json(&["checkout", "--new-branch", "task"]);
     linked.write_file("file", "committed");
     linked.commit_and_push("Edit");
+    linked.write_file("file", "edited");
     agent.run_json(&["daemon", "stop"]);
     std::fs::rename(&linked.directory, &moved.directory).unwrap();
     agent.run_json(&["reclone"]);
     assert_eq!(
-        moved.run(&["status"]).exit_status,
+        moved.run(&["diff"]).exit_status,
         Some(0),
         "known issue: a tree that was moved before a reclone needs a connection"
     );
