@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::history::{History, LOSS_SEPARATOR};
 use super::{CONVERGENCE_LIMIT, Report};
-use crate::record::{Event, Fault, Time};
+use crate::record::{Event, Fault, Record, Time};
 
 /// The retryable failures of one node that a busy machine explains, in one period without faults.
 const MAX_UNEXPLAINED_FAILURE_COUNT: usize = 10;
@@ -42,6 +42,23 @@ fn check_failures_end(history: &History, report: &mut Report) {
             report.add_violation("interface.endless_retries", description);
         }
     }
+}
+
+/// Whether the leaf `node` has lost its disk, and `error_message` names a branch that had a commit before that.
+fn is_branch_older_than_disk(history: &History, node: &str, error_message: &str) -> bool {
+    let is_before_loss = |record: &&Record| !matches!(&record.event, Event::Listing { node: name, .. } if name == node);
+    let names_branch = |record: &Record| match &record.event {
+        Event::Intent { message, .. } => message
+            .split_once(' ')
+            .is_some_and(|(branch, _)| error_message.contains(&format!("{branch:?} is in use"))),
+        _ => false,
+    };
+    node.contains(LOSS_SEPARATOR)
+        && history
+            .records
+            .iter()
+            .take_while(is_before_loss)
+            .any(names_branch)
 }
 
 pub(super) fn check_failures(history: &History, report: &mut Report) {
@@ -90,7 +107,7 @@ pub(super) fn check_failures(history: &History, report: &mut Report) {
                     // `weir verify` does not read the index, whose damage may be found after it has passed.
                     "damaged" => *is_retryable && damaged_nodes.contains(node),
                     // A leaf that lost its disk no longer knows its agents' branches, so they must choose new names.
-                    "already_exists" => node.contains(LOSS_SEPARATOR),
+                    "already_exists" => is_branch_older_than_disk(history, node, message),
                     "verification_failed" => unrepaired.contains_key(node),
                     "disk_full" => full_disk_ends
                         .get(node)

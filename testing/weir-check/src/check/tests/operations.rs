@@ -318,3 +318,29 @@ fn a_subscriber_receives_every_manifest_after_its_parents() {
     );
     assert_violations(build_events(&[], &[ROOT]), &["events.incomplete"]);
 }
+
+#[test]
+fn a_branch_is_in_use_only_if_the_leaf_has_since_lost_its_disk() {
+    for (commit_time, has_lost_disk, is_expected) in
+        [(50, true, true), (70, true, false), (50, false, false)]
+    {
+        let intent = Event::Intent {
+            message: "agent-1 edit".into(),
+            tree: TREE,
+        };
+        let mut failure = build_failure("leaf", "already_exists", false);
+        if let Event::Failure { message, .. } = &mut failure {
+            *message = r#"the branch "agent-1" is in use"#.into();
+        }
+        let loss = has_lost_disk.then(|| (60, build_fault(Fault::EmptyDisk, "leaf")));
+        let report = check_with(
+            [(commit_time, intent), (80, failure)]
+                .into_iter()
+                .chain(loss),
+        );
+        let is_reported = report
+            .violations
+            .contains_key("interface.unexpected_failure");
+        assert_eq!(is_reported, !is_expected, "{commit_time}, {has_lost_disk}");
+    }
+}
