@@ -31,7 +31,7 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | A removal from recovering hubs is retried | The wait is needed, but the test allowed any error for 60 s | Only `unavailable`, for under 5.5 s |
 | A mount's power loss writes the synced log to its copy too | Too kind, since the copy is never fsynced | The copy is emptied |
 | Two new configurations of the recovery model were made smaller | They did not finish | Larger ones are sampled: `random/disk-loss` holds for 100 million steps each, and finds the planted bug in 4 million |
-| The planted bug `apply-delayed-check-result` | No longer caught in 2,000 seeds, because fences also refuse the delayed copy | It disables both defences. The nonce has its own test |
+| The planted bug `apply-delayed-check-result` | No longer caught in 2,000 seeds, because fences also refuse the delayed copy | With fences disabled too, one sweep of 2,000 seeds caught it and another did not. A protocol test now catches the original edit |
 | The simulator accepts a refusal for one undone slot or file | It follows the new rule. It still cannot see a missing refusal, which weir-landing's tests cover | Kept |
 | The model's lone voter checks for an unfinished removal | It follows the product's fix, and the old rule is kept as a check that must fail | Kept |
 | Tests stop two hubs at once; a plain `remove-hub` must fail before `--force`; releases are read on copies | Each keeps its situation under the new rules, and no assertion went | Kept |

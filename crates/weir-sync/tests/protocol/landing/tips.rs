@@ -1,8 +1,8 @@
 //! The tips that hubs show, confirm and announce (I11).
 
-use weir_protocol::BranchMessage;
+use weir_protocol::{BranchMessage, BranchRequest, BranchResponse, CheckResult, CheckState};
 use weir_store::disk::Disk;
-use weir_sync::{JobKind, Message, NodeState};
+use weir_sync::{JobKind, Message, NodeState, Request, Response};
 
 use crate::support::{Cluster, READ_TOKEN, make_blob, make_manifest, seconds};
 
@@ -194,4 +194,19 @@ fn hub_that_lost_the_frame_that_showed_a_tip_answers_with_no_older_tip() {
         cluster.get_status("hub-a").state != NodeState::Recovering
     });
     assert_eq!(cluster.get_shown_tip("hub-a"), Some(landing));
+}
+
+#[test]
+fn repeated_check_request_does_not_replace_a_later_result() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (passed, failed) = ((CheckState::Passed, 1), (CheckState::Failed, 2));
+    let states = [passed, failed, passed].map(|(state, nonce)| {
+        let result = CheckResult::new("unit".to_owned(), state, nonce).unwrap();
+        let request = Request::Branch(BranchRequest::SetCheck(root, result));
+        match cluster.request("hub-b", request) {
+            Ok(Response::Branch(BranchResponse::Checks { results, .. })) => results[0].state,
+            reply => panic!("the request ended with {reply:?}"),
+        }
+    });
+    assert_eq!(states, [passed.0, failed.0, failed.0]);
 }
