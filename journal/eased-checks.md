@@ -37,6 +37,7 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | Tests stop two hubs at once; a plain `remove-hub` must fail before `--force`; releases are read on copies | Each keeps its situation under the new rules, and no assertion went | Kept |
 | The test of pruning bounds the packs in every round | The old one depended on the phase of the cycle. The bound is the documented 16, and git's own | Kept |
 | The comparison with `git merge` allows conflicts across repeated lines | It follows the fix of wrong clean merges. Each such conflict must have a repeated line in its base, and the required share of equal results stayed | Kept |
+| The history checker asks a rolled-back hub for its status with the administrator's token | The old check was wrong, since that hub cannot know which tokens are revoked. A client's token must still get an answer or a retryable error | Kept |
 | Assertions that build directories are bind mounts | The mounts are gone, and every assertion on behaviour stayed | Kept |
 | Aborts, retried reverts, a repeated `branch protect`, absent LFS objects, streams without their last line, unidentified file systems, backups | The old tests asserted the bugs, or relied on them. The new ones assert the right results | Kept |
 
