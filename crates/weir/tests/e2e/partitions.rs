@@ -71,6 +71,8 @@ fn checkouts_are_whole_while_a_large_file_crosses_a_slow_link() {
         }
     }
     network.heal();
+    // If hub-3 leads, it lacked the commit, so the landing's outcome was unknown and only a push repeats it.
+    writer.run_json(&["push"]);
     wait_until("the reader has checked out the new check-in", || {
         check_out_newest() == new_id
     });
