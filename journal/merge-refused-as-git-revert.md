@@ -10,6 +10,7 @@ index and the checked-out manifest for the user's. A pending merge stages the ot
 
 **Fix.** While a merge is pending, whether weir's or git's, the check compares each private commit with its parent instead, and skips those that
 conclude the merge (`list_edits` in `weir-gitdir/src/reverts.rs`). A revert that `REVERT_HEAD` or its default message names is found as before.
+That alone missed a [revert in the merge itself](git-revert-hidden-in-merge.md).
 
 **Rejected.** No check during a merge: a `git merge` would hide an earlier revert. Recording the paths that weir staged: git's own merges would still
 be refused.

@@ -8,6 +8,7 @@ use bstr::ByteSlice;
 use foldhash::HashSet;
 use gix_hash::ObjectId;
 use gix_object::CommitRefIter;
+use weir_format::Id;
 
 use crate::HASH_KIND;
 use crate::files::Files;
@@ -15,8 +16,8 @@ use crate::graph::CommitGraph;
 use crate::record::{Ancestry, Record};
 use crate::tree::GitFile;
 
-/// The new version of each path that a private commit or the index changes.
-type Edit = BTreeMap<Vec<u8>, Option<GitFile>>;
+/// The new version of each path that a private commit or the index changes, and whether a merge brought that version.
+type Edit = BTreeMap<Vec<u8>, (Option<GitFile>, bool)>;
 
 /// Returns the paths that such reverts have changed. One is known by its message, or by an edit that changes all its
 /// paths.
@@ -56,8 +57,8 @@ pub(crate) fn list_reverted_paths(
             graph.visit_changes(trees, |path, [old, _]| {
                 paths.push(path.to_vec());
                 candidates.retain_mut(|(edit, has_old_file)| {
-                    edit.get(path).is_some_and(|&new| {
-                        *has_old_file |= new == old;
+                    edit.get(path).is_some_and(|&(new, is_merged)| {
+                        *has_old_file |= new == old && !is_merged;
                         parent.is_some() || new.is_none()
                     })
                 });
@@ -73,8 +74,8 @@ pub(crate) fn list_reverted_paths(
 
 /// Returns the changes that may come from a `git revert`.
 ///
-/// During a merge the index also has the other side's changes, which may rightly undo a commit. Only the private
-/// commits that do not conclude a merge count then.
+/// During a merge the index also has the other side's changes, which may rightly undo a commit. Those are marked,
+/// and the private commits that do not conclude a merge count too.
 fn list_edits(
     record: &Record,
     graph: &CommitGraph<'_>,
@@ -82,14 +83,27 @@ fn list_edits(
     current_files: &BTreeMap<Vec<u8>, GitFile>,
     staged_files: &BTreeMap<Vec<u8>, GitFile>,
 ) -> io::Result<Vec<Edit>> {
-    let Some([ours, theirs, ..]) = record.position.as_ref().map(|at| &at.parents[..]) else {
-        let paths = current_files.keys().chain(staged_files.keys());
-        let changes = paths
-            .filter(|&path| staged_files.get(path) != current_files.get(path))
-            .map(|path| (path.clone(), staged_files.get(path).copied()));
-        return Ok(vec![changes.collect()]);
+    let compare_index = |old_files: &BTreeMap<Vec<u8>, GitFile>| -> Edit {
+        let paths = old_files.keys().chain(staged_files.keys());
+        paths
+            .filter(|&path| staged_files.get(path) != old_files.get(path))
+            .map(|path| (path.clone(), (staged_files.get(path).copied(), false)))
+            .collect()
+    };
+    let Some(parents @ [ours, theirs, ..]) = record.position.as_ref().map(|at| &at.parents[..])
+    else {
+        return Ok(vec![compare_index(current_files)]);
     };
     let mut edits = Vec::new();
+    if ours != theirs {
+        let mut edit = compare_index(current_files);
+        mark_merged_files(record, graph, parents, &mut edit)?;
+        edits.push(edit);
+    } else if let Some(head_id) = record.head.commit.filter(|id| private_ids.contains(id)) {
+        // `HEAD` has concluded weir's pending revert or cherry-pick, so the index has only later changes.
+        let head_files = graph.list_files(Some(graph.find_tree(head_id)?), b"")?;
+        edits.push(compare_index(&head_files));
+    }
     for &id in private_ids {
         let object = graph.read_object(id)?.unwrap_or_default();
         let parent_ids = Vec::from_iter(CommitRefIter::from_bytes(&object, HASH_KIND).parent_ids());
@@ -101,13 +115,41 @@ fn list_edits(
             let trees = [graph.find_tree(parent_id)?, graph.find_tree(id)?];
             let mut edit = Edit::new();
             graph.visit_changes(trees.map(Some), |path, [_, new]| {
-                edit.insert(path.to_vec(), new);
+                edit.insert(path.to_vec(), (new, false));
                 true
             })?;
             edits.push(edit);
         }
     }
     Ok(edits)
+}
+
+/// Marks the versions in `edit` that one of `parents[1..]` has introduced since its merge base with `parents[0]`.
+fn mark_merged_files(
+    record: &Record,
+    graph: &CommitGraph<'_>,
+    parents: &[Id],
+    edit: &mut Edit,
+) -> io::Result<()> {
+    let find_commits = |id| {
+        record
+            .commits
+            .iter()
+            .filter(move |commit| commit.manifest_id == id)
+    };
+    let our_commits = Vec::from_iter(find_commits(parents[0]));
+    for their_commit in parents[1..].iter().flat_map(|&id| find_commits(id)) {
+        let base = graph.find_common_ancestor(&our_commits, their_commit);
+        let base_tree = base.map(|base| graph.find_tree(base.git_id)).transpose()?;
+        let trees = [base_tree, Some(graph.find_tree(their_commit.git_id)?)];
+        graph.visit_changes(trees, |path, [_, their_file]| {
+            if let Some((new, is_merged)) = edit.get_mut(path) {
+                *is_merged |= *new == their_file;
+            }
+            true
+        })?;
+    }
+    Ok(())
 }
 
 /// Returns the commits that an unfinished `git revert`, or the default message of one of `private_ids`, names.

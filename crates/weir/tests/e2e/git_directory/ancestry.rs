@@ -201,6 +201,35 @@ fn git_revert_with_its_own_message_is_refused_after_a_git_merge() {
 }
 
 #[test]
+fn git_revert_in_a_merge_commit_or_in_the_index_of_a_merge_is_refused() {
+    for command in ["commit --amend -m Undo", "revert --quit"] {
+        let (cluster, alice) = start_project();
+        land_task(&alice, "first", &["library.txt"]);
+        let bob = cluster.clone_agent("bob", &[]);
+        bob.run_git("status");
+        start_task(&alice, "side");
+        alice.write_file("side.txt", "side\n");
+        alice.commit_and_push("Side");
+        land_task(&alice, "second", &["other.txt"]);
+        land_task(&alice, "third", &["library.txt"]);
+        bob.run_json(&["pull"]);
+        bob.run_json(&["checkout", "side"]);
+        let side_id = bob.run_git("rev-parse HEAD");
+        bob.run_json(&["checkout", "main"]);
+        bob.run_git(&format!("merge --no-edit {side_id}"));
+        bob.run_git("revert --no-commit HEAD~1");
+        bob.run_git(command);
+        let error = bob
+            .try_json(&["commit", "-m", "Undo"])
+            .expect_error(1, "invalid_state");
+        assert!(
+            get_string(&error, "message").contains("other.txt"),
+            "{command}: {error}"
+        );
+    }
+}
+
+#[test]
 fn pending_revert_that_undoes_an_abridged_commit_is_not_taken_for_a_git_revert() {
     for is_committed_in_git in [false, true] {
         let (cluster, alice) = start_project();

@@ -1,0 +1,21 @@
+# A revert in git that was part of a merge removed other landings
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After `git merge`, `git revert --no-commit` of the tip of `main` and `git commit --amend`, `weir commit --push` succeeded. It removed the files of
+every landing that `.git` leaves out, and not only the reverted one's. `git revert --quit` in place of the amend leaves the same index.
+
+**Cause.** Since [merge-refused-as-git-revert.md](merge-refused-as-git-revert.md), the check examined only private commits with one parent during a merge.
+
+**Fix.** It examines the index again. A restored file is no evidence of a revert if the other side has introduced that version since the merge base
+(`mark_merged_files` in `weir-gitdir/src/reverts.rs`). After `git commit` has concluded weir's pending revert or cherry-pick, the index is compared with `HEAD`.
+
+**Rejected.** Ignoring each path at which the index equals the other side: a branch that forked earlier lacks the same files that the revert deletes.
+
+**Remaining,** by the code and not reproduced. A revert without its default message is not recognized if it is part of the commit that concludes weir's pending revert or
+cherry-pick, or if it is in a merge and undoes a commit that only the other side has.
+
+**Cost.** One comparison of trees for each merged parent. A resolution that itself changes every path of such a commit and restores one needs `weir commit --allow PATH`,
+as outside a merge. Not measured.
+
+**Test:** `git_revert_in_a_merge_commit_or_in_the_index_of_a_merge_is_refused` in `crates/weir/tests/e2e/git_directory/ancestry.rs`. It does not cover the comparison with `HEAD`.
