@@ -11,7 +11,7 @@ the revert, a revert of only a part, or a second landing of the task in between.
 Each added file, deleted file, mode and hunk of those is followed through renames. The source is refused if the tip has undone one that neither the source nor a merge base has.
 
 A tester of this fix found three faults. An edit at a reverted hunk hid the revert, so such a hunk is now looked up in the file's last 256 versions since the merge base. And the refusal
-named only the newest reverted landing, so its commands restored only that. It also took a moved empty file, which no merge pairs, for a reverted one; a copy with the same name now counts. `crates/weir-landing/tests/landing/outcomes.rs` tests all three.
+named only the newest reverted landing, so its commands restored only that. It also took a moved empty file, which no merge pairs, for a reverted one; a copy with the same name now counts ([if one commit moved it](empty-file-hides-revert.md)). `crates/weir-landing/tests/landing/outcomes.rs` tests all three.
 
 The simulator's check that each refusal is justified asked for a wholly undone landing. It now asks for an undone file or slot.
 

@@ -84,7 +84,9 @@ impl History {
                 let mut path = &change.path;
                 if later.tree.find_file(path).is_none() && change.new.is_some() {
                     if later.renames.is_none() {
-                        later.renames = Some(self.find_renames_of(&changes, new, later.tree)?);
+                        let range = (index == 0).then_some(recent_range);
+                        later.renames =
+                            Some(self.find_renames_of(&changes, new, later.tree, range)?);
                     }
                     path = later
                         .renames
@@ -139,11 +141,13 @@ impl History {
         Ok(undone)
     }
 
+    /// Returns the new paths of the files of `changes`. `recent_range` is the history of `new`, if that is known.
     fn find_renames_of(
         &self,
         changes: &[Change],
         old: &Tree,
         new: &Tree,
+        recent_range: Option<[Id; 2]>,
     ) -> Result<BTreeMap<Path, Path>> {
         let is_changed = |path: &[u8]| {
             changes
@@ -151,19 +155,51 @@ impl History {
                 .is_ok()
         };
         let later_changes = self.list_structural_changes(old, new);
-        // A merge pairs no empty files, and none with equal rivals. Here any copy with the same name will do.
+        // A merge pairs no empty files, and none with equal rivals. Here a copy with the same name will do,
+        // unless the history shows that the file was deleted without one.
         let mut added_paths = HashMap::default();
         for change in later_changes.iter().filter(|change| change.old.is_none()) {
             added_paths.insert((split_path(&change.path).1, change.new), &change.path);
         }
         let mut renames = BTreeMap::new();
         for change in later_changes.iter().filter(|change| change.new.is_none()) {
-            if let Some(&path) = added_paths.get(&(split_path(&change.path).1, change.old)) {
+            if let Some(&path) = added_paths.get(&(split_path(&change.path).1, change.old))
+                && is_changed(&change.path)
+                && !recent_range.map_or(Ok(false), |range| {
+                    self.is_deleted_without_copy(&change.path, range)
+                })?
+            {
                 renames.insert(change.path.clone(), path.clone());
             }
         }
         renames.extend(self.detect_renames(later_changes, is_changed)?);
         Ok(renames)
+    }
+
+    /// Returns whether the range's last change of `path` deleted it, and added no file with its name and content.
+    fn is_deleted_without_copy(&self, path: &[u8], range: [Id; 2]) -> Result<bool> {
+        let [oldest_id, newest_id] = range;
+        let filter = LogFilter {
+            excluded_id: Some(oldest_id),
+            first_parent: true,
+            ..LogFilter::default()
+        };
+        let mut log = self.iterate_filtered_log(&[newest_id], vec![path.to_vec()], filter)?;
+        let Some(manifest) = log.next().transpose()? else {
+            return Ok(false);
+        };
+        let Some(&parent_id) = manifest.header().parents.first() else {
+            return Ok(false);
+        };
+        let (old, new) = (self.load_tree(parent_id)?, self.load_tree(manifest.id())?);
+        if new.find_file(path).is_some() {
+            return Ok(false);
+        }
+        let (name, file) = (split_path(path).1, old.find_file(path));
+        let is_copy = |change: &Change| {
+            change.old.is_none() && change.new == file && split_path(&change.path).1 == name
+        };
+        Ok(!self.list_structural_changes(&old, &new).iter().any(is_copy))
     }
 
     fn compare_parts(&self, change: &Change, current: Option<FileState>) -> Result<LaterParts> {

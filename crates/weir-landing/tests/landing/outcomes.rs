@@ -24,6 +24,30 @@ fn moved_empty_file_is_not_taken_for_a_revert() {
 }
 
 #[test]
+fn unrelated_empty_file_with_the_same_name_does_not_hide_a_revert() {
+    let (deletion, addition) = (
+        [Some("old/__init__.py"), None],
+        [None, Some("new/__init__.py")],
+    );
+    for steps in [[deletion, addition], [addition, deletion]] {
+        let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+        let task = fixture.commit_empty_file("task", root, [None, Some("old/__init__.py")]);
+        let mut tip = fixture.land_cleanly(task);
+        for (branch, paths) in ["first", "second"].into_iter().zip(steps) {
+            let commit = fixture.commit_empty_file(branch, tip, paths);
+            tip = fixture.land_cleanly(commit);
+        }
+        let fix = fixture.commit("task", &[task], &[("fix", "fix")]);
+        let ticket = fixture.land(fix, "main");
+        let outcome = fixture.get_outcome(ticket);
+        assert!(
+            matches!(outcome, LandingOutcome::Refused { .. }),
+            "{steps:?}"
+        );
+    }
+}
+
+#[test]
 fn refusal_names_every_reverted_landing_of_a_task_oldest_first() {
     let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
     let mut source = root;
