@@ -11,6 +11,7 @@ the first write was then neither landed nor a head. A child that conflicts had t
 
 **The first fix** recorded only the newest manifest of each request. An independent tester (a model) showed that a parent then never landed while its child stayed deferred.
 `a_deferred_write_lands_while_a_child_of_the_same_push_stays_deferred` has that case; only the tester's script was run against the first fix.
+The second still skipped a write that a later push repeated beside its child, as another tester (a model) showed. A manifest that was ever the newest of a request now always lands.
 
 **Rejected.** Trying the newest first and falling back to its parents needs fewer landings, but lets a younger write win a conflict with an older one.
 

@@ -1,7 +1,7 @@
 //! Lands the manifests that HTTP writes left deferred on protected branches, once they are visible.
 //!
 //! Each id is in a file with the hash of the token that wrote it, so a restart forgets none. A further entry has
-//! the id of a child from the same write in place of that hash.
+//! the id of a child from the same write in place of that hash, or the id itself if it had none there.
 //! Landing is idempotent, so the file may keep ids that are done.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -84,9 +84,11 @@ impl DeferredLandings {
         parents: &BTreeMap<Id, &[Id]>,
         token_hash: Id,
     ) -> Result<(), NodeError> {
+        let continued_ids: HashSet<&Id> = parents.values().copied().flatten().collect();
         let mut entries = Vec::new();
         for (&id, parent_ids) in parents {
             entries.push([id, token_hash]);
+            entries.extend((!continued_ids.contains(&id)).then_some([id, id]));
             let written_ids = parent_ids.iter().filter(|id| parents.contains_key(id));
             entries.extend(written_ids.map(|&parent_id| [parent_id, id]));
         }
@@ -213,9 +215,10 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
         });
         let token_hashes = token_hashes.await?.unwrap_or_default();
         // Of one write, only the newest visible manifest of each line lands.
-        if token_hashes
-            .iter()
-            .any(|id| branches.get(id) == Some(&&request.branch))
+        if !token_hashes.contains(&source)
+            && token_hashes
+                .iter()
+                .any(|id| branches.get(id) == Some(&&request.branch))
         {
             continue;
         }

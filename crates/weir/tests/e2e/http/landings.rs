@@ -320,7 +320,14 @@ fn a_deferred_write_lands_although_a_later_child_conflicts() {
     api.post_json("/v1/push", &json!({"manifests": [together, child]}))
         .expect_json();
     let separate = api.push_manifest(&build_deferred("separate"));
-    api.push_manifest(&build_commit("main", &[&separate], "shared", "child"));
+    let child = build_commit("main", &[&separate], "shared", "child");
+    api.push_manifest(&child);
+    // A repeat together with the child does not withdraw the first request.
+    api.post_json(
+        "/v1/push",
+        &json!({"manifests": [build_deferred("separate"), child]}),
+    )
+    .expect_json();
     api.send("POST", "/v1/blobs", b"late").expect_json();
 
     let get_file_status = |path: &str| {
