@@ -36,7 +36,7 @@ fn test_simpler_rules_fail_with_a_rollback() {
 
 #[test]
 fn test_one_of_two_voters_needs_each_condition_to_continue_alone() {
-    assert_expected_outcomes(&["two-voters"], 3);
+    assert_expected_outcomes(&["two-voters"], 4);
 }
 
 #[test]
