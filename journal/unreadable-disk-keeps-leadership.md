@@ -6,7 +6,7 @@ When reads of the leader's data directory blocked or returned `EIO`, no landing 
 
 **Cause.** The hub watched only its flushes. A landing reads before it writes, so it staged nothing, and a blocked job looks like a slow merge.
 
-**Fix.** Every hub reads one byte of its checkpoint each second, past the page cache. If that takes 5 s or fails three times in a row, the hub is stalled until a probe succeeds: it transfers its leadership and
+**Fix.** Every hub reads one byte of its checkpoint each second, past the page cache. If that takes 5 s, or fails three times in a row [along with a read of the log](bad-checkpoint-sector-disables-hub.md), the hub is stalled until a probe succeeds: it transfers its leadership and
 is offered none, and `/healthz`, `weir_stalled` and `cluster wait` report it.
 
 | Rejected | Why |

@@ -8,29 +8,44 @@ use weir_format::codec::{Reader, write_bytes, write_reference, write_varint};
 use weir_format::{FormatError, Id, Reference, VersionVector};
 
 use crate::disk::Disk;
-use crate::log::{Extent, LogCursor, is_absence};
+use crate::log::{Extent, LogCursor, Part, is_absence};
 use crate::{Store, StoreError};
 
 pub(crate) const CHECKPOINT_NAME: &str = "checkpoint";
 pub(crate) const TEMPORARY_CHECKPOINT_NAME: &str = "checkpoint.new";
 /// Change it with the encoding of the index or of this file. An index of another version is rebuilt from the log.
 const PREAMBLE: &[u8] = b"weir index 2\n";
+/// The version of releases up to 0.3.0, which a start upgrades in place.
+const VERSION_1_PREAMBLE: &[u8] = b"weir index 1\n";
+
+/// What [`Store::probe_device`] found on a device that answers reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeOutcome {
+    /// The checkpoint is readable or absent.
+    Readable,
+    /// The log is readable, but the checkpoint is not and should be replaced.
+    UnreadableCheckpoint,
+}
 
 impl Store {
     /// Reads one byte from the device, past the page cache, so it blocks or fails if the device does. The byte is
-    /// the checkpoint's, which no other read needs in the cache. A store without a checkpoint passes.
-    pub fn probe_device(&self) -> Result<(), StoreError> {
-        let file = self.shared.segments.disk.open(CHECKPOINT_NAME);
-        match file.and_then(|file| file.read_uncached_at(&mut [0], 0)) {
+    /// the checkpoint's, which no other read needs in the cache. A store without a checkpoint passes. If that read
+    /// fails, one of the log's first byte tells a bad sector from a failed device.
+    pub fn probe_device(&self) -> Result<ProbeOutcome, StoreError> {
+        let read_first_byte = |name: &str| {
+            let file = self.shared.segments.disk.open(name)?;
+            file.read_uncached_at(&mut [0], 0)
+        };
+        match read_first_byte(CHECKPOINT_NAME) {
             Err(error) if !is_absence(&error) => {
-                Err(StoreError::from_io("read the checkpoint", &error))
+                read_first_byte(&Part::Log.format_name(LogCursor::START.segment))
+                    .map(|()| ProbeOutcome::UnreadableCheckpoint)
+                    .map_err(|_| StoreError::from_io("read the checkpoint or the log", &error))
             }
-            _ => Ok(()),
+            _ => Ok(ProbeOutcome::Readable),
         }
     }
 }
-/// The version of releases up to 0.3.0, which a start upgrades in place.
-const VERSION_1_PREAMBLE: &[u8] = b"weir index 1\n";
 
 /// The small derived state that is not in the index's tables.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -39,6 +39,7 @@ mod verify;
 mod verify_log;
 mod writer;
 
+pub use checkpoint::ProbeOutcome;
 pub use disk::Priority;
 pub use disk::read_policy::{count_blocking_reads, try_without_waiting};
 pub use error::StoreError;

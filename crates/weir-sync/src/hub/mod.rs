@@ -94,7 +94,7 @@ pub(crate) enum HubOutput {
     LostBatchesRead(Result<LostBatchRecoveryStep, StoreError>),
     /// The tokens that are past their quota.
     QuotasCounted(BTreeSet<String>),
-    ReadProbed(Result<(), StoreError>),
+    ReadProbed(Result<weir_store::ProbeOutcome, StoreError>),
 }
 
 impl From<HubOutput> for Output {

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use weir_consensus::STALL_TIMEOUT;
-use weir_store::StoreError;
+use weir_store::{ProbeOutcome, StoreError};
 
 use super::HubOutput;
 use crate::replica::Replica;
@@ -22,6 +22,8 @@ pub(super) struct ReadProbe {
     start_time: Option<Time>,
     next_probe_time: Time,
     failure_count: u32,
+    /// Whether a checkpoint was requested since one was last readable. It limits the rewrites if they do not help.
+    has_requested_checkpoint: bool,
 }
 
 impl ReadProbe {
@@ -30,6 +32,7 @@ impl ReadProbe {
             start_time: None,
             next_probe_time: now + PROBE_INTERVAL,
             failure_count: 0,
+            has_requested_checkpoint: false,
         }
     }
 
@@ -53,8 +56,22 @@ impl ReadProbe {
         }
     }
 
-    pub(super) fn finish_job(&mut self, replica: &mut Replica, result: Result<(), StoreError>) {
+    pub(super) fn finish_job(
+        &mut self,
+        replica: &mut Replica,
+        result: Result<ProbeOutcome, StoreError>,
+    ) {
         self.start_time = None;
+        match result {
+            Ok(ProbeOutcome::Readable) => self.has_requested_checkpoint = false,
+            Ok(ProbeOutcome::UnreadableCheckpoint) if !self.has_requested_checkpoint => {
+                self.has_requested_checkpoint = true;
+                replica
+                    .log_warning("the checkpoint is unreadable, and will be replaced".to_owned());
+                replica.storage.request_checkpoint();
+            }
+            _ => {}
+        }
         let Err(error) = result else {
             self.failure_count = 0;
             self.next_probe_time = replica.now + PROBE_INTERVAL;

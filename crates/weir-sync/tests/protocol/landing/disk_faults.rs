@@ -114,6 +114,27 @@ fn leader_hands_over_if_its_reads_hang_or_fail() {
 }
 
 #[test]
+fn leader_replaces_an_unreadable_checkpoint_and_keeps_leading() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let term = cluster.get_term(&leader);
+    let disk = cluster.network.get_node(&leader).disk.clone();
+    let read_checkpoint = || {
+        let file = weir_store::disk::Disk::open(&disk, "checkpoint").unwrap();
+        file.read_uncached_at(&mut [0], 0)
+    };
+    for _ in 0..2 {
+        disk.make_unreadable("checkpoint", 0..512).unwrap();
+        assert!(read_checkpoint().is_err());
+        cluster.run_for(seconds(4.0));
+        assert_eq!(cluster.get_term(&followers[0]), term);
+        read_checkpoint().unwrap();
+        let source = cluster.push_task(&leader, root);
+        cluster.land(&leader, source);
+    }
+}
+
+#[test]
 fn landing_fails_and_no_hub_leads_while_a_majority_of_disks_hangs() {
     for kind in [JobKind::StoreFlush, JobKind::TipLogFlush] {
         let (mut cluster, root) = Cluster::start_with_root(5);
