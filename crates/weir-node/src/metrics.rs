@@ -16,6 +16,10 @@ use weir_sync::{NodeState, PeerStatus, Status, TokenActivity};
 
 use crate::driver::get_unix_time;
 
+const SERVING_HELP: &str = "Whether the hub acknowledges pushes";
+const STALLED_HELP: &str =
+    "Whether an fsync or a read has not returned for 5 seconds, or reads fail";
+
 /// A step that the driver times.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Stage {
@@ -110,8 +114,20 @@ pub(crate) fn render_metrics(
         stages: stages.clone(),
         is_stalled,
     }));
+    encode_registry(&registry)
+}
+
+/// Returns the metrics of a hub whose state machine is blocked, and so gives no status.
+pub(crate) fn render_stall_metrics() -> String {
+    let mut registry = Registry::with_prefix("weir");
+    registry.register("serving", SERVING_HELP, ConstGauge::new(0i64));
+    registry.register("stalled", STALLED_HELP, ConstGauge::new(1i64));
+    encode_registry(&registry)
+}
+
+fn encode_registry(registry: &Registry) -> String {
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry)
+    prometheus_client::encoding::text::encode(&mut text, registry)
         .expect("writing to a string succeeds");
     text
 }
@@ -143,14 +159,10 @@ impl Snapshot {
         for (name, help, value) in [
             (
                 "serving",
-                "Whether the hub acknowledges pushes",
+                SERVING_HELP,
                 (status.state == NodeState::Serving && !self.is_stalled).into(),
             ),
-            (
-                "stalled",
-                "Whether an fsync or a read has not returned for 5 seconds, or reads fail",
-                self.is_stalled.into(),
-            ),
+            ("stalled", STALLED_HELP, self.is_stalled.into()),
             (
                 "recovering",
                 "Whether the hub is catching up",

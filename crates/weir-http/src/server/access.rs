@@ -169,7 +169,10 @@ pub(crate) fn find_token(headers: &HeaderMap) -> Option<String> {
         .or_else(|| get_basic_password(headers))
 }
 
-fn get_credentials<'a>(headers: &'a HeaderMap, expected_scheme: &str) -> Option<&'a str> {
+pub(super) fn get_credentials<'a>(
+    headers: &'a HeaderMap,
+    expected_scheme: &str,
+) -> Option<&'a str> {
     let (scheme, credentials) = headers
         .get(header::AUTHORIZATION)?
         .to_str()

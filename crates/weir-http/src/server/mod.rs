@@ -104,7 +104,6 @@ fn create_router(context: Context) -> Router {
         .route_layer(admission.clone())
         .route("/v1/status", get(monitoring::get_status))
         .route("/v1/membership", get(monitoring::get_membership))
-        .route("/metrics", get(monitoring::get_metrics))
         .route(
             "/v1/openapi.yaml",
             get(async |_: Parameters<NoParameters>| {
@@ -112,6 +111,13 @@ fn create_router(context: Context) -> Router {
             }),
         )
         .route_layer(from_fn_with_state(context.clone(), access::require_token));
+    let metrics_routes = Router::new()
+        .route("/metrics", get(monitoring::get_metrics))
+        .route_layer(from_fn_with_state(context.clone(), access::require_token))
+        .route_layer(from_fn_with_state(
+            context.clone(),
+            monitoring::report_stall,
+        ));
     let check_routes = Router::new()
         .route("/v1/manifests/{id}/checks", get(ledgers::list_checks))
         .route("/v1/manifests/{id}/checks/{name}", put(ledgers::put_check))
@@ -132,6 +138,7 @@ fn create_router(context: Context) -> Router {
             access::require_browser_token,
         ));
     token_routes
+        .merge(metrics_routes)
         .merge(check_routes)
         .merge(browser_routes)
         .route("/healthz", get(monitoring::get_health))

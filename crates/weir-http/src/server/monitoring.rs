@@ -1,15 +1,19 @@
 //! The routes that answer while the hub is recovering.
 
 use axum::Extension;
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
 use serde_json::json;
 use weir_lib::{ApiError, ErrorCode};
 use weir_sync::NodeState;
 
-use super::access::Caller;
+use super::access::{Caller, get_credentials};
 use super::context::Context;
 use super::request::{NoParameters, Parameters};
 use super::response::{HttpResult, create_json_response, create_response};
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// `GET /v1/status`
 pub(super) async fn get_status(
@@ -34,10 +38,22 @@ pub(super) async fn get_membership(
 /// `GET /metrics`
 pub(super) async fn get_metrics(State(context): State<Context>) -> HttpResult {
     let metrics = context.hub().render_metrics().await?;
-    Ok(create_response(
-        "application/openmetrics-text; version=1.0.0; charset=utf-8",
-        metrics,
-    ))
+    Ok(create_response(METRICS_CONTENT_TYPE, metrics))
+}
+
+/// Answers `GET /metrics` while the state machine is blocked, when the token check would refuse it and
+/// [`get_metrics`] would wait.
+pub(super) async fn report_stall(
+    State(context): State<Context>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let secret =
+        get_credentials(request.headers(), "Bearer").filter(|_| request.method().is_safe());
+    match secret.and_then(|secret| context.hub().render_stall_metrics(secret)) {
+        Some(metrics) => create_response(METRICS_CONTENT_TYPE, metrics),
+        None => next.run(request).await,
+    }
 }
 
 /// `GET /healthz`: 200 only while the hub acknowledges pushes. It needs no token, so it tells only the state.

@@ -28,7 +28,7 @@ pub use recent::RecentRequests;
 use crate::config::HubConfig;
 use crate::driver::{Dialer, DriverHandle, StopReason, get_unix_time, start_driver};
 use crate::error::{IoContext, NodeError};
-use crate::metrics::render_metrics;
+use crate::metrics::{render_metrics, render_stall_metrics};
 use crate::storage::{RELEASE_TIMEOUT, lock_directory, open_store};
 use crate::tls::{ServerStream, WIRE_PROTOCOL, build_client_config, build_server_config};
 use recent::CounterHistory;
@@ -362,6 +362,16 @@ impl HubHandle {
             self.driver.metrics(),
             self.check_stall().is_err(),
         ))
+    }
+
+    /// Returns the metrics that report a blocked state machine, if it is blocked and the token `secret` was valid
+    /// before. The token may have been revoked since, so they tell no more than `/healthz` does.
+    pub fn render_stall_metrics(&self, secret: &str) -> Option<String> {
+        let membership = self.shared().get_membership();
+        let is_known = membership
+            .authenticate_token(secret, get_unix_time())
+            .is_ok();
+        (is_known && self.driver.is_machine_stalled()).then(render_stall_metrics)
     }
 
     /// Returns once the hub has stopped.

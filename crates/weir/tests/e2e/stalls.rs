@@ -126,6 +126,14 @@ fn external_tools_show_that_a_hub_whose_reads_block_refuses_a_revoked_token() {
     wait_until("hub-1 refuses the token", || {
         matches!(&request_membership()[..], b"401" | b"503")
     });
+    // The metrics report the stall, and tell that token no more than `/healthz` does.
+    let metrics = run_curl(&cluster, "127.0.0.1", "/metrics", &["--max-time", "20"]).stdout;
+    let metrics = String::from_utf8(metrics).unwrap();
+    let samples = metrics.lines().filter(|line| !line.starts_with('#'));
+    assert_eq!(
+        samples.collect::<Vec<_>>(),
+        ["weir_serving 0", "weir_stalled 1"]
+    );
 }
 
 #[test]
