@@ -7,7 +7,7 @@ use std::io;
 use bytes::Bytes;
 use tokio::io::{ReadHalf, WriteHalf};
 use weir_format::limits::MAX_FRAME_BYTES;
-use weir_format::{Lane, Record, VersionVector, encode_records};
+use weir_format::{Lane, Record, Reference, VersionVector, encode_records};
 use weir_protocol::{BranchMessage, BranchRequest, BranchResponse};
 use weir_sync::{Hello, HubAddress, Message, NodeState};
 
@@ -117,6 +117,20 @@ impl WireClient {
         loop {
             if let Message::Position { vector, .. } = self.receiver.receive().await? {
                 return Ok(vector);
+            }
+        }
+    }
+
+    /// Whether the hub answers a fetch of `reference` with the artifact. Discards all other messages.
+    pub async fn has_artifact(&mut self, reference: Reference) -> Result<bool, NodeError> {
+        let fetch = Message::Fetch {
+            request_id: 0,
+            references: vec![reference],
+        };
+        self.sender.send(&fetch).await?;
+        loop {
+            if let Message::Artifacts { records, .. } = self.receiver.receive().await? {
+                return Ok(!records.is_empty());
             }
         }
     }

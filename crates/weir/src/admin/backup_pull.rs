@@ -5,12 +5,12 @@ use std::path::Path;
 use std::slice;
 use std::time::Duration;
 
-use weir_format::{Id, VersionVector};
+use weir_format::{Id, Reference, VersionVector};
 use weir_lib::progress::{Progress, ProgressDeadline};
 use weir_lib::secrets::{IGNORE_FILE, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode, HubClient};
 use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, LeafHandle, NodeError, WireClient};
-use weir_protocol::BranchRecord;
+use weir_protocol::{BranchRecord, BranchState};
 use weir_store::{Store, StoreStatus};
 use weir_sync::{
     HubAddress, NodeState, PeerStatus, Request, Status, continues_records, list_shown_records,
@@ -81,13 +81,22 @@ fn pull_from_serving_hubs(
     let mut pending_hubs = find_serving_hubs(config, &config.hubs)?;
     let mut asked_hubs = config.hubs.clone();
     let (mut pulled_names, mut refused_name) = (Vec::new(), None);
-    while !pending_hubs.is_empty() {
+    // The hubs that lack batches of the backup come last, when `merged_vector` has those of every hub.
+    let (mut incomplete_hubs, mut merged_vector) = (Vec::new(), VersionVector::default());
+    while !pending_hubs.is_empty() || !incomplete_hubs.is_empty() {
+        let is_incomplete = pending_hubs.is_empty();
+        let status = if is_incomplete {
+            incomplete_hubs.remove(0)
+        } else {
+            pending_hubs.remove(0)
+        };
         let Status {
             name,
             peers,
             consensus,
             ..
-        } = pending_hubs.remove(0);
+        } = status.clone();
+        let group = consensus.unwrap_or_default();
         let leaf_config = ClientConfig {
             token: String::new(),
             preferred_hub: Some(name.clone()),
@@ -97,25 +106,36 @@ fn pull_from_serving_hubs(
         LeafHandle::create(directory, &leaf_config)?;
         exclude_backup_from_commits(directory)?;
         let hub = slice::from_ref(leaf_config.find_hub(&name)?);
-        let hub_vector =
-            call_any_hub(config, hub, context.get_timeout(), WireClient::fetch_vector)?;
-        if !continues_records(&consensus.unwrap_or_default(), &hub_vector, records, vector) {
-            // It may only be behind the others.
+        let timeout = context.get_timeout();
+        let can_pull = if is_incomplete {
+            continues_records(&group, &merged_vector, records, vector)
+                && call_any_hub(config, hub, timeout, async |client| {
+                    preserves_records(client, &status, records).await
+                })?
+        } else {
+            let hub_vector = call_any_hub(config, hub, timeout, WireClient::fetch_vector)?;
+            merged_vector.merge(&hub_vector);
+            continues_records(&group, &hub_vector, records, vector)
+        };
+        let mut new_hubs = Vec::new();
+        if can_pull {
+            let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&config.token))?;
+            pull_while_progressing(&leaf, context)?;
+            // The leaf fails over by itself, and may be returning to the preferred hub as its pull ends.
+            let hub = leaf.get_status()?.hub;
+            pull_while_progressing(&leaf, context)?;
+            if hub == leaf.get_status()?.hub {
+                pulled_names.extend(hub.filter(|name| !pulled_names.contains(name)));
+            }
+            leaf.begin_request(Request::Flush)
+                .wait(context.get_timeout())?;
+            new_hubs = leaf.get_config().hubs;
+        } else if is_incomplete {
             refused_name = Some(name);
-            continue;
+        } else {
+            incomplete_hubs.push(status);
         }
-        let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&config.token))?;
-        pull_while_progressing(&leaf, context)?;
-        // The leaf fails over by itself, and may be returning to the preferred hub as its pull ends.
-        let hub = leaf.get_status()?.hub;
-        pull_while_progressing(&leaf, context)?;
-        if hub == leaf.get_status()?.hub {
-            pulled_names.extend(hub.filter(|name| !pulled_names.contains(name)));
-        }
-        leaf.begin_request(Request::Flush)
-            .wait(context.get_timeout())?;
 
-        let mut new_hubs = leaf.get_config().hubs;
         for PeerStatus { name, address, .. } in peers {
             if !address.is_empty() && new_hubs.iter().all(|hub| hub.name != name) {
                 new_hubs.push(HubAddress { name, address });
@@ -136,6 +156,37 @@ fn pull_from_serving_hubs(
         ));
     }
     Ok((pulled_names, asked_hubs))
+}
+
+/// Whether the hub of `client` and `status` is in the group of `records`, and has the tip or page of each or is too far
+/// behind to replace it. In a partition, this tells a hub that only lacks pushes from one that was rolled back.
+async fn preserves_records(
+    client: &mut WireClient,
+    status: &Status,
+    records: &[BranchRecord],
+) -> Result<bool, NodeError> {
+    let group = status.consensus.clone().unwrap_or_default();
+    let Some(&(epoch, index)) = group.lineage.last() else {
+        return Ok(false);
+    };
+    if records.iter().map(|record| record.position.epoch).max() != Some(epoch) {
+        return Ok(false);
+    }
+    for record in records {
+        let reference = match record.state {
+            BranchState::Tip(id) => Reference::manifest(id),
+            BranchState::Ledger(head) => Reference::ledger_page(head.id),
+            BranchState::Unprotected | BranchState::AwaitingFirstTip => continue,
+        };
+        // With a leader, the hub could pass the record's index during the pull.
+        let is_behind = group.leader.is_none()
+            && record.position.epoch == epoch
+            && index.max(group.commit_index) < record.position.index;
+        if !is_behind && !client.has_artifact(reference).await? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Fails if two of `known_hubs`, without those that `store` has as removed, are not among `pulled_names`.

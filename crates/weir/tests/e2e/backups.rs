@@ -6,10 +6,10 @@ use std::process::Command;
 use serde_json::{Value, json};
 use weir_lib::HubClient;
 use weir_node::{AdminConfig, LeafHandle};
-use weir_sync::{NodeState, Removal, list_tags};
+use weir_sync::{NodeState, Removal, list_branch_records, list_tags};
 
 use crate::support::hubs::generate_bytes;
-use crate::support::proxy::Proxy;
+use crate::support::proxy::{BLOCKED, Network, Proxy};
 use crate::support::{
     Agent, Cluster, CommandExt, Outcome, TEST_TIMEOUT, build_command, collect_field, get_string,
     wait_until,
@@ -303,16 +303,7 @@ fn hubs_that_are_all_rolled_back_replace_no_tip_of_the_backup() {
         agent.write_file(name, name);
         agent.commit_and_push(name);
     };
-    let run_script = |script: &str| {
-        cluster.stop();
-        let mut command = Command::new("sh");
-        command
-            .args(["-c", script])
-            .current_dir(cluster.get_root())
-            .run()
-            .expect_success();
-        cluster.restart();
-    };
+    let run_script = |script: &str| run_while_stopped(&cluster, script);
     land_file("kept");
     run_script("mkdir snapshot && cp -a cluster/*.data snapshot");
     land_file("lost");
@@ -324,4 +315,85 @@ fn hubs_that_are_all_rolled_back_replace_no_tip_of_the_backup() {
     });
     cluster.run_cluster_command(&["rebuild"]).expect_success();
     create_backup(&cluster).expect_success();
+}
+
+#[test]
+fn backup_is_updated_from_both_sides_of_a_partition() {
+    let cluster = Cluster::start(4);
+    let network = Network::interpose(&cluster);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.write_file("README", "hello\n");
+    let id = agent.commit_and_push("Start");
+    agent.run_json(&["tag", "release", &id]);
+    cluster.assert_converged(&cluster.list_hub_names(), &[]);
+    let is_first_side = |name: &str| ["hub-1", "hub-2"].contains(&name);
+    network.set_rates(BLOCKED, |sender, receiver| {
+        is_first_side(sender) != is_first_side(receiver)
+    });
+    for round in 1..=2 {
+        for name in ["hub-1", "hub-3"] {
+            cluster.push_check_in(name, &format!("{name} {round}"));
+        }
+        let summary = create_backup(&cluster).expect_json();
+        assert_eq!(summary["visible_count"], 1 + 2 * round);
+    }
+}
+
+/// Stops the hubs, runs the shell `script` in the cluster's root, and starts them.
+pub fn run_while_stopped(cluster: &Cluster, script: &str) {
+    cluster.stop();
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", script])
+        .current_dir(cluster.get_root())
+        .run()
+        .expect_success();
+    cluster.restart();
+}
+
+#[test]
+fn rolled_back_majority_replaces_no_tip_although_an_isolated_hub_has_every_batch() {
+    const LANDING_COUNT: usize = 10;
+    let cluster = Cluster::start(3);
+    let network = Network::interpose(&cluster);
+    let land_files = |name: &str, count: usize| {
+        let agent = cluster.clone_agent(name, &["--no-daemon", "--hub", "hub-1"]);
+        for index in 0..count {
+            agent.write_file(name, index.to_string());
+            agent.commit_and_push(name);
+        }
+    };
+    let list_records = || {
+        let leaf = LeafHandle::open_read_only(&cluster.get_root().join("backup"), None).unwrap();
+        list_branch_records(leaf.store()).unwrap()
+    };
+    land_files("kept", 1);
+    cluster.assert_converged(&cluster.list_hub_names(), &[]);
+    run_while_stopped(
+        &cluster,
+        "mkdir snapshot && cp -a cluster/hub-[12].data cluster/hub-[12].position snapshot",
+    );
+    land_files("lost", 1);
+    cluster.assert_converged(&cluster.list_hub_names(), &[]);
+    create_backup(&cluster).expect_success();
+    let expected_records = list_records();
+
+    network.isolate_hub("hub-3");
+    let majority = ["hub-1", "hub-2"];
+    majority.iter().for_each(|name| cluster.kill_hub(name));
+    Command::new("sh")
+        .args([
+            "-c",
+            "rm -r cluster/hub-[12].data && cp -a snapshot/* cluster",
+        ])
+        .current_dir(cluster.get_root())
+        .run()
+        .expect_success();
+    let _majority = majority.map(|name| cluster.spawn_hub(name));
+    for name in majority {
+        cluster.wait_for_state(name, NodeState::Serving);
+    }
+    land_files("later", LANDING_COUNT);
+    assert_ne!(create_backup(&cluster).exit_status, Some(0));
+    assert_eq!(list_records(), expected_records);
 }
