@@ -1,9 +1,9 @@
 //! Known issues of backups.
 
 use weir_node::LeafHandle;
-use weir_sync::find_tag;
+use weir_sync::{find_tag, list_branch_records};
 
-use crate::backups::{create_backup, run_backup, write_slow_config};
+use crate::backups::{create_backup, run_backup, run_while_stopped, write_slow_config};
 use crate::support::hubs::generate_bytes;
 use crate::support::{Cluster, wait_until};
 
@@ -43,5 +43,43 @@ fn a_backup_whose_update_timed_out_restores_no_tag_without_its_commit() {
                 .is_visible(id.parse().unwrap())
                 .unwrap(),
         "known issue: a tag is restored without its commit"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an update drops the only copy of a policy")]
+fn hubs_that_are_rolled_back_with_their_position_files_replace_no_policy_of_the_backup() {
+    const LANDING_COUNT: usize = 10;
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    let land_file = |name: &str| {
+        agent.write_file(name, name);
+        agent.commit_and_push(name);
+    };
+    let has_policy = || {
+        let leaf = LeafHandle::open_read_only(&cluster.get_root().join("backup"), None).unwrap();
+        let records = list_branch_records(leaf.store()).unwrap();
+        records.iter().any(|record| !record.policy.is_empty())
+    };
+    land_file("base");
+    cluster.assert_converged(&cluster.list_hub_names(), &[]);
+    run_while_stopped(
+        &cluster,
+        "mkdir snapshot && cp -a cluster/*.data cluster/*.position snapshot",
+    );
+    cluster
+        .run_admin_command(&["branch", "protect", "main", "--require-check", "unit"])
+        .expect_success();
+    create_backup(&cluster).expect_success();
+    assert!(has_policy());
+
+    run_while_stopped(&cluster, "rm -r cluster/*.data && cp -a snapshot/* cluster");
+    for index in 0..LANDING_COUNT {
+        land_file(&format!("later-{index}"));
+    }
+    create_backup(&cluster);
+    assert!(
+        has_policy(),
+        "known issue: an update drops the only copy of a policy"
     );
 }
