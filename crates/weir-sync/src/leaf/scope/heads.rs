@@ -31,6 +31,8 @@ pub(super) struct HeadTracker {
 struct Retirement {
     retired_heads: Vec<Id>,
     successors: Vec<Id>,
+    /// Those of `retired_heads` that the hub only did not list. It may merely be behind.
+    omitted_heads: BTreeSet<Id>,
 }
 
 /// Removes visible manifests from the end of `ids`, and returns whether none remains.
@@ -69,6 +71,11 @@ impl HeadTracker {
             self.unchecked.remove(&id);
             self.listed.insert(id);
             self.partial.successors.push(id);
+            for retirement in &mut self.complete {
+                if retirement.omitted_heads.remove(&id) {
+                    retirement.retired_heads.retain(|&head| head != id);
+                }
+            }
         }
         self.partial.retired_heads.extend(&listing.retired_heads);
     }
@@ -76,9 +83,12 @@ impl HeadTracker {
     /// Records that the pages so far reach the end of the hub's timeline.
     pub(super) fn finish_listing(&mut self) {
         let earlier_heads = std::mem::take(&mut self.earlier_heads).into_iter();
+        self.partial.omitted_heads = earlier_heads
+            .filter(|id| !self.listed.contains(id))
+            .collect();
         self.partial
             .retired_heads
-            .extend(earlier_heads.filter(|id| !self.listed.contains(id)));
+            .extend(&self.partial.omitted_heads);
         self.complete.push_back(std::mem::take(&mut self.partial));
     }
 
@@ -114,5 +124,29 @@ impl HeadTracker {
             }
             self.complete.pop_front();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_head_that_a_lagging_hub_lists_late_is_not_retired() {
+        let [late, lost, retired] = [1, 2, 3].map(|byte| Id([byte; 32]));
+        let mut tracker = HeadTracker {
+            earlier_heads: vec![late, lost],
+            ..HeadTracker::default()
+        };
+        tracker.add_listing(&Listing {
+            retired_heads: vec![retired],
+            ..Listing::default()
+        });
+        tracker.finish_listing();
+        tracker.add_listing(&Listing {
+            entries: vec![(late, 1), (retired, 1)],
+            ..Listing::default()
+        });
+        assert_eq!(tracker.complete[0].retired_heads, [retired, lost]);
     }
 }
