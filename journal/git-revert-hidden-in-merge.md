@@ -10,12 +10,16 @@ every landing that `.git` leaves out, and not only the reverted one's. `git reve
 **Fix.** It examines the index again. A restored file is no evidence of a revert if the other side has introduced that version since the merge base
 (`mark_merged_files` in `weir-gitdir/src/reverts.rs`). After `git commit` has concluded weir's pending revert or cherry-pick, the index is compared with `HEAD`.
 
+**A sibling,** found by the author of the fix (a model). A task merged `main` in git and reverted its tip. The files were then those of the checked-out manifest, so nothing counted as
+changed, and the landing removed the other landings. For a commit that only the merged side has, the index and the files are now also compared with that side (`read_merged_side`).
+Test: `git_revert_of_a_merged_landing_is_refused`.
+
 **Rejected.** Ignoring each path at which the index equals the other side: a branch that forked earlier lacks the same files that the revert deletes.
 
 **Remaining,** by the code and not reproduced. A revert without its default message is not recognized if it is part of the commit that concludes weir's pending revert or
-cherry-pick, or if it is in a merge and undoes a commit that only the other side has.
+cherry-pick, or if it is in a merge and undoes a commit that only a third parent has.
 
-**Cost.** One comparison of trees for each merged parent. A resolution that itself changes every path of such a commit and restores one needs `weir commit --allow PATH`,
+**Cost.** During a merge, one comparison of trees for each parent and a listing of the merged tree. A resolution that itself changes every path of such a commit and restores one needs `weir commit --allow PATH`,
 as outside a merge. Not measured.
 
 **Test:** `git_revert_in_a_merge_commit_or_in_the_index_of_a_merge_is_refused` in `crates/weir/tests/e2e/git_directory/ancestry.rs`. It does not cover the comparison with `HEAD`.

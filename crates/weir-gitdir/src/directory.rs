@@ -281,8 +281,9 @@ impl GitDirectory {
         &self.record.index
     }
 
-    /// Returns the sorted paths at which git left an older file in `tree_root` when it moved `HEAD`.
-    pub fn list_stale_paths(&self, tree_root: &Path) -> Result<Vec<&[u8]>> {
+    /// Returns the sorted paths at which git left an older file in `tree_root` when it moved `HEAD`, each with
+    /// whether the newer version is that of a merged manifest.
+    pub fn list_stale_paths(&self, tree_root: &Path) -> Result<Vec<(&[u8], bool)>> {
         let mut paths = Vec::new();
         if !self.record.index.reset_files.is_empty() {
             let graph = CommitGraph::open(&self.files, &self.record)?;
@@ -290,7 +291,7 @@ impl GitDirectory {
                 if !self.record.index.hidden_files.contains_key(&file.path)
                     && file.is_stale(tree_root, &graph)?
                 {
-                    paths.push(&*file.path.0);
+                    paths.push((&*file.path.0, file.is_merged));
                 }
             }
         }

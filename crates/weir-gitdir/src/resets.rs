@@ -51,13 +51,16 @@ pub(crate) struct ResetFile {
     ancestor: Option<GitFile>,
     /// Before the move.
     old: Option<GitFile>,
-    /// In the checked-out manifest.
+    /// In the checked-out manifest, or in the merged one whose change a revert has undone.
     current: Option<GitFile>,
     /// Whether any difference from `current` counts, since the index has the old version.
     is_old_staged: bool,
     /// Whether it was kept through a move of the tree. `current` may then be out of date.
     #[serde(default)]
     is_stashed: bool,
+    /// Whether `current` is the merged manifest's version, and differs from the checked-out one.
+    #[serde(default)]
+    pub(crate) is_merged: bool,
 }
 
 /// Returns the newest entry of the reflog of `HEAD`.
@@ -147,6 +150,7 @@ pub(crate) fn list_reset_files(
                             current: current.copied(),
                             is_old_staged: staged_files.get(path) == old,
                             is_stashed: false,
+                            is_merged: false,
                         });
                     }
                     true
@@ -154,12 +158,13 @@ pub(crate) fn list_reset_files(
             }
         }
     }
-    for path in list_reverted_paths(files, record, graph, current_files, staged_files)? {
+    for (path, current) in list_reverted_paths(files, record, graph, current_files, staged_files)? {
         reset_files.push(ResetFile {
             ancestor: None,
             old: staged_files.get(&path).copied(),
-            current: current_files.get(&path).copied(),
+            current,
             is_old_staged: true,
+            is_merged: current != current_files.get(&path).copied(),
             is_stashed: false,
             path: TreePath(path),
         });
@@ -189,6 +194,7 @@ pub(crate) fn list_stashed_files(files: &Files, record: &Record) -> io::Result<V
                     ancestor: None,
                     is_old_staged: false,
                     is_stashed: true,
+                    is_merged: false,
                     ..file.clone()
                 });
             }

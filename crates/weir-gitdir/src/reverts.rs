@@ -13,25 +13,35 @@ use weir_format::Id;
 use crate::HASH_KIND;
 use crate::files::Files;
 use crate::graph::CommitGraph;
-use crate::record::{Ancestry, Record};
+use crate::record::{Ancestry, CommitRecord, Record};
 use crate::tree::GitFile;
 
 /// The new version of each path that a private commit or the index changes, and whether a merge brought that version.
 type Edit = BTreeMap<Vec<u8>, (Option<GitFile>, bool)>;
 
-/// Returns the paths that such reverts have changed. One is known by its message, or by an edit that changes all its
-/// paths.
+/// The second parent of a pending merge.
+struct MergedSide {
+    files: BTreeMap<Vec<u8>, GitFile>,
+    /// The commits that it reaches and the first parent does not.
+    commit_ids: HashSet<ObjectId>,
+    /// The changes of the index against `files`.
+    edit: Edit,
+}
+
+/// Returns the paths that such reverts have changed, each with the version that it should have. A revert is known by
+/// its message, or by an edit that changes all its paths.
 pub(crate) fn list_reverted_paths(
     files: &Files,
     record: &Record,
     graph: &CommitGraph<'_>,
     current_files: &BTreeMap<Vec<u8>, GitFile>,
     staged_files: &BTreeMap<Vec<u8>, GitFile>,
-) -> io::Result<Vec<Vec<u8>>> {
+) -> io::Result<Vec<(Vec<u8>, Option<GitFile>)>> {
     let (bases, private_ids) = graph.walk_private_commits(record.head.commit.as_slice())?;
     let named_ids = list_named_ids(files, graph, &private_ids)?;
     let edits = list_edits(record, graph, &private_ids, current_files, staged_files)?;
     let contained_commits = graph.find_reachable_commits(&bases);
+    let merged_side = read_merged_side(record, graph, staged_files)?;
     let mut reverted_paths = Vec::new();
     for commit in &record.commits {
         let is_named = named_ids.contains(&commit.git_id);
@@ -40,6 +50,9 @@ pub(crate) fn list_reverted_paths(
         {
             continue;
         }
+        let side = merged_side
+            .as_ref()
+            .filter(|side| side.commit_ids.contains(&commit.git_id));
         let parents = commit.get_visible_parents();
         let distant_parents = parents
             .iter()
@@ -53,7 +66,8 @@ pub(crate) fn list_reverted_paths(
             let trees = [old_tree, Some(graph.find_tree(commit.git_id)?)];
             let mut paths = Vec::new();
             // Each edit that has changed all paths so far, and whether it has restored one.
-            let mut candidates = Vec::from_iter(edits.iter().map(|edit| (edit, false)));
+            let all_edits = edits.iter().chain(side.map(|side| &side.edit));
+            let mut candidates = Vec::from_iter(all_edits.map(|edit| (edit, false)));
             graph.visit_changes(trees, |path, [old, _]| {
                 paths.push(path.to_vec());
                 candidates.retain_mut(|(edit, has_old_file)| {
@@ -65,7 +79,17 @@ pub(crate) fn list_reverted_paths(
                 is_named || !candidates.is_empty()
             })?;
             if is_named || candidates.iter().any(|&(_, has_old_file)| has_old_file) {
-                reverted_paths.extend(paths);
+                for path in paths {
+                    // A revert of the merged side's commit can leave the path as it is in the checked-out manifest.
+                    let expected_files = match side {
+                        Some(side) if staged_files.get(&path) == current_files.get(&path) => {
+                            &side.files
+                        }
+                        _ => current_files,
+                    };
+                    let expected = expected_files.get(&path).copied();
+                    reverted_paths.push((path, expected));
+                }
             }
         }
     }
@@ -83,26 +107,19 @@ fn list_edits(
     current_files: &BTreeMap<Vec<u8>, GitFile>,
     staged_files: &BTreeMap<Vec<u8>, GitFile>,
 ) -> io::Result<Vec<Edit>> {
-    let compare_index = |old_files: &BTreeMap<Vec<u8>, GitFile>| -> Edit {
-        let paths = old_files.keys().chain(staged_files.keys());
-        paths
-            .filter(|&path| staged_files.get(path) != old_files.get(path))
-            .map(|path| (path.clone(), (staged_files.get(path).copied(), false)))
-            .collect()
-    };
     let Some(parents @ [ours, theirs, ..]) = record.position.as_ref().map(|at| &at.parents[..])
     else {
-        return Ok(vec![compare_index(current_files)]);
+        return Ok(vec![compare_index(current_files, staged_files)]);
     };
     let mut edits = Vec::new();
     if ours != theirs {
-        let mut edit = compare_index(current_files);
+        let mut edit = compare_index(current_files, staged_files);
         mark_merged_files(record, graph, parents, &mut edit)?;
         edits.push(edit);
     } else if let Some(head_id) = record.head.commit.filter(|id| private_ids.contains(id)) {
         // `HEAD` has concluded weir's pending revert or cherry-pick, so the index has only later changes.
         let head_files = graph.list_files(Some(graph.find_tree(head_id)?), b"")?;
-        edits.push(compare_index(&head_files));
+        edits.push(compare_index(&head_files, staged_files));
     }
     for &id in private_ids {
         let object = graph.read_object(id)?.unwrap_or_default();
@@ -124,6 +141,51 @@ fn list_edits(
     Ok(edits)
 }
 
+fn compare_index(
+    old_files: &BTreeMap<Vec<u8>, GitFile>,
+    staged_files: &BTreeMap<Vec<u8>, GitFile>,
+) -> Edit {
+    let paths = old_files.keys().chain(staged_files.keys());
+    paths
+        .filter(|&path| staged_files.get(path) != old_files.get(path))
+        .map(|path| (path.clone(), (staged_files.get(path).copied(), false)))
+        .collect()
+}
+
+fn read_merged_side(
+    record: &Record,
+    graph: &CommitGraph<'_>,
+    staged_files: &BTreeMap<Vec<u8>, GitFile>,
+) -> io::Result<Option<MergedSide>> {
+    let Some(&[ours, theirs, ..]) = record.position.as_ref().map(|at| &at.parents[..]) else {
+        return Ok(None);
+    };
+    let [our_commits, their_commits] = [ours, theirs].map(|id| find_commits(record, id));
+    let Some(their_commit) = their_commits.first().filter(|_| ours != theirs) else {
+        return Ok(None);
+    };
+    let files = graph.list_files(Some(graph.find_tree(their_commit.git_id)?), b"")?;
+    let mut edit = compare_index(&files, staged_files);
+    mark_merged_files(record, graph, &[theirs, ours], &mut edit)?;
+    let our_ancestors = graph.find_reachable_commits(&our_commits);
+    let their_ids = graph.find_reachable_commits(&their_commits).into_keys();
+    let commit_ids = their_ids
+        .filter(|id| !our_ancestors.contains_key(id))
+        .collect();
+    Ok(Some(MergedSide {
+        files,
+        commit_ids,
+        edit,
+    }))
+}
+
+fn find_commits(record: &Record, manifest_id: Id) -> Vec<&CommitRecord> {
+    let commits = record.commits.iter();
+    commits
+        .filter(|commit| commit.manifest_id == manifest_id)
+        .collect()
+}
+
 /// Marks the versions in `edit` that one of `parents[1..]` has introduced since its merge base with `parents[0]`.
 fn mark_merged_files(
     record: &Record,
@@ -131,14 +193,8 @@ fn mark_merged_files(
     parents: &[Id],
     edit: &mut Edit,
 ) -> io::Result<()> {
-    let find_commits = |id| {
-        record
-            .commits
-            .iter()
-            .filter(move |commit| commit.manifest_id == id)
-    };
-    let our_commits = Vec::from_iter(find_commits(parents[0]));
-    for their_commit in parents[1..].iter().flat_map(|&id| find_commits(id)) {
+    let our_commits = find_commits(record, parents[0]);
+    for their_commit in parents[1..].iter().flat_map(|&id| find_commits(record, id)) {
         let base = graph.find_common_ancestor(&our_commits, their_commit);
         let base_tree = base.map(|base| graph.find_tree(base.git_id)).transpose()?;
         let trees = [base_tree, Some(graph.find_tree(their_commit.git_id)?)];

@@ -22,8 +22,9 @@ pub struct GitState<'a> {
     pub conflicted_paths: Vec<&'a [u8]>,
     /// The git command that has stopped in a sequence of commits.
     pub unfinished_command: Option<&'a str>,
-    /// The files that git left at an older version when it moved `HEAD`.
-    pub stale_paths: Vec<&'a [u8]>,
+    /// The files that git left at an older version when it moved `HEAD`, each with whether the newer version is that of
+    /// a merged manifest.
+    pub stale_paths: Vec<(&'a [u8], bool)>,
 }
 
 /// Why git does not compare a file with its index.

@@ -37,17 +37,18 @@ pub(crate) fn check_git_state(
         return Err(Error::HiddenByGit(paths.collect()));
     }
     let mut stale_paths = Vec::new();
-    for &path in git
+    for &(path, is_merged) in git
         .stale_paths
         .iter()
-        .filter(|path| !allowed.contains(path))
+        .filter(|(path, _)| !allowed.contains(path))
     {
         // The checked-out manifest may itself have the old version.
         let found = hash_path(&mut tree.disk.create_cursor(), path, Timestamp::MIN)?;
-        if found.map(|(file, _)| file) != tree.cache.index().get_file(path) {
+        if is_merged || found.map(|(file, _)| file) != tree.cache.index().get_file(path) {
             stale_paths.push(path.to_vec());
         }
     }
+    stale_paths.dedup();
     if !stale_paths.is_empty() {
         return Err(Error::StaleAfterGitReset(stale_paths));
     }

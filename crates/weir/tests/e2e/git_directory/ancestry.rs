@@ -230,6 +230,33 @@ fn git_revert_in_a_merge_commit_or_in_the_index_of_a_merge_is_refused() {
 }
 
 #[test]
+fn git_revert_of_a_merged_landing_is_refused() {
+    for command in [
+        "commit --no-edit",
+        "commit -m Undo",
+        "commit --amend -m Undo",
+    ] {
+        let (_cluster, alice, bob) = start_task_at_abridged_commit();
+        land_task(&alice, "fourth", &["kept.txt"]);
+        land_task(&alice, "fifth", &["mistake.txt"]);
+        bob.run_json(&["pull"]);
+        bob.run_json(&["checkout", "main"]);
+        bob.run_git("branch newest");
+        bob.run_json(&["checkout", "task"]);
+        bob.run_git("merge --no-edit newest");
+        bob.run_git("revert --no-commit newest");
+        bob.run_git(command);
+        let error = bob
+            .try_json(&["commit", "-m", "Undo"])
+            .expect_error(1, "invalid_state");
+        assert!(
+            get_string(&error, "message").contains("kept.txt"),
+            "{command}: {error}"
+        );
+    }
+}
+
+#[test]
 fn pending_revert_that_undoes_an_abridged_commit_is_not_taken_for_a_git_revert() {
     for is_committed_in_git in [false, true] {
         let (cluster, alice) = start_project();
