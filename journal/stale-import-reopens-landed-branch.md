@@ -8,6 +8,8 @@
 
 **Fix.** A landing or `weir close` of any descendant also means that git is merely behind.
 
+**What remains.** Until the leader has closed the landed source, about 0.1 s, it is an open head, and the import still takes the branch for rewound. The tester's script hits that in most runs of a release build.
+
 **Cost.** One ancestry query for each such closed head, only when git's commit is no longer a head. It was not measured.
 
 **Test.** `an_import_that_is_behind_does_not_reopen_a_branch_that_was_closed_at_a_later_commit`, in crates/weir-git/tests/bridge/increments.rs. It failed without the fix.

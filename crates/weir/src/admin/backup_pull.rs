@@ -81,6 +81,7 @@ fn pull_from_serving_hubs(
     let mut pending_hubs = find_serving_hubs(config, &config.hubs)?;
     let mut asked_hubs = config.hubs.clone();
     let (mut pulled_names, mut refused_name) = (Vec::new(), None);
+    let (mut serving_count, mut has_pulled) = (0, false);
     // The hubs that lack batches of the backup come last, when `merged_vector` has those of every hub.
     let (mut incomplete_hubs, mut merged_vector) = (Vec::new(), VersionVector::default());
     while !pending_hubs.is_empty() || !incomplete_hubs.is_empty() {
@@ -96,6 +97,7 @@ fn pull_from_serving_hubs(
             consensus,
             ..
         } = status.clone();
+        serving_count += usize::from(!is_incomplete);
         let group = consensus.unwrap_or_default();
         let leaf_config = ClientConfig {
             token: String::new(),
@@ -118,6 +120,7 @@ fn pull_from_serving_hubs(
             continues_records(&group, &hub_vector, records, vector)
         };
         let mut new_hubs = Vec::new();
+        has_pulled |= can_pull;
         if can_pull {
             let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&config.token))?;
             pull_while_progressing(&leaf, context)?;
@@ -147,10 +150,15 @@ fn pull_from_serving_hubs(
         asked_hubs.retain(|asked| new_hubs.iter().all(|hub| hub.address != asked.address));
         asked_hubs.extend(new_hubs);
     }
-    if let Some(name) = refused_name.filter(|_| pulled_names.is_empty()) {
+    if let Some(name) = refused_name.filter(|_| !has_pulled) {
         let message = format!(
             "{name} and its peers lack data that this backup holds, and an update could replace its tips"
         );
+        if serving_count < asked_hubs.len() {
+            return Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(
+                "a hub that does not serve may have that data: start it, and run the same command again",
+            ));
+        }
         return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
             "restore this backup; to back up the hubs as they are, use a new directory",
         ));

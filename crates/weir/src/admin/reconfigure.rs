@@ -82,7 +82,12 @@ impl Reconfiguration {
             view = ClusterView::fetch(&cluster)?;
         }
         self.apply_step(&mut cluster, &view, context)?;
-        wait_for_leader(&cluster, context)
+        let mut status = wait_for_leader(&cluster, context)?;
+        // A hub may still list the removed one as a peer.
+        status
+            .hubs
+            .retain(|hub| Some(&hub.name) != self.removed_name.as_ref());
+        Ok(status)
     }
 
     fn apply_step(

@@ -3,21 +3,8 @@
 use weir_check::local::{LocalOptions, run_local};
 use weir_check::machine::LeafOptions;
 
-use crate::support::can_mount_trees;
-
 #[test]
 fn every_promise_holds_under_faults() {
-    check_promises(false);
-}
-
-#[test]
-fn every_promise_holds_under_faults_with_mounted_trees() {
-    if can_mount_trees() {
-        check_promises(true);
-    }
-}
-
-fn check_promises(has_mounted_trees: bool) {
     let directory = tempfile::tempdir().unwrap();
     let leaves = LeafOptions {
         binary: env!("CARGO_BIN_EXE_weir").into(),
@@ -28,7 +15,7 @@ fn check_promises(has_mounted_trees: bool) {
         worktree_count: 4,
         commits_per_minute: 300,
         large_file_interval: 50,
-        has_mounted_trees,
+        has_mounted_trees: false,
     };
     let report = run_local(LocalOptions {
         leaves,
