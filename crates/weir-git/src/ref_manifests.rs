@@ -50,7 +50,9 @@ impl RefManifestWriter<'_> {
         {
             if let Some(head) = self.find_open_head(branch, tip)? {
                 id = head;
-            } else if self.was_moved_by_git(branch, id, heads.iter().map(|head| head.id))? {
+            } else if self.was_moved_by_git(branch, id, heads.iter().map(|head| head.id))?
+                && !self.has_landed_descendant(branch, tip)?
+            {
                 let pointer = self.build_new_pointer(&tree, branch, get_time(&tree))?;
                 self.sink.write_manifest(&pointer)?;
                 id = pointer.id();
@@ -120,6 +122,39 @@ impl RefManifestWriter<'_> {
             stack.extend(&header.parents);
         }
         Ok(true)
+    }
+
+    /// Returns whether an open head of `branch` descends from `commit` and has landed. The leader closes a source
+    /// only after it has answered for the landing.
+    fn has_landed_descendant(&self, branch: &str, commit: Id) -> Result<bool> {
+        let history = self.bridge.history;
+        let is_ancestor = |ancestor, id| -> Result<bool> {
+            Ok(history.find_independent_heads(&[ancestor, id])? == [id])
+        };
+        let records = self.bridge.store.list_branch_records()?;
+        for head in self.bridge.store.list_heads(Some(branch), true)? {
+            if !is_ancestor(commit, head.id)? {
+                continue;
+            }
+            for mut id in records.iter().filter_map(BranchRecord::get_tip) {
+                if !self.bridge.is_visible(id)? || !is_ancestor(head.id, id)? {
+                    continue;
+                }
+                // A merge in git closes nothing, so git may still rewind the branch.
+                while let manifest = history.read_manifest(id)?
+                    && let Some(parent) = history.find_first_parent(manifest.header())?
+                {
+                    let header = manifest.header();
+                    if header.get_landing_term().is_some()
+                        && header.parents.last() == Some(&head.id)
+                    {
+                        return Ok(true);
+                    }
+                    id = parent;
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the manifests that close every open head of `branch`.

@@ -5,6 +5,7 @@ mod blame;
 mod exported_refs;
 mod incomplete_sources;
 mod increments;
+mod landed_branches;
 mod lfs;
 mod real_merges;
 mod repositories;
