@@ -18,5 +18,9 @@ closed merge for a close of every fork in it, and dropped such a commit without 
 **Cost.** The wire protocol changed. Such a landing takes one more round trip between the hubs. A close counts as later than the landing if only hubs that do not
 answer hold it, since a majority must suffice to land, or if it was pushed with bulk data that is still in transit. Not measured.
 
+**Open, and no fix keeps the other promises.** Two hubs acknowledge a close, and three of five suffice to land, so the two sets need not meet. If the two then die, the other three
+have received the same messages as in a run without the close, in which they must land. Either a close would need a majority, or a landing all hubs but one.
+`delayed_landing_does_not_land_a_commit_that_only_dead_hubs_know_to_be_closed` is the expected failure.
+
 **Tests:** `unintended_landings::implied::push_does_not_land_a_fork_that_another_agent_has_closed`, and
 `push_lands_a_fork_although_another_agent_has_closed_a_merge_of_it`; the tests `landing::protection::delayed_landing*` in weir-sync.

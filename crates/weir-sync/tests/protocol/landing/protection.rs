@@ -100,11 +100,8 @@ fn first_tip_contains_an_acknowledged_head_that_the_leader_lacks() {
     }
 }
 
-#[test]
-fn delayed_landing_is_refused_for_an_acknowledged_close_that_the_leader_lacks() {
-    let (mut cluster, root) = Cluster::start_with_root(3);
-    let (leader, followers) = cluster.find_roles("hub-a");
-    let hub = &followers[0];
+/// Pushes a task that every hub receives. Returns its closing manifest, and the request for its delayed landing.
+fn prepare_close(cluster: &mut Cluster, hub: &str, root: Id) -> (Record, Request) {
     let source = cluster.push_task(hub, root);
     cluster.run_for(seconds(0.1));
     let info = cluster.get_store(hub).get_manifest_info(source).unwrap();
@@ -117,9 +114,6 @@ fn delayed_landing_is_refused_for_an_acknowledged_close_that_the_leader_lacks() 
     };
     let manifest = Manifest::build(&header, []).unwrap();
     let closing = Record::from_content(Kind::Manifest, manifest.bytes().clone()).unwrap();
-    let closing_id = closing.id;
-    cluster.network.get_node(&leader).hung_job_kind = Some(JobKind::StoreFlush);
-    cluster.push_to_hub(hub, &[closing]).unwrap();
     let request = BranchRequest::Land(LandingRequest {
         source,
         branch: "main".to_owned(),
@@ -127,7 +121,19 @@ fn delayed_landing_is_refused_for_an_acknowledged_close_that_the_leader_lacks() 
         requested_by: None,
         kind: LandingKind::Delayed,
     });
-    let request_id = cluster.begin_request(hub, Request::Branch(request));
+    (closing, Request::Branch(request))
+}
+
+#[test]
+fn delayed_landing_is_refused_for_an_acknowledged_close_that_the_leader_lacks() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let hub = &followers[0];
+    let (closing, request) = prepare_close(&mut cluster, hub, root);
+    let closing_id = closing.id;
+    cluster.network.get_node(&leader).hung_job_kind = Some(JobKind::StoreFlush);
+    cluster.push_to_hub(hub, &[closing]).unwrap();
+    let request_id = cluster.begin_request(hub, request);
     cluster.run_for(seconds(0.3));
     assert!(!cluster.get_store(&leader).is_visible(closing_id).unwrap());
     cluster.network.get_node(&leader).hung_job_kind = None;
@@ -139,6 +145,32 @@ fn delayed_landing_is_refused_for_an_acknowledged_close_that_the_leader_lacks() 
         }
         result => panic!("the landing ended with {result:?}"),
     }
+}
+
+/// The living hubs cannot tell this run from that of `delayed_landing_does_not_wait_for_dead_hubs`.
+#[test]
+#[should_panic(expected = "known issue: the closed commit has landed")]
+fn delayed_landing_does_not_land_a_commit_that_only_dead_hubs_know_to_be_closed() {
+    let (mut cluster, root) = Cluster::start_with_root(5);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let (closing, request) = prepare_close(&mut cluster, &leader, root);
+    for hub in &followers[..2] {
+        cluster.partition(hub, &[&leader, &followers[2], &followers[3]]);
+    }
+    cluster.push_to_hub(&followers[0], &[closing]).unwrap();
+    for hub in &followers[..2] {
+        cluster.network.kill(hub);
+    }
+    cluster.run_for(seconds(10.0));
+    assert!(
+        !matches!(
+            cluster.request(&leader, request),
+            Ok(Response::Branch(BranchResponse::Landing(
+                LandingOutcome::Landed { .. }
+            )))
+        ),
+        "known issue: the closed commit has landed"
+    );
 }
 
 #[test]
