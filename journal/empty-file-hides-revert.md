@@ -11,9 +11,10 @@ of the task landed without the first file.
 
 **Rejected.** No pairs of empty files: a renamed directory would be taken for a revert again.
 
-**Remaining,** by the code and not reproduced. The pair still counts if the deletion is in the batch of landings that is being built, or if the file was moved before it was deleted.
+**Two gaps** of that fix were found in the code, and then reproduced. A file that was moved before its deletion counted as renamed, so the search now follows each copy to the tip.
+A deletion that the leader had not stored yet was not in the log, so the sequencer now keeps the trees of such tips, which the search for hidden reverts of hunks reads too.
 
 **Cost.** A search of the log and a comparison of trees for each of the task's files that has such a pair. Not measured. An empty file that one landing copies and another deletes
 counts as reverted.
 
-**Test:** `unrelated_empty_file_with_the_same_name_does_not_hide_a_revert` in `crates/weir-landing/tests/landing/outcomes.rs`.
+**Tests:** the three `unrelated_empty_file_*` in `crates/weir-landing/tests/landing/outcomes.rs`.

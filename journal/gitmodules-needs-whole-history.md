@@ -10,9 +10,14 @@ history back to the import, and failed with `history_missing` offline.
 **Fix.** An empty `.gitmodules` starts no search, which also covers stored commits. With any other, the child of an imported commit gets an empty list,
 which its descendants repeat.
 
-**Limit.** Where `.gitmodules` is not empty and no recent commit has a list, because an earlier release wrote them or an agent added the file, the
-search still runs, until a landing's merge adds a list. Treating missing history as having no submodules was rejected: it would hide conflicts.
+Nor does a revert or cherry-pick of a commit without a list start one, if it adds and deletes no file: only a new file can replace a submodule.
+
+**Open.** Where `.gitmodules` is not empty and no recent commit has a list, because an earlier release wrote them or an agent added the file, merges and other picks
+still search, until a landing's merge adds a list. Whether a new file replaces a submodule is recorded only in the missing history, so treating that as having no submodules
+was rejected: it would hide conflicts. So was trusting the paths in `.gitmodules`, since git does not require a submodule to be named there.
 
 **Cost.** An empty extension header in the commits of such a repository. Speed was not measured.
 
 **Test.** `submodules::a_scoped_leaf_reverts_offline_if_gitmodules_describes_no_submodule` in crates/weir/tests/e2e.
+`a_scoped_leaf_reverts_an_edit_offline_although_no_commit_lists_the_submodules` covers picks, and
+`known_issues::landing::scoped_leaf_reverts_a_new_file_offline_although_no_commit_lists_the_submodules` is expected to fail.

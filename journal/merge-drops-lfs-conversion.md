@@ -7,13 +7,13 @@ old blob, so each new clone showed the file as modified. Agents had the right co
 
 **Cause.** The conversion does not change a manifest's files, and the export took a merge's unchanged entries from one parent.
 
-**Fix.** The export of a merge takes the other parent's entry for an unchanged file that gains `filter=lfs` in the merge, or that this parent itself converted.
+**Fix.** The export of a merge takes the other parent's entry for an unchanged file that gains `filter=lfs` in the merge, or that a commit of that side converted.
 It does so only for merges with the extension `attributes`, so those of earlier releases keep their git ids.
 
-**Open.** A conversion is still dropped if both sides had the attribute already, and the converting commit is not itself a parent of the merge. Finding it needs
-a search of the merged commits, or a comparison of every LFS file, in the export of each merge. Neither was tried.
+**A first version** read only the parent's own header. It dropped a conversion if both sides had the attribute already, and the converting commit had a child. The export now
+searches the merged commits. Comparing every LFS file would need a request to git for each, in every merge.
 
-**Cost.** One request to `git fast-import` for each such file. It was not measured.
+**Cost.** For each merge, a search for its merge base and a read of the merged commits' headers, and one request to `git fast-import` for each such file. It was not measured.
 
 **Test.** `external_tools_a_landing_with_a_merge_keeps_a_conversion_to_a_pointer` in crates/weir/tests/e2e/git_server/lfs.rs.
-`a_merge_keeps_the_conversion_of_a_file_that_already_had_the_lfs_attribute` in known_issues/git.rs is expected to fail.
+`a_merge_keeps_the_conversion_of_a_file_that_already_had_the_lfs_attribute` in git.rs covers the second case.

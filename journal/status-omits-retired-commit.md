@@ -6,10 +6,11 @@
 
 **Cause.** `status` asked whether the commit was a head.
 
-**Fix.** A full leaf lists it until the tip contains it or it is closed. A scoped leaf has neither the ancestry nor the closed heads, and `status` asks no hub,
-so there it is listed only while it is a head; `push` lands it all the same.
+**Fix.** A leaf lists it until the tip contains it or it is closed. A scoped leaf may lack the ancestry, and follows no closed heads. Unless its own store shows the commit
+in the tip, it asks a hub, which runs the same query for `GET /v1/landing-status`. Without an answer it lists the commit, as `push` would request its landing.
 
-**Cost.** For such a commit, `status` walks from the tip back to its generation. Not measured.
+**Rejected.** Listing every such commit on a scoped leaf lists landed ones. The routes for heads and merge bases need a request for each head, and cannot tell a closed merge from a closed fork.
 
-**Test:** `unintended_landings::implied::status_lists_a_commit_that_is_no_head_until_it_lands`. For scoped leaves, the expected failure
-`known_issues::landing::scoped_leaf_lists_an_unlanded_commit_that_has_a_child`. Listing every such commit there was rejected, since it would list landed ones.
+**Cost.** For such a commit, `status` walks from the tip back to its generation, and a scoped leaf makes one request, with a timeout of 1 s for each of up to three hubs. Not measured.
+
+**Tests:** `status_lists_a_commit_that_is_no_head_until_it_lands` and `scoped_leaf_lists_a_commit_that_has_a_child_until_it_lands_or_is_closed`, in `unintended_landings::implied`.

@@ -452,6 +452,27 @@ paths:
         "409": { $ref: "#/components/responses/Deferred" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/landing-status:
+    get:
+      operationId: getLandingStatus
+      summary: Tell whether a manifest has landed on a branch or has been closed, as far as this hub shows.
+      parameters:
+        - { name: source, in: query, required: true, schema: { $ref: "#/components/schemas/Id" } }
+        - { name: branch, in: query, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [status]
+                properties:
+                  status: { enum: [landed, closed, unlanded] }
+        "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/blame:
     get:
       operationId: getBlame

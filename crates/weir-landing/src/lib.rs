@@ -20,6 +20,7 @@ mod prepared;
 mod queue;
 mod reverted;
 mod sequencer;
+mod submodules;
 mod tip;
 mod view;
 mod writer;

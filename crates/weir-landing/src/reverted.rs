@@ -2,18 +2,17 @@
 //!
 //! That work is in the merge base, so the merge would take only what the source added to it.
 
-use weir_format::{Id, escape_path};
+use weir_format::escape_path;
 use weir_history::{History, Tree, UndoneQuery};
 use weir_protocol::RefusalReason;
 
 use crate::error::LandingError;
 use crate::mainline::Divergence;
 
-/// `history` also has the landings that are not stored yet. `stored_tip` is the newest tip that is.
+/// `recent_trees` are those of a stored tip and of each later one.
 pub(crate) fn refuse_reverted_work(
     history: &History,
-    tip: &Tree,
-    stored_tip: Id,
+    recent_trees: &[Tree],
     branch: &str,
     divergence: &Divergence,
 ) -> Result<(), LandingError> {
@@ -27,9 +26,9 @@ pub(crate) fn refuse_reverted_work(
         own_trees.push(history.load_tree(base)?);
     }
     let query = UndoneQuery {
-        tree: tip,
+        recent_trees,
         other_trees: &own_trees,
-        recent_range: [divergence.bases[0], stored_tip],
+        oldest_id: divergence.bases[0],
     };
     let mut reverts = Vec::new();
     for &landing in &divergence.continued_landings {

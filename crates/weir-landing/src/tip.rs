@@ -16,6 +16,7 @@ use crate::mainline::{Divergence, MainlineIndex, Relation};
 use crate::policy::enforce_policy;
 use crate::prepared::SourceTree;
 use crate::reverted::refuse_reverted_work;
+use crate::submodules::refuse_unresolved_submodules;
 use crate::view::MeteredView;
 
 /// After this many jobs whose results were outdated, the sequencer looks for renames itself, so that the landing ends.
@@ -24,7 +25,7 @@ const MAX_RENAME_JOB_COUNT: u32 = 4;
 pub(crate) struct Tip {
     tree: Tree,
     /// A stored tip, and then each later one.
-    recent_ids: VecDeque<Id>,
+    recent_trees: VecDeque<Tree>,
     index: MainlineIndex,
     /// For each landing that is out of the sequence, the number of the tip to which its relation refers.
     pins: BTreeMap<u64, i64>,
@@ -35,9 +36,10 @@ pub(crate) struct Tip {
 
 impl Tip {
     pub(crate) fn load(context: &Context, id: Id) -> Result<Self, LandingError> {
+        let tree = context.history.load_tree(id)?;
         Ok(Self {
-            tree: context.history.load_tree(id)?,
-            recent_ids: VecDeque::from([id]),
+            recent_trees: VecDeque::from([tree.clone()]),
+            tree,
             index: MainlineIndex::new(context.read_info(id)?),
             pins: BTreeMap::new(),
             reservations: BTreeMap::new(),
@@ -54,14 +56,14 @@ impl Tip {
         &self.tree.layers()[0]
     }
 
-    /// Returns the newest visible tip, and forgets the earlier ones.
-    fn find_stored_tip(&mut self, context: &Context) -> Result<Id, LandingError> {
-        while let Some(&id) = self.recent_ids.get(1)
+    /// Forgets the tips before the newest visible one.
+    fn trim_recent_trees(&mut self, context: &Context) -> Result<(), LandingError> {
+        while let Some(id) = self.recent_trees.get(1).and_then(Tree::id)
             && context.store.is_visible(id)?
         {
-            self.recent_ids.pop_front();
+            self.recent_trees.pop_front();
         }
-        Ok(self.recent_ids[0])
+        Ok(())
     }
 
     /// Takes `landing` as far as it can go now. The tip moves only if the result is a new landing.
@@ -114,14 +116,16 @@ impl Tip {
         if bases.is_empty() {
             return Err(LandingError::from_unrelated_source(landing.source, branch));
         }
-        let stored_tip = self.find_stored_tip(context)?;
+        self.trim_recent_trees(context)?;
+        refuse_unresolved_submodules(&context.history, commits)?;
         if let Some(chain) = self.find_fast_forward(context, branch, commits, bases)? {
             let source = context.history.load_tree(landing.source)?;
             validate_new_files(&context.history, &self.tree.diff(&source))?;
             return Ok(self.advance(source, &chain, commits));
         }
         let history = context.history.with_repository(run.view.clone());
-        refuse_reverted_work(&history, &self.tree, stored_tip, branch, divergence)?;
+        let recent_trees = self.recent_trees.make_contiguous();
+        refuse_reverted_work(&history, recent_trees, branch, divergence)?;
         let Some((source, mut merge)) = self.merge(context, landing, bases, run)? else {
             if let Some(prepared) = &landing.prepared_merge {
                 let paths = prepared.list_contended_paths(&self.tree);
@@ -191,7 +195,7 @@ impl Tip {
     fn advance(&mut self, tree: Tree, chain: &[Id], commits: &[ManifestInfo]) -> Progress {
         self.index.append(chain, commits);
         self.tree = tree;
-        self.recent_ids.push_back(self.get_manifest().id());
+        self.recent_trees.push_back(self.tree.clone());
         let branch = &self.get_manifest().header().branch;
         let merged_ids = commits[1..]
             .iter()

@@ -22,8 +22,8 @@ use weir_sync::{HubAddress, Membership};
 
 use crate::{
     ApiError, ApiResult, BlameResult, BranchList, DeferredPage, DeferredQuery, ErrorCode,
-    ErrorDocument, FilesPage, HeadsPage, HeadsQuery, HubStatus, LogPage, LogQuery, PageRequest,
-    Queries, Revision,
+    ErrorDocument, FilesPage, HeadsPage, HeadsQuery, HubStatus, LandingStatus, LogPage, LogQuery,
+    PageRequest, Queries, Revision,
 };
 
 type Connection = SendRequest<Empty<Bytes>>;
@@ -89,6 +89,12 @@ impl HubClient {
     /// Lists the protected branches that the hub shows.
     pub fn list_branches(&self) -> ApiResult<BranchList> {
         self.get_json("/v1/branches")
+    }
+
+    /// Returns whether `source` has landed on `branch` or has been closed.
+    pub fn get_landing_status(&self, source: Id, branch: &str) -> ApiResult<LandingStatus> {
+        let parameters = encode_parameters(&[("source", &*source.to_string()), ("branch", branch)]);
+        self.get_json(&format!("/v1/landing-status?{parameters}"))
     }
 
     /// Attributes each line of the file `path` in the manifest `id`, whose push may still be on its way.

@@ -31,7 +31,9 @@ pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument, PathContext, is_a
 pub use hub_client::HubClient;
 pub use json_content::Encoding;
 pub use leaf::{Leaf, Session};
-pub use local::{BlameResult, LineRecord, LocalQueries, MergeBaseResult, TimelinePosition};
+pub use local::{
+    BlameResult, LandingStatus, LineRecord, LocalQueries, MergeBaseResult, TimelinePosition,
+};
 pub use local_path::LocalPath;
 pub use queries::{DeferredQuery, HeadsQuery, LogQuery, PageRequest, Queries};
 pub use records::{

@@ -7,8 +7,8 @@ use bstr::ByteSlice;
 use gix_validate::path::component;
 use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, Reference, escape_path};
 use weir_history::{
-    ATTRIBUTES_EXTENSION, Change, GitAttributes, SubmoduleCache, Tree, get_git_mode, is_occupied,
-    quote_path,
+    ATTRIBUTES_EXTENSION, Change, GitAttributes, History, LogFilter, SubmoduleCache, Tree,
+    get_git_mode, is_occupied, quote_path,
 };
 
 use super::ExportedRef;
@@ -385,10 +385,9 @@ impl<'a> StreamWriter<'a> {
         let mut commands = String::new();
         for &id in parents.iter().filter(|&&id| id != base_id) {
             let parent_tree = history.load_tree(id)?;
-            let mut paths = read_lfs_changes(parent_tree.layers()[0].header());
-            paths.retain(|_, is_pointer| *is_pointer);
-            paths.extend(new_lfs_files.iter().map(|(path, _)| (path.clone(), true)));
-            for path in paths.keys() {
+            let mut paths = list_pointer_paths(history, id, base_id)?;
+            paths.extend(new_lfs_files.iter().map(|(path, _)| path.clone()));
+            for path in &paths {
                 if let Some(file) = tree.find_file(path)
                     && [&base_tree, &parent_tree]
                         .iter()
@@ -519,6 +518,25 @@ impl<'a> StreamWriter<'a> {
     fn get_next_mark(&self) -> usize {
         self.marks.len() + self.pointer_marks.len() + 1
     }
+}
+
+/// Returns the paths at which git wrote a pointer, in the commits of `id` that `excluded_id` lacks.
+fn list_pointer_paths(history: &History, id: Id, excluded_id: Id) -> Result<BTreeSet<Vec<u8>>> {
+    // A sole merge base excludes the same commits, and spares the walk from `excluded_id` down to it.
+    let excluded_id = match history.find_merge_bases(id, excluded_id)?[..] {
+        [base_id] => base_id,
+        _ => excluded_id,
+    };
+    let filter = LogFilter {
+        excluded_id: Some(excluded_id),
+        ..LogFilter::default()
+    };
+    let mut paths = BTreeSet::new();
+    for manifest in history.iterate_filtered_log(&[id], Vec::new(), filter)? {
+        let changes = read_lfs_changes(manifest?.header()).into_iter();
+        paths.extend(changes.filter_map(|(path, is_pointer)| is_pointer.then_some(path)));
+    }
+    Ok(paths)
 }
 
 fn describe_loss(id: Id, header: &ManifestHeader, text: &CommitText) -> Warning {

@@ -137,16 +137,52 @@ fn has_submodule_list(manifest: &Manifest) -> bool {
 pub(super) struct SubmoduleMerge {
     pub submodules: Rc<Submodules>,
     conflicted_paths: BTreeSet<Vec<u8>>,
+    /// False for a stored merge without a list, whose submodules determine its git id.
+    checks_renames: bool,
 }
 
 impl SubmoduleMerge {
+    /// Starts a new merge, revert or cherry-pick from our `submodules`.
+    fn new(submodules: Rc<Submodules>) -> Self {
+        Self {
+            submodules,
+            conflicted_paths: BTreeSet::new(),
+            checks_renames: true,
+        }
+    }
+
+    /// Adds a conflict for each submodule that one side renamed, and the other deleted or renamed differently. Returns
+    /// the new paths of those in `theirs`.
+    fn check_renames(&mut self, base: &Submodules, theirs: &Submodules) -> Vec<Vec<u8>> {
+        let mut rejected_paths = Vec::new();
+        let sides = [&*self.submodules, theirs];
+        for (old_path, old_commit) in base {
+            if !self.checks_renames || sides.iter().any(|side| side.contains_key(old_path)) {
+                continue;
+            }
+            let [our_paths, their_paths] = sides.map(|side| {
+                let copies = side
+                    .iter()
+                    .filter(|&(path, commit)| commit == old_commit && !base.contains_key(path));
+                Vec::from_iter(copies.map(|(path, _)| path.clone()))
+            });
+            if our_paths != their_paths && !our_paths.iter().any(|path| their_paths.contains(path))
+            {
+                self.conflicted_paths.insert(old_path.clone());
+                rejected_paths.extend(their_paths);
+            }
+        }
+        rejected_paths
+    }
+
     /// Applies the changes from `base` to `theirs`.
     fn apply_changes(&mut self, base: &Self, theirs: &Submodules) {
+        let rejected_paths = self.check_renames(&base.submodules, theirs);
         let ours = self.submodules.clone();
         for path in ours.keys().chain(theirs.keys()) {
             let [base_commit, our_commit, their_commit] =
                 [&*base.submodules, &*ours, theirs].map(|side| side.get(path));
-            if our_commit == their_commit {
+            if our_commit == their_commit || rejected_paths.contains(path) {
                 continue;
             }
             if base.conflicted_paths.contains(path)
@@ -236,7 +272,7 @@ impl History {
         let mut heads = heads.to_vec();
         heads.sort_by_key(|&head| Some(head) != ours);
         SubmoduleCache::default()
-            .merge_submodules(self, &heads)
+            .extend_merge(self, SubmoduleMerge::new(Rc::default()), &heads)
             .map(Some)
     }
 
@@ -263,10 +299,7 @@ impl History {
             Some(submodules) => Rc::new(submodules),
             None => cache.load_submodules(self, manifest.id())?,
         };
-        let mut merge = SubmoduleMerge {
-            submodules: remove_replaced(ours, tip),
-            ..SubmoduleMerge::default()
-        };
+        let mut merge = SubmoduleMerge::new(remove_replaced(ours, tip));
         let theirs = cache.load_present_submodules(self, commits[0])?;
         if theirs != merge.submodules {
             merge.apply_changes(&cache.merge_submodules(self, bases)?, &theirs);
@@ -293,8 +326,18 @@ impl History {
         is_committed: bool,
         tree: &mut TreeMerge,
     ) -> Result<()> {
-        let mainline = self.list_mainline_parents(self.read_manifest(target)?.header())?;
+        let manifest = self.read_manifest(target)?;
+        let mainline = self.list_mainline_parents(manifest.header())?;
         if !self.may_any_have_submodules(&[&mainline[..], &[target]].concat())? {
+            return Ok(());
+        }
+        // Without a list, only a new file can replace a submodule, so other changes need no search of the history.
+        let adds_file = |changes: &[Change]| changes.iter().any(|change| change.old.is_none());
+        if let [parent] = manifest.header().parents[..]
+            && find_submodules(manifest.header()).is_none()
+            && !adds_file(&tree.changes)
+            && !adds_file(&self.diff(Some(parent), Some(target))?)
+        {
             return Ok(());
         }
         let mut cache = SubmoduleCache::default();
@@ -304,7 +347,7 @@ impl History {
             PickDirection::Forward => (before, after.submodules),
             PickDirection::Reverse => (after, before.submodules),
         };
-        let mut merge = cache.merge_submodules(self, &[ours])?;
+        let mut merge = SubmoduleMerge::new(cache.load_present_submodules(self, ours)?);
         let unchanged = merge.submodules.clone();
         merge.apply_changes(&base, &theirs);
         if !is_committed || !tree.conflicts.is_empty() || !merge.conflicted_paths.is_empty() {
@@ -393,7 +436,16 @@ impl SubmoduleCache {
 
     /// A conflict keeps the submodule of the earlier of `ids`.
     fn merge_submodules(&mut self, history: &History, ids: &[Id]) -> Result<SubmoduleMerge> {
-        let mut merge = SubmoduleMerge::default();
+        self.extend_merge(history, SubmoduleMerge::default(), ids)
+    }
+
+    /// Fills the empty `merge` with the submodules of `ids`.
+    fn extend_merge(
+        &mut self,
+        history: &History,
+        mut merge: SubmoduleMerge,
+        ids: &[Id],
+    ) -> Result<SubmoduleMerge> {
         let Some(&first_id) = ids.first() else {
             return Ok(merge);
         };

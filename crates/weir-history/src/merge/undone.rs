@@ -29,12 +29,18 @@ const MAX_SEARCHED_VERSION_COUNT: usize = 256;
 /// Where [`History::find_undone_path`] looks.
 #[derive(Clone, Copy)]
 pub struct UndoneQuery<'a> {
-    /// The tree that may have undone a change.
-    pub tree: &'a Tree,
+    /// The tree that may have undone a change comes last. Before it are its first parents, back to a visible one.
+    pub recent_trees: &'a [Tree],
     /// A part that one of these has undone too does not count.
     pub other_trees: &'a [Tree],
-    /// Two visible manifests. The first parents from the second back to the first are the history of `tree`.
-    pub recent_range: [Id; 2],
+    /// The search of the history of `recent_trees` ends at this manifest.
+    pub oldest_id: Id,
+}
+
+impl<'a> UndoneQuery<'a> {
+    fn get_tree(&self) -> &'a Tree {
+        self.recent_trees.last().expect("recent_trees is not empty")
+    }
 }
 
 /// What a later version of a file has done to the parts of a change. It has the other parts intact.
@@ -60,12 +66,9 @@ impl History {
     pub fn find_undone_path(
         &self,
         [old, new]: [&Tree; 2],
-        UndoneQuery {
-            tree,
-            other_trees,
-            recent_range,
-        }: UndoneQuery<'_>,
+        query: UndoneQuery<'_>,
     ) -> Result<Option<Vec<u8>>> {
+        let (tree, other_trees) = (query.get_tree(), query.other_trees);
         let changes = old.diff(new);
         let trees = [tree].into_iter().chain(other_trees);
         let mut later_trees = Vec::from_iter(trees.map(|tree| LaterTree {
@@ -84,9 +87,9 @@ impl History {
                 let mut path = &change.path;
                 if later.tree.find_file(path).is_none() && change.new.is_some() {
                     if later.renames.is_none() {
-                        let range = (index == 0).then_some(recent_range);
+                        let query = (index == 0).then_some(query);
                         later.renames =
-                            Some(self.find_renames_of(&changes, new, later.tree, range)?);
+                            Some(self.find_renames_of(&changes, new, later.tree, query)?);
                     }
                     path = later
                         .renames
@@ -97,7 +100,7 @@ impl History {
                 let LaterParts { undone, edited } =
                     self.compare_parts(change, later.tree.find_file(path))?;
                 parts = match index {
-                    0 => &undone | &self.find_hidden_reverts(change, edited, path, recent_range)?,
+                    0 => &undone | &self.find_hidden_reverts(change, edited, path, query)?,
                     _ => &parts - &undone,
                 };
                 if parts.is_empty() {
@@ -111,27 +114,45 @@ impl History {
         Ok(None)
     }
 
+    /// Iterates over the trees before and after each change of `path` in the query's history, newest first.
+    fn iterate_path_changes(
+        &self,
+        path: &[u8],
+        query: UndoneQuery<'_>,
+    ) -> Result<impl Iterator<Item = Result<[Tree; 2]>>> {
+        let pairs = query.recent_trees.windows(2).rev();
+        let recent_changes = pairs
+            .filter(|pair| pair[0].find_file(path) != pair[1].find_file(path))
+            .map(|pair| Ok([pair[0].clone(), pair[1].clone()]));
+        let filter = LogFilter {
+            excluded_id: Some(query.oldest_id),
+            first_parent: true,
+            ..LogFilter::default()
+        };
+        let visible_id = query.recent_trees[0].id();
+        let log = self.iterate_filtered_log(visible_id.as_slice(), vec![path.to_vec()], filter)?;
+        Ok(recent_changes.chain(log.map(|manifest| {
+            let manifest = manifest?;
+            let parent_id = self.find_first_parent(manifest.header())?;
+            Ok([self.load_tree(parent_id)?, self.load_tree(manifest.id())?])
+        })))
+    }
+
     /// Returns those of the `edited` hunks that an earlier version of `path` had undone, and no later one restored.
     fn find_hidden_reverts(
         &self,
         change: &Change,
         mut edited: BTreeSet<ChangePart>,
         path: &[u8],
-        [oldest_id, newest_id]: [Id; 2],
+        query: UndoneQuery<'_>,
     ) -> Result<BTreeSet<ChangePart>> {
         let mut undone = BTreeSet::new();
         if edited.is_empty() {
             return Ok(undone);
         }
-        let filter = LogFilter {
-            excluded_id: Some(oldest_id),
-            first_parent: true,
-            ..LogFilter::default()
-        };
-        let log = self.iterate_filtered_log(&[newest_id], vec![path.to_vec()], filter)?;
-        for manifest in log.take(MAX_SEARCHED_VERSION_COUNT) {
-            let parts =
-                self.compare_parts(change, self.load_tree(manifest?.id())?.find_file(path))?;
+        let path_changes = self.iterate_path_changes(path, query)?;
+        for trees in path_changes.take(MAX_SEARCHED_VERSION_COUNT) {
+            let parts = self.compare_parts(change, trees?[1].find_file(path))?;
             undone.extend(&edited & &parts.undone);
             edited = &edited & &parts.edited;
             if edited.is_empty() {
@@ -141,13 +162,13 @@ impl History {
         Ok(undone)
     }
 
-    /// Returns the new paths of the files of `changes`. `recent_range` is the history of `new`, if that is known.
+    /// Returns the new paths of the files of `changes`. `query` has the history of `new`, if that is known.
     fn find_renames_of(
         &self,
         changes: &[Change],
         old: &Tree,
         new: &Tree,
-        recent_range: Option<[Id; 2]>,
+        query: Option<UndoneQuery<'_>>,
     ) -> Result<BTreeMap<Path, Path>> {
         let is_changed = |path: &[u8]| {
             changes
@@ -165,8 +186,8 @@ impl History {
         for change in later_changes.iter().filter(|change| change.new.is_none()) {
             if let Some(&path) = added_paths.get(&(split_path(&change.path).1, change.old))
                 && is_changed(&change.path)
-                && !recent_range.map_or(Ok(false), |range| {
-                    self.is_deleted_without_copy(&change.path, range)
+                && !query.map_or(Ok(false), |query| {
+                    self.is_deleted_without_copy(&change.path, query)
                 })?
             {
                 renames.insert(change.path.clone(), path.clone());
@@ -176,30 +197,31 @@ impl History {
         Ok(renames)
     }
 
-    /// Returns whether the range's last change of `path` deleted it, and added no file with its name and content.
-    fn is_deleted_without_copy(&self, path: &[u8], range: [Id; 2]) -> Result<bool> {
-        let [oldest_id, newest_id] = range;
-        let filter = LogFilter {
-            excluded_id: Some(oldest_id),
-            first_parent: true,
-            ..LogFilter::default()
-        };
-        let mut log = self.iterate_filtered_log(&[newest_id], vec![path.to_vec()], filter)?;
-        let Some(manifest) = log.next().transpose()? else {
-            return Ok(false);
-        };
-        let Some(&parent_id) = manifest.header().parents.first() else {
-            return Ok(false);
-        };
-        let (old, new) = (self.load_tree(parent_id)?, self.load_tree(manifest.id())?);
-        if new.find_file(path).is_some() {
-            return Ok(false);
+    /// Returns whether the query's history deleted `path`, and every file of its name and content that a deletion added.
+    fn is_deleted_without_copy(&self, path: &[u8], query: UndoneQuery<'_>) -> Result<bool> {
+        let name = split_path(path).1;
+        let mut paths = vec![path.to_vec()];
+        let mut seen_paths = BTreeSet::new();
+        while let Some(path) = paths.pop() {
+            if query.get_tree().find_file(&path).is_some() {
+                return Ok(false);
+            }
+            let Some(trees) = self.iterate_path_changes(&path, query)?.next() else {
+                return Ok(false);
+            };
+            let [old, new] = trees?;
+            let file = old.find_file(&path);
+            for change in self.list_structural_changes(&old, &new) {
+                if change.old.is_none()
+                    && change.new == file
+                    && split_path(&change.path).1 == name
+                    && seen_paths.insert(change.path.clone())
+                {
+                    paths.push(change.path);
+                }
+            }
         }
-        let (name, file) = (split_path(path).1, old.find_file(path));
-        let is_copy = |change: &Change| {
-            change.old.is_none() && change.new == file && split_path(&change.path).1 == name
-        };
-        Ok(!self.list_structural_changes(&old, &new).iter().any(is_copy))
+        Ok(true)
     }
 
     fn compare_parts(&self, change: &Change, current: Option<FileState>) -> Result<LaterParts> {

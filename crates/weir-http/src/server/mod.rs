@@ -89,6 +89,7 @@ fn create_router(context: Context) -> Router {
         .route("/v1/revision", get(reads::resolve_revision))
         .route("/v1/diff", get(review::get_diff))
         .route("/v1/merge-base", get(review::get_merge_base))
+        .route("/v1/landing-status", get(review::get_landing_status))
         .route("/v1/blame", get(review::get_blame))
         .route("/v1/timeline", get(reads::list_timeline))
         .route("/v1/leaves", get(reads::list_heads))

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use serde::Deserialize;
 use weir_format::path::is_within;
-use weir_format::{Id, unescape_path, validate_path};
+use weir_format::{Id, unescape_path, validate_branch, validate_path};
 use weir_lib::{ApiResult, Diff, DiffFormat, LocalQueries, MergeBaseResult, Queries};
 
 use super::context::Context;
@@ -37,6 +37,13 @@ pub(super) struct BlameParameters {
     revision: String,
     path: String,
     wait_seconds: Option<f64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct LandingStatusParameters {
+    source: Id,
+    branch: String,
 }
 
 /// `GET /v1/diff`
@@ -74,6 +81,16 @@ pub(super) async fn get_merge_base(
             resolve_pair(queries, &parameters.a, &parameters.b)?,
         )
     };
+    Ok(create_json_response(&context.run_long_query(search).await?))
+}
+
+/// `GET /v1/landing-status`
+pub(super) async fn get_landing_status(
+    State(context): State<Context>,
+    Parameters(LandingStatusParameters { source, branch }): Parameters<LandingStatusParameters>,
+) -> HttpResult {
+    validate_branch(&branch)?;
+    let search = move |queries: &LocalQueries| queries.get_landing_status(source, &branch);
     Ok(create_json_response(&context.run_long_query(search).await?))
 }
 

@@ -48,6 +48,51 @@ fn unrelated_empty_file_with_the_same_name_does_not_hide_a_revert() {
 }
 
 #[test]
+fn unrelated_empty_file_does_not_hide_the_revert_of_a_moved_file() {
+    for is_reverted in [false, true] {
+        let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+        let task = fixture.commit_empty_file("task", root, [None, Some("old/empty")]);
+        let mut tip = fixture.land_cleanly(task);
+        let steps = [
+            [Some("old/empty"), Some("moved/empty")],
+            [Some("moved/empty"), Some("last/empty")],
+            [None, Some("unrelated/empty")],
+            [Some("last/empty"), None],
+        ];
+        for (index, &paths) in steps[..3 + usize::from(is_reverted)].iter().enumerate() {
+            let commit = fixture.commit_empty_file(&format!("step-{index}"), tip, paths);
+            tip = fixture.land_cleanly(commit);
+        }
+        let fix = fixture.commit("task", &[task], &[("fix", "fix")]);
+        let ticket = fixture.land(fix, "main");
+        let is_refused = matches!(fixture.get_outcome(ticket), LandingOutcome::Refused { .. });
+        assert_eq!(is_refused, is_reverted);
+    }
+}
+
+#[test]
+fn unrelated_empty_file_does_not_hide_a_revert_that_is_not_stored_yet() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let task = fixture.commit_empty_file("task", root, [None, Some("old/empty")]);
+    let tip = fixture.land_cleanly(task);
+    let addition = fixture.commit_empty_file("addition", tip, [None, Some("new/empty")]);
+    let tip = fixture.land_cleanly(addition);
+    let revert = fixture.commit_empty_file("revert", tip, [Some("old/empty"), None]);
+    let fix = fixture.commit("task", &[task], &[("fix", "fix")]);
+    let [_, ticket] = [revert, fix].map(|source| {
+        let ticket = fixture.submit(source, "main");
+        fixture.run_jobs();
+        ticket
+    });
+    fixture.drain();
+    let outcome = fixture.get_outcome(ticket);
+    assert!(
+        matches!(outcome, LandingOutcome::Refused { .. }),
+        "{outcome:?}"
+    );
+}
+
+#[test]
 fn refusal_names_every_reverted_landing_of_a_task_oldest_first() {
     let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
     let mut source = root;

@@ -20,7 +20,7 @@ use weir_sync::SharedState;
 
 use self::cursor::{decode_cursor, encode_cursor};
 pub use self::log::TimelinePosition;
-pub use self::review::{BlameResult, LineRecord, MergeBaseResult};
+pub use self::review::{BlameResult, LandingStatus, LineRecord, MergeBaseResult};
 pub(crate) use self::tags::{is_qualified_tag, strip_branch_prefix};
 use crate::{
     ApiError, ApiResult, BranchList, DeferredPage, DeferredQuery, ErrorCode, FileRecord, FilesPage,

@@ -7,6 +7,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use weir_format::limits::{MAX_JSON_CONTENT_BYTES, MAX_TEXT_LINE_COUNT, MAX_TEXT_MERGE_BYTES};
 use weir_format::{FormatError, Id, escape_path};
+use weir_sync::{is_abandoned, select_landed_manifests};
 
 use super::{LocalQueries, RECORD_BYTES};
 use crate::{ApiError, ApiResult, ErrorCode};
@@ -40,7 +41,34 @@ pub struct LineRecord {
     pub text: String,
 }
 
+/// What has become of a commit that is meant for a protected branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum LandingStatus {
+    /// The tip contains it.
+    Landed,
+    /// It has been closed, so `push` passes over it.
+    Closed,
+    /// Neither.
+    Unlanded,
+}
+
 impl LocalQueries {
+    /// Returns the status of the visible manifest `source` for `branch`, as far as this node shows.
+    pub fn get_landing_status(&self, source: Id, branch: &str) -> ApiResult<LandingStatus> {
+        self.require_visible(source)?;
+        let tip = self.find_tip(branch)?;
+        if let (Some(tip), Some(info)) = (tip, self.store.get_manifest_info(source)?)
+            && !select_landed_manifests(&self.store, tip, &[&info])?.is_empty()
+        {
+            Ok(LandingStatus::Landed)
+        } else if is_abandoned(&self.store, source, tip)? {
+            Ok(LandingStatus::Closed)
+        } else {
+            Ok(LandingStatus::Unlanded)
+        }
+    }
+
     /// Describes `bases`, the merge bases of `heads`, and fails if there is none.
     pub fn describe_merge_bases(
         &self,

@@ -7,16 +7,18 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Origin, parse_records};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_store::{HeadQuery, Store};
-use weir_sync::{is_abandoned, read_branch_record, select_landed_manifests};
+use weir_sync::{is_abandoned, read_branch_record};
 
 use super::DEFAULT_BRANCH;
-use crate::{ApiResult, Context, PathContext, Session};
+use super::hub_queries::ask_hubs;
+use crate::{ApiResult, Context, HubClient, LandingStatus, PathContext, Session};
 
 /// The directory of the commits that a `push` in any of the leaf's trees lands.
 const LEAF_SET_DIRECTORY: &str = "unlanded-imports";
@@ -24,6 +26,8 @@ const LEAF_SET_DIRECTORY: &str = "unlanded-imports";
 const OFFLINE_SET_DIRECTORY: &str = "offline-commits";
 /// How many of a landed source's nearest ancestors are searched for commits that landed with it.
 const SEARCHED_ANCESTOR_COUNT: usize = 1024;
+/// How long a hub may be silent before a scoped leaf lists a commit without its answer.
+const STATUS_HUB_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A commit that is meant for a protected branch, and is not known to be in it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,23 +54,24 @@ impl UnlandedCommit {
         )?)
     }
 
-    /// Returns whether the commit is known to be neither landed nor closed. A child retires it as a head, be that
-    /// another fork or a deposed leader's proposal, and a scoped leaf cannot tell that from a landing.
-    fn is_pending(&self, session: &Session) -> ApiResult<bool> {
+    /// Returns whether the commit is not known to be landed or closed. A child retires it as a head, be that another
+    /// fork or a deposed leader's proposal. A scoped leaf follows no closed heads, so it then asks a hub.
+    fn is_pending(&self, session: &Session, context: &Context) -> ApiResult<bool> {
         let queries = &session.leaf.queries;
         let store = queries.store();
-        if store.is_scoped() || store.is_head(self.id)? {
+        if !store.is_visible(self.id)? || store.is_head(self.id)? {
             return self.is_fork(session);
         }
-        let Some(info) = store.get_manifest_info(self.id)? else {
-            return Ok(false);
-        };
-        if let Some(tip) = queries.find_tip(&self.branch)?
-            && !select_landed_manifests(store, tip, &[&info])?.is_empty()
-        {
-            return Ok(false);
+        let mut status = queries.get_landing_status(self.id, &self.branch)?;
+        if status == LandingStatus::Unlanded && store.is_scoped() {
+            let query = |hub: &HubClient| hub.get_landing_status(self.id, &self.branch);
+            // The answer is optional, so a long explicit timeout does not extend the wait.
+            let mut context = context.clone();
+            let timeout = context.get_timeout().min(STATUS_HUB_TIMEOUT);
+            context.explicit_timeout = None;
+            status = ask_hubs(session, &context, timeout, query).unwrap_or(status);
         }
-        Ok(!self.is_abandoned(session)?)
+        Ok(status == LandingStatus::Unlanded)
     }
 }
 
@@ -80,7 +85,7 @@ pub(super) fn list_unlanded_commits(
         for commit in set.list()? {
             if !set.is_obsolete(&commit, session)?
                 && session.leaf.is_protected(&commit.branch, context)?
-                && commit.is_pending(session)?
+                && commit.is_pending(session, context)?
             {
                 commits.push(commit);
             }

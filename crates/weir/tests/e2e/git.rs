@@ -303,3 +303,43 @@ fn annotated_tags_keep_their_ids_through_a_repository_and_a_stream() {
         assert_eq!(list_refs("streamed"), list_refs("original"));
     }
 }
+
+#[test]
+fn a_merge_keeps_the_conversion_of_a_file_that_already_had_the_lfs_attribute() {
+    let cluster = Cluster::start(2);
+    let source = cluster.get_root().join("source");
+    run_git(&source, &["init", "--bare"], b"");
+    let hash = "ed7002b439e9ac845f22357d822bac1444730fbdb6016d3ec9432297b9ec9f73";
+    let object_directory = source.join("lfs/objects/ed/70");
+    std::fs::create_dir_all(&object_directory).unwrap();
+    std::fs::write(object_directory.join(hash), "content").unwrap();
+    let pointer =
+        format!("version https://git-lfs.github.com/spec/v1\noid sha256:{hash}\nsize 7\n");
+    let mut stream = String::new();
+    for (branch, parent, path, content) in [
+        ("main", "", "model.bin", "content"),
+        ("main", "", ".gitattributes", "*.bin filter=lfs\n"),
+        ("task", "from refs/heads/main\n", "model.bin", &pointer),
+        ("task", "", "notes", "notes"),
+    ] {
+        let length = content.len();
+        stream += &format!(
+            "commit refs/heads/{branch}\ncommitter A <a> 1 +0000\ndata 0\n{parent}M 644 inline {path}\ndata {length}\n{content}\n"
+        );
+    }
+    run_git(&source, &["fast-import"], stream.as_bytes());
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.run_json(&["git", "import", "../source", "--push"]);
+    agent.run_json(&["checkout", "main"]);
+    agent.write_file("file", "content");
+    agent.commit_and_push("Move main");
+    agent.run_json(&["checkout", "task"]);
+    agent.run_json(&["land"]);
+    agent.run_json(&["pull"]);
+    agent.run_json(&["git", "export", "../exported"]);
+    let exported = cluster.get_root().join("exported");
+    assert_eq!(
+        run_git(&exported, &["show", "main:model.bin"], b""),
+        pointer
+    );
+}

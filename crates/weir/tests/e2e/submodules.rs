@@ -172,3 +172,105 @@ fn a_scoped_leaf_reverts_offline_if_gitmodules_describes_no_submodule() {
         assert_eq!(scoped.read_file("file"), "78");
     }
 }
+
+#[test]
+fn a_deferred_http_merge_with_a_conflict_of_submodules_lands_only_once_it_is_resolved() {
+    // The merge on `main` would be a fast-forward.
+    for branch in ["task", "main"] {
+        let (cluster, agent) = start_repository(&format_submodule(1));
+        let api = Api::connect(&cluster, "hub-1");
+        let task_id = import_commit(&agent, "task", Some("main"), &format_submodule(2));
+        let main_id = import_commit(&agent, "main", Some("main"), &format_submodule(3));
+        let mut child = build_manifest(&[&task_id], "Write", json!([]));
+        child["branch"] = "task".into();
+        let reply = api.post_json("/v1/manifests?dry_run=true", &child);
+        let child_id = get_string(&reply.expect_json(), "id");
+        let mut parents = [child_id.as_str(), &main_id];
+        parents.rotate_left(usize::from(branch == "main"));
+        let entries = json!([{"path": "notes", "mode": "file", "text": "notes"}]);
+        let mut merge = build_manifest(&parents, "Merge", entries);
+        merge["branch"] = branch.into();
+        let merge_id = get_string(&api.post_json("/v1/manifests", &merge).parse_json(), "id");
+        api.push_manifest(&child);
+        agent.run_json(&["wait", &merge_id]);
+        let request = json!({"source": merge_id, "branch": "main"});
+        let reply = api.post_json("/v1/landings", &request).parse_json();
+        assert_eq!(reply["error"]["code"], "invalid_state", "{reply}");
+        assert!(get_string(&reply["error"], "message").contains("submodule lib"));
+        assert_eq!(read_submodule(&agent, "main"), Some(3));
+
+        agent.run_json(&["checkout", &child_id, "--new-branch", "resolved"]);
+        // The written merge has the submodule of its own branch.
+        for (id, is_conflict) in [(&main_id, true), (&merge_id, branch == "main")] {
+            let outcome = agent.try_json(&["merge", id]);
+            if is_conflict {
+                outcome.expect_error(3, "merge_conflict");
+                agent.run_json(&["resolve", "lib"]);
+                agent.run_json(&["commit"]);
+            }
+        }
+        agent.run_json(&["land"]);
+        assert_eq!(read_submodule(&agent, "main"), Some(2));
+        assert_eq!(agent.read_file("notes"), "notes");
+    }
+}
+
+#[test]
+fn a_rename_of_a_submodule_conflicts_with_its_deletion_and_with_another_rename() {
+    let format_rename = |path: &str| format!("D lib\n{}", format_submodule(1).replace("lib", path));
+    let deletion = || "D lib\n".to_owned();
+    for (task_commands, main_commands, is_conflict) in [
+        (format_rename("new"), deletion(), true),
+        (deletion(), format_rename("new"), true),
+        (format_rename("new"), format_rename("other"), true),
+        (format_rename("new"), format_rename("new"), false),
+    ] {
+        let (_cluster, agent) = start_repository(&format_submodule(1));
+        let task_commands = task_commands + "M 644 inline notes\ndata 0\n";
+        import_commit(&agent, "task", Some("main"), &task_commands);
+        import_commit(&agent, "main", Some("main"), &main_commands);
+        agent.run_json(&["checkout", "task"]);
+        if is_conflict {
+            agent.try_json(&["land"]).expect_error(3, "merge_conflict");
+            agent.run_json(&["resolve", "lib"]);
+            agent.run_json(&["commit"]);
+        }
+        agent.run_json(&["land"]);
+        agent.run_json(&["git", "export", "../exported"]);
+        let arguments = ["ls-tree", "--name-only", "main", "lib", "new", "other"];
+        let paths = run_git(&agent.directory.join("../exported"), &arguments, b"");
+        let expected = if task_commands.contains("new") {
+            "new"
+        } else {
+            ""
+        };
+        assert_eq!(paths.trim(), expected, "{task_commands}");
+    }
+}
+
+/// Returns whether a scoped leaf without a hub reverts a commit that writes `path`, if no commit lists the submodules.
+pub fn can_revert_offline_without_list(path: &str) -> bool {
+    let (cluster, agent) = start_repository("");
+    agent.run_json(&["checkout", "main"]);
+    agent.write_file(".gitmodules", "[submodule \"removed\"]\n");
+    for index in 0..80 {
+        agent.write_file("file", index.to_string());
+        agent.run_json(&["commit", "-m", "Count"]);
+    }
+    agent.write_file(path, "last");
+    agent.commit_and_push("Last");
+    let scoped = cluster.clone_agent(
+        "scoped",
+        &["--branch", "main", "--depth", "3", "--no-daemon"],
+    );
+    cluster.stop();
+    scoped
+        .run(&["--timeout", "10", "revert", "HEAD"])
+        .exit_status
+        == Some(0)
+}
+
+#[test]
+fn a_scoped_leaf_reverts_an_edit_offline_although_no_commit_lists_the_submodules() {
+    assert!(can_revert_offline_without_list("file"));
+}

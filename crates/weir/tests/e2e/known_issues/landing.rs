@@ -4,8 +4,9 @@ use serde_json::json;
 
 use crate::http::{Api, build_manifest};
 use crate::landing::{list_main_files, start_repository};
+use crate::submodules::can_revert_offline_without_list;
 use crate::support::proxy::{BLOCKED, Network};
-use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
+use crate::support::{Agent, Cluster, get_string, wait_until};
 
 fn commit_file(agent: &Agent, path: &str) -> String {
     agent.write_file(path, path);
@@ -25,23 +26,6 @@ fn revert_of_a_landing_id_undoes_every_commit_of_a_fast_forward() {
         list_main_files(&agent),
         ["config"],
         "known issue: the revert keeps a commit of the landing"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: the scoped leaf omits its unlanded commit")]
-fn scoped_leaf_lists_an_unlanded_commit_that_has_a_child() {
-    let cluster = Cluster::start(2);
-    let founder = start_repository(&cluster);
-    let agent = cluster.clone_agent("agent", &["--branch", "main", "--depth", "1"]);
-    let id = commit_file(&agent, "draft");
-    founder.run_json(&["checkout", &id]);
-    agent.run_json(&["wait", &commit_file(&founder, "continued")]);
-    agent.run_json(&["pull"]);
-    assert_eq!(
-        collect_field(&agent.run_json(&["status"])["unlanded"], "id"),
-        [id],
-        "known issue: the scoped leaf omits its unlanded commit"
     );
 }
 
@@ -80,5 +64,14 @@ fn hubs_agree_on_the_pusher_of_a_commit_that_two_tokens_pushed_concurrently() {
     assert_eq!(
         first, second,
         "known issue: the hubs name different pushers"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the revert searches the history for submodules")]
+fn scoped_leaf_reverts_a_new_file_offline_although_no_commit_lists_the_submodules() {
+    assert!(
+        can_revert_offline_without_list("new"),
+        "known issue: the revert searches the history for submodules"
     );
 }

@@ -202,3 +202,25 @@ fn commit_on_another_branch_does_not_hide_a_head_whose_branch_is_protected() {
     commit_file(&agent, "task", &[]);
     assert_eq!(agent.run_json(&["push"])["landing_id"], id);
 }
+
+#[test]
+fn scoped_leaf_lists_a_commit_that_has_a_child_until_it_lands_or_is_closed() {
+    for command in [&["push"][..], &["close", "HEAD", "--push"]] {
+        let cluster = Cluster::start(2);
+        let founder = start_repository(&cluster);
+        let agent = cluster.clone_agent("agent", &SCOPE);
+        agent.write_file("draft", "draft");
+        let id = get_string(&agent.run_json(&["commit", "-m", "Draft"]), "id");
+        founder.run_json(&["checkout", &id]);
+        founder.write_file("draft", "continued");
+        let child = founder.run_json(&["commit", "-m", "Continue"]);
+        agent.run_json(&["wait", &get_string(&child, "id")]);
+        let list_unlanded_ids = || {
+            agent.run_json(&["pull"]);
+            collect_field(&agent.run_json(&["status"])["unlanded"], "id")
+        };
+        assert_eq!(list_unlanded_ids(), [id]);
+        founder.run_json(command);
+        assert_eq!(list_unlanded_ids(), [""; 0], "{command:?}");
+    }
+}
