@@ -213,15 +213,28 @@ impl Operation for AbortMergeRequest {
         Access::Network
     }
 
+    fn keeps_record(&self) -> bool {
+        true
+    }
+
     fn run(&self, session: &Session, context: &Context) -> ApiResult<UncommittedResult> {
-        // Nothing may fail after the abort, since a repeat would find no merge.
-        let id = session.get_current_id(context)?;
-        let changed_file_count =
+        let record = OperationRecord::locate(self, session.tree_root, context);
+        let state = session.get_tree_state(context)?;
+        // An earlier attempt may have aborted the merge, or may still be running.
+        let has_found_merge = state.merge.is_some()
+            || record
+                .read_attempt()?
+                .is_some_and(|attempt| attempt.start_id == state.id);
+        let changed_file_count = record.run_attempt(&[], session, context, |_| {
             session.use_tree(context, "Writing files", |tree, tree_context| {
-                tree.abort_merge(tree_context)
-            })?;
+                match tree.abort_merge(tree_context) {
+                    Err(weir_worktree::Error::NoMergeInProgress) if has_found_merge => Ok(0),
+                    result => result,
+                }
+            })
+        })?;
         Ok(UncommittedResult {
-            id,
+            id: state.id,
             conflicts: Vec::new(),
             changed_file_count,
         })

@@ -3,8 +3,21 @@
 use weir_check::local::{LocalOptions, run_local};
 use weir_check::machine::LeafOptions;
 
+use crate::support::can_mount_trees;
+
 #[test]
 fn every_promise_holds_under_faults() {
+    check_promises(false);
+}
+
+#[test]
+fn every_promise_holds_under_faults_with_mounted_trees() {
+    if can_mount_trees() {
+        check_promises(true);
+    }
+}
+
+fn check_promises(has_mounted_trees: bool) {
     let directory = tempfile::tempdir().unwrap();
     let leaves = LeafOptions {
         binary: env!("CARGO_BIN_EXE_weir").into(),
@@ -15,7 +28,7 @@ fn every_promise_holds_under_faults() {
         worktree_count: 4,
         commits_per_minute: 300,
         large_file_interval: 50,
-        has_mounted_trees: false,
+        has_mounted_trees,
     };
     let report = run_local(LocalOptions {
         leaves,

@@ -342,6 +342,28 @@ fn retried_merge_does_not_report_the_conflicts_of_another_merge() {
 }
 
 #[test]
+fn retried_abort_succeeds_once() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let root_id = commit_file(&agent, "file", "root");
+    let [_, id] = ["theirs", "ours"].map(|branch| {
+        agent.run_json(&["checkout", &root_id, "--new-branch", branch]);
+        commit_file(&agent, "file", branch)
+    });
+    let outcome = agent.try_json(&["merge", "theirs"]);
+    outcome.expect_error(3, "merge_conflict");
+    let arguments = ["merge", "--abort"];
+    run_and_lose_outcome(&agent, &arguments);
+    run_and_lose_outcome(&agent, &arguments);
+    agent.kill_daemon();
+    assert_eq!(agent.run_json(&arguments)["id"], id);
+    assert_eq!(agent.read_file("file"), "ours");
+    for _ in 0..2 {
+        agent.try_json(&arguments).expect_error(1, "invalid_state");
+    }
+}
+
+#[test]
 fn retried_land_returns_the_landing_of_its_own_source() {
     let cluster = Cluster::start(2);
     let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
