@@ -1,7 +1,7 @@
 # Checks that were eased
 
 A checker that is changed after a failing run may hide the bug that it found. A model that wrote none of the changes judged each by two questions:
-was the old check wrong, and is the new one as strict as the promise allows? Restoring what was not wrong showed no bug of the product.
+was the old check wrong, and is the new one as strict as the promise allows? Two changes, both in 0376223, hid a bug of the product.
 
 ## Up to c3cb4a4
 
@@ -38,6 +38,8 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | The test of pruning bounds the packs in every round | The old one depended on the phase of the cycle. The bound is the documented 16, and git's own | Kept |
 | The comparison with `git merge` allows conflicts across repeated lines | It follows the fix of wrong clean merges. Each such conflict must have a repeated line in its base, and the required share of equal results stayed | Kept |
 | The history checker asks a rolled-back hub for its status with the administrator's token | The old check was wrong, since that hub cannot know which tokens are revoked. A client's token must still get an answer or a retryable error | Kept |
+| 0376223: the history check with mounted trees leaves `cargo test` | The test was right, and had found [a bug](repeated-abort-finds-no-merge.md) | Restored |
+| 0376223: the checker waits for a new position file before it rolls a voter back | The fault was right, and had found [a bug](rollback-within-a-second.md) | The wait is gone |
 | Assertions that build directories are bind mounts | The mounts are gone, and every assertion on behaviour stayed | Kept |
 | Aborts, retried reverts, a repeated `branch protect`, absent LFS objects, streams without their last line, unidentified file systems, backups | The old tests asserted the bugs, or relied on them. The new ones assert the right results | Kept |
 

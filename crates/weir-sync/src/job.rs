@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use weir_format::{Batch, Lane, Origin};
-use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
+use weir_store::{FlushResult, JobResult, LogPosition, StoreError, VerifiedRecords};
 
 use crate::hub::{BranchJobOutput, HubOutput};
 
@@ -33,6 +33,16 @@ pub enum JobKind {
 /// The result of a [`Job`].
 #[derive(Debug)]
 pub struct JobOutput(pub(crate) Output);
+
+impl JobOutput {
+    /// Returns the position up to which the job has made the store's log durable, if it was a successful flush.
+    pub fn get_flushed_position(&self) -> Option<LogPosition> {
+        match &self.0 {
+            Output::Flushed(result) => result.get_durable_position(),
+            _ => None,
+        }
+    }
+}
 
 #[derive(Debug)]
 pub(crate) enum Output {

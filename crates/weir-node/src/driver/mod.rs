@@ -20,9 +20,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use bytes::Bytes;
 use tokio::runtime::{Handle, RuntimeFlavor};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use weir_sync::{
     Action, ConnectionId, Input, LogLevel, Request, Response, StateMachine, Status, StopCause,
     SyncError,
@@ -33,6 +32,7 @@ pub(crate) use handle::DriverHandle;
 pub use handle::PendingRequest;
 
 use crate::error::NodeError;
+use crate::hub::position::PositionSink;
 use crate::metrics::Stage;
 use connection::ConnectionHandle;
 use jobs::JobRunner;
@@ -79,12 +79,12 @@ enum Event {
 }
 
 /// Starts to drive `machine`, whose clock began at `start_time`, for as long as the current runtime runs.
-/// `recorded_position` receives each [`Action::RecordPosition`].
+/// Only a hub has a `position_sink`.
 pub(crate) fn start_driver(
     machine: impl StateMachine + 'static,
     start_time: Instant,
     dialer: Dialer,
-    recorded_position: Option<watch::Sender<Bytes>>,
+    position_sink: Option<PositionSink>,
 ) -> Result<DriverHandle, NodeError> {
     let (event_sender, events) = mpsc::unbounded_channel();
     let handle = DriverHandle::new(
@@ -99,10 +99,13 @@ pub(crate) fn start_driver(
         start_time,
         unix_time: 0,
         durable_position: 0,
-        jobs: JobRunner::start(handle.clone(), recorded_position.is_some())?,
+        jobs: JobRunner::start(
+            handle.clone(),
+            position_sink.as_ref().map(|sink| sink.file.clone()),
+        )?,
         handle: handle.clone(),
         dialer: Arc::new(dialer),
-        recorded_position,
+        position_sink,
         connections: HashMap::new(),
         replies: HashMap::new(),
         status_replies: Vec::new(),
@@ -139,7 +142,7 @@ struct Driver<M> {
     handle: DriverHandle,
     jobs: JobRunner,
     dialer: Arc<Dialer>,
-    recorded_position: Option<watch::Sender<Bytes>>,
+    position_sink: Option<PositionSink>,
     connections: HashMap<ConnectionId, ConnectionHandle>,
     replies: HashMap<u64, Callback<Result<Response, SyncError>>>,
     status_replies: Vec<Callback<Status>>,
@@ -360,8 +363,8 @@ impl<M: StateMachine> Driver<M> {
                 self.handle.publish_visible_count();
             }
             Action::RecordPosition(position) => {
-                if let Some(sender) = &self.recorded_position {
-                    sender.send_replace(position);
+                if let Some(sink) = &self.position_sink {
+                    sink.sender.send_replace(position);
                 }
             }
             Action::HubsChanged(hubs) => self.handle.set_learned_hubs(hubs),

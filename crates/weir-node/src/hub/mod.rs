@@ -2,7 +2,7 @@
 
 mod deferred_landings;
 mod listener;
-mod position;
+pub(crate) mod position;
 mod recent;
 mod startup;
 
@@ -25,6 +25,7 @@ use weir_sync::{
 pub use deferred_landings::{DeferredLandings, select_landing_sources};
 pub use recent::RecentRequests;
 
+use self::position::{PositionFile, PositionSink};
 use crate::config::HubConfig;
 use crate::driver::{Dialer, DriverHandle, StopReason, get_unix_time, start_driver};
 use crate::error::{IoContext, NodeError};
@@ -114,7 +115,7 @@ impl RunningHub {
             server_config.clone(),
             progress,
         );
-        let (lock, machine) = tokio::select! {
+        let (lock, machine, position_file) = tokio::select! {
             result = recovery => result.map_err(|_| NodeError::Stopped)??,
             Err(error) = report => return Err(error),
         };
@@ -122,12 +123,16 @@ impl RunningHub {
         let deferred_landings = Arc::new(DeferredLandings::open(&config.data_directory)?);
         // The port opens only after recovery, so that clients fail over at once instead of timing out.
         let listener = listener::bind_listener(config.listen).await?;
-        let (position_sender, positions) = watch::channel(Default::default());
+        let (sender, positions) = watch::channel(Default::default());
+        let position_sink = PositionSink {
+            file: position_file.clone(),
+            sender,
+        };
         let dialer = Dialer {
             tls_config,
             relay_socket: None,
         };
-        let driver = start_driver(machine, start_time, dialer, Some(position_sender))?;
+        let driver = start_driver(machine, start_time, dialer, Some(position_sink))?;
         let handle = HubHandle {
             driver,
             name: config.name.as_str().into(),
@@ -136,7 +141,7 @@ impl RunningHub {
         };
         tracing::info!(name = config.name, address = %config.listen, "listening");
 
-        let (hub, position_file) = (handle.clone(), config.position_file.clone());
+        let hub = handle.clone();
         let task = tokio::spawn(async move {
             let serve = async {
                 tokio::select! {
@@ -165,15 +170,17 @@ impl RunningHub {
 fn recover_state_machine(
     config: HubConfig,
     report_progress: impl FnMut(u64, u64),
-) -> Result<(std::fs::File, Hub), NodeError> {
+) -> Result<(std::fs::File, Hub, Arc<PositionFile>), NodeError> {
     let lock = lock_directory(&config.data_directory, RELEASE_TIMEOUT)?;
-    let recorded_position = position::read_position(&config.position_file)?;
+    let (position_file, recorded_position) = PositionFile::open(&config.position_file)?;
     let (writer, recovery) = open_store(
         &config.data_directory,
         &config.repository,
         StoreOptions::for_hub(),
         report_progress,
     )?;
+    // The previous process may have ended between a flush and its record.
+    position_file.record_log_position(writer.store().get_durable_position());
     let options = HubOptions {
         repository: config.repository,
         name: config.name,
@@ -195,7 +202,7 @@ fn recover_state_machine(
         &recovery,
         Arc::new(tip_log_disk),
     )?;
-    Ok((lock, hub))
+    Ok((lock, hub, Arc::new(position_file)))
 }
 
 /// A cloneable handle to a running hub.

@@ -208,6 +208,14 @@ pub struct FlushJob {
 #[derive(Debug)]
 pub struct FlushResult(pub(crate) Result<(Frame, Vec<Entry<super::BatchSummary>>), StoreError>);
 
+impl FlushResult {
+    /// Returns the position of the frame's last entry, unless the flush failed.
+    pub fn get_durable_position(&self) -> Option<crate::LogPosition> {
+        let (frame, _) = self.0.as_ref().ok()?;
+        Some(frame.header.get_end().position)
+    }
+}
+
 impl FlushJob {
     /// Writes and fsyncs. It blocks, so an event loop runs it on another thread.
     pub fn run(self) -> FlushResult {

@@ -109,6 +109,29 @@ fn hub_with_an_old_disk_notices_the_rollback_from_its_position_file() {
     cluster.assert_converged(&HUBS, &[old_check_in, check_in]);
 }
 
+/// The hub is killed at the acknowledgement, usually before the next replacement of its position file.
+#[test]
+fn hub_notices_the_rollback_of_the_push_that_it_acknowledged_last() {
+    let cluster = Cluster::start(3);
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    cluster.kill_hub("hub-3");
+    let old_check_in = cluster.push_check_in("hub-1", "old");
+    let data_directory = cluster.get_hub("hub-1").data_directory;
+    let snapshot = cluster.get_root().join("snapshot");
+    cluster.signal_hub("hub-1", Signal::STOP);
+    copy_directory(&data_directory, &snapshot);
+    cluster.signal_hub("hub-1", Signal::CONT);
+    let check_in = cluster.push_check_in("hub-1", "after the snapshot");
+    cluster.kill_hub("hub-1");
+    cluster.kill_hub("hub-2");
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(snapshot, &data_directory).unwrap();
+    let _hubs = ["hub-1", "hub-3"].map(|name| cluster.spawn_hub(name));
+    assert_waits_for_absent_peers(&cluster, &check_in, &["hub-2"]);
+    let _hub = cluster.spawn_hub("hub-2");
+    cluster.assert_converged(&HUBS, &[old_check_in, check_in]);
+}
+
 #[test]
 fn hub_that_is_rolled_back_with_its_position_file_answers_only_after_a_peer() {
     let cluster = Cluster::start(3);

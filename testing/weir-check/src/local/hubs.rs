@@ -18,6 +18,8 @@ use crate::process::Process;
 const MAX_VOTER_COUNT: usize = 5;
 /// The changes of a tip after which landings have certainly resumed.
 const AWAITED_TIP_COUNT: usize = 5;
+/// The start of a position file, which changes with each flush and says nothing about peers.
+const POSITION_HEADER_BYTES: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct LocalHub {
@@ -200,7 +202,9 @@ impl LocalCluster {
         let path = self.get_path(index, "position");
         let deadline = Instant::now() + Duration::from_millis(CONVERGENCE_LIMIT);
         let old_position = fs::read(&path)?;
-        while fs::read(&path)? == old_position {
+        while fs::read(&path)?.get(POSITION_HEADER_BYTES..)
+            == old_position.get(POSITION_HEADER_BYTES..)
+        {
             ensure!(
                 Instant::now() < deadline,
                 "{} does not change under load",

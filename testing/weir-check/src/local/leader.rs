@@ -136,8 +136,6 @@ fn resume_leader_beside_rolled_back_voter(injector: &mut Injector) -> Result<()>
     injector.cluster.isolate_hubs(&[leader]);
     injector.cluster.signal_hub(leader, Signal::STOP)?;
     injector.cluster.wait_for_landings(others[0])?;
-    // A position file that is as old as the snapshot would make this the rollback of a whole machine.
-    injector.cluster.wait_for_new_position(others[0])?;
     injector.lose_disk(&snapshot, DiskLoss::OldData)?;
     injector.record_fault(Fault::Partition, &injector.cluster.hubs[leader].name);
     injector.cluster.isolate_hubs(&[leader, others[0]]);

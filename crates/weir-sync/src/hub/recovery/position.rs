@@ -12,10 +12,26 @@ use weir_store::LogPosition;
 
 use crate::hub::peers::Peers;
 use crate::replica::Replica;
-use crate::{Action, Time};
+use crate::{Action, Hub, Time};
 
 /// The least time between two writes of the position file.
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
+/// A file without a header starts with the length of a vector, which is never this large.
+const HEADER_MAGIC: [u8; 8] = [0xff; 8];
+
+impl Hub {
+    /// Returns the start of a position file whose log is durable up to `log_position`. Its size is fixed, so that
+    /// the driver can overwrite it after each flush.
+    pub fn encode_position_header(log_position: LogPosition) -> Vec<u8> {
+        [HEADER_MAGIC, log_position.to_le_bytes()].concat()
+    }
+
+    /// Splits the `content` of a position file into its header's log position and the rest, if it has a header.
+    pub fn decode_position_header(content: &[u8]) -> Option<(LogPosition, &[u8])> {
+        let (position, body) = content.strip_prefix(&HEADER_MAGIC)?.split_first_chunk()?;
+        Some((LogPosition::from_le_bytes(*position), body))
+    }
+}
 
 #[derive(Default)]
 pub(super) struct RecordedPosition {
@@ -89,7 +105,7 @@ impl RecordedPosition {
     }
 
     pub(crate) fn encode(&self) -> Bytes {
-        let mut output = Vec::new();
+        let mut output = Hub::encode_position_header(self.log_position);
         self.vector.write_to(&mut output);
         write_varint(&mut output, self.log_position);
         for (name, vector) in &self.peer_vectors {
@@ -105,7 +121,7 @@ impl RecordedPosition {
     }
 
     /// A file of 0.1.0 ends after the vector, one of 0.2.0 after the log position, and a later one may end after the peers.
-    /// An empty file is that of a new cluster, whose configuration lists every hub.
+    /// One from before 0.5.0 has no header. An empty file is that of a new cluster, whose configuration lists every hub.
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         if bytes.is_empty() {
             return Ok(Self {
@@ -113,13 +129,14 @@ impl RecordedPosition {
                 ..Self::default()
             });
         }
-        let reader = &mut Reader::new(bytes);
+        let (header_position, body) = Hub::decode_position_header(bytes).unwrap_or((0, bytes));
+        let reader = &mut Reader::new(body);
         let mut position = Self {
             vector: VersionVector::read_from(reader)?,
             ..Self::default()
         };
         if !reader.is_empty() {
-            position.log_position = reader.read_varint("log position")?;
+            position.log_position = reader.read_varint("log position")?.max(header_position);
         }
         while !reader.is_empty() {
             match reader.read_text("peer name", usize::MAX)? {
@@ -192,7 +209,12 @@ mod tests {
                 (&vector, expected)
             );
         }
-        assert_eq!(RecordedPosition::decode(&bytes).unwrap().encode(), bytes);
+        let add_header =
+            |position, body: &[u8]| [&Hub::encode_position_header(position), body].concat();
+        assert_eq!(
+            RecordedPosition::decode(&bytes).unwrap().encode(),
+            add_header(9, &bytes)
+        );
         assert!(RecordedPosition::decode(&bytes[..bytes.len() - 1]).is_err());
         assert_eq!(RecordedPosition::decode(&bytes).unwrap().cluster, None);
 
@@ -205,6 +227,10 @@ mod tests {
         };
         assert_eq!(RecordedCluster::decode(Some(&bytes), "id"), Some(expected));
         assert_eq!(RecordedCluster::decode(Some(&bytes), "other"), None);
-        assert_eq!(position.encode(), bytes);
+        assert_eq!(position.encode(), add_header(9, &bytes));
+        for (header_position, expected_position) in [(0, 9), (12, 12)] {
+            let position = RecordedPosition::decode(&add_header(header_position, &bytes)).unwrap();
+            assert_eq!(position.log_position, expected_position);
+        }
     }
 }

@@ -1,0 +1,22 @@
+# A hub did not notice a rollback by under a second
+
+**Found by** the history checker, as `P3.disappeared`. The fault was at first [delayed until it passed](eased-checks.md#since-c3cb4a4).
+
+**How it showed.** A hub was killed 0.9 s after a snapshot of its data directory, and restarted from that snapshot with its current position file. It reached only a
+stale peer, and answered without manifests that it had shown.
+
+**Cause.** The position file was written once a second, so it was no newer than the snapshot.
+
+**Fix.** The file starts with a log position of fixed size. The flush thread overwrites it after each fsync of the log, before the state machine hears of that flush.
+
+| Option | Verdict |
+|---|---|
+| Replace and fsync the file before each publication | Two more fsyncs in every push |
+| A second file for the log position | Each runbook that deletes or keeps the position file would have to name it |
+| **Overwrite a header, without an fsync** | Chosen. While the file is being replaced, both copies get the write. A header that reveals a loss is not lowered until the recovery has ended |
+
+**What remains.** A power loss can drop the header's last second. So can the first start after an upgrade, until that hub has recovered and replaced the file.
+
+**Cost.** One `pwrite` of 16 bytes for each flush, not measured. A position file on a disk that blocks buffered writes now stalls the log's flushes. The simulator does not model the header's updates.
+
+**Test.** `hub_notices_the_rollback_of_the_push_that_it_acknowledged_last`, in crates/weir/tests/e2e/recovery.rs, failed in three runs of three without the fix. The checker's fault has its old timing again.
