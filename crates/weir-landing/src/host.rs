@@ -48,6 +48,8 @@ pub struct Proposal {
     pub policy: Policy,
     /// Whether the heads that the branch had when it became protected have all been landed or left as forks.
     pub ends_adoption: bool,
+    /// Whether the leader wrote the tip or page for this proposal.
+    pub has_new_artifact: bool,
 }
 
 /// The final answer to a request.

@@ -77,6 +77,7 @@ impl Sequencer {
                     state: self.state,
                     policy: self.policy.clone(),
                     ends_adoption: true,
+                    has_new_artifact: false,
                 })),
             }
         }
@@ -90,10 +91,14 @@ impl Sequencer {
 
     fn propose(&mut self, state: BranchState, run: &mut Run) {
         self.state = state;
+        let last_manifest = run.batch.artifacts.manifests.last();
+        let has_new_artifact =
+            last_manifest.is_some_and(|(manifest, _)| state == BranchState::Tip(manifest.id()));
         run.batch.steps.push(Step::Propose(Proposal {
             state,
             policy: self.policy.clone(),
             ends_adoption: false,
+            has_new_artifact,
         }));
     }
 

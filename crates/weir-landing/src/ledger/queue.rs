@@ -132,6 +132,7 @@ impl LedgerQueue {
                 state: BranchState::Ledger(head),
                 policy: Policy::default(),
                 ends_adoption: false,
+                has_new_artifact: true,
             };
             if host
                 .propose(BranchRecord::get_ledger_name(self.ledger), proposal)
