@@ -42,6 +42,8 @@ pub enum Connectivity {
     Offline,
     /// Connects to hubs, for the duration of one command.
     Client,
+    /// As `Client`, but new tags stay hidden until a [`Request::ShowHiddenTags`].
+    Backup,
     /// Also serves its feed to other leaves on this machine, so any daemon can be a relay.
     Daemon,
 }
@@ -124,7 +126,10 @@ impl LeafHandle {
         };
         let options = build_options(directory, &config, connectivity, tuning);
         config.hubs = load_membership(writer.store(), &config.hubs).list_hubs();
-        let machine = Leaf::new(Duration::ZERO, options, writer)?;
+        let mut machine = Leaf::new(Duration::ZERO, options, writer)?;
+        if connectivity == Connectivity::Backup {
+            machine.hide_new_tags()?;
+        }
         let dialer = Dialer {
             tls_config: build_client_config(&config.ca_certificate, WIRE_PROTOCOL, None)?,
             relay_socket: config.relay.as_deref().map(get_relay_socket),

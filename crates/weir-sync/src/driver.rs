@@ -181,6 +181,9 @@ pub enum Request {
     /// Leaf: records the acknowledged commits of the store that this one replaces. After its next start, it pushes
     /// those that it shows again if the hubs lose them. Replies [`Response::Done`] once that is durable.
     InheritCommits { ids: Vec<Id> },
+    /// Offline leaf: shows the tags that an earlier process stored after [`crate::Leaf::hide_new_tags`]. Replies
+    /// [`Response::Done`] once that is durable.
+    ShowHiddenTags,
     /// Leaf: replies [`Response::Done`] once the leaf has all that its hub had at some time after this request.
     Pull,
     /// Replies [`Response::Done`] once the manifest is visible. A leaf fsyncs its feed without delay meanwhile, and

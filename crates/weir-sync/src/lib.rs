@@ -33,8 +33,8 @@ pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use scope_metadata::read_scope_rules;
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
 pub use tips::{
-    find_tag, is_landing_head, list_branch_records, list_shown_records, list_tags,
-    read_branch_record, read_ledger_head,
+    find_tag, is_landing_head, list_branch_records, list_shown_records, list_stored_tags,
+    list_tags, read_branch_record, read_hidden_tags_record, read_ledger_head,
 };
 pub use token_activity::{TokenActivity, select_busiest_tokens};
 pub use transfer::{TransferMeter, TransferProgress};

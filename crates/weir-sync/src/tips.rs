@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use weir_format::codec::Reader;
 use weir_format::{Artifact, Id, Ledger, LedgerHead, Reference};
 use weir_landing::LedgerHeads;
-use weir_protocol::{BranchRecord, BranchState, Policy, Tag, TipPosition};
+use weir_protocol::{BranchRecord, BranchState, Policy, SyncError, Tag, TipPosition};
 use weir_store::{LogPosition, Store, StoreError};
 
 use crate::replica::Replica;
@@ -18,21 +18,28 @@ const RECORD_VERSION: u8 = 1;
 /// The most records of one branch that wait for their tips. Past it every second one is dropped, so
 /// a node that is far behind still advances.
 const MAX_PENDING_COUNT: usize = 256;
+/// The metadata with the record of the tags in [`RecordStage::ShownExceptTags`].
+const HIDDEN_TAGS_KEY: &str = "hidden-tags";
 
-/// Which of a node's two sets of durable records is meant.
+/// Which of a node's sets of durable records is meant.
 #[derive(Clone, Copy)]
 pub(crate) enum RecordStage {
     /// A hub's copies of committed records, which may be the only ones.
     Stored,
     /// The records that queries read.
     Shown,
+    /// As `Shown`, but queries do not read a new record of the tags, which can precede the tags' commits.
+    ShownExceptTags,
 }
 
 impl RecordStage {
     fn make_key(self, branch: &str) -> String {
         match self {
             Self::Stored => format!("stored-branch/{branch}"),
-            Self::Shown => format!("branch/{branch}"),
+            Self::ShownExceptTags if branch == BranchRecord::get_ledger_name(Ledger::Tags) => {
+                HIDDEN_TAGS_KEY.to_owned()
+            }
+            Self::Shown | Self::ShownExceptTags => format!("branch/{branch}"),
         }
     }
 
@@ -74,6 +81,36 @@ pub fn find_tag(store: &Store, name: &str) -> Result<Option<Tag>, StoreError> {
 /// Returns the tags that the node of `store` shows, in order of name.
 pub fn list_tags(store: &Store) -> Result<Vec<Tag>, StoreError> {
     read_tag_ledger(store)?.list_tags(store)
+}
+
+/// Returns the record of the tags that a leaf has stored after [`crate::Leaf::hide_new_tags`], unless it shows that or a
+/// newer one.
+pub fn read_hidden_tags_record(store: &Store) -> Result<Option<BranchRecord>, StoreError> {
+    let Some(value) = store.get_metadata(HIDDEN_TAGS_KEY) else {
+        return Ok(None);
+    };
+    let hidden = decode_record(&value)?;
+    let shown = read_branch_record(store, &hidden.branch)?;
+    let is_newer = shown.is_none_or(|shown| shown.position < hidden.position);
+    Ok(is_newer.then_some(hidden))
+}
+
+/// Stages the result of [`read_hidden_tags_record`] as the shown record.
+pub(crate) fn show_hidden_tags(replica: &mut Replica) -> Result<(), SyncError> {
+    if let Some(record) = read_hidden_tags_record(&replica.store)? {
+        let key = RecordStage::Shown.make_key(&record.branch);
+        replica.write_entry(|writer| writer.set_metadata(&key, encode_record(&record).into()))?;
+    }
+    Ok(())
+}
+
+/// Returns the tags that the leaf of `store` shows after a [`crate::Request::ShowHiddenTags`], in order of name.
+pub fn list_stored_tags(store: &Store) -> Result<Vec<Tag>, StoreError> {
+    let mut heads = read_tag_ledger(store)?;
+    if let Some(record) = read_hidden_tags_record(store)? {
+        heads.tags = record.get_ledger_head();
+    }
+    heads.list_tags(store)
 }
 
 fn read_tag_ledger(store: &Store) -> Result<LedgerHeads, StoreError> {
@@ -141,7 +178,11 @@ impl TipTable {
     /// Starts with the records of `stage` in `store`.
     pub(crate) fn load(store: &Store, stage: RecordStage) -> Result<Self, StoreError> {
         let mut branches = BTreeMap::new();
-        for record in stage.list_records(store)? {
+        let mut records = stage.list_records(store)?;
+        if matches!(stage, RecordStage::ShownExceptTags) {
+            records.extend(read_hidden_tags_record(store)?);
+        }
+        for record in records {
             branches.insert(
                 record.branch.clone(),
                 BranchTips {

@@ -54,9 +54,9 @@ struct TipWaiter {
 }
 
 impl BranchClient {
-    pub(super) fn load(store: &Store) -> Result<Self, StoreError> {
+    pub(super) fn load(store: &Store, stage: RecordStage) -> Result<Self, StoreError> {
         Ok(Self {
-            tips: TipTable::load(store, RecordStage::Shown)?,
+            tips: TipTable::load(store, stage)?,
             tag_pages: TagPageFetcher::default(),
             announced: BTreeMap::new(),
             requests: BTreeMap::new(),

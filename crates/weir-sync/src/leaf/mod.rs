@@ -35,6 +35,7 @@ use self::scope::{Lookup, ScopeOutput};
 use crate::job::Output;
 use crate::replica::{Event, Replica, Role};
 use crate::replication::Replication;
+use crate::tips::{RecordStage, show_hidden_tags};
 use crate::{
     Action, ConnectionId, ErrorCode, Input, LeafOptions, Message, NodeState, Request, Response,
     SharedState, StateMachine, Status, SyncError, Time,
@@ -87,7 +88,7 @@ impl Leaf {
                 options.use_relay && !options.hubs.is_empty() && scope.is_none(),
             ),
             outbox: outbox::Outbox::load(&mut replica),
-            branches: branches::BranchClient::load(&replica.store)?,
+            branches: branches::BranchClient::load(&replica.store, RecordStage::Shown)?,
             replica,
             replication: Replication::default(),
             scope,
@@ -99,6 +100,13 @@ impl Leaf {
             query_monitor: stalls::QueryMonitor::default(),
             loss_recovery,
         })
+    }
+
+    /// Makes this process store new tags without showing them in its store. Call it before the first input.
+    pub fn hide_new_tags(&mut self) -> Result<(), StoreError> {
+        self.branches =
+            branches::BranchClient::load(&self.replica.store, RecordStage::ShownExceptTags)?;
+        Ok(())
     }
 
     fn handle_events(&mut self) {
@@ -300,6 +308,10 @@ impl Leaf {
                     self.replica.reply(request_id, Err(error))
                 }
             }
+            (Request::ShowHiddenTags, _) => match show_hidden_tags(&mut self.replica) {
+                Ok(()) => self.replica.request_flush(request_id),
+                Err(error) => self.replica.reply(request_id, Err(error)),
+            },
             (Request::Pull, None) => self.pulls.begin(request_id),
             (Request::Pull, Some(scope)) => scope.begin_pull(&mut self.replica, request_id),
             (Request::WaitUntilVisible { id }, scope) => {

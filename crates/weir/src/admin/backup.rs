@@ -164,7 +164,7 @@ fn verify_and_repair(
         }
         previous_count = report.violations.len();
         report.request_repair(&disk)?;
-        let leaf = LeafHandle::open(directory, Connectivity::Client, Some(token))?;
+        let leaf = LeafHandle::open(directory, Connectivity::Backup, Some(token))?;
         wait_for_repairs(&leaf, context);
         pull_while_progressing(&leaf, context)?;
         leaf.begin_request(Request::Flush)

@@ -14,7 +14,7 @@ use weir_protocol::{BranchRecord, BranchState};
 use weir_store::{Store, StoreStatus};
 use weir_sync::{
     HubAddress, NodeState, PeerStatus, Request, Status, continues_records, list_shown_records,
-    list_tags, load_membership,
+    list_stored_tags, load_membership, read_hidden_tags_record,
 };
 
 use super::directory::is_present;
@@ -47,11 +47,21 @@ pub(super) fn update_backup(
     let mut earlier_targets = BTreeSet::new();
     for _ in 0..MAX_ROUND_COUNT {
         let (hub_names, known_hubs) = pull_from_serving_hubs(directory, config, &history, context)?;
-        let leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
-        check_absent_hubs(leaf.store(), &known_hubs, &hub_names)?;
-        // A commit that is absent after a whole round is absent on the hubs too.
+        let mut leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
+        let round_result = check_absent_hubs(leaf.store(), &known_hubs, &hub_names);
         let targets = list_absent_tag_targets(leaf.store())?;
-        if targets.is_subset(&earlier_targets) {
+        // A commit that is absent after a whole round is absent on the hubs too.
+        let has_targets =
+            targets.is_empty() || (round_result.is_ok() && targets.is_subset(&earlier_targets));
+        if has_targets && read_hidden_tags_record(leaf.store())?.is_some() {
+            drop(leaf);
+            LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?
+                .begin_request(Request::ShowHiddenTags)
+                .wait(context.get_timeout())?;
+            leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
+        }
+        round_result?;
+        if has_targets {
             let status = leaf.store().get_status();
             return Ok(UpdatedBackup { status, hub_names });
         }
@@ -122,7 +132,7 @@ fn pull_from_serving_hubs(
         let mut new_hubs = Vec::new();
         has_pulled |= can_pull;
         if can_pull {
-            let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&config.token))?;
+            let leaf = LeafHandle::open(directory, Connectivity::Backup, Some(&config.token))?;
             pull_while_progressing(&leaf, context)?;
             // The leaf fails over by itself, and may be returning to the preferred hub as its pull ends.
             let hub = leaf.get_status()?.hub;
@@ -221,7 +231,7 @@ fn check_absent_hubs(
 /// A page of tags does not reference their commits, so it can arrive first.
 fn list_absent_tag_targets(store: &Store) -> ApiResult<BTreeSet<Id>> {
     let mut targets = BTreeSet::new();
-    for tag in list_tags(store)? {
+    for tag in list_stored_tags(store)? {
         if !store.is_visible(tag.target)? {
             targets.insert(tag.target);
         }

@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::{Value, json};
 use weir_lib::HubClient;
 use weir_node::{AdminConfig, LeafHandle};
-use weir_sync::{NodeState, Removal, list_branch_records, list_tags};
+use weir_sync::{NodeState, Removal, list_branch_records, list_stored_tags, list_tags};
 
 use crate::support::hubs::generate_bytes;
 use crate::support::proxy::{BLOCKED, Network, Proxy};
@@ -396,4 +396,130 @@ fn rolled_back_majority_replaces_no_tip_although_an_isolated_hub_has_every_batch
     land_files("later", LANDING_COUNT);
     assert_ne!(create_backup(&cluster).exit_status, Some(0));
     assert_eq!(list_records(), expected_records);
+}
+
+#[test]
+fn hubs_that_are_rolled_back_with_their_position_files_replace_no_policy_of_the_backup() {
+    const LANDING_COUNT: usize = 10;
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    let land_file = |name: &str| {
+        agent.write_file(name, name);
+        agent.commit_and_push(name);
+    };
+    let has_policy = || {
+        let leaf = LeafHandle::open_read_only(&cluster.get_root().join("backup"), None).unwrap();
+        let records = list_branch_records(leaf.store()).unwrap();
+        records.iter().any(|record| !record.policy.is_empty())
+    };
+    land_file("base");
+    cluster.assert_converged(&cluster.list_hub_names(), &[]);
+    run_while_stopped(
+        &cluster,
+        "mkdir snapshot && cp -a cluster/*.data cluster/*.position snapshot",
+    );
+    cluster
+        .run_admin_command(&["branch", "protect", "main", "--require-check", "unit"])
+        .expect_success();
+    create_backup(&cluster).expect_success();
+    assert!(has_policy());
+
+    run_while_stopped(&cluster, "rm -r cluster/*.data && cp -a snapshot/* cluster");
+    for index in 0..LANDING_COUNT {
+        land_file(&format!("later-{index}"));
+    }
+    assert_eq!(
+        create_backup(&cluster).parse_json()["error"]["code"],
+        "invalid_state"
+    );
+    assert!(has_policy());
+}
+
+#[test]
+fn hubs_that_are_rolled_back_with_their_position_files_replace_no_fast_forward_of_the_backup() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    let other = cluster.clone_agent("other", &["--no-daemon"]);
+    agent.write_file("base", "base");
+    agent.commit_and_push("Base");
+    other.run_json(&["pull"]);
+    other.run_json(&["checkout", "main"]);
+    agent.write_file("lost", "lost");
+    let id = get_string(&agent.run_json(&["commit", "-m", "Lost"]), "id");
+    let allow_token = |pattern| {
+        cluster
+            .run_admin_command(&["branch", "protect", "main", "--allow-token", pattern])
+            .expect_success();
+    };
+    allow_token("nobody");
+    assert_eq!(
+        agent.try_json(&["land"]).parse_json()["error"]["code"],
+        "forbidden"
+    );
+    allow_token("*");
+    cluster.assert_converged(&cluster.list_hub_names(), &[]);
+    run_while_stopped(
+        &cluster,
+        "mkdir snapshot && cp -a cluster/*.data cluster/*.position snapshot",
+    );
+    agent.run_json(&["land"]);
+    create_backup(&cluster).expect_success();
+    let read_tip = || {
+        let leaf = LeafHandle::open_read_only(&cluster.get_root().join("backup"), None).unwrap();
+        list_branch_records(leaf.store()).unwrap()[0]
+            .get_tip()
+            .unwrap()
+            .to_string()
+    };
+    assert_eq!(read_tip(), id);
+
+    run_while_stopped(&cluster, "rm -r cluster/*.data && cp -a snapshot/* cluster");
+    for index in 0..10 {
+        other.write_file("later", index.to_string());
+        other.commit_and_push("Later");
+    }
+    assert_eq!(
+        create_backup(&cluster).parse_json()["error"]["code"],
+        "invalid_state"
+    );
+    assert_eq!(read_tip(), id);
+}
+
+#[test]
+fn backup_whose_update_timed_out_restores_no_tag_without_its_commit() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.write_file("small", "small");
+    agent.run_json(&["tag", "first", &agent.commit_and_push("Add a small file")]);
+    create_backup(&cluster).expect_success();
+    agent.write_file("large", generate_bytes("large", 16 << 20));
+    agent.run_json(&["tag", "release", &agent.commit_and_push("Add a large file")]);
+    let _proxy = write_slow_config(&cluster, 100_000);
+    let open_backup =
+        || LeafHandle::open_read_only(&cluster.get_root().join("backup"), None).unwrap();
+    wait_until("the backup has received the tag", || {
+        let outcome = run_backup(
+            &cluster,
+            &["create", "slow.toml", "backup", "--timeout", "2"],
+        );
+        assert_ne!(outcome.exit_status, Some(0));
+        list_stored_tags(open_backup().store()).unwrap().len() == 2
+    });
+    let options = [
+        "--config",
+        "cluster/hub-1.toml",
+        "--data-directory",
+        "restored",
+    ];
+    run_backup(&cluster, &[&["restore", "backup"], &options[..]].concat()).expect_success();
+    create_backup(&cluster).expect_success();
+    assert_eq!(list_tags(open_backup().store()).unwrap().len(), 2);
+
+    run_while_stopped(
+        &cluster,
+        "rm -r cluster/*.data cluster/*.position && mv restored cluster/hub-1.data",
+    );
+    let reader = cluster.clone_agent("reader", &["--no-daemon"]);
+    // This fails if `first` is absent, or if the name `release` is taken.
+    reader.run_json(&["tag", "release", "first"]);
 }

@@ -1,7 +1,6 @@
 //! The README's known issues. Each test asserts the right behaviour, and is expected to fail at that assertion.
 //! So it fails once its bug is fixed, and then moves to the other tests.
 
-mod backups;
 mod git;
 mod http;
 mod landing;
