@@ -33,5 +33,5 @@ pub use name::{
     validate_file_content, validate_path, validate_symlink_target, validate_tag_name,
 };
 pub use record::{Encoding, Record, encode_records, parse_records};
-pub use stream::{Batch, Lane, Origin, PerLane, VersionVector};
+pub use stream::{Batch, Lane, Origin, PerLane, Pusher, VersionVector};
 pub use text::normalize_encoding;

@@ -103,11 +103,44 @@ pub struct Batch {
     pub origin: Origin,
     /// Counts from 1 in each stream. It is 0 for [`Origin::LOCAL`].
     pub sequence: u64,
-    /// The name of the token that pushed the records. It is `None` for records that a hub fetched or
+    /// The text of the records' [`Pusher`]. It is `None` for records that a hub fetched or
     /// wrote itself, and for a batch that 0.3.0 stored.
     pub pushed_by: Option<std::sync::Arc<str>>,
     /// The concatenated records, unverified.
     pub body: Bytes,
+}
+
+/// Who pushed a batch. Of several pushers of one manifest, the least is the first. Its text is `TOKEN[/TIME]`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Pusher<'a> {
+    /// The clock of the hub that took the push, in Unix seconds. It is 0 for a landing, and in the batches of 0.4.0.
+    pub unix_time: u64,
+    /// The name of the token, which has no slash.
+    pub token_name: &'a str,
+}
+
+impl<'a> Pusher<'a> {
+    /// The greatest length of the text.
+    pub const MAX_BYTES: usize = crate::limits::MAX_NAME_BYTES + "/18446744073709551615".len();
+
+    /// Reads the text of a pusher.
+    pub fn parse(text: &'a str) -> Self {
+        let parse_parts = || {
+            let (name, time) = text.rsplit_once('/')?;
+            Some((name, time.parse().ok()?))
+        };
+        let (token_name, unix_time) = parse_parts().unwrap_or((text, 0));
+        Self {
+            unix_time,
+            token_name,
+        }
+    }
+}
+
+impl std::fmt::Display for Pusher<'_> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}/{}", self.token_name, self.unix_time)
+    }
 }
 
 impl Batch {

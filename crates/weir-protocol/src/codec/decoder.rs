@@ -2,8 +2,7 @@
 
 use bytes::Bytes;
 use weir_format::codec::Reader;
-use weir_format::limits::MAX_NAME_BYTES;
-use weir_format::{Batch, FormatError};
+use weir_format::{Batch, FormatError, Pusher};
 
 use super::fields::*;
 use crate::{
@@ -45,14 +44,14 @@ pub(super) fn decode_message(body: &Bytes) -> Result<Message, SyncError> {
         },
         8 => {
             let (origin, sequence) = (read_origin(reader)?, read_sequence(reader)?);
-            let token_name = reader.read_text("token name", MAX_NAME_BYTES)?;
+            let pusher = reader.read_text("pusher", Pusher::MAX_BYTES)?;
             if reader.is_empty() {
                 return Err(FormatError::malformed("batch", "it has no record").into());
             }
             Message::Batch(Batch {
                 origin,
                 sequence,
-                pushed_by: (!token_name.is_empty()).then(|| token_name.into()),
+                pushed_by: (!pusher.is_empty()).then(|| pusher.into()),
                 body: read_rest(reader),
             })
         }

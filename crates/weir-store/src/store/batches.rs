@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use foldhash::HashMap;
 use weir_format::limits::MAX_FRAME_BYTES;
-use weir_format::{Batch, Origin, Record, Reference, encode_records};
+use weir_format::{Batch, Origin, Pusher, Record, Reference, encode_records};
 
 use super::Store;
 use crate::chain::reconstruct_artifact;
@@ -80,6 +80,15 @@ impl Store {
 
     /// Returns the name of the token that first pushed the manifest `id`, if this store has its batch.
     pub fn find_pusher(&self, id: weir_format::Id) -> Result<Option<String>, StoreError> {
+        let text = self.find_pusher_text(id)?;
+        Ok(text.map(|text| Pusher::parse(&text).token_name.to_owned()))
+    }
+
+    /// Returns the text of the least [`Pusher`] of the manifest `id`.
+    pub(crate) fn find_pusher_text(
+        &self,
+        id: weir_format::Id,
+    ) -> Result<Option<String>, StoreError> {
         let decode = |value: &[u8]| String::from_utf8_lossy(value).into_owned();
         self.get_manifest_value(id, Table::Scope, &ScopeKey::Pusher(id).encode(), decode)
     }

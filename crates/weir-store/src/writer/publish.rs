@@ -1,7 +1,7 @@
 //! Applies a durable frame to the index and the gate. A flush and a replay run this same code.
 
 use foldhash::HashMap;
-use weir_format::{Artifact, Kind, Manifest, Origin, Reference, VersionVector};
+use weir_format::{Artifact, Kind, Manifest, Origin, Pusher, Reference, VersionVector};
 
 use super::visibility;
 use crate::gate::{CLOSURE_WORK, Gate, References};
@@ -195,11 +195,15 @@ impl Publisher<'_> {
         drop(state);
 
         for (record, is_new) in records.iter().zip(are_new) {
-            // A manifest may have been fetched by its id, or written here, before its batch came.
+            // A manifest may have been fetched by its id, or written here, before its batch came. Two hubs may also
+            // have taken it, and replicas get their batches in any order.
             if !is_new
                 && record.reference.kind == Kind::Manifest
-                && arrival.pushed_by.is_some()
-                && self.store.find_pusher(record.reference.id)?.is_none()
+                && let Some(pusher) = &arrival.pushed_by
+                && self
+                    .store
+                    .find_pusher_text(record.reference.id)?
+                    .is_none_or(|known| Pusher::parse(pusher) < Pusher::parse(&known))
             {
                 index_pusher(&mut shared.state.write(), record, arrival);
             }

@@ -1,10 +1,12 @@
 //! The token that pushed or landed each commit.
 
 use std::fs;
+use std::time::Duration;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::http::Api;
+use crate::http::{Api, build_manifest};
+use crate::support::proxy::{BLOCKED, Network};
 use crate::support::{Agent, Cluster, get_string, wait_until};
 
 fn wait_for_pusher(agent: &Agent, id: &str, options: &[&str]) -> Value {
@@ -74,4 +76,56 @@ fn status_and_metrics_name_the_busiest_tokens() {
         metrics.contains(r#"weir_token_pushes_per_second{token="agent\"\\7"} "#),
         "{metrics}"
     );
+}
+
+#[test]
+fn hubs_agree_on_the_first_pusher_of_a_commit_that_both_sides_of_a_partition_took() {
+    let cluster = Cluster::start(4);
+    let authorizations = ["alice", "bob"].map(|name| {
+        let token = cluster.run_admin_command(&["token", "create", name]);
+        format!("Bearer {}", get_string(&token.expect_json(), "token"))
+    });
+    let network = Network::interpose(&cluster);
+    let apis = [
+        Api::connect(&cluster, "hub-1").with_authorization(&authorizations[0]),
+        Api::connect(&cluster, "hub-3").with_authorization(&authorizations[1]),
+    ];
+    let is_in_first_half = |hub: &str| ["hub-1", "hub-2"].contains(&hub);
+    network.set_rates(BLOCKED, |sender, receiver| {
+        is_in_first_half(sender) != is_in_first_half(receiver)
+    });
+    let push_commit = |index: usize, message: &str| {
+        let mut manifest = build_manifest(&[], message, json!([]));
+        manifest["branch"] = "task".into();
+        apis[index].push_manifest(&manifest)
+    };
+    let concurrent_ids = [push_commit(0, "At once"), push_commit(1, "At once")];
+    assert_eq!(concurrent_ids[0], concurrent_ids[1]);
+    let ids = [push_commit(0, "Alice first"), push_commit(1, "Bob first")];
+    // A hub reads its clock once a second.
+    std::thread::sleep(Duration::from_secs(4));
+    assert_eq!(
+        [push_commit(1, "Alice first"), push_commit(0, "Bob first")],
+        ids
+    );
+    network.heal();
+    // Each hub has the other's batches once it shows a later write of that hub.
+    for index in 0..2 {
+        let target = format!("/v1/manifests/{}", push_commit(index, &index.to_string()));
+        wait_until("the later write has arrived", || {
+            apis[1 - index].get(&target).status == 200
+        });
+    }
+    let list_pushers = |id: &str| {
+        apis.each_ref().map(|api| {
+            get_string(
+                &api.get(&format!("/v1/manifests/{id}")).expect_json(),
+                "pushed_by",
+            )
+        })
+    };
+    let [first, second] = list_pushers(&concurrent_ids[0]);
+    assert_eq!(first, second);
+    assert_eq!(list_pushers(&ids[0]), ["alice"; 2]);
+    assert_eq!(list_pushers(&ids[1]), ["bob"; 2]);
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_format::limits::MAX_DECODED_BATCH_BYTES;
-use weir_format::{Id, Lane, PerLane};
+use weir_format::{Id, Lane, PerLane, Pusher};
 use weir_store::{StoreError, VerifiedRecords};
 
 use self::confirmation::Confirmations;
@@ -94,7 +94,11 @@ fn append_records(
         return Ok(None);
     }
     let origin = replica.get_origins()[lane];
-    let pushed_by = Some(get_token_name(&sender).into());
+    let pusher = Pusher {
+        unix_time: replica.unix_time,
+        token_name: get_token_name(&sender),
+    };
+    let pushed_by = Some(pusher.to_string().into());
     let sequence = replica.append_pushed(
         origin,
         VerifiedRecords::concatenate(parts),
