@@ -67,6 +67,7 @@ impl Consensus {
                 store_flushes: FlushTimer::default(),
                 log_flushes: FlushTimer::default(),
                 exit_times: BTreeMap::new(),
+                connected_peers: Default::default(),
             },
             writer: LogWriter::new(disk),
             replica: None,
@@ -156,6 +157,7 @@ impl Consensus {
     /// Says that the last connection to `peer` has closed. If that is the leader, an election starts sooner.
     pub fn handle_disconnect(&mut self, now: Time, peer: &str) {
         self.environment.now = now;
+        self.environment.connected_peers.remove(peer);
         if let Some(replica) = &mut self.replica {
             replica.handle_disconnect(peer);
         }
@@ -170,6 +172,7 @@ impl Consensus {
     /// Says that `peer` has a new connection.
     pub fn handle_connect(&mut self, peer: &str) {
         self.environment.exit_times.remove(peer);
+        self.environment.connected_peers.insert(peer.to_owned());
     }
 
     /// Applies the result of the job in the last [`Output::Flush`]. A failed flush is retried.

@@ -164,6 +164,8 @@ pub(crate) struct RaftEnvelope {
     pub(crate) can_lead: bool,
     /// The longest of the sender's recent and unfinished flushes, in whole milliseconds.
     pub(crate) flush_duration: Duration,
+    /// The other voters to which the sender has no connection.
+    pub(crate) disconnected_voters: Vec<RaftId>,
     pub(crate) message: raft::prelude::Message,
 }
 
@@ -321,6 +323,10 @@ impl RaftEnvelope {
         write_varint(output, self.nonce);
         output.push(u8::from(self.can_lead));
         write_varint(output, self.flush_duration.as_millis() as u64);
+        write_varint(output, self.disconnected_voters.len() as u64);
+        for &id in &self.disconnected_voters {
+            write_varint(output, id);
+        }
         output.push(get_raft_tag(message) as u8);
         for field in [
             message.from,
@@ -348,6 +354,9 @@ impl RaftEnvelope {
         let nonce = reader.read_varint("nonce")?;
         let can_lead = read_flag(reader, "can lead")?;
         let flush_duration = Duration::from_millis(reader.read_varint("flush duration")?);
+        let disconnected_voters = (0..reader.read_varint("voter count")?)
+            .map(|_| read_raft_id(reader))
+            .collect::<Result<_, _>>()?;
         let tag = reader.read_byte("Raft message type")?;
         let Some(&(msg_type, _)) = RAFT_TYPES.get(usize::from(tag)) else {
             return Err(make_tag_error("Raft message type", tag));
@@ -385,6 +394,7 @@ impl RaftEnvelope {
             nonce,
             can_lead,
             flush_duration,
+            disconnected_voters,
             message,
         })
     }

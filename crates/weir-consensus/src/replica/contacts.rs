@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::message::RaftEnvelope;
-use crate::state::RaftId;
+use crate::state::{Nodes, RaftId};
 
 struct Contact {
     name: String,
@@ -14,6 +14,7 @@ struct Contact {
     healthy_time: Option<Time>,
     can_lead: bool,
     flush_duration: Duration,
+    disconnected_voters: Vec<RaftId>,
 }
 
 pub(super) struct Contacts {
@@ -37,10 +38,14 @@ impl Contacts {
             healthy_time: None,
             can_lead,
             flush_duration: Duration::ZERO,
+            disconnected_voters: Vec::new(),
         });
         contact.time = now;
         contact.can_lead = can_lead;
         contact.flush_duration = envelope.flush_duration;
+        contact
+            .disconnected_voters
+            .clone_from(&envelope.disconnected_voters);
         if can_lead {
             contact.healthy_time = Some(now);
         }
@@ -67,6 +72,13 @@ impl Contacts {
     pub(super) fn is_reachable(&self, now: Time, id: RaftId) -> bool {
         let contact = self.by_id.get(&id);
         contact.is_some_and(|contact| now < contact.time + self.timeout)
+    }
+
+    /// Whether each reachable one of `voters` reports that it has no connection to the voter `id`.
+    pub(super) fn is_disconnected_from_all(&self, now: Time, id: RaftId, voters: &Nodes) -> bool {
+        voters.keys().all(|&sender| {
+            !self.is_reachable(now, sender) || self.by_id[&sender].disconnected_voters.contains(&id)
+        })
     }
 
     pub(super) fn can_lead(&self, now: Time, id: RaftId) -> bool {

@@ -240,6 +240,7 @@ impl Leader {
             let timeout = environment.options.tuning.get_contact_timeout();
             if exit_time.is_some_and(|&time| now >= time + timeout)
                 && !contacts.is_reachable(now, id)
+                && contacts.is_disconnected_from_all(now, id, &state.configuration.voters)
             {
                 observations.exited.insert(id);
             }

@@ -9,7 +9,7 @@ mod reads;
 mod reconfiguration;
 mod two_voters;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raft::Ready;
@@ -29,7 +29,7 @@ use crate::formation::FOUNDING_INDEX;
 use crate::log::{Log, LogChange, LogWriter};
 use crate::message::{Message, RaftEnvelope, read_snapshot};
 use crate::reports::Reports;
-use crate::state::{Command, Nodes, list_names};
+use crate::state::{Command, Nodes, RaftId, list_names};
 use crate::{
     BranchChange, ConsensusStatus, Host, Leadership, Membership, NotLeader, Options, Output, Role,
     Time,
@@ -55,6 +55,7 @@ pub(crate) struct Environment {
     pub(crate) log_flushes: FlushTimer,
     /// When each peer's process seemed to exit, unless it has connected since.
     pub(crate) exit_times: BTreeMap<String, Time>,
+    pub(crate) connected_peers: BTreeSet<String>,
 }
 
 impl Environment {
@@ -80,6 +81,15 @@ impl Environment {
         let peak = self.store_flushes.get_peak();
         peak.max(self.log_flushes.get_peak())
             .max(self.get_flush_age())
+    }
+
+    /// Returns those of `nodes` that are on other hubs, to which this one has no connection.
+    fn list_disconnected(&self, nodes: &Nodes) -> Vec<RaftId> {
+        nodes
+            .iter()
+            .filter(|&(_, name)| *name != self.options.name && !self.connected_peers.contains(name))
+            .map(|(&id, _)| id)
+            .collect()
     }
 
     /// A stalled hub can store no entry, so it must count towards no majority.
@@ -478,6 +488,8 @@ impl Replica {
                 nonce: self.node.nonce,
                 can_lead: environment.can_lead() && self.node.get_bound() == BoundState::Reached,
                 flush_duration: environment.get_flush_duration(),
+                disconnected_voters: environment
+                    .list_disconnected(&self.node.get_state().configuration.voters),
                 message,
             };
             outputs.push(Message::Raft(Box::new(envelope)).into_output(name));

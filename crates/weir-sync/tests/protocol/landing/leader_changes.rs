@@ -207,3 +207,20 @@ fn leader_that_found_no_successor_finishes_the_landing_that_it_had_written() {
     let tip = cluster.confirm_tip(&leader).unwrap().unwrap();
     assert_eq!(cluster.list_open_heads(&leader), [tip]);
 }
+
+#[test]
+fn voter_whose_connections_to_the_leader_were_reset_votes_when_the_leader_dies() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let source = cluster.push_task(&leader, root);
+    cluster
+        .network
+        .reset_connections_between(&followers[0], &leader);
+    cluster.run_for(seconds(0.01));
+    cluster.partition(&followers[0], &[&leader]);
+    cluster.run_for(seconds(15.0));
+    cluster.network.kill(&leader);
+    let request_id = cluster.begin_landing(&followers[0], source);
+    let (landing, _) = cluster.finish_landing(&followers[0], request_id);
+    assert_eq!(cluster.list_parents(&followers[0], landing), [root, source]);
+}

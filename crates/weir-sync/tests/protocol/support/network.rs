@@ -117,11 +117,18 @@ impl Network {
 
     /// Resets every connection of the nodes whose names start with `prefix`.
     pub(crate) fn reset_connections(&mut self, prefix: &str) {
+        self.reset_connections_between(prefix, "");
+    }
+
+    /// Resets the connections from the nodes whose names start with `prefix` to those with `peer_prefix`.
+    pub(crate) fn reset_connections_between(&mut self, prefix: &str, peer_prefix: &str) {
         let sockets: Vec<Socket> = self
             .peers
-            .keys()
-            .filter(|socket| socket.0.starts_with(prefix))
-            .cloned()
+            .iter()
+            .filter(|(socket, peer)| {
+                socket.0.starts_with(prefix) && peer.0.starts_with(peer_prefix)
+            })
+            .map(|(socket, _)| socket.clone())
             .collect();
         for socket in sockets {
             self.close(&socket);
