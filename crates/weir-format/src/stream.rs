@@ -115,7 +115,7 @@ pub struct Batch {
 pub struct Pusher<'a> {
     /// The clock of the hub that took the push, in Unix seconds. It is 0 for a landing, and in the batches of 0.4.0.
     pub unix_time: u64,
-    /// The name of the token, which has no slash.
+    /// The name of the token, which has no slash. It is empty in the batch of a tip log entry without a new artifact.
     pub token_name: &'a str,
 }
 

@@ -45,7 +45,7 @@ pub(super) fn decode_message(body: &Bytes) -> Result<Message, SyncError> {
         8 => {
             let (origin, sequence) = (read_origin(reader)?, read_sequence(reader)?);
             let pusher = reader.read_text("pusher", Pusher::MAX_BYTES)?;
-            if reader.is_empty() {
+            if reader.is_empty() && pusher.is_empty() {
                 return Err(FormatError::malformed("batch", "it has no record").into());
             }
             Message::Batch(Batch {

@@ -26,9 +26,9 @@ pub fn parse_frame_header(
 }
 
 /// Appends the part of a batch's frame that precedes its body, so that the body need not be copied.
-/// A log holds a lost batch as one without records, which is sent as [`Message::LostBatch`].
+/// A log holds a lost batch as one without records or pusher, which is sent as [`Message::LostBatch`].
 pub fn write_batch_header(output: &mut Vec<u8>, batch: &Batch) {
-    let message = if batch.body.is_empty() {
+    let message = if batch.body.is_empty() && batch.pushed_by.is_none() {
         Message::LostBatch {
             origin: batch.origin,
             sequence: batch.sequence,

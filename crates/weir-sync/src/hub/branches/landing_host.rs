@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use weir_consensus::{BranchChange, Consensus, Leadership};
-use weir_format::{Id, Kind, Lane, Record};
-use weir_landing::{Answer, Host, Proposal};
+use weir_format::{Id, Lane, Pusher};
+use weir_landing::{Answer, Proposal};
 use weir_protocol::{LandingOutcome, TipPosition};
 use weir_store::VerifiedRecords;
 
@@ -23,18 +23,7 @@ pub(super) struct LandingHost<'a> {
     pub(super) answers: &'a mut Vec<(u64, Result<Answer, SyncError>)>,
 }
 
-impl LandingHost<'_> {
-    /// Appends a batch for the entry at `position`. Hubs that are all rolled back use its index again, but never its
-    /// batch, so a backup can tell that they have lost the entry.
-    fn append_entry_marker(&mut self, position: TipPosition) -> Result<(), SyncError> {
-        let content = format!("tip log entry {} {}", position.epoch, position.index);
-        let record = Record::from_content(Kind::Blob, content)?;
-        let records = self.replica.store.verify_records(&[record])?;
-        self.append_records(records, None)
-    }
-}
-
-impl Host for LandingHost<'_> {
+impl weir_landing::Host for LandingHost<'_> {
     fn get_unix_time(&self) -> u64 {
         self.replica.unix_time
     }
@@ -81,10 +70,17 @@ impl Host for LandingHost<'_> {
             ends_adoption: proposal.ends_adoption,
         };
         let position = self.consensus.propose(self.leadership, vec![change]).ok()?;
-        if !proposal.has_new_artifact
-            && let Err(error) = self.append_entry_marker(position)
-        {
-            tracing::debug!(%error, position.index, "a tip log entry has no batch");
+        if !proposal.has_new_artifact {
+            // Hubs that are all rolled back use an index again, but never a batch. So an empty one shows a backup that
+            // they have lost this entry.
+            let pusher = Pusher {
+                unix_time: self.replica.unix_time,
+                token_name: "",
+            };
+            let pushed_by = Some(pusher.to_string().into());
+            if let Err(error) = self.append_records(VerifiedRecords::default(), pushed_by) {
+                tracing::debug!(%error, position.index, "a tip log entry has no batch");
+            }
         }
         Some(position)
     }
