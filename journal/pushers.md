@@ -15,7 +15,7 @@ entry shares the table of scope facts. That table has no Bloom
 filter, so it is searched before a write only for a manifest that the store had already. The cost of the extra entry and of
 the extra batches was not measured.
 
-If two tokens push the same manifest to two hubs at once, each replica names the one whose batch it got first. A scoped leaf
+If two tokens push the same manifest to two hubs at once, every replica names [the earlier](replicas-disagree-on-pusher.md). A scoped leaf
 receives no batches, and so no names.
 
 ## The busiest tokens

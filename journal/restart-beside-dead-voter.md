@@ -32,7 +32,13 @@ same moment, nothing can have been agreed. Both cases still need the dead hub, o
 
 A proxy or firewall that resets a live hub's connections looks like an exit, and a second tester (a model) showed the third run with one. Requiring a refused connection would not tell them apart: a firewall refuses
 too, and an exited hub behind a proxy does not. We keep the demotion, since a crash and a later restart are commoner than such a partition with a death before it heals, and neither loses a landing.
-`a_voter_whose_connections_were_reset_votes_when_another_dies` is expected to fail.
+
+The leader at first judged by its own connection alone, so a reset of one link was enough. Each Raft message now lists the voters to which its sender has no connection, and the leader demotes only one that
+every reachable voter lists (`voter_whose_connections_to_the_leader_were_reset_votes_when_the_leader_dies`). That costs a byte in each message.
+
+If all of C's links are reset, C alone knows that it did not exit. We tried on paper to let B use that, and promote C without A, as one of two voters may replace a revoked one. It is safe without rollbacks. But it
+is run 2 again: B and C commit, B is rolled back, and A and B then see exactly run 1 with an exit, go on, and lose the landing. A lease would tell the runs apart only if clocks were trusted and B's restart were short.
+So `a_voter_whose_connections_were_reset_votes_when_another_dies` is expected to fail.
 
 **Cost.** A hub that is down for over a second is demoted and promoted again. While three of five hubs have exited, a landing has two copies and not three. Speed was not measured.
 

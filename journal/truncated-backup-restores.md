@@ -10,10 +10,11 @@
 
 A commit that is absent after a whole further round is absent on the hubs too, and does not fail the backup: otherwise one such tag would stop backups for good.
 
-**What remains.** An update that fails or is killed can add a tag without its commit to a backup that was whole. It restores with all that its last successful run held, and that tag.
-Refusing it would leave an operator who has lost every hub with nothing.
+That left an update that fails or is killed, which could add a tag without its commit to a backup that was whole. A backup now stores the record of the tags under a key that no query or hub
+reads, and shows it once it has the commits. Refusing such a backup would have left an operator who has lost every hub with nothing. Dropping the tags in the restore would have to open the copy, which
+a repeated restore then takes for another store.
 
-**Cost.** No backup completes while two members are down. Each update opens the store once more, and sends each hub a second pull. Not measured.
+**Cost.** No backup completes while two members are down. Each update opens the store once more, or three times if it has new tags, and sends each hub a second pull. Not measured.
 
 **Tests.** In `crates/weir/tests/e2e/backups.rs`: `backup_without_its_last_frames_is_not_restored_although_it_has_every_manifest`,
-`backup_fails_while_both_holders_of_a_push_are_down` and `backup_has_the_commit_of_a_tag_that_was_made_while_it_ran`. weir-check no longer excuses a push whose hubs were both down.
+`backup_fails_while_both_holders_of_a_push_are_down`, `backup_whose_update_timed_out_restores_no_tag_without_its_commit` and `backup_has_the_commit_of_a_tag_that_was_made_while_it_ran`. weir-check no longer excuses a push whose hubs were both down.
