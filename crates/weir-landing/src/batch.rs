@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use weir_format::Id;
-use weir_protocol::{LandingConflict, Policy};
+use weir_protocol::{BranchState, LandingConflict, Policy};
 
 use crate::error::LandingError;
 use crate::landing::{Landing, Requester, SlowWork};
@@ -27,6 +27,22 @@ pub(crate) enum Task {
 pub(crate) enum Step {
     Propose(Proposal),
     Answer(Requester, Result<Decision, LandingError>),
+    /// Holds back the later steps until this manifest is visible.
+    AwaitManifest(Id),
+}
+
+impl Step {
+    /// Returns the manifest that must be visible on the leader before the step takes effect.
+    pub(crate) fn get_required_id(&self) -> Option<Id> {
+        match *self {
+            Self::Propose(Proposal {
+                state: BranchState::Tip(id),
+                ..
+            })
+            | Self::AwaitManifest(id) => Some(id),
+            _ => None,
+        }
+    }
 }
 
 pub(crate) enum Decision {

@@ -48,9 +48,9 @@ pub fn build_closing_manifest(
     Manifest::build(&header, [])
 }
 
-/// Builds the open head that represents `fork`, which has a deposed leader's proposal as a child and so is never a
-/// head again. It has the tree of `fork`, and depends on `fork` alone.
-fn build_restoring_manifest(fork: &ManifestInfo) -> Result<Manifest, FormatError> {
+/// Builds the open head that represents `fork`, which no list shows: it is a landing manifest, or has a deposed leader's
+/// proposal as a child. It has the tree of `fork`, and depends on `fork` alone.
+pub(crate) fn build_restoring_manifest(fork: &ManifestInfo) -> Result<Manifest, FormatError> {
     let header = ManifestHeader {
         parents: vec![fork.id],
         baseline: Some(fork.id),

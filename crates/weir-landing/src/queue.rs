@@ -255,8 +255,7 @@ impl Queue {
     ) -> Result<(), StoreError> {
         let mut written_count = 0;
         for step in &self.unproposed_steps {
-            if let Step::Propose(proposal) = step
-                && let BranchState::Tip(id) = proposal.state
+            if let Some(id) = step.get_required_id()
                 && self.context.store.get_presence(Reference::manifest(id))? == Presence::Absent
             {
                 break;
@@ -269,7 +268,7 @@ impl Queue {
                 Step::Propose(proposal) if proposal.ends_adoption => {
                     self.adoption = Adoption::Interrupted
                 }
-                Step::Propose(_) => {}
+                Step::Propose(_) | Step::AwaitManifest(_) => {}
             }
         }
         self.sequencer = SequencerSlot::Empty;
@@ -384,14 +383,14 @@ impl Queue {
 
     fn propose_steps(&mut self, host: &mut dyn Host) -> Result<(), StoreError> {
         while let Some(step) = self.unproposed_steps.front() {
+            // I10: the leader, too, stores an entry only once its manifest is visible there.
+            if let Some(id) = step.get_required_id()
+                && !host.is_visible(id)?
+            {
+                break;
+            }
             let mut position = None;
             if let Step::Propose(proposal) = step {
-                // I10: the leader, too, stores an entry only once its manifest is visible there.
-                if let BranchState::Tip(id) = proposal.state
-                    && !host.is_visible(id)?
-                {
-                    break;
-                }
                 position = host.propose(&self.branch, proposal.clone());
                 if position.is_none() {
                     break;
@@ -401,7 +400,9 @@ impl Queue {
                 .unproposed_steps
                 .pop_front()
                 .expect("there is a first step");
-            self.proposed_steps.push_back((step, position));
+            if !matches!(step, Step::AwaitManifest(_)) {
+                self.proposed_steps.push_back((step, position));
+            }
         }
         Ok(())
     }

@@ -5,10 +5,12 @@
 use std::sync::Arc;
 
 use weir_format::Id;
+use weir_history::HistoryError;
 use weir_protocol::{BranchRecord, BranchState, LandingKind, Policy, RefusalReason};
 use weir_store::ManifestInfo;
 
 use crate::batch::{Batch, Decision, Progress, Run, Step, Task};
+use crate::closing::build_restoring_manifest;
 use crate::error::LandingError;
 use crate::heads::{list_open_heads, resolve_branch, resolve_branch_before};
 use crate::job::Context;
@@ -168,19 +170,46 @@ impl Sequencer {
     }
 
     fn run_landing(&mut self, mut landing: Box<Landing>, run: &mut Run) {
-        let result = match self.advance_landing(&mut landing, run) {
+        let mut result = match self.advance_landing(&mut landing, run) {
             Ok(Progress::Decided(decision)) => Ok(decision),
             Ok(Progress::Slow(work)) => return run.batch.slow_landings.push((landing, work)),
             Ok(Progress::Blocked) => return run.batch.blocked_tasks.push(Task::Land(landing)),
             Ok(Progress::Returned) => return run.batch.returned_tasks.push(Task::Land(landing)),
             Err(error) => Err(error),
         };
+        if let Requester::Adoption(head) = landing.requester
+            && matches!(
+                result,
+                Ok(Decision::Conflicted(_)) | Err(LandingError::Refused(..))
+            )
+            && let Err(error) = self.restore_former_tip(head, run)
+        {
+            result = Err(error);
+        }
         if let Some(tip) = &mut self.tip {
             run.batch.has_released_paths |= tip.release_landing(landing.number);
         }
         run.batch
             .steps
             .push(Step::Answer(landing.requester, result));
+    }
+
+    /// Gives `head`, which stays a fork, a restoring child if it is a landing from an earlier protection. Otherwise
+    /// it would pass for an uncommitted proposal, which lists omit and the next leader closes.
+    fn restore_former_tip(&self, head: Id, run: &mut Run) -> Result<(), LandingError> {
+        let context = &self.context;
+        if context
+            .history
+            .read_manifest(head)?
+            .header()
+            .is_proposal(context.term.epoch)
+        {
+            let manifest =
+                build_restoring_manifest(&context.read_info(head)?).map_err(HistoryError::from)?;
+            run.batch.steps.push(Step::AwaitManifest(manifest.id()));
+            run.batch.artifacts.manifests.push((manifest, None));
+        }
+        Ok(())
     }
 
     fn advance_landing(

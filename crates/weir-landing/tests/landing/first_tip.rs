@@ -1,5 +1,6 @@
 //! How a branch gets its first tip, and what becomes of its other heads.
 
+use weir_format::Manifest;
 use weir_protocol::{BranchState, LandingOutcome, RefusalReason};
 
 use crate::support::Fixture;
@@ -129,4 +130,30 @@ fn refused_first_landing_leaves_its_target_unprotected() {
     let outcome = fixture.get_outcome(ticket);
     assert!(matches!(outcome, LandingOutcome::Refused { .. }));
     assert_eq!(fixture.records.get("target"), None);
+}
+
+#[test]
+fn a_former_tip_that_conflicts_with_the_first_tip_of_a_new_protection_stays_a_fork() {
+    let (mut fixture, root) = Fixture::with_root(&[("file", "base")]);
+    let task = fixture.commit("task", &[root], &[("file", "landed")]);
+    let landing = fixture.land_cleanly(task);
+    let fork = fixture.commit("main", &[root], &[("file", "fork")]);
+    let mut header = fixture.read_header(fork);
+    (header.parents, header.baseline) = (vec![fork], Some(fork));
+    header.time_microseconds = fixture.read_header(landing).time_microseconds + 1;
+    let newest = fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap());
+    fixture.set_protection("main", false);
+    fixture.set_protection("main", true);
+    fixture.run_until_idle();
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.get_tip("main"), newest);
+    let [_, restored] = fixture.list_open_heads()[..] else {
+        panic!("the former tip is in no open head");
+    };
+    let header = fixture.read_header(restored);
+    assert_eq!(
+        (header.get_landing_term(), header.parents),
+        (None, vec![landing])
+    );
 }
