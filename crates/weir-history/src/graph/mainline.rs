@@ -7,7 +7,7 @@ use crate::{History, HistoryError, Result};
 impl History {
     /// Returns the parents into which the other parents of `header` were merged.
     ///
-    /// That is the first parent of a landing, of an imported git commit and of a manifest with one parent. Any other
+    /// That is the first parent of a marked merge, of an imported git commit and of a manifest with one parent. Any other
     /// merge has its parents sorted by id, and its mainline is those on its own branch: none, one or several.
     pub fn list_mainline_parents(&self, header: &ManifestHeader) -> Result<Vec<Id>> {
         if header.has_ordered_parents() {
@@ -24,6 +24,17 @@ impl History {
             }
         }
         Ok(mainline)
+    }
+
+    /// Makes `ours` the mainline of a new merge that would have none, since no parent is on its branch.
+    pub fn assign_mainline(&self, header: &mut ManifestHeader, ours: Option<Id>) -> Result<()> {
+        if let Some(index) = header.parents.iter().position(|&id| Some(id) == ours)
+            && self.list_mainline_parents(header)?.is_empty()
+        {
+            header.parents[..=index].rotate_right(1);
+            header.mark_mainline();
+        }
+        Ok(())
     }
 
     /// Returns the parents of `header` in git's order: the mainline first.

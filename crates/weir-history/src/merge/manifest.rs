@@ -46,7 +46,7 @@ impl History {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         let time_limit = (now + MAX_CLOCK_SKEW).as_micros() as i64;
         let latest_past_time = times.clone().filter(|&time| time <= time_limit).max();
-        let header = ManifestHeader {
+        let mut header = ManifestHeader {
             parents: merge.parents.clone(),
             branch: branch.to_owned(),
             author: MERGE_AUTHOR.to_owned(),
@@ -55,6 +55,7 @@ impl History {
             extensions: merge.tree.extensions.clone(),
             ..ManifestHeader::default()
         };
+        self.assign_mainline(&mut header, Some(merge.ours))?;
         self.build_manifest(
             header,
             Some(merge.ours),
@@ -106,6 +107,7 @@ impl History {
                 .extensions
                 .extend([encode_submodules(&merge.submodules)]);
         }
+        self.assign_mainline(&mut header, base)?;
         self.build_manifest(header, base, changes)
     }
 }

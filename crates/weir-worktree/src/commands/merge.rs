@@ -100,6 +100,7 @@ pub(crate) fn merge(
         MergeCommit::Described(description) => {
             let mut header = description.to_header(merge.parents.clone(), &branch)?;
             header.extensions.clone_from(&merge.tree.extensions);
+            history.assign_mainline(&mut header, Some(ours))?;
             Some(history.build_manifest(
                 header,
                 Some(ours),

@@ -320,3 +320,32 @@ fn checkout_fetches_a_damaged_blob_again_with_or_without_a_daemon() {
         agent.run_json(&["verify"]);
     }
 }
+
+#[test]
+fn a_merge_that_starts_a_branch_has_the_checked_out_commit_as_its_mainline() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("root", "root");
+    let root_id = agent.commit_and_push("Root");
+    let ids = ["left", "right"].map(|name| {
+        agent.run_json(&["checkout", &root_id, "--new-branch", name]);
+        agent.write_file(name, name);
+        agent.commit_and_push(name)
+    });
+    for (index, options) in [&[][..], &["-m", "Merge"], &["--no-commit"]]
+        .iter()
+        .enumerate()
+    {
+        for (side, merged_path) in ["right", "left"].iter().enumerate() {
+            let branch = format!("task-{index}-{side}");
+            agent.run_json(&["checkout", &ids[side], "--new-branch", &branch]);
+            agent.run_json(&[&["merge", &ids[1 - side]], *options].concat());
+            if options.contains(&"--no-commit") {
+                agent.run_json(&["commit"]);
+            }
+            agent.run_json(&["revert", "HEAD"]);
+            assert!(!agent.directory.join(merged_path).exists());
+            assert_eq!(agent.run_json(&["checkout", "HEAD~2"])["id"], ids[side]);
+        }
+    }
+}
