@@ -6,8 +6,9 @@ use std::io;
 
 use bytes::Bytes;
 use tokio::io::{ReadHalf, WriteHalf};
+use weir_format::limits::MAX_FETCH_REFERENCE_COUNT;
 use weir_format::limits::MAX_FRAME_BYTES;
-use weir_format::{Lane, Record, Reference, VersionVector, encode_records};
+use weir_format::{Id, Lane, Record, Reference, VersionVector, encode_records};
 use weir_protocol::{BranchMessage, BranchRequest, BranchResponse};
 use weir_sync::{Hello, HubAddress, Message, NodeState};
 
@@ -133,6 +134,25 @@ impl WireClient {
                 return Ok(!records.is_empty());
             }
         }
+    }
+
+    /// Returns those of the manifests `ids` that the hub does not show. Discards all other messages.
+    pub async fn find_absent_manifests(&mut self, ids: &[Id]) -> Result<Vec<Id>, NodeError> {
+        let mut absent_ids = Vec::new();
+        for page in ids.chunks(MAX_FETCH_REFERENCE_COUNT) {
+            let request = Message::FindAbsent {
+                request_id: 0,
+                references: page.iter().copied().map(Reference::manifest).collect(),
+            };
+            self.sender.send(&request).await?;
+            loop {
+                if let Message::Absent { references, .. } = self.receiver.receive().await? {
+                    absent_ids.extend(references.iter().map(|reference| reference.id));
+                    break;
+                }
+            }
+        }
+        Ok(absent_ids)
     }
 
     /// Pushes `records`, and returns the two hubs that acknowledged them. Discards all other messages.

@@ -112,14 +112,31 @@ impl Mirror {
             .map(drop)
     }
 
-    /// Returns the answer to `GET info/refs`. In version 2 of git's protocol, that has no refs.
-    pub fn advertise(&self, bridge: &Bridge<'_>, service: Service) -> Result<Vec<u8>> {
+    /// Returns the heads of the unprotected branches that [`Mirror::advertise`] lists.
+    pub fn list_advertised_heads(&self, bridge: &Bridge<'_>) -> Result<Vec<Id>> {
+        let named_refs = &mut self.state.lock().named_refs;
+        let mut selection = Selection::build(bridge, &[BRANCH_PREFIX.to_owned()], named_refs)?;
+        selection
+            .heads
+            .retain(|name, _| !selection.protected_names.contains(name));
+        Ok(selection.heads.into_values().collect())
+    }
+
+    /// Returns the answer to `GET info/refs`. In version 2 of git's protocol, that has no refs. A push is not shown
+    /// the branches at `hidden_heads`.
+    pub fn advertise(
+        &self,
+        bridge: &Bridge<'_>,
+        service: Service,
+        hidden_heads: &[Id],
+    ) -> Result<Vec<u8>> {
         let mut state = (service != Service::UploadPackVersion2).then(|| self.state.lock());
         let mut arguments = Vec::new();
         if let Some(state) = &mut state {
-            self.update_refs(bridge, state, &[BRANCH_PREFIX.to_owned()])?;
+            let mut heads = self.update_refs(bridge, state, &[BRANCH_PREFIX.to_owned()])?;
             if service == Service::ReceivePack {
-                for name in &state.refs.protected_names {
+                heads.retain(|_, head| hidden_heads.contains(head));
+                for name in state.refs.protected_names.iter().chain(heads.keys()) {
                     arguments.extend(["-c".to_owned(), format!("receive.hideRefs={name}")]);
                 }
             }

@@ -277,6 +277,16 @@ impl PushImporter<'_> {
                 }
             };
             heads.extend(change.head.map(|head| (branch.to_owned(), head)));
+            // The head may be an earlier pointer to the commit.
+            if let Some(head) = change.head
+                && Some(head) != id
+                && change
+                    .manifests
+                    .iter()
+                    .all(|manifest| manifest.id() != head)
+            {
+                other_manifests.push(self.bridge.history.read_manifest(head)?);
+            }
             other_manifests.extend(change.manifests);
         }
         // The manifests then share a group unless they are many, so a crash cannot leave a replaced head open.

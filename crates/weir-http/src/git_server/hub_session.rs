@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use weir_format::{Lane, Record};
+use weir_format::{Id, Lane, Record};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{ClientConfig, NodeError, WireClient};
 use weir_protocol::{BranchRequest, BranchResponse};
@@ -65,6 +67,35 @@ impl<'a> HubSession<'a> {
             || Ok(()),
             async |client| client.ask_leader(request.clone()).await,
         )
+    }
+
+    /// Returns those of the manifests `ids` that no hub which answers shows.
+    pub(super) fn find_lost_manifests(&self, ids: &[Id]) -> ApiResult<Vec<Id>> {
+        let mut lost_ids = self.send_request(
+            Lane::Small,
+            || Ok(()),
+            async |client| client.find_absent_manifests(ids).await,
+        )?;
+        if lost_ids.is_empty() {
+            return Ok(lost_ids);
+        }
+        // The first hub may merely be behind.
+        let absent_ids = &lost_ids.clone();
+        let mut replies = FuturesUnordered::from_iter(self.config.hubs.iter().map(|hub| {
+            run_attempt(CONNECT_TIMEOUT, async move {
+                let (mut client, _) =
+                    WireClient::connect(&self.config, hub, CLIENT_NAME, Lane::Small).await?;
+                client.find_absent_manifests(absent_ids).await
+            })
+        }));
+        while !lost_ids.is_empty()
+            && let Some(reply) = self.runtime.block_on(replies.next())
+        {
+            if let Ok(absent_ids) = reply {
+                lost_ids.retain(|id| absent_ids.contains(id));
+            }
+        }
+        Ok(lost_ids)
     }
 
     /// Repeats the idempotent `request` at one hub after another, until one gives a final answer.

@@ -51,11 +51,15 @@ async fn answer_request(server: &Arc<GitServer>, request: Request) -> ApiResult<
                 Service::UploadPackVersion2 => server.leaf.get_bridge(),
                 _ => server.pull_leaf()?,
             };
-            let advertisement = server.mirror.advertise(&bridge, service)?;
-            // git reports success, and sends nothing, for a ref that already has its commit.
-            if service == Service::ReceivePack {
-                server.confirm_local_writes()?;
+            if service != Service::ReceivePack {
+                return Ok(server.mirror.advertise(&bridge, service, &[])?);
             }
+            // git reports success, and sends nothing, for a ref that already has its commit. So it is shown no head
+            // that the hubs have lost, as in a restore, or have not acknowledged yet.
+            let heads = server.mirror.list_advertised_heads(&bridge)?;
+            let lost_ids = server.open_session(token)?.find_lost_manifests(&heads)?;
+            let advertisement = server.mirror.advertise(&bridge, service, &lost_ids)?;
+            server.confirm_local_writes()?;
             Ok(advertisement)
         };
         (

@@ -1,6 +1,6 @@
 //! Replacing a leaf's store, and resuming downloads.
 
-mod restored_hubs;
+pub mod restored_hubs;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 

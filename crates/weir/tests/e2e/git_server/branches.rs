@@ -3,6 +3,7 @@
 use std::fs;
 
 use super::{Person, Server, read_file, start_repository};
+use crate::reclone::restored_hubs::{create_backup, restore_hubs};
 use crate::support::{Cluster, collect_field, wait_until};
 
 fn list_open_heads(agent: &crate::support::Agent, branch: &str) -> Vec<String> {
@@ -226,4 +227,30 @@ impl Person {
         fs::write(self.directory.join("object"), object).unwrap();
         self.run_git(&["hash-object", "-w", "--literally", "-t", "commit", "object"])
     }
+}
+
+#[test]
+fn a_repeated_push_restores_branches_that_the_hubs_have_lost() {
+    let cluster = Cluster::start(2);
+    let founder = cluster.clone_agent("founder", &["--no-daemon"]);
+    founder.write_file("base", "base");
+    founder.commit_and_push("Start");
+    let server = Server::start(&cluster, "server");
+    let person = Person::clone_from(&cluster, &server, "person", [&[], &[]]);
+    create_backup(&cluster);
+    person.run_git(&["branch", "pointer"]);
+    person.run_git(&["checkout", "-b", "feature"]);
+    for name in ["first", "second"] {
+        std::fs::write(person.directory.join(name), name).unwrap();
+        person.run_git(&["add", name]);
+        person.run_git(&["commit", "-m", name]);
+    }
+    person.run_git(&["push", "origin", "feature", "pointer"]);
+    restore_hubs(&cluster);
+    server.leaf.run_json(&["pull"]);
+    person.run_git(&["push", "origin", "feature", "pointer"]);
+    let reader = cluster.clone_agent("reader", &[]);
+    reader.run_json(&["checkout", "pointer"]);
+    reader.run_json(&["checkout", "feature"]);
+    assert_eq!(reader.read_file("first"), "first");
 }

@@ -23,11 +23,11 @@ fn run_backup_command(cluster: &Cluster, arguments: &[&str]) {
         .expect_success();
 }
 
-fn create_backup(cluster: &Cluster) {
+pub fn create_backup(cluster: &Cluster) {
     run_backup_command(cluster, &["create", "cluster/client.toml", "backup"]);
 }
 
-fn restore_hubs(cluster: &Cluster) {
+pub fn restore_hubs(cluster: &Cluster) {
     cluster.stop();
     for name in cluster.list_hub_names() {
         fs::remove_dir_all(cluster.get_hub(&name).data_directory).unwrap();
