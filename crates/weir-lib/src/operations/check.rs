@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_protocol::{BranchRequest, BranchResponse, CheckResult, CheckState};
 
+use super::record::OperationRecord;
+use super::repeat::run_with_first_target;
 use super::revision::{CURRENT_REVISION, wait_for_revision};
 use super::{Access, Operation};
 use crate::records::format_unix_time;
@@ -59,8 +61,22 @@ impl Operation for SetCheckRequest {
         Access::Network
     }
 
+    fn keeps_record(&self) -> bool {
+        self.revision.parse::<Id>().is_err()
+    }
+
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CheckList> {
-        let id = resolve_checked_id(&self.revision, session, context)?;
+        let set_check = |id| self.set_check(id, session, context);
+        if let Ok(id) = self.revision.parse() {
+            return set_check(id);
+        }
+        let record = OperationRecord::locate(self, session.tree_root, context);
+        run_with_first_target(&record, &self.revision, session, context, set_check)
+    }
+}
+
+impl SetCheckRequest {
+    fn set_check(&self, id: Id, session: &Session, context: &Context) -> ApiResult<CheckList> {
         let request = build_check_request(id, self.name.clone(), self.state)?;
         let response =
             session

@@ -206,11 +206,17 @@ fn record_unlanded(
         if !header.parents.contains(&parent.id) {
             continue;
         }
-        if is_ordinary_commit {
+        let lands_parent = matches!(
+            &target,
+            Some(LandingTarget::OwnBranch(branch) | LandingTarget::ConflictedLand(branch)) if *branch == parent.branch
+        );
+        if !lands_parent {
             let parent_manifest = session.leaf.queries.history().read_manifest(parent.id)?;
             if parent_manifest.header().branch != header.branch {
                 continue;
             }
+        }
+        if is_ordinary_commit {
             // The parent resolved the conflicts of a `land`, and must not land without this commit.
             context.report_notice(&escape_text(&format!(
                 "{} has not landed; `weir land --into {}` lands it",

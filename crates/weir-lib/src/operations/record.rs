@@ -21,9 +21,13 @@ use weir_os::files::{allow_absence, replace_file};
 use weir_worktree::Description;
 
 use super::Operation;
+use super::check::SetCheckRequest;
+use super::tag::CreateTagRequest;
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext, Session};
 
 const LINK_PREFIX: &str = "operation-";
+/// Starts the name of the record of an operation that `push` does not complete.
+const REQUEST_LINK_PREFIX: &str = "request-";
 /// XFS stores no longer target in a symlink.
 const MAX_LINK_TARGET_BYTES: usize = 1023;
 
@@ -60,7 +64,12 @@ impl OperationRecord {
     /// Locates the record of `request`. Another timeout does not make it another request.
     pub fn locate<R: Operation>(request: &R, tree_root: &Path, context: &Context) -> Self {
         let key = compute_key(request, &context.environment.author);
-        let name = format!("{LINK_PREFIX}{key:.16}");
+        let prefix = if ![SetCheckRequest::NAME, CreateTagRequest::NAME].contains(&R::NAME) {
+            LINK_PREFIX
+        } else {
+            REQUEST_LINK_PREFIX
+        };
+        let name = format!("{prefix}{key:.16}");
         OperationRecord {
             link_path: tree_root.join(LEAF_DIRECTORY).join(name),
         }

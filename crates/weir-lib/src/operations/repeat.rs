@@ -1,4 +1,4 @@
-//! Decides whether a `merge`, `revert` or `cherry-pick` that finds its record is a retry.
+//! Decides whether a command that finds its record is a retry.
 
 use std::time::Instant;
 
@@ -7,6 +7,7 @@ use weir_format::Id;
 use super::branch::is_ancestor;
 use super::outcome::CommitOutcome;
 use super::record::{Attempt, OperationRecord};
+use super::revision::wait_for_revision;
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
 /// What a command does about its earlier attempt.
@@ -82,6 +83,37 @@ pub(super) fn classify_repeat(
     }
     record.remove_attempt()?;
     Err(build_ambiguity_error(&attempt, result_id))
+}
+
+/// Calls `send_request` with the commit that `revision` meant in the first attempt of a command that commits nothing.
+/// Fails, and deletes the record, if both that meaning and the checked-out commit have changed since.
+pub(super) fn run_with_first_target<T>(
+    record: &OperationRecord,
+    revision: &str,
+    session: &Session,
+    context: &Context,
+    send_request: impl FnOnce(Id) -> ApiResult<T>,
+) -> ApiResult<T> {
+    let current_id = session.get_current_id(context)?;
+    let attempt = record.read_attempt()?;
+    let id = match attempt.filter(|attempt| !attempt.target_ids.is_empty()) {
+        Some(attempt) if attempt.start_id == current_id => {
+            let id = attempt.target_ids[0];
+            context.report_notice(&format!(
+                "an interrupted run of this command chose {id:.12}"
+            ));
+            id
+        }
+        attempt => {
+            let id = wait_for_revision(revision, session, context)?.id;
+            if let Some(attempt) = attempt.filter(|attempt| attempt.target_ids != [id]) {
+                record.remove_attempt()?;
+                return Err(build_ambiguity_error(&attempt, None));
+            }
+            id
+        }
+    };
+    record.run_attempt(&[id], session, context, |_| send_request(id))
 }
 
 /// Returns whether `current_id` descends from `id`, which `attempt` has committed, and differs from it in a file that

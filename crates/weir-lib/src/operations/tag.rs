@@ -6,6 +6,8 @@ use weir_node::Connectivity;
 use weir_protocol::{BranchRequest, BranchResponse, Tag, TagOutcome};
 
 use super::branch::{check_name_has_no_credential, refresh_branch};
+use super::record::OperationRecord;
+use super::repeat::run_with_first_target;
 use super::revision::{CURRENT_REVISION, wait_for_revision};
 use super::{Access, Operation};
 use crate::{ApiError, ApiResult, Context, ErrorCode, LocalQueries, Session, TagList};
@@ -45,10 +47,32 @@ impl Operation for CreateTagRequest {
         Access::Network
     }
 
+    fn keeps_record(&self) -> bool {
+        self.get_revision().parse::<Id>().is_err()
+    }
+
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CreateTagResult> {
         check_name_has_no_credential("tag", &self.name)?;
-        let revision = self.revision.as_deref().unwrap_or(CURRENT_REVISION);
-        let id = wait_for_revision(revision, session, context)?.id;
+        let create_tag = |id| self.create_tag(id, session, context);
+        if !self.keeps_record() {
+            return create_tag(wait_for_revision(self.get_revision(), session, context)?.id);
+        }
+        let record = OperationRecord::locate(self, session.tree_root, context);
+        run_with_first_target(&record, self.get_revision(), session, context, create_tag)
+    }
+}
+
+impl CreateTagRequest {
+    fn get_revision(&self) -> &str {
+        self.revision.as_deref().unwrap_or(CURRENT_REVISION)
+    }
+
+    fn create_tag(
+        &self,
+        id: Id,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<CreateTagResult> {
         let tag = Tag::new(self.name.clone(), id, Vec::new())?;
         refresh_branch(&tag.name, session, context)?;
         check_tag_hides_no_branch(&tag.name, &session.leaf.queries)?;

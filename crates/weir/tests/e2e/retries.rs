@@ -467,3 +467,38 @@ fn revert_does_not_return_an_earlier_commit_whose_changes_have_been_undone() {
     agent.run_json(&arguments);
     assert_eq!(crate::landing::list_main_files(&agent), ["later", "root"]);
 }
+
+#[test]
+fn retried_check_and_tag_take_the_commit_of_the_first_attempt() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_file(&agent, "root", "root");
+    agent.run_json(&["checkout", "--new-branch", "task"]);
+    let tested_id = commit_file(&agent, "file", "tested");
+    let runner = cluster.clone_with_token("runner", &["--check", "unit"]);
+    runner.run_json(&["wait", &tested_id]);
+    let commands = [
+        &["check", "set", "task", "unit", "passed"][..],
+        &["tag", "tested", "task"],
+    ];
+    cluster.stop();
+    for command in commands {
+        let outcome = runner.run(&[&["--timeout", "1"], command].concat());
+        assert_eq!(outcome.exit_status, Some(4));
+    }
+    cluster.run_cluster_command(&["up"]).expect_success();
+    let untested_id = commit_file(&agent, "file", "untested");
+    runner.run_json(&["wait", &untested_id]);
+    runner.run_json(&["push"]);
+    for command in commands {
+        assert_eq!(runner.run_json(command)["id"], tested_id);
+    }
+    assert_eq!(runner.run_json(commands[0])["id"], untested_id);
+
+    // After a checkout, the command may equally be a new one.
+    let command = ["check", "set", "HEAD", "unit", "failed"];
+    run_and_lose_outcome(&runner, &command);
+    runner.run_json(&["checkout", &untested_id]);
+    runner.try_json(&command).expect_error(1, "invalid_state");
+    assert_eq!(runner.run_json(&command)["id"], untested_id);
+}

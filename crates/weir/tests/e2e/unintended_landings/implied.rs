@@ -215,12 +215,26 @@ fn scoped_leaf_lists_a_commit_that_has_a_child_until_it_lands_or_is_closed() {
         founder.write_file("draft", "continued");
         let child = founder.run_json(&["commit", "-m", "Continue"]);
         agent.run_json(&["wait", &get_string(&child, "id")]);
-        let list_unlanded_ids = || {
-            agent.run_json(&["pull"]);
-            collect_field(&agent.run_json(&["status"])["unlanded"], "id")
-        };
-        assert_eq!(list_unlanded_ids(), [id]);
+        agent.run_json(&["pull"]);
+        assert_eq!(list_unlanded_ids(&agent), [id]);
         founder.run_json(command);
-        assert_eq!(list_unlanded_ids(), [""; 0], "{command:?}");
+        agent.run_json(&["pull"]);
+        assert_eq!(list_unlanded_ids(&agent), [""; 0], "{command:?}");
     }
+}
+
+#[test]
+fn a_commit_lands_on_its_branch_although_another_protected_branch_has_continued_it() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    commit_file(&agent, "release", &["--branch", "release", "--push"]);
+    set_protection(&cluster, "protect", "release");
+    agent.run_json(&["pull"]);
+    agent.run_json(&["checkout", "main"]);
+    let fix_id = commit_file(&agent, "fix", &[]);
+    agent.run_json(&["checkout", "release"]);
+    let merge_id = get_string(&agent.run_json(&["merge", &fix_id]), "id");
+    assert_eq!(list_unlanded_ids(&agent), [fix_id, merge_id]);
+    agent.run_json(&["push"]);
+    assert_eq!(list_main_files(&agent), ["config", "fix"]);
 }
