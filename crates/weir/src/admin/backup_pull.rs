@@ -5,11 +5,15 @@ use std::path::Path;
 use std::slice;
 use std::time::Duration;
 
+use weir_format::codec::Reader;
 use weir_format::{Id, Reference, VersionVector};
 use weir_lib::progress::{Progress, ProgressDeadline};
 use weir_lib::secrets::{IGNORE_FILE, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode, HubClient};
-use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, LeafHandle, NodeError, WireClient};
+use weir_node::{
+    ClientConfig, Connectivity, IoContext, LEAF_CONFIG_FILE, LeafHandle, NodeError, WireClient,
+    write_private_file,
+};
 use weir_protocol::{BranchRecord, BranchState};
 use weir_store::{Store, StoreStatus};
 use weir_sync::{
@@ -26,8 +30,10 @@ use crate::context::Context;
 pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// How often an update pulls from every hub, while each round brings a new tag ahead of its commit.
 const MAX_ROUND_COUNT: usize = 10;
+/// The backup's vector as of the last update from hubs that had given up some of its batches, as a rebuild does.
+const WAIVED_VECTOR_FILE: &str = "waived-vector";
 
-/// The tips, policies and ledgers of a store, and its vector.
+/// The tips, policies and ledgers of a store, and the part of its vector that the hubs must have.
 type History = (Vec<BranchRecord>, VersionVector);
 
 /// A backup that no leaf has open.
@@ -77,7 +83,33 @@ fn read_history(directory: &Path, config: &ClientConfig) -> ApiResult<History> {
         return Ok(History::default());
     }
     let leaf = LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?;
-    Ok((list_shown_records(leaf.store())?, leaf.store().get_vector()))
+    let vector = leaf
+        .store()
+        .get_vector()
+        .get_changes_since(&read_waived_vector(directory)?);
+    Ok((list_shown_records(leaf.store())?, vector))
+}
+
+fn read_waived_vector(directory: &Path) -> ApiResult<VersionVector> {
+    let path = directory.join(WAIVED_VECTOR_FILE);
+    if !is_present(&path)? {
+        return Ok(VersionVector::default());
+    }
+    let read_vector = || {
+        VersionVector::read_from(&mut Reader::new(&std::fs::read(&path)?))
+            .map_err(std::io::Error::other)
+    };
+    Ok(read_vector().with_operation(|| format!("read {}", path.display()))?)
+}
+
+/// Makes later updates accept hubs that lack batches of `vector`.
+fn waive_batches(directory: &Path, vector: &VersionVector) -> ApiResult<()> {
+    let (mut waived, mut content) = (read_waived_vector(directory)?, Vec::new());
+    if waived.merge(vector) {
+        waived.write_to(&mut content);
+        write_private_file(&directory.join(WAIVED_VECTOR_FILE), &content)?;
+    }
+    Ok(())
 }
 
 /// An acknowledged push is on two hubs, which need not include any given one, so this pulls from each, including
@@ -127,7 +159,12 @@ fn pull_from_serving_hubs(
         } else {
             let hub_vector = call_any_hub(config, hub, timeout, WireClient::fetch_vector)?;
             merged_vector.merge(&hub_vector);
-            continues_records(&group, &hub_vector, records, vector)
+            let is_continued = continues_records(&group, &hub_vector, records, vector);
+            // The pull brings records of the hub's group, after which nothing else shows that a rebuild came between.
+            if is_continued && !hub_vector.includes(vector) {
+                waive_batches(directory, vector)?;
+            }
+            is_continued
         };
         let mut new_hubs = Vec::new();
         has_pulled |= can_pull;

@@ -117,7 +117,16 @@ impl Reconfiguration {
             .as_ref()
             .is_some_and(|name| view.states.contains_key(name));
         changes.extend(make_removal(Removal::Draining));
-        let members = cluster.list_members(&apply_changes(&view.membership, &changes));
+        let mut members = cluster.list_members(&apply_changes(&view.membership, &changes));
+        // A restore brings back replaced hubs, whose addresses this directory has given to others. No file can list both.
+        let mut known_members = cluster.get_hubs().to_vec();
+        known_members.retain(|hub| members.contains(hub));
+        members.retain(|hub| {
+            Some(hub) == added.as_ref()
+                || known_members
+                    .iter()
+                    .all(|known| known == hub || known.address != hub.address)
+        });
         let removed = self
             .removed_name
             .as_ref()

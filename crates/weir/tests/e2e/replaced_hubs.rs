@@ -1,0 +1,96 @@
+//! Backups and restores after hubs were replaced, or their group was rebuilt.
+
+use weir_node::ClientConfig;
+
+use crate::backups::{create_backup, run_backup, run_while_stopped};
+use crate::support::Cluster;
+
+#[test]
+fn backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing() {
+    let cluster = Cluster::start(3);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    let land_file = |name: &str| {
+        agent.write_file(name, name);
+        agent.commit_and_push(name);
+    };
+    land_file("base");
+    cluster.assert_converged(&cluster.list_hub_names(), &[]);
+    cluster.kill_hub("hub-3");
+    land_file("lost");
+    create_backup(&cluster).expect_success();
+    run_while_stopped(&cluster, "rm -r cluster/hub-[12].data");
+    cluster.run_cluster_command(&["rebuild"]).expect_success();
+    for name in ["first", "second"] {
+        land_file(name);
+        create_backup(&cluster).expect_success();
+    }
+
+    run_while_stopped(
+        &cluster,
+        "mkdir snapshot && cp -a cluster/*.data cluster/*.position snapshot",
+    );
+    land_file("third");
+    create_backup(&cluster).expect_success();
+    run_while_stopped(&cluster, "rm -r cluster/*.data && cp -a snapshot/* cluster");
+    create_backup(&cluster).expect_error(1, "invalid_state");
+}
+
+#[test]
+fn restored_cluster_removes_two_hubs_whose_addresses_were_used_again() {
+    const NAMES: [&str; 2] = ["hub-4", "hub-5"];
+    let cluster = Cluster::start(3);
+    for name in NAMES {
+        cluster
+            .run_cluster_command(&["add-hub", name])
+            .expect_success();
+    }
+    create_backup(&cluster).expect_success();
+    for name in NAMES {
+        let config = cluster.load_client_config();
+        let replacement = format!("{name}0={}", config.find_hub(name).unwrap().address);
+        cluster.kill_hub(name);
+        cluster
+            .run_cluster_command(&["replace-hub", name, &replacement])
+            .expect_success();
+        cluster.restart();
+        cluster.run_cluster_command(&["wait"]).expect_success();
+    }
+    cluster.stop();
+    for name in cluster.list_hub_names() {
+        let path = cluster.get_hub_config(&name);
+        std::fs::remove_dir_all(path.with_extension("data")).unwrap();
+        std::fs::remove_file(path.with_extension("position")).unwrap();
+    }
+    run_backup(
+        &cluster,
+        &["restore", "backup", "--config", "cluster/hub-1.toml"],
+    )
+    .expect_success();
+    // These two time out, since the hubs wait for hub-5.
+    cluster.run_cluster_command(&["up", "--timeout", "8"]);
+    cluster.run_cluster_command(&["remove-hub", "hub-4", "--force", "--timeout", "8"]);
+    for name in ["hub-5", "hub-4"] {
+        cluster
+            .run_cluster_command(&["remove-hub", name, "--force"])
+            .expect_success();
+    }
+    cluster.run_cluster_command(&["wait"]).expect_success();
+}
+
+#[test]
+fn replacement_updates_the_configuration_of_a_token_in_the_directory() {
+    let cluster = Cluster::start(2);
+    let path = cluster.get_directory().join("ci.toml");
+    cluster
+        .run_admin_command(&["token", "create", "ci", "--output", path.to_str().unwrap()])
+        .expect_success();
+    let token = ClientConfig::load(&path).unwrap().token;
+    cluster
+        .run_cluster_command(&["replace-hub", "hub-1", "hub-3"])
+        .expect_success();
+    let config = ClientConfig::load(&path).unwrap();
+    assert_eq!(
+        (config.hubs, config.token),
+        (cluster.load_client_config().hubs, token)
+    );
+}
