@@ -8,6 +8,7 @@ mod branch_lock;
 mod branch_request;
 mod check;
 mod codec;
+mod deferred_landing;
 mod delta_fetch;
 mod error;
 mod handshake;
@@ -32,6 +33,7 @@ pub use branch_lock::{
 pub use branch_request::{BranchMessage, BranchRequest, BranchResponse, Fence};
 pub use check::{CheckResult, CheckState};
 pub use codec::{FRAME_HEADER_BYTES, parse_frame_header, write_batch_header};
+pub use deferred_landing::DeferredLandingMessage;
 pub use delta_fetch::{DeltaFetch, DeltaTarget};
 pub use error::{ErrorCode, SyncError};
 pub use handshake::{Capabilities, Hello, PROTOCOL_VERSION, Welcome, explain_refusal};

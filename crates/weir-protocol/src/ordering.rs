@@ -6,7 +6,9 @@ use weir_format::{FormatError, Id, VersionVector};
 
 use crate::branch::{read_records, write_records};
 use crate::codec::{read_error, write_error, write_list};
-use crate::{BranchRecord, BranchRequest, BranchResponse, SyncError, TipPosition};
+use crate::{
+    BranchRecord, BranchRequest, BranchResponse, DeferredLandingMessage, SyncError, TipPosition,
+};
 
 /// A message between two hubs about the tip log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +61,8 @@ pub enum OrderingMessage {
         /// What the sender holds durably.
         vector: VersionVector,
     },
+    /// A message about the landings of deferred HTTP writes.
+    DeferredLandings(DeferredLandingMessage),
 }
 
 impl OrderingMessage {
@@ -127,6 +131,10 @@ impl OrderingMessage {
                 TipPosition::write_list(&mut output, positions);
                 vector.write_to(&mut output);
             }
+            Self::DeferredLandings(message) => {
+                output.push(11);
+                message.write_to(&mut output);
+            }
         }
         output.into()
     }
@@ -166,6 +174,7 @@ impl OrderingMessage {
                 positions: TipPosition::read_list(&mut reader)?,
                 vector: VersionVector::read_from(&mut reader)?,
             },
+            11 => Self::DeferredLandings(DeferredLandingMessage::read_from(&mut reader)?),
             tag => {
                 let reason = format!("unknown value {tag}");
                 return Err(FormatError::malformed("ordering message", reason));
@@ -209,6 +218,12 @@ mod tests {
             OrderingMessage::WatchVisible(vec![Id([1; 32]), Id([2; 32])]),
             OrderingMessage::Visible(vec![Id([3; 32])]),
             OrderingMessage::StoredRecords(Vec::new()),
+            OrderingMessage::DeferredLandings(DeferredLandingMessage::Store {
+                nonce: u64::MAX,
+                entries: vec![[Id([1; 32]), Id([2; 32])]],
+            }),
+            OrderingMessage::DeferredLandings(DeferredLandingMessage::Stored { nonce: 1 }),
+            OrderingMessage::DeferredLandings(DeferredLandingMessage::Refused(Vec::new())),
             OrderingMessage::Lineage {
                 positions: vec![TipPosition { epoch: 2, index: 3 }],
                 vector: VersionVector::default(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::Id;
-use weir_protocol::{BranchRecord, BranchRequest, BranchResponse};
+use weir_protocol::{BranchRecord, BranchRequest, BranchResponse, DeferredLandingMessage};
 use weir_store::{Store, VerifiedRecords};
 
 use crate::{HubAddress, Inbound, Job, JobOutput, SharedState, Status, SyncError};
@@ -166,6 +166,14 @@ pub enum Request {
         require_visible: bool,
         sender: String,
     },
+    /// Hub: sends `message` to `peer` if it is connected, or without one to every connected peer. Replies
+    /// [`Response::Done`] at once.
+    SendDeferredLandings {
+        peer: Option<String>,
+        message: DeferredLandingMessage,
+    },
+    /// Hub: replies [`Response::DeferredLandings`] once there is an event. Keep one in flight, and never cancel it.
+    ReceiveDeferredLandings,
     /// Leaf: append `records` to the outbox, from which they are pushed. Replies [`Response::Done`] once they are
     /// durable here and the gate has processed them. Keep each request to a few MiB, and a few in flight.
     Write { records: VerifiedRecords },
@@ -230,6 +238,17 @@ pub enum Response {
     Commits(Vec<Id>),
     /// The best common ancestors, sorted.
     MergeBases(Vec<Id>),
+    /// Each event with the name of its peer, in order of arrival.
+    DeferredLandings(Vec<(String, DeferredLandingEvent)>),
+}
+
+/// What a hub's driver learns of a peer, to replicate the landings of deferred HTTP writes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DeferredLandingEvent {
+    /// The peer has a new connection. It may lack anything that was sent before.
+    Connected,
+    /// The peer has sent a message.
+    Received(DeferredLandingMessage),
 }
 
 impl Response {

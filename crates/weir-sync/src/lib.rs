@@ -20,8 +20,8 @@ mod token_activity;
 mod transfer;
 
 pub use driver::{
-    Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, StopCause,
-    Time,
+    Action, ConnectionId, DeferredLandingEvent, Endpoint, Input, LogLevel, Request, Response,
+    StateMachine, StopCause, Time,
 };
 pub use hub::{Hub, continues_records};
 pub use inbound::{Inbound, ParsedFrame};

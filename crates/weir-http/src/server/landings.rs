@@ -153,8 +153,6 @@ pub(super) async fn land_written_manifests(
     manifests: Vec<WrittenManifest>,
     caller: &Caller,
 ) -> ApiResult<Vec<LandingRecord>> {
-    let hub = context.hub().clone();
-    let token_hash = hash_token(&caller.secret);
     let sort_manifests = move |queries: &LocalQueries| {
         let mut visible = Vec::new();
         let mut deferred = Vec::new();
@@ -165,17 +163,6 @@ pub(super) async fn land_written_manifests(
                     None => deferred.push(manifest),
                 }
             }
-        }
-        if !deferred.is_empty() {
-            let ids = deferred
-                .iter()
-                .map(|manifest| (manifest.id, &manifest.parents[..]));
-            hub.deferred_landings()
-                .add_manifests(&ids.collect(), token_hash)
-                .map_err(|error| {
-                    ApiError::new(ErrorCode::Unavailable, error.to_string())
-                        .with_hint("retry at another hub")
-                })?;
         }
         visible.sort_by_key(|info| info.ordinal);
         visible.dedup();
@@ -190,6 +177,20 @@ pub(super) async fn land_written_manifests(
         Ok((requests, visible, deferred))
     };
     let (requests, mut visible, deferred) = context.run_blocking(sort_manifests).await?;
+    if !deferred.is_empty() {
+        let (hub, token_hash) = (context.hub(), hash_token(&caller.secret));
+        let parents = deferred
+            .iter()
+            .map(|manifest| (manifest.id, &manifest.parents[..]))
+            .collect();
+        hub.deferred_landings()
+            .add_manifests(hub, &parents, token_hash, LANDING_TIMEOUT)
+            .await
+            .map_err(|error| {
+                ApiError::new(ErrorCode::Unavailable, error.to_string())
+                    .with_hint("retry at another hub")
+            })?;
+    }
 
     let deadline = Instant::now() + LANDING_TIMEOUT;
     let land = |mut request: LandingRequest| async move {

@@ -2,10 +2,13 @@
 //!
 //! Each id is in a file with the hash of the token that wrote it, so a restart forgets none. A further entry has
 //! the id of a child from the same write in place of that hash, or the id itself if it had none there.
-//! Landing is idempotent, so the file may keep ids that are done.
+//! Landing is idempotent, so the file may keep ids that are done. Every hub has the entries, and requests the landing.
+
+mod replication;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
+use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +20,7 @@ use weir_protocol::{ErrorCode, LandingKind, LandingOutcome, LandingRequest, Node
 use weir_store::disk::{Disk, FileDisk};
 use weir_store::{ManifestInfo, Store};
 
+use self::replication::Replication;
 use super::HubHandle;
 use crate::error::{IoContext, NodeError};
 use crate::get_unix_time;
@@ -29,11 +33,12 @@ const LANDING_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const TIMELINE_PAGE_SIZE: usize = 4096;
 
-/// The manifests that wait to be landed. Its methods block on the disk.
+/// The manifests that wait to be landed. Its synchronous methods block on the disk.
 pub struct DeferredLandings {
     disk: FileDisk,
     state: Mutex<State>,
     addition: Notify,
+    replication: Replication,
 }
 
 #[derive(Default)]
@@ -72,17 +77,20 @@ impl DeferredLandings {
                 disk: FileDisk::open(directory)?,
                 state: Mutex::new(state),
                 addition: Notify::new(),
+                replication: Replication::default(),
             })
         };
         open().with_operation(|| format!("read {FILE_NAME}"))
     }
 
-    /// Returns once the manifests of one write, which are the keys of `parents`, are recorded durably. The token with
-    /// `token_hash` wrote them.
-    pub fn add_manifests(
+    /// Returns once the manifests of one write, which are the keys of `parents`, are recorded durably on `hub` and on
+    /// another member. The token with `token_hash` wrote them.
+    pub async fn add_manifests(
         &self,
+        hub: &HubHandle,
         parents: &BTreeMap<Id, &[Id]>,
         token_hash: Id,
+        timeout: Duration,
     ) -> Result<(), NodeError> {
         let continued_ids: HashSet<&Id> = parents.values().copied().flatten().collect();
         let mut entries = Vec::new();
@@ -92,7 +100,28 @@ impl DeferredLandings {
             let written_ids = parent_ids.iter().filter(|id| parents.contains_key(id));
             entries.extend(written_ids.map(|&parent_id| [parent_id, id]));
         }
+        let own_entries = entries.clone();
+        run_blocking(hub, move |landings| landings.store_entries(own_entries)).await?;
+        self.replication
+            .replicate_entries(hub, entries, timeout)
+            .await
+    }
+
+    /// Returns once `entries` are durable.
+    fn store_entries(&self, mut entries: Vec<[Id; 2]>) -> Result<(), NodeError> {
         let mut state = self.state.lock();
+        entries.retain(|[id, value]| {
+            state
+                .token_hashes
+                .get(id)
+                .is_none_or(|values| !values.contains(value))
+        });
+        // Several peers may have sent the same ones.
+        let mut distinct_entries = HashSet::new();
+        entries.retain(|&entry| distinct_entries.insert(entry));
+        if entries.is_empty() {
+            return Ok(());
+        }
         let append = || {
             let file = if state.stored_count == 0 {
                 self.disk.create(FILE_NAME)?
@@ -110,6 +139,29 @@ impl DeferredLandings {
         }
         self.addition.notify_one();
         Ok(())
+    }
+
+    /// Returns all entries of the first `manifest_count` manifests from `start`, in order of id.
+    fn list_entries(&self, start: Bound<Id>, manifest_count: usize) -> Vec<[Id; 2]> {
+        let state = self.state.lock();
+        state
+            .token_hashes
+            .range((start, Bound::Unbounded))
+            .take(manifest_count)
+            .flat_map(|(&id, values)| values.iter().map(move |&value| [id, value]))
+            .collect()
+    }
+
+    /// Forgets the tokens of `entries`, in memory. Returns the entries that it had.
+    fn remove_tokens(&self, mut entries: Vec<[Id; 2]>) -> Vec<[Id; 2]> {
+        let mut state = self.state.lock();
+        entries.retain(|[id, hash]| {
+            state
+                .token_hashes
+                .get_mut(id)
+                .is_some_and(|hashes| hashes.remove(hash))
+        });
+        entries
     }
 
     /// Returns the manifests that are visible, parents first, and whether any other is deferred.
@@ -141,7 +193,7 @@ impl DeferredLandings {
             state.candidates.remove(&info.id);
             state.token_hashes.remove(&info.id);
         }
-        if 2 * state.token_hashes.len() < state.stored_count {
+        if !manifests.is_empty() && 2 * state.token_hashes.len() < state.stored_count {
             let mut entries = Vec::new();
             for (&id, token_hashes) in &state.token_hashes {
                 entries.extend(token_hashes.iter().map(|&hash| [id, hash]));
@@ -183,8 +235,16 @@ pub fn select_landing_sources(manifests: &[ManifestInfo]) -> Vec<LandingRequest>
         .collect()
 }
 
-/// Lands the manifests of `hub` as they become visible, forever.
+/// Lands the manifests of `hub` and of its peers as they become visible, until `hub` stops.
 pub(super) async fn land_deferred_manifests(hub: &HubHandle) {
+    tokio::select! {
+        () = run_landing_loop(hub) => {}
+        () = hub.deferred_landings.replication.serve_peers(hub) => {}
+    }
+    hub.wait_until_stopped().await;
+}
+
+async fn run_landing_loop(hub: &HubHandle) {
     let mut visible_count = hub.subscribe_visible_count();
     loop {
         visible_count.mark_unchanged();
@@ -251,6 +311,10 @@ async fn land_as_writers(
             if outcome.is_unneeded() || matches!(outcome, LandingOutcome::Landed { .. }) {
                 return Ok(true);
             }
+            let replication = &hub.deferred_landings.replication;
+            replication
+                .announce_refusal(hub, [request.source, token_hash])
+                .await?;
         }
     }
     Ok(false)

@@ -404,6 +404,12 @@ impl Hub {
                 self.branches
                     .handle_local_request(&mut self.replica, request_id, request)
             }
+            Request::SendDeferredLandings { peer, message } => self
+                .branches
+                .send_deferred_landings(&mut self.replica, request_id, peer, message),
+            Request::ReceiveDeferredLandings => self
+                .branches
+                .receive_deferred_landings(&mut self.replica, request_id),
             Request::WaitUntilVisible { id } => {
                 self.replica.wait_until_visible(request_id, id);
             }

@@ -351,7 +351,13 @@ impl Leaf {
             (Request::FindMergeBases { heads }, Some(scope)) => {
                 scope.begin_lookup(request_id, Lookup::MergeBases(heads))
             }
-            (Request::Push { .. } | Request::FindMergeBases { .. }, _) => {
+            (
+                Request::Push { .. }
+                | Request::SendDeferredLandings { .. }
+                | Request::ReceiveDeferredLandings
+                | Request::FindMergeBases { .. },
+                _,
+            ) => {
                 let error = SyncError::new(
                     ErrorCode::InvalidInput,
                     "this leaf does not take the request",

@@ -4,6 +4,7 @@
 //! may be the same one. docs/landing.md describes the steps.
 
 mod catch_up;
+mod deferred_landings;
 mod feed;
 mod forwarder;
 mod landing_host;
@@ -39,8 +40,8 @@ use self::sources::SourceWatches;
 use crate::job::Output;
 use crate::replica::{Replica, Role};
 use crate::{
-    Action, AdminChange, ConnectionId, ErrorCode, Job, JobKind, ListingQuery, Membership,
-    NodeState, Removal, SyncError,
+    Action, AdminChange, ConnectionId, DeferredLandingEvent, ErrorCode, Job, JobKind, ListingQuery,
+    Membership, NodeState, Removal, SyncError,
 };
 
 /// The result of a job that [`Branches`] started.
@@ -73,6 +74,7 @@ pub(super) struct Branches {
     /// manifests that it has written and not proposed.
     suspended: Option<Leading>,
     feed: RecordFeed,
+    deferred_landings: deferred_landings::EventQueue,
     /// Whether this hub leads and commits nothing, as with full disks on most voters. It then only confirms tips.
     is_commit_overdue: bool,
 }
@@ -107,6 +109,7 @@ impl Branches {
             leading: None,
             suspended: None,
             feed: RecordFeed::default(),
+            deferred_landings: deferred_landings::EventQueue::default(),
             is_commit_overdue: false,
         })
     }
@@ -153,6 +156,8 @@ impl Branches {
             self.mesh.send(replica, &peer, message);
             let message = OrderingMessage::StoredRecords(self.records.list_stored());
             self.mesh.send(replica, &peer, message);
+            self.deferred_landings
+                .add_event(replica, &peer, DeferredLandingEvent::Connected);
         } else {
             self.feed
                 .attach_connection(replica, self.records.shown(), id);
@@ -460,6 +465,10 @@ impl Branches {
                 if let Some(leading) = &mut self.leading {
                     leading.add_peer_vector(sender, nonce, vector);
                 }
+            }
+            OrderingMessage::DeferredLandings(message) => {
+                let event = DeferredLandingEvent::Received(message);
+                self.deferred_landings.add_event(replica, &sender, event);
             }
             OrderingMessage::Visible(ids) => {
                 if let Some(leading) = &mut self.leading {

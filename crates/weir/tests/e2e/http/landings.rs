@@ -389,3 +389,90 @@ fn a_deferred_write_lands_while_a_child_of_the_same_push_stays_deferred() {
         get_main(&api)["tip"] == parent_id
     });
 }
+
+/// Writes a root and a child that lacks the blob `late` through hub-1, and returns the ids of both.
+fn write_deferred_commit(cluster: &Cluster) -> [String; 2] {
+    let api = Api::connect(cluster, "hub-1");
+    let root = api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    let entries = json!([{"path": "file", "mode": "file", "id": hash_blob("late")}]);
+    let id = api.push_manifest(&build_manifest(&[&root], "Deferred", entries));
+    [root, id]
+}
+
+#[test]
+fn a_deferred_write_lands_after_its_hub_is_removed() {
+    let cluster = Cluster::start(3);
+    let [_, id] = write_deferred_commit(&cluster);
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1"])
+        .expect_success();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let api = Api::connect(&cluster, "hub-2");
+    api.send("POST", "/v1/blobs", b"late").expect_json();
+    wait_until("the write has landed", || get_main(&api)["tip"] == id);
+}
+
+#[test]
+fn a_deferred_write_lands_after_each_hub_in_turn_has_lost_its_disk() {
+    let cluster = Cluster::start(3);
+    let [root, id] = write_deferred_commit(&cluster);
+    // These make the entries span several messages.
+    let entries = json!([{"path": "file", "mode": "file", "id": hash_blob("never")}]);
+    let manifests =
+        (0..5000).map(|index| build_manifest(&[&root], &index.to_string(), entries.clone()));
+    Api::connect(&cluster, "hub-1")
+        .post_json(
+            "/v1/push",
+            &json!({"manifests": Value::from_iter(manifests)}),
+        )
+        .expect_json();
+    for name in cluster.list_hub_names() {
+        let directory = cluster.get_directory().join(format!("{name}.data"));
+        cluster.kill_hub(&name);
+        std::fs::remove_dir_all(&directory).unwrap();
+        cluster.restart();
+        cluster.run_cluster_command(&["wait"]).expect_success();
+        wait_until(
+            "the hub has two entries of 64 bytes for each manifest",
+            || {
+                std::fs::metadata(directory.join("deferred-landings"))
+                    .is_ok_and(|metadata| metadata.len() == 5001 * 2 * 64)
+            },
+        );
+    }
+    let api = Api::connect(&cluster, "hub-2");
+    api.send("POST", "/v1/blobs", b"late").expect_json();
+    wait_until("the write has landed", || get_main(&api)["tip"] == id);
+}
+
+#[test]
+fn a_hub_that_was_down_does_not_land_a_deferred_write_that_was_refused() {
+    let cluster = Cluster::start(3);
+    let [root, id] = write_deferred_commit(&cluster);
+    let directory = cluster.get_directory();
+    let allow_token = |pattern| {
+        cluster
+            .run_admin_command(&["branch", "protect", "main", "--allow-token", pattern])
+            .expect_success();
+    };
+    let wait_for_fork = |name: &str| {
+        wait_until("the hub has left the write as a fork", || {
+            let log = std::fs::read_to_string(directory.join(format!("{name}.log"))).unwrap();
+            log.contains(&format!("{id} is visible now, and stays a fork"))
+        });
+    };
+    wait_until("hub-3 has the entries", || {
+        std::fs::metadata(directory.join("hub-3.data/deferred-landings"))
+            .is_ok_and(|metadata| metadata.len() > 0)
+    });
+    allow_token("nobody");
+    cluster.kill_hub("hub-3");
+    let api = Api::connect(&cluster, "hub-1");
+    api.send("POST", "/v1/blobs", b"late").expect_json();
+    wait_for_fork("hub-1");
+    wait_for_fork("hub-2");
+    allow_token("*");
+    cluster.restart();
+    wait_for_fork("hub-3");
+    assert_eq!(get_main(&api)["tip"], root);
+}

@@ -1,40 +1,10 @@
 //! Known issues of the HTTP API.
 
-use std::time::{Duration, Instant};
-
 use serde_json::{Value, json};
 use weir_format::Id;
 
-use crate::http::{Api, build_manifest, hash_blob};
-use crate::support::{Cluster, collect_field, get_string, wait_until};
-
-#[test]
-#[should_panic(expected = "known issue: the deferred write has not landed")]
-fn a_deferred_write_lands_after_its_hub_is_removed() {
-    let cluster = Cluster::start(3);
-    let api = Api::connect(&cluster, "hub-1");
-    let root = api.push_manifest(&build_manifest(&[], "Root", json!([])));
-    let entries = json!([{"path": "file", "mode": "file", "id": hash_blob("late")}]);
-    let id = api.push_manifest(&build_manifest(&[&root], "Deferred", entries));
-    cluster
-        .run_cluster_command(&["remove-hub", "hub-1"])
-        .expect_success();
-    cluster.run_cluster_command(&["wait"]).expect_success();
-
-    let api = Api::connect(&cluster, "hub-2");
-    api.send("POST", "/v1/blobs", b"late").expect_json();
-    wait_until("the write is visible", || {
-        api.get(&format!("/v1/manifests/{id}")).status == 200
-    });
-    let deadline = Instant::now() + Duration::from_secs(10);
-    while api.get("/v1/branches").expect_json()["branches"][0]["tip"] != id {
-        assert!(
-            Instant::now() < deadline,
-            "known issue: the deferred write has not landed"
-        );
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
+use crate::http::{Api, build_manifest};
+use crate::support::{Cluster, collect_field, get_string};
 
 /// Returns two disjoint sets of as many indexes, whose `values` have the same sum. It takes the differences of
 /// neighbours until one is zero.
