@@ -1,17 +1,23 @@
-# A deferred write does not land if its hub is removed or loses its disk (open)
+# A deferred write did not land if its hub was removed or lost its disk
 
 **Found by** the authors (models) for a lost disk, and by two independent testers (models) for a planned `remove-hub` and `replace-hub`.
 
-**How it shows.** An HTTP write to `main` is deferred. The hub that took it is replaced. The missing blob arrives, and the commit stays a fork.
+**How it showed.** An HTTP write to `main` was deferred. The hub that took it was replaced. The missing blob arrived, and the commit stayed a fork.
 
-**Cause.** The request to land is only in that hub's `deferred-landings` file. A drain compares version vectors, which do not cover it.
+**Cause.** The request to land was only in that hub's `deferred-landings` file. A drain compares version vectors, which do not cover it.
 
-**Tried, as designs.**
-- A marker blob, whose id follows from the manifest's, would be replicated and acknowledged like any push, and each hub could look it up. But nothing records
-  who pushed a blob. Any write token could upload the marker of another token's unlanded commit, and so land it past an `--allow-token` policy.
-- A marker manifest has a pusher, but would appear in every timeline and list of heads.
-- A drain that waits for the deferred writes never ends if a blob never arrives.
+**Fix.** A hub sends new entries to its peers, and answers the write once one member has stored them. A peer that connects gets all entries, a page at a time. Every hub
+requests the landing, which is idempotent. A refusal is not: a hub that was down could land the commit after a later change of policy. So hubs also announce refusals, and repeat their latest 4,096 on each
+new connection. Those are in memory only. If all of its peers have restarted, the returning hub asks once more, and the policy of that time decides.
 
-**What should work** is a message between hubs, so that the second acknowledging hub stores the entry too, and a draining hub hands over its own. It is not built.
+| Rejected | Why |
+|---|---|
+| A marker blob, whose id follows from the manifest's | Nothing records who pushed a blob. Any write token could upload the marker of another token's commit, and so land it past a policy |
+| A marker manifest | It would appear in every timeline and list of heads |
+| A drain that waits for the deferred writes | It never ends if a blob never arrives |
 
-**Test.** `a_deferred_write_lands_after_its_hub_is_removed`, in crates/weir/tests/e2e/known_issues/http.rs, is an expected failure.
+**Cost.** A deferred write to a protected branch waits for one more round trip and fsync. Each hub stores its entries, follows the timeline while one is pending, and sends the leader a request.
+The wire protocol has a new message. Speed was not measured.
+
+**Tests.** In `crates/weir/tests/e2e/http/landings.rs`: `a_deferred_write_lands_after_its_hub_is_removed`, `a_deferred_write_lands_after_each_hub_in_turn_has_lost_its_disk` and
+`a_hub_that_was_down_does_not_land_a_deferred_write_that_was_refused`.

@@ -3,12 +3,16 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use weir_lib::ErrorCode;
+use weir_lib::{ErrorCode, HubClient};
 use weir_sync::NodeState;
 
+use crate::backups::{create_backup, run_backup};
 use crate::support::hubs::{CheckIn, block_on, generate_bytes, push_records};
 use crate::support::proxy::Network;
-use crate::support::{Cluster, CommandExt, Outcome, build_command, collect_field, wait_until};
+use crate::support::{
+    Cluster, CommandExt, Outcome, TEST_TIMEOUT, build_command, collect_field, get_string,
+    wait_until,
+};
 
 const FIRST_HUBS: [&str; 2] = ["hub-1", "hub-2"];
 const ADDED_HUBS: [&str; 2] = ["hub-3", "hub-4"];
@@ -155,6 +159,31 @@ fn emptied_hub_gives_a_revoked_token_no_status() {
         let result = cluster.connect_http("hub-1").unwrap().get_status();
         assert_eq!(result.unwrap_err().code, ErrorCode::Recovering);
     }
+}
+
+#[test]
+fn restored_hub_gives_no_status_to_a_token_that_was_revoked_after_the_backup() {
+    let cluster = Cluster::start(2);
+    let mut config = cluster.load_client_config();
+    let token = cluster.run_admin_command(&["token", "create", "leaked"]);
+    config.token = get_string(&token.expect_json(), "token");
+    create_backup(&cluster).expect_success();
+    cluster
+        .run_admin_command(&["token", "revoke", "leaked"])
+        .expect_success();
+    cluster.stop();
+    fs::remove_dir_all(cluster.get_directory().join("hub-1.data")).unwrap();
+    run_backup(
+        &cluster,
+        &["restore", "backup", "--config", "cluster/hub-1.toml"],
+    )
+    .expect_success();
+    let _hub = cluster.spawn_hub("hub-1");
+    wait_until("the hub refuses the token", || {
+        let result =
+            HubClient::connect(&config, "hub-1", TEST_TIMEOUT).and_then(|hub| hub.get_status());
+        result.unwrap_err().code == ErrorCode::Recovering
+    });
 }
 
 fn run_in_copy(cluster: &Cluster, arguments: &[&str]) -> Outcome {

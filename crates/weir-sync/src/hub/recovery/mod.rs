@@ -152,8 +152,15 @@ impl Recovery {
         if let Some(Ok(position)) = position {
             self.has_recorded_members =
                 RecordedCluster::decode(recorded_position, &replica.repository).is_some();
-            // An empty store leaves only the configured tokens, whose revocations are in the position file.
-            if self.has_recorded_members && self.get_loss() == Some(Loss::EmptyDisk) {
+            // An empty store leaves only the configured tokens, whose revocations are in the position file. A
+            // restored backup also counts as a new disk.
+            if self.has_recorded_members
+                && self.get_loss() == Some(Loss::EmptyDisk)
+                && replica
+                    .store
+                    .list_admin_ids()
+                    .is_ok_and(|ids| ids.is_empty())
+            {
                 replica.shared.set_may_lack_revocations(false);
             }
             for (name, vector) in position.peer_vectors {

@@ -1,0 +1,13 @@
+# A backup could be updated only once after a rebuild
+
+**Found by** an independent tester (a model).
+
+A lost majority lost a push that the backup held. After `cluster rebuild` one update succeeded, and every later one failed with `invalid_state` and advised a restore.
+
+**Cause.** The first update stored records of the new group. [The check for rolled-back hubs](emptied-cluster-replaces-backup.md) then required that group to have every batch of the backup, also the lost ones.
+
+**Fix.** Before it pulls from a hub that may lack batches for such a reason, the backup saves its vector in `waived-vector`. Later updates require only the streams that have advanced since.
+
+**Cost.** One small file in such a backup.
+
+**Test.** `backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing` in `crates/weir/tests/e2e/replaced_hubs.rs`.
