@@ -11,3 +11,5 @@ A hub was restored from a backup that preceded a revocation, kept its position f
 **Cost.** A restored hub answers only the administrator's token until it has heard from a serving peer, or from all.
 
 **Test.** `restored_hub_gives_no_status_to_a_token_that_was_revoked_after_the_backup` in `crates/weir/tests/e2e/former_members.rs`.
+
+The same tester found that the runbook for a lost majority did not say to repeat a revocation whose two copies were both lost. No hub has it then, so the runbook now has that step.

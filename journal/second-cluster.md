@@ -25,6 +25,8 @@ In the last case the hubs have exactly the files and messages of a cluster's fir
 | Rejected | Why |
 |---|---|
 | An explicit command to start a new cluster | It closes the last case, and breaks every documented deployment |
+| A configuration may start a new cluster only for some days after `cluster init` | A first start after that is as legitimate, and would wait for ever |
+| A leaf that knows an earlier epoch stops the hubs | Any token could then stop a cluster, and a new clone knows no epoch |
 | The hub rewrites its own configuration | That file may be read-only. The position file is beside it, and is already rewritten |
 | The earlier group wins by itself | It drops the landings that the second cluster acknowledged, and is wrong for an old disk that returns after a restore |
 | An id of the first group in the tip log | It misses first hubs that were restored from a backup older than the growth |
@@ -43,3 +45,5 @@ The tests are `backup_from_before_two_restores_seeds_a_hub_and_is_updated` and `
 
 In `crates/weir/tests/e2e/former_members.rs`, one for each row: `emptied_first_hubs_wait_for_the_added_hubs_in_their_position_files`,
 `first_hubs_on_new_machines_learn_of_the_added_hubs_before_they_serve` and `second_cluster_stops_serving_when_it_meets_the_first_and_replaces_no_tip`.
+
+`first_hubs_on_new_machines_wait_for_an_added_hub_that_is_down`, in `crates/weir-sync/tests/protocol/known_issues.rs`, is expected to fail.
