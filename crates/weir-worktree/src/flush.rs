@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 use weir_format::FileState;
-use weir_format::path::{iterate_ancestors, split_path};
+use weir_format::path::{is_within, iterate_ancestors, split_path};
 
 use crate::disk::{DirectoryCursor, Disk, FileSystem, Timestamp, hash_path, open_for_reading};
 use crate::error::IoContext;
@@ -25,6 +25,10 @@ const MAX_OTHER_DIRTY_BYTES: u64 = 48 << 20;
 /// How long it waits for that. Another tree's checkout is written back within this time, and a build's output is not.
 const DIRTY_DATA_TIMEOUT: Duration = Duration::from_secs(3);
 const DIRTY_DATA_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// An awaited flush accepts this much more of that data for each fsync that syncing the whole file system saves.
+const DIRTY_BYTES_PER_FSYNC: u64 = 32 << 10;
+/// Otherwise it has this many fsyncs in progress.
+const CONCURRENT_FSYNC_COUNT: usize = 64;
 
 /// A path of a transition in the journal.
 pub(crate) struct UnsyncedFile {
@@ -169,35 +173,85 @@ pub(crate) fn sync_files<'a>(
             None => {}
         }
     }
-    // A directory comes after its files: a later command may have replaced one of them before it was synced.
-    for (remaining_count, (path, expected)) in paths.into_iter().enumerate().rev() {
-        match get_priority() {
+    let is_large = paths.len() > MAX_SMALL_FLUSH_PATH_COUNT;
+    let mut remaining_paths = Vec::from_iter(paths);
+    while !remaining_paths.is_empty() {
+        let max_group_size = match get_priority() {
             FlushPriority::Canceled => return Err(Error::Interrupted),
-            FlushPriority::Awaited if remaining_count > MAX_SMALL_FLUSH_PATH_COUNT => {
+            FlushPriority::Awaited if is_file_system_sync_faster(disk, remaining_paths.len()) => {
                 return Ok(sync_file_system(disk));
             }
-            FlushPriority::Awaited | FlushPriority::Background => {}
-        }
-        if !is_synced {
-            let file = match open_path(&mut cursor, path) {
-                Ok(Some(file)) => file,
-                Ok(None) => continue,
-                Err(error) if error.is_permission_denied() => return Ok(sync_file_system(disk)),
-                Err(error) => return Err(error),
-            };
-            match disk.system.sync_file(file.as_fd()) {
-                // A special file has nothing to sync.
-                Ok(()) | Err(Errno::INVAL) => {}
-                Err(error) => return Ok(SyncOutcome::Failed(Error::from_io("fsync", path, error))),
-            }
-        }
-        if let Some((file, end_time)) = expected
-            && has_changed_silently(&mut cursor, path, file, end_time)?
+            FlushPriority::Awaited if is_large => CONCURRENT_FSYNC_COUNT,
+            FlushPriority::Awaited | FlushPriority::Background => 1,
+        };
+        // A directory comes after its files: a later command may have replaced one of them before it was synced.
+        let mut group: Vec<(&[u8], _)> = Vec::new();
+        while group.len() < max_group_size
+            && let Some(entry) = remaining_paths
+                .pop_if(|(path, _)| !group.iter().any(|(other, _)| is_within(other, path)))
         {
-            return Ok(SyncOutcome::ContentDiffers);
+            group.push(entry);
+        }
+        if !is_synced
+            && let Some(outcome) = sync_paths(&mut cursor, group.iter().map(|&(path, _)| path))?
+        {
+            return Ok(outcome);
+        }
+        for (path, expected) in group {
+            if let Some((file, end_time)) = expected
+                && has_changed_silently(&mut cursor, path, file, end_time)?
+            {
+                return Ok(SyncOutcome::ContentDiffers);
+            }
         }
     }
     Ok(SyncOutcome::Durable)
+}
+
+/// Fsyncs `paths` concurrently. Returns an outcome if the flush ends with them.
+fn sync_paths<'a>(
+    cursor: &mut DirectoryCursor<'_>,
+    paths: impl Iterator<Item = &'a [u8]>,
+) -> Result<Option<SyncOutcome>> {
+    let (mut opened_paths, mut files) = (Vec::new(), Vec::new());
+    for path in paths {
+        match open_path(cursor, path) {
+            Ok(Some(file)) => {
+                opened_paths.push(path);
+                files.push(file);
+            }
+            Ok(None) => {}
+            Err(error) if error.is_permission_denied() => {
+                return Ok(Some(sync_file_system(cursor.disk)));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    for (path, result) in opened_paths
+        .into_iter()
+        .zip(cursor.disk.system.sync_files(&files))
+    {
+        match result {
+            // A special file has nothing to sync.
+            Ok(()) | Err(Errno::INVAL) => {}
+            Err(error) => {
+                return Ok(Some(SyncOutcome::Failed(Error::from_io(
+                    "fsync", path, error,
+                ))));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Whether a `syncfs`, which also writes every other process's data, is likely to end before `path_count` fsyncs.
+fn is_file_system_sync_faster(disk: &Disk, path_count: usize) -> bool {
+    let max_dirty_bytes = MAX_OTHER_DIRTY_BYTES + path_count as u64 * DIRTY_BYTES_PER_FSYNC;
+    path_count > MAX_SMALL_FLUSH_PATH_COUNT
+        && disk
+            .system
+            .read_dirty_bytes()
+            .is_none_or(|dirty_bytes| dirty_bytes <= max_dirty_bytes)
 }
 
 /// Writes `paths` back in groups, and then flushes the device once instead of once for each. Returns `None` if they

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::inotify::{self, WatchFlags};
@@ -49,6 +49,14 @@ pub(crate) trait System: Sync {
     fn sync_journal(&self, file: &File) -> io::Result<()>;
 
     fn sync_file(&self, file: BorrowedFd<'_>) -> Result<()>;
+
+    /// Syncs each of `files`, in any order, and returns the results in their order.
+    fn sync_files(&self, files: &[OwnedFd]) -> Vec<Result<()>> {
+        files
+            .iter()
+            .map(|file| self.sync_file(file.as_fd()))
+            .collect()
+    }
 
     /// Writes the dirty pages of `files` to the device, but no metadata, and does not flush the device's cache.
     /// Like an fsync, it reports a writeback error once.
@@ -148,6 +156,25 @@ impl System for Linux {
 
     fn sync_file(&self, file: BorrowedFd<'_>) -> Result<()> {
         rustix::fs::fsync(file)
+    }
+
+    /// Concurrent fsyncs share their journal commits and the flushes of the device's cache.
+    fn sync_files(&self, files: &[OwnedFd]) -> Vec<Result<()>> {
+        std::thread::scope(|scope| {
+            let mut jobs = Vec::new();
+            for (index, file) in files.iter().enumerate() {
+                let sync_file = || self.sync_file(file.as_fd());
+                let thread =
+                    (index > 0).then(|| std::thread::Builder::new().spawn_scoped(scope, sync_file));
+                jobs.push((thread, sync_file));
+            }
+            jobs.into_iter()
+                .map(|(thread, sync_file)| match thread {
+                    Some(Ok(thread)) => thread.join().expect("an fsync does not panic"),
+                    _ => sync_file(),
+                })
+                .collect()
+        })
     }
 
     fn write_back_files(&self, files: &[OwnedFd]) -> io::Result<()> {

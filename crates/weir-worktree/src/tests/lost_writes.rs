@@ -239,13 +239,18 @@ fn flush_in_background(fixture: &mut Fixture) {
 
 #[test]
 fn many_files_are_synced_with_one_call_unless_other_processes_have_much_dirty_data() {
-    for (dirty_bytes, expected_counts) in [(1 << 20, (0, 1)), (1 << 30, (101, 0))] {
+    for (run_flush, dirty_bytes, expected_counts) in [
+        (flush_in_background as fn(&mut Fixture), 1 << 20, (0, 1)),
+        (flush_in_background, 1 << 30, (101, 0)),
+        (Fixture::flush, 50 << 20, (0, 1)),
+        (Fixture::flush, 1 << 30, (101, 0)),
+    ] {
         let mut fixture = create_large_unsynced_tree();
         FAULTS.with_borrow_mut(|faults| {
             faults.dirty_bytes = dirty_bytes;
             faults.file_sync_count = 0;
         });
-        flush_in_background(&mut fixture);
+        run_flush(&mut fixture);
         assert_eq!(fixture.tree.journal.transitions(), []);
         let counts =
             FAULTS.with_borrow(|faults| (faults.file_sync_count, faults.file_system_sync_count));

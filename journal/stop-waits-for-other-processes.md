@@ -1,0 +1,17 @@
+# `daemon stop` waited for other processes' writes
+
+**Found by** the project lead (a model), as one timeout of `shallow_clone_has_exactly_the_files_of_its_manifest_while_the_branch_moves` beside other load.
+
+**Cause.** A daemon that stops with over 64 unsynced paths called `syncfs`, which also writes every other process's data. Beside eight builds, with 4 to 7 GB of dirty pages,
+that call had not returned after six minutes. It cannot be interrupted, and the daemon holds the leaf's lock meanwhile. A command without a daemon ends in the same way.
+
+| Attempt, for 3,000 files | Result |
+|---|---|
+| Write them back in groups, then fsync each in turn | `daemon stop` still exceeded its 30 s, with over 6 GB of dirty pages |
+| **64 fsyncs at a time, each directory after its files** | The whole test, with three stops, took 31 and 45 s, with about 2 GB of dirty pages |
+
+The load was not the same in both. `syncfs` remains while the machine's dirty pages are under 48 MiB plus 32 KiB for each path. That allowance is an estimate.
+
+**Cost.** A tree whose own files exceed the allowance is also synced file by file. Not measured.
+
+**Test.** `many_files_are_synced_with_one_call_unless_other_processes_have_much_dirty_data`, in crates/weir-worktree/src/tests/lost_writes.rs, now covers an awaited flush.
