@@ -23,7 +23,7 @@ use weir_sync::{Request, TransferMeter};
 use super::backup_pull::{
     PROGRESS_INTERVAL, find_serving_hubs, pull_while_progressing, update_backup,
 };
-use super::directory::is_present;
+use super::directory::{is_present, wait_for_directory_lock};
 use super::hub::HubArguments;
 use super::store_copy::{StoreCopy, check_log_files, create_not_empty_error, list_files};
 use crate::context::Context;
@@ -98,7 +98,7 @@ pub(super) fn run_backup_command(command: BackupCommand, context: &Context) -> A
 fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) -> ApiResult<()> {
     config.token = context.environment.token.clone().unwrap_or(config.token);
     find_serving_hubs(&config, &config.hubs)?;
-    let _lock = lock_directory(directory, context.get_timeout())?;
+    let _lock = wait_for_directory_lock(directory, context)?;
     if is_present(&directory.join(LEAF_CONFIG_FILE))? {
         check_repository(directory, &config.repository)?;
     } else {
@@ -237,7 +237,7 @@ fn restore_backup(directory: &Path, hub: &HubArguments, context: &Context) -> Ap
     }
     check_repository(directory, &config.repository)?;
     let destination = &config.data_directory;
-    let _backup_lock = lock_directory(directory, context.get_timeout())?;
+    let _backup_lock = wait_for_directory_lock(directory, context)?;
     let _destination_lock = lock_directory(destination, Duration::ZERO)
         .map_err(|error| ApiError::from(error).with_hint("stop the hub first"))?;
     let mut summary = read_summary(directory)?;

@@ -1,6 +1,7 @@
 //! A cluster's directory: `admin.toml`, `client.toml`, and `NAME.toml` for each hub.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
@@ -8,7 +9,8 @@ use weir_lib::secrets::{check_secret_path, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{generate_cluster, generate_hub_config};
 use weir_node::{
-    AdminConfig, HubConfig, IoContext, keep_known_addresses, lock_directory, update_configured_hubs,
+    AdminConfig, HubConfig, IoContext, NodeError, keep_known_addresses, lock_directory,
+    update_configured_hubs,
 };
 use weir_sync::{HubAddress, Membership};
 
@@ -16,6 +18,17 @@ use crate::context::Context;
 
 const ADMIN_FILE: &str = "admin.toml";
 const CLIENT_FILE: &str = "client.toml";
+
+/// Locks the directory `path` once no other command uses it. If that takes too long, the error is retryable.
+pub(super) fn wait_for_directory_lock(path: &Path, context: &Context) -> ApiResult<File> {
+    lock_directory(path, context.get_timeout()).map_err(|error| match &error {
+        NodeError::Io { source, .. } if source.kind() == ErrorKind::ResourceBusy => {
+            ApiError::new(ErrorCode::Timeout, error.to_string())
+                .with_hint("run the same command again")
+        }
+        _ => error.into(),
+    })
+}
 
 // The option that every command on a cluster takes.
 #[derive(Debug, Args)]
@@ -61,7 +74,7 @@ impl ClusterDirectory {
     /// Opens the cluster in `path` for a change, after other changes have finished.
     pub(crate) fn open_locked(path: &Path, context: &Context) -> ApiResult<Self> {
         Self::open(path)?;
-        let lock = lock_directory(path, context.get_timeout())?;
+        let lock = wait_for_directory_lock(path, context)?;
         Ok(Self {
             _lock: Some(lock),
             ..Self::open(path)?
@@ -83,7 +96,7 @@ impl ClusterDirectory {
         hubs.iter().try_for_each(|hub| check_file_name(&hub.name))?;
         let (mut admin, client) = generate_cluster(hubs)?;
         admin.certificate_names = certificate_names;
-        let lock = lock_directory(path, context.get_timeout())?;
+        let lock = wait_for_directory_lock(path, context)?;
         let cluster = Self {
             path: path.to_owned(),
             admin,

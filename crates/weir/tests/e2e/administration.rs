@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use serde_json::Value;
-use weir_node::{ClientConfig, NodeError};
+use weir_node::{ClientConfig, HubConfig, NodeError};
 use weir_sync::{ErrorCode, NodeState};
 
 use crate::support::hubs::{BackgroundLoad, CheckIn, block_on, damage_stored_blob, push_records};
@@ -350,6 +350,60 @@ fn hub_that_is_cut_off_from_its_peers_is_removed() {
     check_in
         .check_served_by(&cluster.connect_http("hub-3").unwrap())
         .unwrap();
+}
+
+#[test]
+fn result_of_a_removal_omits_the_hub_although_an_isolated_one_still_lists_it() {
+    let cluster = Cluster::start(5);
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    cluster.kill_hub("hub-1");
+    // hub-1 dials its peers, so wrong addresses isolate it. With another key, it also ignores the command.
+    let mut config = HubConfig::load(&cluster.get_hub_config("hub-1")).unwrap();
+    let silent_listeners = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    for (peer, listener) in config.hubs[1..].iter_mut().zip(&silent_listeners) {
+        peer.address = listener.local_addr().unwrap().to_string();
+    }
+    config.admin_public_key = weir_sync::AdminKey::from_seed(&[0; 32]).get_public_key();
+    config.save(&cluster.get_hub_config("hub-1")).unwrap();
+    let _hub = cluster.spawn_hub("hub-1");
+    cluster.wait_for_state("hub-1", NodeState::Recovering);
+    let hub = cluster.connect_http("hub-1").unwrap();
+
+    let status = cluster
+        .run_cluster_command(&["remove-hub", "hub-2", "--force"])
+        .expect_json();
+    let peers = hub.get_status().unwrap().node.peers;
+    assert!(peers.iter().any(|peer| peer.name == "hub-2"));
+    assert_eq!(
+        collect_field(&status["hubs"], "name"),
+        ["hub-1", "hub-3", "hub-4", "hub-5"]
+    );
+}
+
+#[test]
+fn command_that_times_out_behind_another_is_retryable() {
+    let cluster = Cluster::start(2);
+    fs::create_dir(cluster.get_root().join("backup")).unwrap();
+    for (directory, arguments) in [
+        (
+            "cluster",
+            &["token", "create", "new", "--directory", "cluster"][..],
+        ),
+        (
+            "backup",
+            &["backup", "create", "cluster/client.toml", "backup"],
+        ),
+    ] {
+        let lock = fs::File::open(cluster.get_root().join(directory)).unwrap();
+        lock.lock().unwrap();
+        run_in(
+            cluster.get_root(),
+            &[arguments, &["--timeout", "1"]].concat(),
+        )
+        .expect_error(4, "timeout");
+        lock.unlock().unwrap();
+        run_in(cluster.get_root(), arguments).expect_success();
+    }
 }
 
 #[test]

@@ -394,7 +394,8 @@ fn rolled_back_majority_replaces_no_tip_although_an_isolated_hub_has_every_batch
         cluster.wait_for_state(name, NodeState::Serving);
     }
     land_files("later", LANDING_COUNT);
-    assert_ne!(create_backup(&cluster).exit_status, Some(0));
+    // The isolated hub has the backup's data, so the refusal is not final.
+    create_backup(&cluster).expect_error(4, "unavailable");
     assert_eq!(list_records(), expected_records);
 }
 
