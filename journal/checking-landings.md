@@ -80,9 +80,24 @@ manifest there. It must have that parent's tree. Matching the message alone woul
 
 **Real processes are a weak test of timing.** One round of the history checker caught neither of two planted bugs that the simulator catches in its first seeds. An answer before the commit is presumably wrong only
 if the leader dies within about one fsync. A deposed leader that confirms tips has lost its peers, so leaves move on: one that knew no other hub got no answer at all. Unit tests make each of the
-checker's P6 checks fail, but for these windows the simulator is the evidence.
+checker's P6 checks fail, and [later faults](#requests-with-one-right-answer) arrange these windows.
 
 **The landing benchmark's model merges nothing.** A task reserves its regions of lines from before its pull until its acknowledgement, so the expected text is known, and
 a pull that lacks an acknowledged edit fails at once. Conflicts come only from groups of two or three tasks that share a region and all commit before any lands. Letting conflicts
 arise by chance would give no fixed rate, and could not tell a false conflict from a real one.
 With a wrapper that faked one `land` in 40, the next pulls failed. With 12 hubs and 100 agents, 10,006 landings in 10 minutes passed, of which 502 conflicted first.
+
+## Requests with one right answer
+
+The load rarely meets those windows, so four faults now send a request of their own. They run first, on their own random stream, so the other faults keep their order.
+These bugs of `planted/bugs.toml` were built into the real binary, for one run each with four hubs.
+
+| Planted bug | Fault | Result |
+|---|---|---|
+| `confirm-tips-without-a-majority` | Every link is cut but one of the leader's. A leader without any peer was not enough | Caught: `P6.confirmed_without_majority` |
+| `answer-before-commit` | The same, with a landing | **Missed.** The leader proposes nothing until a majority has reported the source |
+| The same | The leader hears one peer for 200 ms, and then only another. Their reports add up, and the entry reaches only the second | Caught: the history has the acknowledgement. The run later ended because landings stopped |
+| `pull-nothing-in-scope` | A leaf without a daemon pulls a 3 MiB file at 250 kB/s, and is then listed offline | Caught: `interface.incomplete_pull` |
+| `pull-nothing` | The same | Caught: the history has the missing head. The run later ended because no backup succeeded |
+
+The first two need four hubs, since two of three are a majority. A request that reaches the leader after it has stepped down passes without testing anything.

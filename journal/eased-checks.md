@@ -40,6 +40,7 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | The history checker asks a rolled-back hub for its status with the administrator's token | The old check was wrong, since that hub cannot know which tokens are revoked. A client's token must still get an answer or a retryable error | Kept |
 | 0376223: the history check with mounted trees leaves `cargo test` | The test was right, and had found [a bug](repeated-abort-finds-no-merge.md) | Restored |
 | 0376223: the checker waits for a new position file before it rolls a voter back | The fault was right, and had found [a bug](rollback-within-a-second.md) | The wait is gone |
+| The history checker accepts a pull whose `hub` is `null`, only on a relay's client | The old check was wrong: that leaf kept its feed when all hubs were paused, and had no hub by the end of the pull. Only the change's author has judged this | Kept |
 | Assertions that build directories are bind mounts | The mounts are gone, and every assertion on behaviour stayed | Kept |
 | Aborts, retried reverts, a repeated `branch protect`, absent LFS objects, streams without their last line, unidentified file systems, backups | The old tests asserted the bugs, or relied on them. The new ones assert the right results | Kept |
 

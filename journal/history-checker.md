@@ -103,7 +103,7 @@ Each new check has a unit test that makes it fail. These bugs were also built in
 | A backup is not updated | Caught: 28,465 comparisons |
 | `scope widen` does nothing | Caught by P5 and by the pull check |
 | The scrub ignores damage | **Missed** at first: the run waited for the repair, gave up silently and went on, and the final state was clean. A wait that ends without a repair now ends the run |
-| `pull` does nothing | **Missed** twice. A running feed is as quick as the next listing, and without a daemon the leaf reports `isolated`, for which nothing is promised |
+| `pull` does nothing | **Missed** twice. A running feed is as quick as the next listing, and without a daemon the leaf reports `isolated`, for which nothing is promised. [Caught since](checking-landings.md#requests-with-one-right-answer) |
 
 It found two faults of the product. The first was known: version 0.1.0 left edits through a mapping or a hard link out of a commit
 (132 wrong trees in two rounds). The second was new. A recovering hub with an old disk checked a token before it checked its own

@@ -23,7 +23,8 @@ pub(crate) fn format_slot_key(index: usize) -> String {
     format!("{SLOT_PREFIX}{index}")
 }
 
-fn get_path(key: &str) -> String {
+/// Returns the file that holds the value of `key`.
+pub(crate) fn get_path(key: &str) -> String {
     if key.starts_with(SLOT_PREFIX) {
         SHARED_PATH.to_owned()
     } else {

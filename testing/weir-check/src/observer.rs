@@ -117,6 +117,10 @@ impl<'a> Observer<'a> {
         let Some(glob) = glob.filter(|_| document["state"] == "serving") else {
             return Ok(None);
         };
+        // A relay's client keeps its feed if it loses its hub after the pull. The result then names no hub to compare with.
+        if self.role == Role::FullLeaf && document.get("hub") == Some(&Value::Null) {
+            return Ok(None);
+        }
         Ok(Some(Event::Pulled {
             node,
             hub: get_field(&document, "hub")?,

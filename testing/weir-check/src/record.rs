@@ -157,6 +157,8 @@ pub enum Fault {
     PowerLoss,
     /// Links are cut.
     Partition,
+    /// The node's links carry few bytes a second.
+    SlowLink,
     /// The wall clock is set forward or back.
     ClockSkew,
     /// The node loses its disk.
@@ -195,6 +197,12 @@ pub enum Expectation {
     MergeConflict,
     /// `weir close` fails on a tip.
     TipStaysOpen,
+    /// While no hub reaches a majority of the voters, no new landing is acknowledged.
+    LandingNeedsMajority,
+    /// While no hub reaches a majority of the voters, no pull confirms the tips.
+    ConfirmationNeedsMajority,
+    /// After a pull, a leaf has the head that every hub showed before it.
+    PulledHead,
 }
 
 /// One request or response.

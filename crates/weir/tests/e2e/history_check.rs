@@ -30,18 +30,16 @@ fn check_promises(has_mounted_trees: bool) {
         large_file_interval: 50,
         has_mounted_trees,
     };
-    let report = run_local(LocalOptions {
+    let result = run_local(LocalOptions {
         leaves,
         hub_count: 4,
         round_count: 1,
         seed: 1,
-    })
-    .unwrap();
-    assert!(
-        report.violations.is_empty(),
-        "the history is in {:?}: {report:#?}",
-        directory.keep()
-    );
+    });
+    let report = match result {
+        Ok(report) if report.violations.is_empty() => report,
+        _ => panic!("the history is in {:?}: {result:#?}", directory.keep()),
+    };
     for count in [
         "compared_trees",
         "inspected_disks",
@@ -56,6 +54,9 @@ fn check_promises(has_mounted_trees: bool) {
         "closed_heads",
         "event_requests",
         "responses.AcknowledgedBlob",
+        "responses.LandingNeedsMajority",
+        "responses.ConfirmationNeedsMajority",
+        "responses.PulledHead",
     ] {
         assert!(
             report.counts.get(count).is_some_and(|&count| count > 0),

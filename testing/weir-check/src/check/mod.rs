@@ -106,6 +106,9 @@ fn check_responses(history: &History, report: &mut Report) {
                 Expectation::FileContent => "P2.wrong_content",
                 Expectation::MergeConflict => "merge.wrong_conflict",
                 Expectation::TipStaysOpen => "P6.closed_tip",
+                Expectation::LandingNeedsMajority => "P6.landed_without_majority",
+                Expectation::ConfirmationNeedsMajority => "P6.confirmed_without_majority",
+                Expectation::PulledHead => "interface.incomplete_pull",
             };
             report.add_violation(
                 check,

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::Session;
 use crate::client::{Failure, Hub, Response, get_field};
-use crate::landing_files::{LandingFiles, MAIN_BRANCH, SHARED_PATH};
+use crate::landing_files::{LandingFiles, MAIN_BRANCH, SHARED_PATH, get_path};
 use crate::record::{Event, Id, Missing, Time};
 use crate::tree::{SOURCE_FILE_COUNT, STORM_FILE, Tree, generate_text, get_source_path};
 
@@ -112,8 +112,8 @@ impl<'a> Writer<'a> {
         Some(self.push_manifest(&manifest)?.0)
     }
 
-    /// Lands the first commit of `main`, which is the same for every client.
-    pub(crate) fn land_first_commit(&mut self, root: &str) -> Option<()> {
+    /// Lands the first commit of `main`, which is the same for every client, and returns its id.
+    pub(crate) fn land_first_commit(&mut self, root: &str) -> Option<String> {
         let (message, files) = ("first tip".to_owned(), LandingFiles::default());
         let entries = vec![build_entry(&files.build_tree(), SHARED_PATH)];
         let manifest = build_manifest(Some(root), MAIN_BRANCH, &message, entries);
@@ -123,8 +123,20 @@ impl<'a> Writer<'a> {
         self.post_with_retries("/v1/landings", &body, |start, response| {
             let (source, id) = (get_field(&body, "source")?, get_field(response, "id")?);
             recorder.record_since(start, Event::Landed { source, id });
-            Ok(())
+            get_field(&body, "source")
         })
+    }
+
+    /// Pushes a child of the first commit of `main` that adds this writer's own file, and so merges with any tip.
+    pub(crate) fn push_task(&mut self, root: &str) -> Option<String> {
+        let parent = self.land_first_commit(root)?;
+        let message = self.name.clone();
+        let files = LandingFiles([(self.name.clone(), "added".to_owned())].into());
+        let entries = vec![build_entry(&files.build_tree(), &get_path(&self.name))];
+        let manifest = build_manifest(Some(&parent), &self.name, &message, entries);
+        let recorder = &self.session.recorder;
+        recorder.record_event(Event::LandingIntent { message, files });
+        Some(self.push_manifest(&manifest)?.0)
     }
 
     /// Pushes the manifest from which a storm's agents fork, which is the same for each of them.
@@ -153,6 +165,17 @@ impl<'a> Writer<'a> {
     pub(crate) fn push_child(&mut self, root: &str) -> Option<String> {
         let mut tree = Tree::build_root();
         let manifest = self.build_change(root, &mut tree);
+        self.record_intent(&manifest, &tree);
+        Some(self.push_manifest(&manifest)?.0)
+    }
+
+    /// Pushes a check-in on the root manifest that adds a file of `byte_count` random hexadecimal digits.
+    pub(crate) fn push_large_child(&mut self, root: &str, byte_count: usize) -> Option<String> {
+        let (mut tree, path) = (Tree::build_root(), "large.txt");
+        let words = (0..byte_count / 16).map(|_| format!("{:016x}", self.random.random::<u64>()));
+        tree.set_file(path.to_owned(), words.collect());
+        let entries = vec![build_entry(&tree, path)];
+        let manifest = build_manifest(Some(root), &self.name, &self.name, entries);
         self.record_intent(&manifest, &tree);
         Some(self.push_manifest(&manifest)?.0)
     }

@@ -46,6 +46,14 @@ fn find_address() -> Result<String> {
         .to_string())
 }
 
+/// Starts a proxy for `hub`, an entry of a configuration's `hubs`, and gives that entry the proxy's address.
+pub(super) fn interpose_proxy(hub: &mut toml::Value) -> Result<Proxy> {
+    let address = hub["address"].as_str().context("address is no string")?;
+    let proxy = Proxy::start(address.parse()?)?;
+    hub["address"] = proxy.address.to_string().into();
+    Ok(proxy)
+}
+
 impl LocalCluster {
     /// Creates a cluster in the directory of `cli`, and waits until it serves.
     pub(super) fn start(cli: Cli, hub_count: u64) -> Result<Self> {
@@ -77,14 +85,8 @@ impl LocalCluster {
             let peers = config["hubs"].as_array_mut().context("hubs is no array")?;
             for (peer_index, peer) in peers.iter_mut().enumerate() {
                 if peer_index != index {
-                    let proxy = Proxy::start(
-                        peer["address"]
-                            .as_str()
-                            .context("address is no string")?
-                            .parse()?,
-                    )?;
-                    peer["address"] = proxy.address.to_string().into();
-                    self.proxies.push(([index, peer_index], proxy));
+                    self.proxies
+                        .push(([index, peer_index], interpose_proxy(peer)?));
                 }
             }
             fs::write(path, config.to_string())?;
@@ -96,6 +98,13 @@ impl LocalCluster {
     pub(super) fn isolate_hubs(&self, indexes: &[usize]) {
         for ([first, second], proxy) in &self.proxies {
             proxy.set_blocked(indexes.contains(first) != indexes.contains(second));
+        }
+    }
+
+    /// Cuts every link but those among the hubs `indexes`. No hub may have been replaced.
+    pub(super) fn keep_links_within(&self, indexes: &[usize]) {
+        for (ends, proxy) in &self.proxies {
+            proxy.set_blocked(!ends.iter().all(|index| indexes.contains(index)));
         }
     }
 

@@ -28,7 +28,7 @@ pub(super) const LEADER_FAULTS: &[InjectFault] = &[
 ];
 
 /// Returns the index of the leader, and those of the other hubs in random order.
-fn find_leader(injector: &mut Injector) -> Result<(usize, Vec<usize>)> {
+pub(super) fn find_leader(injector: &mut Injector) -> Result<(usize, Vec<usize>)> {
     let leader = injector.cluster.wait_for_leader()?;
     let mut others: Vec<usize> = (0..injector.cluster.hubs.len())
         .filter(|&index| index != leader)
@@ -37,7 +37,20 @@ fn find_leader(injector: &mut Injector) -> Result<(usize, Vec<usize>)> {
     Ok((leader, others))
 }
 
-fn heal_partition(injector: &Injector) {
+/// Clones a leaf without a daemon or files into the cluster's directory, which has the file `config_name`.
+pub(super) fn clone_reader(
+    injector: &Injector,
+    config_name: &str,
+    options: &[&str],
+) -> Result<Cli> {
+    let cli = &injector.cluster.cli;
+    let node = format!("reader-{}", injector.session.recorder.get_time());
+    let arguments = ["clone", config_name, &node, "--no-daemon", "--no-checkout"];
+    cli.run_with_retries(&[&arguments, options].concat())?;
+    Ok(Cli::new(&cli.binary, &cli.directory.join(&node), &node))
+}
+
+pub(super) fn heal_partition(injector: &Injector) {
     injector.session.recorder.record_event(Event::Fault {
         kind: Fault::Heal,
         node: None,
@@ -76,25 +89,8 @@ fn pull_from_deposed_leader(injector: &mut Injector) -> Result<()> {
     let (leader, others) = find_leader(injector)?;
     let (cluster, recorder) = (&*injector.cluster, &injector.session.recorder);
     let hub = &cluster.hubs[leader].name;
-    let node = format!("reader-{}", recorder.get_time());
-    cluster.cli.run_with_retries(&[
-        "clone",
-        "client.toml",
-        &node,
-        "--no-daemon",
-        "--no-checkout",
-        "--branch",
-        MAIN_BRANCH,
-        "--depth",
-        "1",
-        "--hub",
-        hub,
-    ])?;
-    let leaf = Cli::new(
-        &cluster.cli.binary,
-        &cluster.cli.directory.join(&node),
-        &node,
-    );
+    let options = ["--branch", MAIN_BRANCH, "--depth", "1", "--hub", hub];
+    let leaf = clone_reader(injector, "client.toml", &options)?;
     injector.record_fault(Fault::Pause, hub);
     cluster.signal_hub(leader, Signal::STOP)?;
     cluster.isolate_hubs(&[leader]);
@@ -107,7 +103,7 @@ fn pull_from_deposed_leader(injector: &mut Injector) -> Result<()> {
     recorder.record_since(
         start,
         Event::Tip {
-            node,
+            node: leaf.node,
             id,
             is_confirmed,
         },

@@ -5,6 +5,7 @@ mod hubs;
 mod leader;
 mod leaves;
 mod outage;
+mod probes;
 mod proxy;
 
 use std::fs;
@@ -13,10 +14,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use faults::{Injector, NODE_FAULTS};
+use faults::{InjectFault, Injector, NODE_FAULTS};
 use hubs::LocalCluster;
 use leader::LEADER_FAULTS;
 use leaves::LocalLeaves;
+use probes::PROBE_FAULTS;
 
 use crate::check::{CONVERGENCE_LIMIT, Report, check_records};
 use crate::client::Cli;
@@ -89,17 +91,20 @@ pub fn run_local(options: LocalOptions) -> Result<Report> {
     thread::scope(|scope| {
         let api_clients = scope.spawn(|| run_api_clients(session, client_config, api_options));
         thread::sleep(Duration::from_secs(1));
-        let random = session.create_random("faults");
-        let mut injector = Injector {
-            session,
-            cluster: &mut cluster,
-            leaves: &mut leaves,
-            random,
+        let mut run_rounds = |name: &str, fault_lists: &[&[InjectFault]]| {
+            let mut injector = Injector {
+                session,
+                cluster: &mut cluster,
+                leaves: &mut leaves,
+                random: session.create_random(name),
+            };
+            fault_lists
+                .iter()
+                .flat_map(|faults| std::iter::repeat_n(faults, options.round_count))
+                .try_for_each(|faults| injector.run_round(faults))
         };
-        let outcome = [LEADER_FAULTS, NODE_FAULTS]
-            .into_iter()
-            .flat_map(|faults| std::iter::repeat_n(faults, options.round_count))
-            .try_for_each(|faults| injector.run_round(faults))
+        let outcome = run_rounds("probes", &[PROBE_FAULTS])
+            .and_then(|()| run_rounds("faults", &[LEADER_FAULTS, NODE_FAULTS]))
             .and_then(|()| {
                 session.set_phase(Phase::Settling);
                 leaves.session.set_phase(Phase::Settling);

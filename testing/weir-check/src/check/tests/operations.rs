@@ -278,6 +278,15 @@ fn a_response_must_have_its_expected_value() {
         (Expectation::AcknowledgedBlob, "P1.not_served"),
         (Expectation::FileContent, "P2.wrong_content"),
         (Expectation::MergeConflict, "merge.wrong_conflict"),
+        (
+            Expectation::LandingNeedsMajority,
+            "P6.landed_without_majority",
+        ),
+        (
+            Expectation::ConfirmationNeedsMajority,
+            "P6.confirmed_without_majority",
+        ),
+        (Expectation::PulledHead, "interface.incomplete_pull"),
     ] {
         let build_response = |actual: &str| {
             [(
