@@ -9,7 +9,9 @@ use weir_history::History;
 use weir_lib::location::{LeafLock, Location};
 use weir_lib::operations::git::LeafStore;
 use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneResult, StagedStore};
-use weir_lib::operations::{Access, Operation, OperationRecord, run_operation};
+use weir_lib::operations::{
+    Access, Operation, OperationRecord, find_missing_tree_manifest, run_operation,
+};
 use weir_lib::{ApiResult, Context, ErrorCode, Leaf, Session};
 use weir_node::Connectivity;
 
@@ -147,6 +149,14 @@ impl<'a> LeafClient<'a> {
             Access::Query | Access::Local => Connectivity::Offline,
             Access::Network => Connectivity::Client,
         };
+        self.run_with_connectivity(operation, connectivity)
+    }
+
+    fn run_with_connectivity<R: Operation>(
+        &self,
+        operation: &R,
+        connectivity: Connectivity,
+    ) -> ApiResult<R::Output> {
         let mut local_leaf = self.local_leaf.borrow_mut();
         if let Some(local) = &*local_leaf {
             let must_connect =
@@ -169,7 +179,16 @@ impl<'a> LeafClient<'a> {
             }
         };
         let session = Session::new(&local.leaf, &self.location.tree_root);
-        run_operation(operation, &session, &self.context)
+        let result = run_operation(operation, &session, &self.context);
+        if let Err(error) = &result
+            && connectivity == Connectivity::Offline
+            && find_missing_tree_manifest(error, &session, &self.context)?.is_some()
+        {
+            drop(session);
+            drop(local_leaf);
+            return self.run_with_connectivity(operation, Connectivity::Client);
+        }
+        result
     }
 
     fn open_leaf(&self, lock: LeafLock, connectivity: Connectivity) -> ApiResult<LocalLeaf> {

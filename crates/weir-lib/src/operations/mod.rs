@@ -25,7 +25,7 @@ pub mod merge;
 pub mod merge_base;
 mod new_directory;
 mod outcome;
-mod pick_description;
+pub(crate) mod pick_description;
 pub mod pull;
 pub mod push;
 pub mod reclone;
@@ -146,26 +146,36 @@ fn run_with_repairs<R: Operation>(
     }
 }
 
-/// Fetches the manifest that `error` names, and returns true, if the working tree is at it or is merging it.
-/// `reclone` drops those of a tree that was moved or copied, since it cannot find that tree.
+/// Fetches the manifest of [`find_missing_tree_manifest`], and returns whether it did.
 fn fetch_tree_manifest(error: &ApiError, session: &Session, context: &Context) -> ApiResult<bool> {
-    if error.code != ErrorCode::NotVisible || session.leaf.connectivity == Connectivity::Offline {
-        return Ok(false);
+    if session.leaf.connectivity != Connectivity::Offline
+        && let Some(id) = find_missing_tree_manifest(error, session, context)?
+    {
+        session.leaf.wait_until_visible(id, context)?;
+        return Ok(true);
     }
+    Ok(false)
+}
+
+/// Returns the manifest that `error` names, if the leaf lacks it and the working tree is at it or is merging it.
+/// `reclone` drops those of a tree that was moved or copied, since it cannot find that tree.
+pub fn find_missing_tree_manifest(
+    error: &ApiError,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<Id>> {
     let parse_id = |error: &ApiError| error.details.get("id")?.as_str()?.parse::<Id>().ok();
-    let Some(id) = parse_id(error) else {
-        return Ok(false);
+    let Some(id) = parse_id(error).filter(|_| error.code == ErrorCode::NotVisible) else {
+        return Ok(None);
     };
     let is_needed = match session.get_tree_state(context) {
-        Ok(state) => state.merge.is_some_and(|merge| merge.parents.contains(&id)),
+        Ok(state) => {
+            state.id == Some(id) || state.merge.is_some_and(|merge| merge.parents.contains(&id))
+        }
         // Opening a tree reads the manifest that it is at.
         Err(tree_error) => parse_id(&tree_error) == Some(id),
     };
-    if !is_needed || session.leaf.node.store().is_visible(id)? {
-        return Ok(false);
-    }
-    session.leaf.wait_until_visible(id, context)?;
-    Ok(true)
+    Ok((is_needed && !session.leaf.node.store().is_visible(id)?).then_some(id))
 }
 
 /// Returns the error for parameters that are incomplete or contradict each other.

@@ -332,3 +332,23 @@ fn clones_finish_although_one_tls_record_takes_longer_than_the_failover_timeout(
         assert!(directory.join("39").exists());
     }
 }
+
+#[test]
+fn tree_that_was_moved_before_a_reclone_works_without_a_daemon() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &SCOPE);
+    agent.write_file("file", "base");
+    agent.commit_and_push("Start");
+    agent.run_json(&["worktree", "add", "../linked"]);
+    let [linked, moved] =
+        ["linked", "moved"].map(|name| Agent::new(cluster.get_root().join(name), name));
+    linked.run_json(&["checkout", "--new-branch", "task"]);
+    linked.write_file("file", "committed");
+    linked.commit_and_push("Edit");
+    linked.write_file("file", "edited");
+    agent.run_json(&["daemon", "stop"]);
+    std::fs::rename(&linked.directory, &moved.directory).unwrap();
+    agent.run_json(&["reclone"]);
+    let patch = moved.run(&["diff"]).expect_success();
+    assert!(patch.contains("-committed"), "{patch}");
+}

@@ -4,4 +4,3 @@
 mod git;
 mod http;
 mod landing;
-mod reclone;
