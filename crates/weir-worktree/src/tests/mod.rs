@@ -11,7 +11,7 @@ mod fixture;
 mod ignore_rules;
 mod lost_writes;
 mod model;
-mod mounted;
+pub(crate) mod mounted;
 mod operation;
 mod other_processes;
 mod silent_writes;

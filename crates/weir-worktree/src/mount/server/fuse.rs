@@ -95,7 +95,10 @@ impl Filesystem for RequestHandler {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name.as_bytes().to_vec();
         self.run_job(request, move |shared, requester| {
-            reply_with_entry(reply, look_up_entry(shared, requester, parent.0, &name))
+            let result = look_up_entry(shared, requester, parent.0, &name);
+            #[cfg(test)]
+            crate::tests::mounted::delayed_replies::delay_reply(requester.0);
+            reply_with_entry(reply, result)
         });
     }
 
@@ -397,7 +400,10 @@ impl Filesystem for RequestHandler {
         mut reply: ReplyDirectoryPlus,
     ) {
         self.run_job(request, move |shared, requester| {
-            match list_directory(shared, requester, id.0, offset, &mut reply) {
+            let result = list_directory(shared, requester, id.0, offset, &mut reply);
+            #[cfg(test)]
+            crate::tests::mounted::delayed_replies::delay_reply(requester.0);
+            match result {
                 Ok(()) => reply.ok(),
                 Err(error) => reply.error(to_errno(error)),
             }

@@ -1,6 +1,7 @@
 //! Runs the tests that hold for both kinds of tree on mounted ones, and has those that only a mount needs.
 
 mod build_directories;
+pub(crate) mod delayed_replies;
 mod differential;
 mod recovery;
 mod updates;
