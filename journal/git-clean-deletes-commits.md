@@ -9,8 +9,7 @@ led into the deleted `.git`.
 
 **Fix.** While commits are unacknowledged, `.git/weir/leaf` has hard links to the log, and the search for a tree restores a missing `.weir` from them
 (`weir-lib/src/leaf/store_links.rs`). The tree's position comes from git's `HEAD`. The symlink now leads to `.git/info/..`, which is the guard
-repository in weir's `.git`, where `info` is a symlink, and the repository itself in a new one. A `.git` that weir did not make is never changed, so
-it gets no links.
+repository in weir's `.git`, where `info` is a symlink, and the repository itself in a new one.
 A mounted tree, whose `.git` is inside `.weir`, leaves `.weir` out of its root's listing.
 
 **Rejected.** Moving the store into `.git`: `rm -rf .git` would lose it. An index entry for `.weir`: `git reset --hard` removes it. Copying only the
@@ -21,3 +20,11 @@ that exclude `.weir`.
 leaf needs its token again.
 
 **Test.** The four tests with `clean` in their names in `crates/weir/tests/e2e/git_directory/deletion.rs`.
+
+**A repository that weir did not make** now gets the links in the user's state directory, with those of the tree's journal, since git's `HEAD` says nothing there
+(`weir-lib/src/leaf/link_location.rs`). The name is the root's inode and the birth time of `.git`, so a move keeps it and a new repository at the same path does not. Writing into that
+`.git` was rejected, since weir promises not to. **Open:** a hard link cannot cross file systems, and copying the store for each commit is too slow. The links of a deleted tree hold its disk space until another
+such tree commits a week later. Tests: `unpushed_commit_survives_a_clean_in_a_repository_that_weir_did_not_make`, and an expected failure in `known_issues/git.rs`.
+
+**Commits from 0.4.0,** found by a tester (a model), had no links until the next command that writes. Opening a leaf now makes them.
+Test: `opening_a_leaf_links_the_unpushed_commits_of_an_earlier_release`.

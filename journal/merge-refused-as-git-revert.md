@@ -15,8 +15,9 @@ That alone missed a [revert in the merge itself](git-revert-hidden-in-merge.md).
 **Rejected.** No check during a merge: a `git merge` would hide an earlier revert. Recording the paths that weir staged: git's own merges would still
 be refused.
 
-**Remaining.** Outside a merge, staged edits that change every path of such a commit and put one back look the same as its revert, and need
-`weir commit --allow PATH`. So does a `git merge --squash` or `git cherry-pick` with that effect.
+**Outside a merge,** another tester (a model) met the refusal after staging the deletion of a new file with an addition to another, and after `git mv` of all files. An edit now counts only if
+it undoes each path at least in one line, and a moved file is not deleted (`is_revert`). Test: `staged_edits_that_undo_only_some_of_an_abridged_commit_are_committed`. Staged edits that do
+undo every path look the same as the revert, and need `weir commit --allow PATH`.
 
 **Cost.** One comparison of trees for each private commit, when the index has changed during a merge. Not measured.
 

@@ -13,6 +13,9 @@ still fails there. It holds no private work.
 background: `tar` can come first. Symlinks to leased files elsewhere: git accepts none as `HEAD`, and the archive would lack the content. Only
 fanotify's permission events block such a reader, and they need `CAP_SYS_ADMIN`.
 
+A lease on a file outside the tree, which `config` includes, was also rejected, by reasoning: `tar` would then succeed with placeholders, and so would `cp -r`, which now waits and gets a whole `.git`.
+A reader that cannot wait is right only if the objects exist before it starts. So the one fix is the first option, whose cost in a mounted tree is a fetch of every file.
+
 **Cost.** In a tree in which git has run, the update moves from the next reader into each command that changes the tree: about 240 ms at 60,000 files,
 by the earlier measurement of that wait.
 

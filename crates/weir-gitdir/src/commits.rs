@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 
 use bstr::ByteSlice;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_object::Kind;
 use weir_format::{Id, Manifest};
-use weir_git::{encode_commit, list_git_parents, skip_ref_manifests};
-use weir_history::{History, HistoryError};
+use weir_git::{PointerPaths, encode_commit, list_git_parents, skip_ref_manifests};
+use weir_history::History;
 
+use crate::lfs::{CommitTrees, PointerWriter};
+use crate::links::KnownAncestry;
 use crate::objects::{ObjectCache, hash_object};
-use crate::plan::{Plan, allow_missing_history, is_fork_point, is_landed};
+use crate::plan::{Plan, allow_missing_history, is_fork_point};
 use crate::record::{Ancestry, CommitRecord};
 use crate::refs::BRANCH_PREFIX;
 use crate::tree::TreeBuilder;
@@ -20,6 +22,9 @@ use crate::{MAIN_BRANCH, Result, Target};
 /// The commit header that names the manifest of an abridged commit. `git commit --amend` keeps it.
 pub(crate) const MANIFEST_HEADER: &str = "weir-manifest";
 pub(crate) const REMOTE_PREFIX: &str = "refs/remotes/origin/";
+
+/// The merge bases of two branches that merge each other have merge bases in turn.
+const MAX_MERGE_BASE_DEPTH: usize = 4;
 
 pub(crate) struct WrittenHistory {
     /// The commits of the position's parents.
@@ -35,6 +40,7 @@ pub(crate) struct CommitWriter<'a, 'b> {
     pub target: &'a Target<'a>,
     pub objects: &'a mut ObjectCache<'b>,
     pub trees: &'a mut TreeBuilder<'b>,
+    pub pointers: PointerWriter<'b>,
     /// The commits that are present. New ones are appended.
     pub records: &'a mut Vec<CommitRecord>,
     /// The content of the new ones.
@@ -58,6 +64,7 @@ impl CommitWriter<'_, '_> {
             tags.push((&tag.name, find_git_manifest(history, tag.target)?));
         }
 
+        let mut lacks_history = plan.lacks_history;
         let mut git_ids = HashMap::default();
         let mut earlier_commits = private_bases;
         let mut refs = BTreeMap::new();
@@ -68,19 +75,22 @@ impl CommitWriter<'_, '_> {
                 self.write_commit(&manifest, parents, Ancestry::Complete)?
             } else {
                 // With these parents `git merge`, `git rebase` and `git describe` work across the missing history.
-                let mut parents = Vec::from_iter(find_nearest_ancestor(
-                    history,
-                    &manifest,
-                    earlier_commits
-                        .iter()
-                        .copied()
-                        .filter(|&(earlier_id, _)| earlier_id != id),
-                )?);
+                let mut parents = Vec::from_iter(
+                    self.find_nearest_ancestor(
+                        &mut lacks_history,
+                        &manifest,
+                        earlier_commits
+                            .iter()
+                            .copied()
+                            .filter(|&(earlier_id, _)| earlier_id != id),
+                    )?,
+                );
                 let tagged_ids = tags
                     .iter()
                     .map(|&(_, id)| (id, id))
                     .filter(|&(tagged_id, _)| tagged_id != id);
-                let tagged_id = find_nearest_ancestor(history, &manifest, tagged_ids)?;
+                let tagged_id =
+                    self.find_nearest_ancestor(&mut lacks_history, &manifest, tagged_ids)?;
                 if let Some(tagged_id) = tagged_id {
                     let git_id = match git_ids.get(&tagged_id) {
                         Some(&git_id) => git_id,
@@ -122,9 +132,93 @@ impl CommitWriter<'_, '_> {
         Ok(WrittenHistory {
             head_ids: head_ids.iter().map(|id| git_ids[id]).collect(),
             refs,
-            lacks_history: plan.lacks_history,
+            lacks_history,
             git_ids,
         })
+    }
+
+    /// Writes the merge bases of `used_ids` that have no commit, and returns the ancestry of all commits.
+    pub(crate) fn write_merge_bases(mut self, mut used_ids: Vec<Id>) -> Result<KnownAncestry> {
+        let target = self.target;
+        let mut ancestry = KnownAncestry::build(target, self.records, &used_ids)?;
+        for _ in 0..MAX_MERGE_BASE_DEPTH {
+            let mut ids = std::mem::take(&mut ancestry.missing_base_ids);
+            ids.retain(|&id| (target.fetch_manifest)(id));
+            if ids.is_empty() {
+                break;
+            }
+            for &id in &ids {
+                self.write_boundary(&target.history.read_manifest(id)?, Vec::new(), None)?;
+            }
+            used_ids.extend(ids);
+            ancestry = KnownAncestry::build(target, self.records, &used_ids)?;
+        }
+        Ok(ancestry)
+    }
+
+    /// Returns the value of the newest of `candidates` that is an ancestor of `manifest` on its branch. Sets
+    /// `lacks_history` if that is unknown for a newer one.
+    fn find_nearest_ancestor<T>(
+        &self,
+        lacks_history: &mut bool,
+        manifest: &Manifest,
+        candidates: impl Iterator<Item = (Id, T)>,
+    ) -> Result<Option<T>> {
+        let history = self.target.history;
+        let mut earlier_candidates = Vec::new();
+        for (id, value) in candidates {
+            if let Some(node) = history.repository().get_graph_node(id)?
+                && node.time_microseconds <= manifest.header().time_microseconds
+            {
+                earlier_candidates.push(((node.time_microseconds, node.generation), id, value));
+            }
+        }
+        earlier_candidates.sort_by_key(|&(order, ..)| order);
+        for (_, id, value) in earlier_candidates.into_iter().rev() {
+            if history.read_manifest(id)?.header().branch != manifest.header().branch {
+                continue;
+            }
+            if self.is_known_ancestor(id, manifest)? {
+                return Ok(Some(value));
+            }
+            match (self.target.find_merge_bases)([id, manifest.id()]) {
+                Some(bases) if bases == [id] => return Ok(Some(value)),
+                bases => *lacks_history |= bases.is_none(),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the manifest `id`, or one whose commit has it as a parent, is `manifest` or an earlier landing on its
+    /// branch. Those form one chain, which may be too long to walk, or absent from a scoped leaf.
+    fn is_known_ancestor(&self, id: Id, manifest: &Manifest) -> Result<bool> {
+        let (history, later) = (self.target.history, manifest.header());
+        let records = self.records.iter();
+        let git_ids = Vec::from_iter(
+            records
+                .clone()
+                .filter(|record| record.manifest_id == id)
+                .map(|record| record.git_id),
+        );
+        let children =
+            records.filter(|record| record.parents.iter().any(|id| git_ids.contains(id)));
+        for id in children.map(|record| record.manifest_id).chain([id]) {
+            if id == manifest.id() {
+                return Ok(true);
+            }
+            // A reclone may have dropped it.
+            if history.repository().get_graph_node(id)?.is_some()
+                && let earlier = history.read_manifest(id)?
+                && let earlier = earlier.header()
+                && earlier.branch == later.branch
+                && earlier.get_landing_term().is_some()
+                && earlier.get_landing_term() <= later.get_landing_term()
+                && earlier.time_microseconds < later.time_microseconds
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Writes a commit whose real parents are left out. One that is present keeps its id, unless its nearest tag differs,
@@ -145,22 +239,27 @@ impl CommitWriter<'_, '_> {
             return Ok(record.git_id);
         }
         if parents.is_empty()
-            && let Some(object) = self.encode_original_commit(manifest)?
+            && let Some((object, trees)) = self.encode_original_commit(manifest)?
         {
-            return self.store_commit(&object, manifest, parents, Ancestry::Shallow);
+            return self.store_commit(&object, trees, manifest, parents, Ancestry::Shallow);
         }
         self.write_commit(manifest, parents, ancestry)
     }
 
     /// Returns the commit that `manifest` was imported from, if the leaf can reproduce it.
-    fn encode_original_commit(&mut self, manifest: &Manifest) -> Result<Option<Vec<u8>>> {
+    fn encode_original_commit(
+        &mut self,
+        manifest: &Manifest,
+    ) -> Result<Option<(Vec<u8>, CommitTrees)>> {
         let (history, header) = (self.target.history, manifest.header());
         let Some(original_id) = header.get_git_id() else {
             return Ok(None);
         };
+        let Some(parents) = allow_missing_history(list_git_parents(history, header))? else {
+            return Ok(None);
+        };
         let mut parent_ids = Vec::new();
-        for parent in allow_missing_history(list_git_parents(history, header))?.unwrap_or_default()
-        {
+        for parent in parents {
             parent_ids.extend(
                 history
                     .read_manifest(parent)?
@@ -169,9 +268,39 @@ impl CommitWriter<'_, '_> {
                     .map(str::to_owned),
             );
         }
-        let object = self.encode_commit(manifest, &parent_ids)?;
-        let git_id = hash_object(Kind::Commit, &object)?.to_string();
-        Ok((git_id == original_id).then_some(object))
+        // The id shows which choice of Git LFS pointers is right. The cheapest comes first.
+        for attempt_index in 0..3 {
+            let pointer_paths = match attempt_index {
+                0 => PointerPaths::new(),
+                1 => self.pointers.rules.list_filtered_paths(manifest.id())?,
+                _ => self.pointers.rules.list_imported_paths(manifest.id())?,
+            };
+            let (object, trees) = self.encode_commit(manifest, &parent_ids, pointer_paths)?;
+            let git_id = hash_object(Kind::Commit, &object)?.to_string();
+            if git_id == original_id {
+                return Ok(Some((object, trees)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the Git LFS pointers of the commit of `id` with all its `parents`. It needs none if one of those has a
+    /// local id.
+    fn derive_pointer_paths(&mut self, id: Id, parents: &[ObjectId]) -> Result<PointerPaths> {
+        let mut local_ids = HashSet::default();
+        for record in &*self.records {
+            if matches!(record.ancestry, Ancestry::Abridged { .. })
+                || record.parents.iter().any(|id| local_ids.contains(id))
+            {
+                local_ids.insert(record.git_id);
+            }
+        }
+        if parents.iter().any(|id| local_ids.contains(id)) {
+            return Ok(PointerPaths::new());
+        }
+        let find_record = |&id: &ObjectId| self.records.iter().find(|record| record.git_id == id);
+        let parents = Vec::from_iter(parents.iter().filter_map(find_record));
+        self.pointers.derive_paths(id, &parents)
     }
 
     fn write_commit(
@@ -187,10 +316,12 @@ impl CommitWriter<'_, '_> {
         if let Some(record) = self.records.iter().find(is_same) {
             return Ok(record.git_id);
         }
-        let mut object = self.encode_commit(
-            manifest,
-            &Vec::from_iter(parents.iter().map(ToString::to_string)),
-        )?;
+        let pointer_paths = match ancestry {
+            Ancestry::Complete => self.derive_pointer_paths(manifest.id(), &parents)?,
+            _ => PointerPaths::new(),
+        };
+        let parent_ids = Vec::from_iter(parents.iter().map(ToString::to_string));
+        let (mut object, trees) = self.encode_commit(manifest, &parent_ids, pointer_paths)?;
         if ancestry != Ancestry::Complete {
             let end_index = object.find(b"\n\n").unwrap_or(object.len());
             object.splice(
@@ -198,23 +329,26 @@ impl CommitWriter<'_, '_> {
                 format!("\n{MANIFEST_HEADER} {}", manifest.id()).into_bytes(),
             );
         }
-        self.store_commit(&object, manifest, parents, ancestry)
+        self.store_commit(&object, trees, manifest, parents, ancestry)
     }
 
-    fn encode_commit(&mut self, manifest: &Manifest, parent_ids: &[String]) -> Result<Vec<u8>> {
-        let tree_id = self
-            .trees
-            .write_manifest_tree(manifest.id(), self.objects)?;
-        Ok(encode_commit(
-            manifest.header(),
-            &tree_id.to_string(),
-            parent_ids,
-        ))
+    fn encode_commit(
+        &mut self,
+        manifest: &Manifest,
+        parent_ids: &[String],
+        pointer_paths: PointerPaths,
+    ) -> Result<(Vec<u8>, CommitTrees)> {
+        let trees =
+            self.pointers
+                .write_trees(manifest.id(), pointer_paths, self.trees, self.objects)?;
+        let object = encode_commit(manifest.header(), &trees.id.to_string(), parent_ids);
+        Ok((object, trees))
     }
 
     fn store_commit(
         &mut self,
         object: &[u8],
+        trees: CommitTrees,
         manifest: &Manifest,
         parents: Vec<ObjectId>,
         ancestry: Ancestry,
@@ -227,7 +361,12 @@ impl CommitWriter<'_, '_> {
             ancestry,
             linked_parents: None,
             direct_parents: Vec::new(),
+            hidden_parents: None,
+            compared_ids: Vec::new(),
+            uncompared_ids: Vec::new(),
+            content_tree: (trees.content_id != trees.id).then_some(trees.content_id),
         });
+        self.pointers.new_paths.insert(git_id, trees.pointer_paths);
         self.new_commits.insert(git_id, object.to_vec());
         Ok(git_id)
     }
@@ -236,43 +375,4 @@ impl CommitWriter<'_, '_> {
 /// Returns the manifest that is `id` in git. An import adds manifests that only give a branch a head.
 fn find_git_manifest(history: &History, id: Id) -> Result<Id> {
     Ok(allow_missing_history(skip_ref_manifests(history, id))?.unwrap_or(id))
-}
-
-/// Returns the value of the newest of `candidates` that is `manifest` or an ancestor on its branch.
-fn find_nearest_ancestor<T>(
-    history: &History,
-    manifest: &Manifest,
-    candidates: impl Iterator<Item = (Id, T)>,
-) -> Result<Option<T>> {
-    let mut earlier_candidates = Vec::new();
-    for (id, value) in candidates {
-        if let Some(node) = history.repository().get_graph_node(id)?
-            && node.time_microseconds <= manifest.header().time_microseconds
-        {
-            earlier_candidates.push(((node.time_microseconds, node.generation), id, value));
-        }
-    }
-    earlier_candidates.sort_by_key(|&(order, ..)| order);
-    for ((time, _), id, value) in earlier_candidates.into_iter().rev() {
-        let candidate = history.read_manifest(id)?;
-        if candidate.header().branch != manifest.header().branch {
-            continue;
-        }
-        // The landings of a branch form one chain, which may be too long to walk, or absent from a scoped leaf.
-        let is_earlier_in_chain =
-            is_landed(candidate.header()) && time < manifest.header().time_microseconds;
-        let term = manifest.header().get_landing_term();
-        if is_earlier_in_chain && term.is_some() && candidate.header().get_landing_term() <= term {
-            return Ok(Some(value));
-        }
-        match history.find_independent_heads(&[id, manifest.id()]) {
-            Ok(heads) if heads == [manifest.id()] => return Ok(Some(value)),
-            Err(HistoryError::HistoryMissing { .. }) if is_fork_point(candidate.header()) => {
-                return Ok(Some(value));
-            }
-            Ok(_) | Err(HistoryError::HistoryMissing { .. }) => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
-    Ok(None)
 }

@@ -13,11 +13,12 @@ use crate::graph::CommitGraph;
 use crate::index_state::{IndexVersion, find_unfinished_command};
 use crate::links::REPLACEMENT_PREFIX;
 use crate::pack::{PACK_DIRECTORY, Pack};
-use crate::record::{RECORD_FILE, Record};
+use crate::record::{Ancestry, RECORD_FILE, RECORD_VERSION, Record};
+use crate::reflog::Reflog;
 use crate::refs::{GitHead, Refs};
 use crate::resets::list_stashed_files;
 use crate::update::{build_head, prepare_update};
-use crate::{Error, HASH_KIND, IndexState, Position, RefVersion, Result, Target};
+use crate::{Error, HASH_KIND, IndexState, MAIN_BRANCH, Position, RefVersion, Result, Target};
 
 const INITIAL_DIRECTORIES: [&str; 10] = [
     PRIVATE_DIRECTORY,
@@ -118,10 +119,17 @@ impl GitDirectory {
             has_moved: false,
             index_version: None,
         };
-        if Barrier::exists(&directory.files)? || directory.has_lost_pack()? {
+        if Barrier::exists(&directory.files)?
+            || directory.has_lost_pack()?
+            || should_lease && directory.is_from_earlier_release()
+        {
             directory.invalidate(should_lease)?;
         }
         Ok(Some(directory))
+    }
+
+    fn is_from_earlier_release(&self) -> bool {
+        self.record.position.is_some() && self.record.version < RECORD_VERSION
     }
 
     /// A pack may have been deleted, or missed by a copy of the directory during an update.
@@ -199,7 +207,9 @@ impl GitDirectory {
 
     /// Whether an update at `ref_version` could add refs or history.
     pub fn is_outdated(&self, ref_version: &RefVersion) -> bool {
-        self.record.lacks_history || self.record.ref_version != *ref_version
+        self.record.lacks_history
+            || self.is_from_earlier_release()
+            || self.record.ref_version != *ref_version
     }
 
     /// Returns how git has moved `HEAD` since the last update or [`Self::confirm_head_change`].
@@ -228,7 +238,16 @@ impl GitDirectory {
                 let start_ids =
                     Vec::from_iter(head.commit.iter().chain(&head.merge_commits).copied());
                 let mut bases = graph.find_bases(&start_ids)?;
+                let first_base = bases.first().copied();
                 graph.remove_ancestors(&mut bases);
+                // After `git merge --no-ff TASK`, only a merge puts a commit on `main`.
+                if let (Some(first), [other]) = (first_base, &bases[..])
+                    && head.branch.as_deref() == Some(MAIN_BRANCH)
+                    && first.manifest_id != other.manifest_id
+                    && other.ancestry == Ancestry::Complete
+                {
+                    bases.insert(0, first);
+                }
                 Ok(bases.iter().map(|base| base.manifest_id).collect())
             };
             let parents = find_parents(&head)?;
@@ -238,7 +257,10 @@ impl GitDirectory {
                     return Err(Error::UnrelatedHead(commit));
                 }
                 position.parents = parents;
-            } else if head.merge_commits.is_empty() && graph.find_record(commit).is_some() {
+            } else if head.merge_commits.is_empty()
+                && (graph.find_record(commit).is_some()
+                    || Reflog::read(&self.files, &self.record)?.has_moved_without_merge())
+            {
                 // git has aborted the revert or cherry-pick, if one was pending.
                 position.parents.dedup();
             }
@@ -302,11 +324,12 @@ impl GitDirectory {
 
     /// Reduces the state of the index to what survives a move of the working tree: the entries of the sorted
     /// `forced_paths`, and the flags. Those of a file are suspended if it `is_merged`, and dropped if git's version of it
-    /// is among the sorted `uncommitted_paths`.
+    /// is among the sorted `uncommitted_paths`. The changes of submodules survive if it `keeps_submodules`.
     pub fn reset_index_state(
         &mut self,
         forced_paths: &[Vec<u8>],
         uncommitted_paths: &[Vec<u8>],
+        keeps_submodules: bool,
         is_merged: impl Fn(&[u8]) -> bool,
     ) -> Result<()> {
         let mut index = IndexState {
@@ -315,6 +338,11 @@ impl GitDirectory {
             reset_files: list_stashed_files(&self.files, &self.record)?,
             ..IndexState::default()
         };
+        if keeps_submodules {
+            index
+                .submodule_changes
+                .clone_from(&self.record.index.submodule_changes);
+        }
         index
             .added_files
             .retain(|path, _| forced_paths.binary_search(&path.0).is_ok() && !is_merged(&path.0));

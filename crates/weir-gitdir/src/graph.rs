@@ -13,6 +13,7 @@ use crate::commits::MANIFEST_HEADER;
 use crate::error::convert_error;
 use crate::files::Files;
 use crate::record::{Ancestry, CommitRecord, Record};
+use crate::submodules::SubmoduleIds;
 use crate::tree::GitFile;
 
 pub(crate) struct CommitGraph<'a> {
@@ -23,8 +24,16 @@ pub(crate) struct CommitGraph<'a> {
 impl<'a> CommitGraph<'a> {
     pub(crate) fn open(files: &Files, record: &'a Record) -> io::Result<Self> {
         Ok(Self {
-            database: gix_odb::at(files.join("objects"), HASH_KIND)?,
             records: record.index_commits(),
+            ..Self::open_objects(files)?
+        })
+    }
+
+    /// Returns a graph that does not know which commits weir wrote.
+    pub(crate) fn open_objects(files: &Files) -> io::Result<Self> {
+        Ok(Self {
+            database: gix_odb::at(files.join("objects"), HASH_KIND)?,
+            records: HashMap::default(),
         })
     }
 
@@ -88,8 +97,34 @@ impl<'a> CommitGraph<'a> {
             .ok_or_else(|| io::Error::other(format!("the git object {id} is missing")))
     }
 
-    /// Returns the tree of the commit `id`.
+    /// Returns the tree that git sees in the commit `id`.
     pub(crate) fn find_tree(&self, id: ObjectId) -> io::Result<ObjectId> {
+        let content_tree = self.find_record(id).and_then(|record| record.content_tree);
+        content_tree.map_or_else(|| self.read_original_tree(id), Ok)
+    }
+
+    /// Returns the content and the Git LFS pointer at each path at which `commit` has one.
+    pub(crate) fn list_pointers(
+        &self,
+        commit: &CommitRecord,
+    ) -> io::Result<BTreeMap<Vec<u8>, [GitFile; 2]>> {
+        let mut pointers = BTreeMap::new();
+        if commit.content_tree.is_some() {
+            let trees = [
+                commit.content_tree,
+                Some(self.read_original_tree(commit.git_id)?),
+            ];
+            self.visit_changes(trees, |path, files| {
+                if let [Some(content), Some(pointer)] = files {
+                    pointers.insert(path.to_vec(), [content, pointer]);
+                }
+                true
+            })?;
+        }
+        Ok(pointers)
+    }
+
+    fn read_original_tree(&self, id: ObjectId) -> io::Result<ObjectId> {
         gix_object::CommitRefIter::from_bytes(&self.require_object(id)?, HASH_KIND)
             .tree_id()
             .map_err(convert_error)
@@ -101,17 +136,50 @@ impl<'a> CommitGraph<'a> {
         id: Option<ObjectId>,
         prefix: &[u8],
     ) -> io::Result<BTreeMap<Vec<u8>, GitFile>> {
-        let mut files = Vec::new();
-        self.visit_changes([None, id], |path, [_, file]| {
-            files.extend(file.map(|file| ([prefix, path].concat(), file)));
-            true
-        })?;
-        Ok(files.into_iter().collect())
+        let files = self.list_entries(id)?.0.into_iter();
+        Ok(files
+            .map(|(path, file)| ([prefix, &path].concat(), file))
+            .collect())
     }
 
     /// Calls `visit` for each file or symlink that differs between `trees`, until it returns false. Returns whether it
     /// never did.
     pub(crate) fn visit_changes(
+        &self,
+        trees: [Option<ObjectId>; 2],
+        mut visit: impl FnMut(&[u8], [Option<GitFile>; 2]) -> bool,
+    ) -> io::Result<bool> {
+        self.visit_entries(trees, |path, entries| {
+            let files = entries.map(|entry| entry.filter(|entry| entry.mode != Mode::COMMIT));
+            files == [None; 2] || visit(path, files)
+        })
+    }
+
+    /// Returns the submodules of the tree `id`.
+    pub(crate) fn list_submodules(&self, id: Option<ObjectId>) -> io::Result<SubmoduleIds> {
+        Ok(self.list_entries(id)?.1)
+    }
+
+    /// Returns the files and symlinks of the tree `id`, and its submodules.
+    pub(crate) fn list_entries(
+        &self,
+        id: Option<ObjectId>,
+    ) -> io::Result<(BTreeMap<Vec<u8>, GitFile>, SubmoduleIds)> {
+        let (mut files, mut submodule_ids) = (Vec::new(), SubmoduleIds::new());
+        self.visit_entries([None, id], |path, [_, entry]| {
+            match entry {
+                Some(entry) if entry.mode == Mode::COMMIT => {
+                    submodule_ids.insert(path.to_vec(), entry.id);
+                }
+                _ => files.extend(entry.map(|file| (path.to_vec(), file))),
+            }
+            true
+        })?;
+        Ok((files.into_iter().collect(), submodule_ids))
+    }
+
+    /// As [`Self::visit_changes`], and also for submodules.
+    fn visit_entries(
         &self,
         trees: [Option<ObjectId>; 2],
         mut visit: impl FnMut(&[u8], [Option<GitFile>; 2]) -> bool,
@@ -130,10 +198,8 @@ impl<'a> CommitGraph<'a> {
                     let entry = entry.map_err(convert_error)?;
                     let suffix = &b"/"[..usize::from(entry.mode.is_tree())];
                     let (mode, id) = (Mode::from(entry.mode), entry.oid.to_owned());
-                    if !entry.mode.is_commit() {
-                        let path = [&prefix[..], entry.filename, suffix].concat();
-                        entries.entry(path).or_default()[side] = Some(GitFile { mode, id });
-                    }
+                    let path = [&prefix[..], entry.filename, suffix].concat();
+                    entries.entry(path).or_default()[side] = Some(GitFile { mode, id });
                 }
             }
             for (path, files) in entries.into_iter().filter(|(_, [old, new])| old != new) {
@@ -251,7 +317,9 @@ impl<'a> CommitGraph<'a> {
                     let mut tokens = gix_object::CommitRefIter::from_bytes(object.data, HASH_KIND);
                     stack.push(tokens.tree_id().map_err(convert_error)?);
                     match self.records.get(&id) {
-                        Some(record) => stack.extend(&record.parents),
+                        Some(record) => {
+                            stack.extend(record.parents.iter().chain(&record.content_tree))
+                        }
                         None => stack.extend(tokens.parent_ids()),
                     }
                 }

@@ -4,21 +4,22 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
-use gix_index::entry::{Flags, Mode, Stage, Stat};
+use gix_index::entry::{Flags, Mode, Stat};
 use gix_index::write::{Extensions, Options};
 use weir_os::threads::map_parallel;
 
+use crate::conflicts::add_conflicts;
 use crate::error::convert_error;
 use crate::objects::{ObjectCache, choose_thread_count};
 use crate::pack::append_checksum;
 use crate::resets::hash_file;
-use crate::tree::{GitFile, TreeBuilder};
+use crate::tree::TreeBuilder;
 use crate::{Error, HASH_KIND, IndexState, Result, Target};
 
 /// Returns the index of the checked-out manifest, and its encoding.
 ///
 /// A pending merge's result is staged, as in git. Otherwise `git clean` and `git restore` would drop the other side's
-/// changes, and the merge commit would revert them. The added files and the flags of `kept_state` stay.
+/// changes, and the merge commit would revert them. The added files, submodules and flags of `kept_state` stay.
 pub(crate) fn build_index(
     target: &Target<'_>,
     kept_state: &IndexState,
@@ -41,6 +42,9 @@ pub(crate) fn build_index(
             trees.add_staged_file(&path.0, added.file);
             staged_paths.insert(&path.0);
         }
+    }
+    for (path, change) in &kept_state.submodule_changes {
+        trees.change_submodule(&path.0, change);
     }
     let files = trees.list_files();
     let stats = map_parallel(
@@ -80,7 +84,7 @@ pub(crate) fn build_index(
         );
     }
     if !conflicted_paths.is_empty() {
-        add_conflicts(&mut state, &conflicted_paths, target, objects)?;
+        add_conflicts(&mut state, target, objects)?;
     }
     let content = encode_index(&state, trees.build_index_extension())?;
     Ok((state, content))
@@ -111,48 +115,4 @@ fn read_unchanged_stat(target: &Target<'_>, path: &[u8]) -> Option<Stat> {
     let path = target.tree_root.join(OsStr::from_bytes(path));
     let stat = Stat::from_fs(&gix_index::fs::Metadata::from_path_no_follow(&path).ok()?).ok()?;
     (std::time::SystemTime::from(stat.ctime) < target.scan_time).then_some(stat)
-}
-
-/// Adds the versions that the merge base and the first two parents have at `paths`.
-fn add_conflicts(
-    state: &mut gix_index::State,
-    paths: &BTreeSet<&[u8]>,
-    target: &Target<'_>,
-    objects: &mut ObjectCache<'_>,
-) -> Result<()> {
-    let parents = &target.position.parents;
-    let mut sides: Vec<_> = [Stage::Ours, Stage::Theirs]
-        .into_iter()
-        .zip(parents.iter().copied())
-        .collect();
-    // The other side of a revert or a cherry-pick is not recorded.
-    sides.dedup_by_key(|&mut (_, id)| id);
-    // A scoped leaf may lack the history that leads to the base.
-    if let [ours, theirs] = parents[..]
-        && ours != theirs
-        && let Ok([base, ..]) = target
-            .history
-            .find_nearby_merge_bases(ours, theirs)
-            .as_deref()
-    {
-        sides.push((Stage::Base, *base));
-    }
-    for (stage, id) in sides {
-        let tree = target.history.load_tree(id)?;
-        for &path in paths {
-            if let Some(file) = tree.find_file(path) {
-                objects.write_blobs(target.history, [file.content].into_iter())?;
-                let file = GitFile::from_state(file, objects);
-                state.dangerously_push_entry(
-                    Stat::default(),
-                    file.id,
-                    Flags::from_stage(stage),
-                    file.mode,
-                    path.into(),
-                );
-            }
-        }
-    }
-    state.sort_entries();
-    Ok(())
 }

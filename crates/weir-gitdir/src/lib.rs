@@ -9,22 +9,26 @@
 
 mod barrier;
 mod commits;
+mod conflicts;
 mod directory;
 mod error;
 mod files;
 mod graph;
 mod index;
 mod index_state;
+mod lfs;
 mod links;
 mod objects;
 mod pack;
 mod plan;
 mod prune;
 mod record;
+mod reflog;
 mod refs;
 mod resets;
 mod reverts;
 mod shared;
+mod submodules;
 mod tree;
 mod update;
 
@@ -33,12 +37,13 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};
-use weir_history::History;
+use weir_history::{History, PickDirection};
 use weir_protocol::Tag;
 
 pub use self::directory::{GitDirectory, HeadChange};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
+pub use self::submodules::SubmoduleChange;
 
 /// Most git libraries read no other kind.
 const HASH_KIND: gix_hash::Kind = gix_hash::Kind::Sha1;
@@ -71,6 +76,8 @@ pub struct Target<'a> {
     pub fetch_manifest: &'a (dyn Fn(Id) -> bool + Sync),
     /// Returns the merge bases of two manifests, if the leaf or a hub can tell.
     pub find_merge_bases: &'a (dyn Fn([Id; 2]) -> Option<Vec<Id>> + Sync),
+    /// Returns whether a manifest is one of the leaf's that no hub has acknowledged.
+    pub is_unpushed: &'a (dyn Fn(Id) -> bool + Sync),
     /// The directory through which the working trees of a leaf share packs. Its parent must exist.
     pub shared_pack_directory: &'a Path,
     /// The root of the working tree.
@@ -85,6 +92,8 @@ pub struct Target<'a> {
     pub merged_files: Vec<(&'a [u8], Option<FileState>)>,
     /// The paths at which the pending merge had conflicts.
     pub conflicted_paths: Vec<&'a [u8]>,
+    /// The manifest of the pending revert or cherry-pick, if it is known.
+    pub pick: Option<(Id, PickDirection)>,
     /// The tags whose manifests are visible.
     pub tags: Vec<Tag>,
     /// The version of `tags`, and the tip.

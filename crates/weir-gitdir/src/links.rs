@@ -3,7 +3,7 @@
 //! A commit's parents are fixed when it is written, and a later update can add one of its ancestors, or a second commit
 //! of its manifest. git would then merge or rebase from too old a base, and undo the changes in between.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use bstr::ByteSlice;
@@ -28,6 +28,15 @@ pub(crate) struct KnownAncestry {
     /// Each boundary with each parent in its header.
     direct_links: HashSet<(Id, Id)>,
     fork_point_ids: HashSet<Id>,
+    /// For each boundary, the manifests whose merge bases with it are known.
+    compared_ids: HashMap<Id, Vec<Id>>,
+    /// Each boundary with the used manifests whose merge bases with it are unknown or have no commit. It gets no parents,
+    /// so that git finds no merge base in place of one that is too old.
+    uncertain_ids: HashMap<Id, Vec<Id>>,
+    /// The merge bases of used manifests that have no commit, such as the fork point of two protected branches.
+    pub missing_base_ids: BTreeSet<Id>,
+    /// The merge bases of used manifests that have one. No ref may reach it without replacements.
+    pub base_ids: HashSet<Id>,
     /// Whether a question about two manifests had no answer.
     pub lacks_history: bool,
 }
@@ -46,6 +55,10 @@ impl KnownAncestry {
                 .collect(),
             direct_links: HashSet::default(),
             fork_point_ids: HashSet::default(),
+            compared_ids: HashMap::default(),
+            uncertain_ids: HashMap::default(),
+            missing_base_ids: BTreeSet::new(),
+            base_ids: HashSet::default(),
             lacks_history: false,
         };
         let manifest_ids = HashMap::from_iter(
@@ -58,7 +71,11 @@ impl KnownAncestry {
             let parents = record
                 .parents
                 .iter()
-                .chain(record.linked_parents.iter().flatten());
+                .chain(record.linked_parents.iter().flatten())
+                .chain(record.hidden_parents.iter().flatten());
+            for &id in &record.compared_ids {
+                known.add_compared_id(record.manifest_id, id);
+            }
             for &parent in parents.filter_map(|parent| manifest_ids.get(parent)) {
                 known.add_ancestor(record.manifest_id, parent);
             }
@@ -75,7 +92,15 @@ impl KnownAncestry {
             }
         }
         known.add_landings(target, &boundary_ids)?;
-        known.add_merge_bases(target, boundary_ids, used_ids);
+        // git can return to such a manifest through the reflog, without an update.
+        let mut open_ids = Vec::from_iter(
+            records
+                .iter()
+                .flat_map(|record| &record.uncompared_ids)
+                .copied(),
+        );
+        open_ids.retain(|id| known.ancestors.contains_key(id));
+        known.add_merge_bases(target, boundary_ids, &[used_ids, &open_ids].concat());
         Ok(known)
     }
 
@@ -86,6 +111,13 @@ impl KnownAncestry {
             && !ancestors.contains(&ancestor)
         {
             ancestors.push(ancestor);
+        }
+    }
+
+    fn add_compared_id(&mut self, boundary_id: Id, id: Id) {
+        let ids = self.compared_ids.entry(boundary_id).or_default();
+        if self.ancestors.contains_key(&id) && !ids.contains(&id) {
+            ids.push(id);
         }
     }
 
@@ -129,6 +161,7 @@ impl KnownAncestry {
         boundary_ids.sort_by_cached_key(|&id| std::cmp::Reverse(self.find_reachable(&[id]).len()));
         // Each manifest with a boundary whose merge bases with it are known, and those bases.
         let mut answers: Vec<([Id; 2], Vec<Id>)> = Vec::new();
+        let mut used_pairs = Vec::new();
         for boundary_id in boundary_ids {
             let ancestors = self.find_reachable(&[boundary_id]);
             let descendants = self.find_descendants(boundary_id);
@@ -137,7 +170,12 @@ impl KnownAncestry {
                 unrelated_ids.filter(|id| !ancestors.contains(id) && !descendants.contains(id));
             let mut head_ids = Vec::from_iter(unrelated_ids);
             head_ids.sort();
-            for head_id in self.remove_ancestors(head_ids) {
+            let mut queue = VecDeque::from(self.remove_ancestors(head_ids));
+            while let Some(head_id) = queue.pop_front() {
+                let is_used = used_ids.contains(&head_id) && used_ids.contains(&boundary_id);
+                if is_used {
+                    used_pairs.push([head_id, boundary_id]);
+                }
                 // What the head shares with this boundary, it also shares with any later one.
                 let is_answered = answers.iter().any(|([head, later], bases)| {
                     *head == head_id
@@ -148,15 +186,63 @@ impl KnownAncestry {
                     continue;
                 }
                 let Some(bases) = (target.find_merge_bases)([head_id, boundary_id]) else {
-                    self.lacks_history |= used_ids.contains(&head_id);
+                    if used_ids.contains(&head_id) {
+                        self.lacks_history = true;
+                        let excluded_ids = self.find_excluded_ids(&descendants);
+                        let mut open_ids = Vec::from_iter(self.find_reachable(&[head_id]));
+                        // No other leaf can have built on an unpushed manifest, and no hub can answer for it.
+                        open_ids.retain(|id| {
+                            !ancestors.contains(id)
+                                && !excluded_ids.contains(id)
+                                && !(target.is_unpushed)(*id)
+                        });
+                        open_ids.sort();
+                        if open_ids.contains(&head_id) {
+                            self.uncertain_ids
+                                .entry(boundary_id)
+                                .or_default()
+                                .push(head_id);
+                        } else {
+                            queue.extend(self.remove_ancestors(open_ids));
+                        }
+                    }
                     continue;
                 };
                 for &base in &bases {
                     self.add_ancestor(boundary_id, base);
                 }
+                let mut missing_ids = bases.clone();
+                missing_ids.retain(|id| !self.ancestors.contains_key(id));
+                if missing_ids.is_empty() {
+                    self.add_compared_id(boundary_id, head_id);
+                } else if is_used {
+                    self.uncertain_ids
+                        .entry(boundary_id)
+                        .or_default()
+                        .push(head_id);
+                    self.missing_base_ids.extend(missing_ids);
+                    self.lacks_history = true;
+                }
                 answers.push(([head_id, boundary_id], bases));
             }
         }
+        for ids in used_pairs {
+            let [left, right] = ids.map(|id| self.find_reachable(&[id]));
+            let common_ids = left.intersection(&right).copied().collect();
+            self.base_ids.extend(self.remove_ancestors(common_ids));
+        }
+    }
+
+    /// Returns the manifests that, by an earlier answer, are not ancestors of one of `boundary_ids`.
+    fn find_excluded_ids(&self, boundary_ids: &HashSet<Id>) -> HashSet<Id> {
+        let mut excluded_ids = HashSet::default();
+        for &id in boundary_ids {
+            if let Some(compared_ids) = self.compared_ids.get(&id) {
+                let ancestors = self.find_reachable(&[id]);
+                excluded_ids.extend(self.find_reachable(compared_ids).difference(&ancestors));
+            }
+        }
+        excluded_ids
     }
 
     fn get_ancestors(&self, id: Id) -> &[Id] {
@@ -215,7 +301,9 @@ impl KnownAncestry {
         );
         for record in records {
             let id = record.manifest_id;
-            let parents = match record.ancestry {
+            let compared_ids = self.compared_ids.get(&id).cloned().unwrap_or_default();
+            record.compared_ids = self.remove_ancestors(compared_ids);
+            let mut parents = match record.ancestry {
                 Ancestry::Shallow => continue,
                 _ if main_ids[&id] != record.git_id => vec![main_ids[&id]],
                 Ancestry::Complete => record.parents.clone(),
@@ -253,6 +341,11 @@ impl KnownAncestry {
                     }
                 }
             };
+            record.uncompared_ids = self.uncertain_ids.get(&id).cloned().unwrap_or_default();
+            let is_uncertain = !record.uncompared_ids.is_empty()
+                && main_ids[&id] == record.git_id
+                && record.ancestry != Ancestry::Complete;
+            record.hidden_parents = is_uncertain.then(|| std::mem::take(&mut parents));
             let shallow_id = shallow_ids
                 .get(&id)
                 .filter(|_| main_ids[&id] == record.git_id);
@@ -279,7 +372,8 @@ fn walk_graph<'a>(start_ids: &[Id], get_edges: impl Fn(Id) -> &'a [Id]) -> HashS
     seen_ids
 }
 
-/// Writes the replacement of each commit with linked parents, and returns its ref. `new_commits` are not readable yet.
+/// Writes the replacement of each commit with linked parents or Git LFS pointers, and returns its ref. `new_commits` are
+/// not readable yet.
 pub(crate) fn write_replacements(
     records: &[CommitRecord],
     new_commits: &HashMap<ObjectId, Vec<u8>>,
@@ -288,9 +382,9 @@ pub(crate) fn write_replacements(
 ) -> io::Result<BTreeMap<String, ObjectId>> {
     let mut refs = BTreeMap::new();
     for record in records {
-        let Some(parents) = &record.linked_parents else {
+        if record.linked_parents.is_none() && record.content_tree.is_none() {
             continue;
-        };
+        }
         let original = match new_commits.get(&record.git_id) {
             Some(object) => object.clone(),
             None => graph.require_object(record.git_id)?,
@@ -299,7 +393,10 @@ pub(crate) fn write_replacements(
             original.split_at(original.find(b"\n\n").unwrap_or(original.len()));
         let mut lines = headers.split(|&byte| byte == b'\n');
         let mut object = lines.next().unwrap_or_default().to_vec();
-        for parent in parents {
+        if let Some(tree) = record.content_tree {
+            object = format!("tree {tree}").into_bytes();
+        }
+        for parent in record.get_visible_parents() {
             object.extend(format!("\nparent {parent}").as_bytes());
         }
         for line in lines.skip_while(|line| line.starts_with(b"parent ")) {

@@ -36,11 +36,11 @@ const SKIPPED_NAMES: [&str; 9] = [
 ];
 const COPY_BUFFER_BYTES: usize = 1 << 20;
 
-/// Returns the objects that are in use. `texts` and `index` stand for the leased files.
+/// Returns the objects that are in use. `texts` and `index` name the roots that no readable file does.
 pub(crate) fn find_live_ids(
     files: &Files,
     record: &Record,
-    texts: [&[u8]; 2],
+    texts: [&[u8]; 3],
     index: &gix_index::State,
 ) -> io::Result<HashSet<ObjectId>> {
     let mut root_ids: Vec<_> = texts
@@ -125,6 +125,8 @@ pub(crate) fn prune_packs(
     // `git gc` lists commits in these caches, and `git fsck` fails if one of them is gone.
     delete_file(&files.join("objects/info/commit-graph"))?;
     allow_absence(fs::remove_dir_all(files.join("objects/info/commit-graphs")))?;
+    // `git maintenance` lists the old packs in this one.
+    delete_file(&files.join("objects/pack/multi-pack-index"))?;
     for old_pack in old_packs {
         // A pack is named by its content, so a new one can be an old one.
         if packs.iter().all(|pack| pack.path != old_pack.path) {

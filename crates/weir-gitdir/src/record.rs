@@ -1,6 +1,6 @@
 //! What weir remembers about a git directory. The file's presence shows that weir made the directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use gix_hash::ObjectId;
@@ -9,13 +9,17 @@ use weir_format::Id;
 
 use crate::files::Files;
 use crate::refs::GitHead;
-use crate::{IndexState, Position, RefVersion};
+use crate::{IndexState, Position, RefVersion, TreePath};
 
 pub(crate) const RECORD_FILE: &str = "weir/record.json";
+/// Releases up to 0.4.0 recorded none, and wrote no replacements.
+pub(crate) const RECORD_VERSION: u32 = 1;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Record {
+    /// The [`RECORD_VERSION`] of the last update.
+    pub version: u32,
     /// The working tree's position when git had `head`.
     pub position: Option<Position>,
     pub head: GitHead,
@@ -31,6 +35,8 @@ pub(crate) struct Record {
     pub index: IndexState,
     /// The newest entry in the reflog of `HEAD` when weir last replaced the index.
     pub last_reflog_entry: Option<String>,
+    /// The paths that a pending revert or cherry-pick had changed at that time, or at which it had conflicts.
+    pub picked_paths: Option<BTreeSet<TreePath>>,
 }
 
 /// A git commit that stands for a manifest. A manifest has several if its history was cut in different ways.
@@ -47,6 +53,18 @@ pub(crate) struct CommitRecord {
     /// Those visible parents of an abridged commit that are parents of its manifest, on its mainline.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub direct_parents: Vec<ObjectId>,
+    /// The tree of its replacement, if its own has Git LFS pointers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub content_tree: Option<ObjectId>,
+    /// The parents that git must not see while it is unknown whether a task in use is a nearer ancestor.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hidden_parents: Option<Vec<ObjectId>>,
+    /// The manifests whose merge bases with this one are known.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub compared_ids: Vec<Id>,
+    /// The manifests because of which it has `hidden_parents`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uncompared_ids: Vec<Id>,
 }
 
 impl CommitRecord {

@@ -3,7 +3,7 @@
 //! Committing them would undo the changes of the commits in between. git does not record the mode of a reset, so the
 //! reflog gives the paths at risk, and their content decides.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
@@ -25,10 +25,10 @@ use crate::graph::CommitGraph;
 use crate::index_state::TreePath;
 use crate::objects::hash_object;
 use crate::record::Record;
+use crate::reflog::{Reflog, parse_reflog_entry};
 use crate::reverts::list_reverted_paths;
 use crate::tree::GitFile;
 
-const REFLOG_FILE: &str = "logs/HEAD";
 /// How the reflog entries of the commands start that never move `HEAD` without the files.
 const FILE_MOVING_COMMANDS: [&str; 8] = [
     "am:",
@@ -63,111 +63,134 @@ pub(crate) struct ResetFile {
     pub(crate) is_merged: bool,
 }
 
-/// Returns the newest entry of the reflog of `HEAD`.
-pub(crate) fn read_last_reflog_entry(files: &Files) -> io::Result<Option<String>> {
-    let reflog = files.read_file(REFLOG_FILE)?.unwrap_or_default();
-    let line = reflog.lines().next_back();
-    Ok(line.map(|line| line.to_str_lossy().into()))
+/// The trees of a move of `HEAD` that may have left the files behind.
+pub(crate) struct Reset {
+    /// Of the common ancestor of the two sides.
+    pub ancestor_tree: ObjectId,
+    pub old_tree: ObjectId,
+    pub new_tree: ObjectId,
 }
 
-struct ReflogEntry<'a> {
-    old_id: ObjectId,
-    new_id: ObjectId,
-    message: &'a str,
-}
-
-fn parse_reflog_entry(line: &str) -> Option<ReflogEntry<'_>> {
-    let (header, message) = line.split_once('\t').unwrap_or((line, ""));
-    let mut ids = header.split(' ').map(|word| word.parse().ok());
-    Some(ReflogEntry {
-        old_id: ids.next()??,
-        new_id: ids.next()??,
-        message,
-    })
-}
-
-/// Returns the paths at risk from the moves since weir last replaced the index, and from those that the private commits
-/// of `HEAD` followed or that they revert.
-pub(crate) fn list_reset_files(
-    files: &Files,
+/// Returns the moves since weir last replaced the index, and those that the private commits of `HEAD` followed. Adds the
+/// rebases among them to `unrelated_rebases`.
+pub(crate) fn list_resets(
+    reflog: &Reflog,
     record: &Record,
     graph: &CommitGraph<'_>,
-    current_files: &BTreeMap<Vec<u8>, GitFile>,
-    staged_files: &BTreeMap<Vec<u8>, GitFile>,
-) -> io::Result<Vec<ResetFile>> {
-    let reflog = files.read_file(REFLOG_FILE)?.unwrap_or_default();
-    let reflog = reflog.to_str_lossy();
-    let last_seen_index = reflog
-        .lines()
-        .position(|line| Some(line) == record.last_reflog_entry.as_deref());
-    let entries = Vec::from_iter(reflog.lines().map(parse_reflog_entry));
+    unrelated_rebases: &mut BTreeSet<[ObjectId; 2]>,
+) -> io::Result<Vec<Reset>> {
     let (bases, private_ids) = graph.walk_private_commits(record.head.commit.as_slice())?;
     let contained_commits = graph.find_reachable_commits(&bases);
-    let mut reset_files = Vec::new();
+    let mut resets = Vec::new();
     let mut seen_moves = HashSet::new();
-    for (entry_index, entry) in entries.iter().enumerate() {
-        let Some(entry) = entry else { continue };
+    for (entry_index, entry) in reflog.entries.iter().enumerate() {
         let is_committed = || {
-            let mut commits = entries[entry_index + 1..]
-                .iter()
-                .flatten()
-                .take_while(|next| {
-                    next.message.starts_with("commit") || next.old_id == next.new_id
-                });
+            let mut commits = reflog.entries[entry_index + 1..].iter().take_while(|next| {
+                next.message.starts_with("commit") || next.old_id == next.new_id
+            });
             commits.any(|commit| private_ids.contains(&commit.new_id))
         };
+        let ids = [entry.old_id, entry.new_id];
         let is_rebase = entry.message.contains("(start): checkout ");
         let is_reset = !FILE_MOVING_COMMANDS
             .iter()
             .any(|name| entry.message.starts_with(name));
         if !is_reset && !is_rebase
-            || Some(entry_index) <= last_seen_index && !is_committed()
-            || !seen_moves.insert((entry.old_id, entry.new_id, is_rebase))
+            || entry_index < reflog.first_new_index && !is_committed()
+            || !seen_moves.insert((ids, is_rebase))
         {
             continue;
         }
         let old_bases = graph.find_bases(&[entry.old_id])?;
         for new_base in graph.find_bases(&[entry.new_id])? {
             let ancestor = graph.find_common_ancestor(&old_bases, new_base);
-            // Without a common ancestor, a rebase applies all files of the old side's fork point again.
-            if let Some(base) = ancestor.or_else(|| graph.find_newest_boundary(&old_bases))
-                && base.manifest_id != new_base.manifest_id
-                && contained_commits.contains_key(&new_base.git_id)
-                && (is_reset || ancestor.is_none())
-            {
-                let old_files = graph.list_files(Some(graph.find_tree(entry.old_id)?), b"")?;
-                let trees = [
-                    graph.find_tree(base.git_id)?,
-                    graph.find_tree(new_base.git_id)?,
-                ];
-                graph.visit_changes(trees.map(Some), |path, [ancestor, _]| {
-                    let (old, current) = (old_files.get(path), current_files.get(path));
-                    if old != current {
-                        reset_files.push(ResetFile {
-                            path: TreePath(path.to_vec()),
-                            ancestor,
-                            old: old.copied(),
-                            current: current.copied(),
-                            is_old_staged: staged_files.get(path) == old,
-                            is_stashed: false,
-                            is_merged: false,
-                        });
-                    }
-                    true
-                })?;
+            let fork_point = graph.find_newest_boundary(&old_bases);
+            let ancestors = if is_reset {
+                [ancestor.or(fork_point), None]
+            } else if ancestor.is_none() || record.index.unrelated_rebases.contains(&ids) {
+                // Such a rebase applies all files of the old side's fork point again, and the commits that have landed.
+                unrelated_rebases.insert(ids);
+                let mut new_commits = graph.find_reachable_commits(&[new_base]).into_values();
+                let may_have_landed = new_commits.any(|commit| commit.hidden_parents.is_some());
+                let landed = old_bases.first().copied().filter(|_| may_have_landed);
+                [fork_point, ancestor.or(landed)]
+            } else {
+                continue;
+            };
+            for ancestor in ancestors.into_iter().flatten() {
+                if ancestor.manifest_id != new_base.manifest_id
+                    && contained_commits.contains_key(&new_base.git_id)
+                {
+                    resets.push(Reset {
+                        ancestor_tree: graph.find_tree(ancestor.git_id)?,
+                        old_tree: graph.find_tree(entry.old_id)?,
+                        new_tree: graph.find_tree(new_base.git_id)?,
+                    });
+                }
             }
         }
     }
-    for (path, current) in list_reverted_paths(files, record, graph, current_files, staged_files)? {
+    Ok(resets)
+}
+
+/// Returns the paths at risk from `resets`, and from git's reverts.
+pub(crate) fn list_reset_files(
+    files: &Files,
+    record: &Record,
+    graph: &CommitGraph<'_>,
+    (reflog, resets): (&Reflog, &[Reset]),
+    [current_files, staged_files]: [&BTreeMap<Vec<u8>, GitFile>; 2],
+) -> io::Result<Vec<ResetFile>> {
+    let mut reset_files = Vec::new();
+    for reset in resets {
+        let old_files = graph.list_files(Some(reset.old_tree), b"")?;
+        let trees = [reset.ancestor_tree, reset.new_tree];
+        graph.visit_changes(trees.map(Some), |path, [ancestor, _]| {
+            let (old, current) = (old_files.get(path), current_files.get(path));
+            if old != current {
+                reset_files.push(ResetFile {
+                    path: TreePath(path.to_vec()),
+                    ancestor,
+                    old: old.copied(),
+                    current: current.copied(),
+                    is_old_staged: staged_files.get(path) == old,
+                    is_stashed: false,
+                    is_merged: false,
+                });
+            }
+            true
+        })?;
+    }
+    for reverted in list_reverted_paths(files, record, graph, reflog, current_files, staged_files)?
+    {
+        let path = reverted.path;
         reset_files.push(ResetFile {
-            ancestor: None,
-            old: staged_files.get(&path).copied(),
-            current,
-            is_old_staged: true,
-            is_merged: current != current_files.get(&path).copied(),
+            ancestor: reverted.committed.flatten(),
+            old: reverted
+                .committed
+                .unwrap_or(staged_files.get(&path).copied()),
+            current: reverted.expected,
+            is_old_staged: reverted.committed.is_none(),
+            is_merged: reverted.expected != current_files.get(&path).copied(),
             is_stashed: false,
             path: TreePath(path),
         });
+    }
+    // A library that ignores replacements checks out the Git LFS pointers of a commit.
+    for base in graph.find_bases(record.head.commit.as_slice())? {
+        for (path, [content, pointer]) in graph.list_pointers(base)? {
+            if staged_files.get(&path) == Some(&pointer) {
+                reset_files.push(ResetFile {
+                    path: TreePath(path),
+                    ancestor: None,
+                    old: Some(pointer),
+                    current: Some(content),
+                    is_old_staged: false,
+                    is_stashed: false,
+                    is_merged: false,
+                });
+            }
+        }
     }
     let stashed_files = record
         .index
@@ -189,7 +212,8 @@ pub(crate) fn list_stashed_files(files: &Files, record: &Record) -> io::Result<V
     for entry in reflog.to_str_lossy().lines().filter_map(parse_reflog_entry) {
         let stash = graph.list_files(Some(graph.find_tree(entry.new_id)?), b"")?;
         for file in &record.index.reset_files {
-            if stash.get(&file.path.0) == file.old.as_ref() {
+            let is_submodule = file.current.is_some_and(|file| file.mode == Mode::COMMIT);
+            if !is_submodule && stash.get(&file.path.0) == file.old.as_ref() {
                 stashed_files.push(ResetFile {
                     ancestor: None,
                     is_old_staged: false,
@@ -206,6 +230,22 @@ pub(crate) fn list_stashed_files(files: &Files, record: &Record) -> io::Result<V
 }
 
 impl ResetFile {
+    /// Returns the entry of a submodule that lacks a newer commit's change. It is stale whatever the files are.
+    pub(crate) fn for_submodule(path: TreePath) -> Self {
+        Self {
+            path,
+            ancestor: None,
+            old: None,
+            current: Some(GitFile {
+                mode: Mode::COMMIT,
+                id: HASH_KIND.null(),
+            }),
+            is_old_staged: true,
+            is_stashed: false,
+            is_merged: true,
+        }
+    }
+
     /// Whether the file below `tree_root` lacks the change of the newer commits.
     pub(crate) fn is_stale(&self, tree_root: &Path, graph: &CommitGraph<'_>) -> io::Result<bool> {
         let path = tree_root.join(OsStr::from_bytes(&self.path.0));
@@ -225,13 +265,22 @@ impl ResetFile {
         }
         let read_blob = |file: GitFile| graph.read_object(file.id).map(Option::unwrap_or_default);
         let contents = [read_blob(ancestor)?, read_blob(current)?, fs::read(path)?];
-        let [ancestor, current, found] = contents
-            .each_ref()
-            .map(|content| content.lines().collect::<HashSet<_>>());
-        let mut changed_lines = ancestor.symmetric_difference(&current);
-        Ok(ancestor != current
-            && changed_lines.all(|line| found.contains(line) == ancestor.contains(line)))
+        let (undone_count, changed_count) = count_undone_lines(&contents);
+        Ok(changed_count > 0 && undone_count == changed_count)
     }
+}
+
+/// Of the lines that only one of the first two `contents` has, counts those in which the third agrees with the first,
+/// and all.
+pub(crate) fn count_undone_lines(contents: &[Vec<u8>; 3]) -> (usize, usize) {
+    let [old, new, found] = contents
+        .each_ref()
+        .map(|content| content.lines().collect::<HashSet<_>>());
+    let changed_lines = old.symmetric_difference(&new);
+    let undone_lines = changed_lines
+        .clone()
+        .filter(|&line| found.contains(line) == old.contains(line));
+    (undone_lines.count(), changed_lines.count())
 }
 
 /// Returns the regular file or symlink at `path`, as git would stage it.

@@ -10,16 +10,18 @@ use gix_hash::ObjectId;
 use gix_object::CommitRefIter;
 use weir_format::Id;
 
-use crate::HASH_KIND;
 use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::record::{Ancestry, CommitRecord, Record};
+use crate::reflog::Reflog;
+use crate::resets::count_undone_lines;
 use crate::tree::GitFile;
+use crate::{HASH_KIND, TreePath};
 
 /// The new version of each path that a private commit or the index changes, and whether a merge brought that version.
 type Edit = BTreeMap<Vec<u8>, (Option<GitFile>, bool)>;
 
-/// The second parent of a pending merge.
+/// A later parent of a pending merge.
 struct MergedSide {
     files: BTreeMap<Vec<u8>, GitFile>,
     /// The commits that it reaches and the first parent does not.
@@ -28,20 +30,42 @@ struct MergedSide {
     edit: Edit,
 }
 
-/// Returns the paths that such reverts have changed, each with the version that it should have. A revert is known by
-/// its message, or by an edit that changes all its paths.
+/// A path that such a revert has changed.
+pub(crate) struct RevertedPath {
+    pub path: Vec<u8>,
+    /// The version that it should have.
+    pub expected: Option<GitFile>,
+    /// The version in the revert, if only a private commit shows that revert. Any other version is then an edit.
+    pub committed: Option<Option<GitFile>>,
+}
+
+/// Returns the paths that such reverts have changed. A revert is known by its message, or by an edit that undoes all
+/// its paths.
 pub(crate) fn list_reverted_paths(
     files: &Files,
     record: &Record,
     graph: &CommitGraph<'_>,
+    reflog: &Reflog,
     current_files: &BTreeMap<Vec<u8>, GitFile>,
     staged_files: &BTreeMap<Vec<u8>, GitFile>,
-) -> io::Result<Vec<(Vec<u8>, Option<GitFile>)>> {
-    let (bases, private_ids) = graph.walk_private_commits(record.head.commit.as_slice())?;
+) -> io::Result<Vec<RevertedPath>> {
+    let (bases, mut private_ids) = graph.walk_private_commits(record.head.commit.as_slice())?;
     let named_ids = list_named_ids(files, graph, &private_ids)?;
-    let edits = list_edits(record, graph, &private_ids, current_files, staged_files)?;
+    // An amend or a reset drops a commit, and may keep some of its changes.
+    let logged_ids = reflog.get_new_entries().iter().map(|entry| entry.new_id);
+    private_ids.extend(logged_ids.filter(|&id| graph.find_record(id).is_none()));
+    let mut staged_edit = compare_index(current_files, staged_files);
+    let mut committed_edits = list_committed_edits(graph, &private_ids)?;
+    let parents = record.position.as_ref().map_or(&[][..], |at| &at.parents);
+    if matches!(parents, [ours, theirs] if ours == theirs) {
+        for edit in committed_edits.iter_mut().chain([&mut staged_edit]) {
+            mark_picked_files(record, edit);
+        }
+    } else if parents.len() > 1 {
+        mark_merged_files(record, graph, parents, &mut staged_edit)?;
+    }
     let contained_commits = graph.find_reachable_commits(&bases);
-    let merged_side = read_merged_side(record, graph, staged_files)?;
+    let merged_sides = read_merged_sides(record, graph, parents, staged_files)?;
     let mut reverted_paths = Vec::new();
     for commit in &record.commits {
         let is_named = named_ids.contains(&commit.git_id);
@@ -50,9 +74,9 @@ pub(crate) fn list_reverted_paths(
         {
             continue;
         }
-        let side = merged_side
-            .as_ref()
-            .filter(|side| side.commit_ids.contains(&commit.git_id));
+        let side = merged_sides
+            .iter()
+            .find(|side| side.commit_ids.contains(&commit.git_id));
         let parents = commit.get_visible_parents();
         let distant_parents = parents
             .iter()
@@ -64,69 +88,91 @@ pub(crate) fn list_reverted_paths(
         {
             let old_tree = parent.map(|id| graph.find_tree(id)).transpose()?;
             let trees = [old_tree, Some(graph.find_tree(commit.git_id)?)];
-            let mut paths = Vec::new();
-            // Each edit that has changed all paths so far, and whether it has restored one.
-            let all_edits = edits.iter().chain(side.map(|side| &side.edit));
-            let mut candidates = Vec::from_iter(all_edits.map(|edit| (edit, false)));
-            graph.visit_changes(trees, |path, [old, _]| {
-                paths.push(path.to_vec());
-                candidates.retain_mut(|(edit, has_old_file)| {
-                    edit.get(path).is_some_and(|&(new, is_merged)| {
-                        *has_old_file |= new == old && !is_merged;
-                        parent.is_some() || new.is_none()
-                    })
-                });
+            // Each edit that has changed all paths so far, and whether it is that of the index.
+            let staged_edits = [&staged_edit]
+                .into_iter()
+                .chain(side.map(|side| &side.edit));
+            let mut candidates = Vec::from_iter(staged_edits.map(|edit| (edit, true)));
+            candidates.extend(committed_edits.iter().map(|edit| (edit, false)));
+            let mut changes = Vec::new();
+            graph.visit_changes(trees, |path, versions| {
+                changes.push((path.to_vec(), versions));
+                candidates.retain(|(edit, _)| edit.contains_key(path));
                 is_named || !candidates.is_empty()
             })?;
-            if is_named || candidates.iter().any(|&(_, has_old_file)| has_old_file) {
-                for path in paths {
-                    // A revert of the merged side's commit can leave the path as it is in the checked-out manifest.
-                    let expected_files = match side {
-                        Some(side) if staged_files.get(&path) == current_files.get(&path) => {
-                            &side.files
-                        }
-                        _ => current_files,
-                    };
-                    let expected = expected_files.get(&path).copied();
-                    reverted_paths.push((path, expected));
+            let mut revert = is_named.then_some((&staged_edit, true));
+            for candidate in candidates {
+                if revert.is_none() && is_revert(candidate.0, &changes, graph)? {
+                    revert = Some(candidate);
                 }
+            }
+            let Some((edit, is_staged)) = revert else {
+                continue;
+            };
+            for (path, _) in changes {
+                // A revert of the merged side's commit can leave the path as it is in the checked-out manifest.
+                let expected_files = match side {
+                    Some(side) if staged_files.get(&path) == current_files.get(&path) => {
+                        &side.files
+                    }
+                    _ => current_files,
+                };
+                reverted_paths.push(RevertedPath {
+                    expected: expected_files.get(&path).copied(),
+                    committed: (!is_staged).then(|| edit[&path].0),
+                    path,
+                });
             }
         }
     }
     Ok(reverted_paths)
 }
 
-/// Returns the changes that may come from a `git revert`.
-///
-/// During a merge the index also has the other side's changes, which may rightly undo a commit. Those are marked,
-/// and the private commits that do not conclude a merge count too.
-fn list_edits(
-    record: &Record,
+/// Whether `edit`, which has all paths of `changes`, undoes each at least in part, and one wholly without a merge.
+fn is_revert(
+    edit: &Edit,
+    changes: &[(Vec<u8>, [Option<GitFile>; 2])],
     graph: &CommitGraph<'_>,
-    private_ids: &HashSet<ObjectId>,
-    current_files: &BTreeMap<Vec<u8>, GitFile>,
-    staged_files: &BTreeMap<Vec<u8>, GitFile>,
-) -> io::Result<Vec<Edit>> {
-    let Some(parents @ [ours, theirs, ..]) = record.position.as_ref().map(|at| &at.parents[..])
-    else {
-        return Ok(vec![compare_index(current_files, staged_files)]);
-    };
-    let mut edits = Vec::new();
-    if ours != theirs {
-        let mut edit = compare_index(current_files, staged_files);
-        mark_merged_files(record, graph, parents, &mut edit)?;
-        edits.push(edit);
-    } else if let Some(head_id) = record.head.commit.filter(|id| private_ids.contains(id)) {
-        // `HEAD` has concluded weir's pending revert or cherry-pick, so the index has only later changes.
-        let head_files = graph.list_files(Some(graph.find_tree(head_id)?), b"")?;
-        edits.push(compare_index(&head_files, staged_files));
+) -> io::Result<bool> {
+    let changed_paths = HashSet::from_iter(changes.iter().map(|(path, _)| path));
+    let other_files = edit
+        .iter()
+        .filter(|(path, _)| !changed_paths.contains(path));
+    let other_files = other_files.filter_map(|(_, &(file, is_merged))| file.filter(|_| !is_merged));
+    let other_ids = HashSet::from_iter(other_files.map(|file| file.id));
+    let mut has_old_file = false;
+    for (path, [old, new]) in changes {
+        let (found, is_merged) = edit[path];
+        let is_undone = match (*old, *new, found) {
+            // A file that was moved is not deleted.
+            (None, Some(new), None) => new.id.is_empty_blob() || !other_ids.contains(&new.id),
+            _ if found == *old => true,
+            (Some(old), Some(new), Some(found)) => {
+                let read_blob = |id| graph.read_object(id).map(Option::unwrap_or_default);
+                let contents = [read_blob(old.id)?, read_blob(new.id)?, read_blob(found.id)?];
+                let (undone_count, changed_count) = count_undone_lines(&contents);
+                undone_count > 0 || changed_count == 0
+            }
+            _ => new.is_none(),
+        };
+        if !is_undone {
+            return Ok(false);
+        }
+        has_old_file |= found == *old && !is_merged;
     }
-    for &id in private_ids {
+    Ok(has_old_file)
+}
+
+/// Returns the changes of each of `commit_ids` that has one parent.
+fn list_committed_edits(
+    graph: &CommitGraph<'_>,
+    commit_ids: &HashSet<ObjectId>,
+) -> io::Result<Vec<Edit>> {
+    let mut edits = Vec::new();
+    for &id in commit_ids {
         let object = graph.read_object(id)?.unwrap_or_default();
         let parent_ids = Vec::from_iter(CommitRefIter::from_bytes(&object, HASH_KIND).parent_ids());
-        // The commit that concludes weir's pending revert or cherry-pick has one parent too.
         if let [parent_id] = parent_ids[..]
-            && (private_ids.contains(&parent_id) || ours != theirs)
             && graph.read_object(parent_id)?.is_some()
         {
             let trees = [graph.find_tree(parent_id)?, graph.find_tree(id)?];
@@ -141,6 +187,14 @@ fn list_edits(
     Ok(edits)
 }
 
+/// Marks the paths in `edit` that weir's pending revert or cherry-pick has changed, or may have.
+fn mark_picked_files(record: &Record, edit: &mut Edit) {
+    for (path, (_, is_merged)) in edit {
+        let paths = record.picked_paths.as_ref();
+        *is_merged = paths.is_none_or(|paths| paths.contains(&TreePath(path.clone())));
+    }
+}
+
 fn compare_index(
     old_files: &BTreeMap<Vec<u8>, GitFile>,
     staged_files: &BTreeMap<Vec<u8>, GitFile>,
@@ -152,31 +206,36 @@ fn compare_index(
         .collect()
 }
 
-fn read_merged_side(
+fn read_merged_sides(
     record: &Record,
     graph: &CommitGraph<'_>,
+    parents: &[Id],
     staged_files: &BTreeMap<Vec<u8>, GitFile>,
-) -> io::Result<Option<MergedSide>> {
-    let Some(&[ours, theirs, ..]) = record.position.as_ref().map(|at| &at.parents[..]) else {
-        return Ok(None);
-    };
-    let [our_commits, their_commits] = [ours, theirs].map(|id| find_commits(record, id));
-    let Some(their_commit) = their_commits.first().filter(|_| ours != theirs) else {
-        return Ok(None);
-    };
-    let files = graph.list_files(Some(graph.find_tree(their_commit.git_id)?), b"")?;
-    let mut edit = compare_index(&files, staged_files);
-    mark_merged_files(record, graph, &[theirs, ours], &mut edit)?;
-    let our_ancestors = graph.find_reachable_commits(&our_commits);
-    let their_ids = graph.find_reachable_commits(&their_commits).into_keys();
-    let commit_ids = their_ids
-        .filter(|id| !our_ancestors.contains_key(id))
-        .collect();
-    Ok(Some(MergedSide {
-        files,
-        commit_ids,
-        edit,
-    }))
+) -> io::Result<Vec<MergedSide>> {
+    let mut sides = Vec::new();
+    for index in (1..parents.len()).filter(|&index| parents[index] != parents[0]) {
+        let [our_commits, their_commits] =
+            [0, index].map(|index| find_commits(record, parents[index]));
+        let Some(their_commit) = their_commits.first() else {
+            continue;
+        };
+        let files = graph.list_files(Some(graph.find_tree(their_commit.git_id)?), b"")?;
+        let mut edit = compare_index(&files, staged_files);
+        let mut parents = parents.to_vec();
+        parents.swap(0, index);
+        mark_merged_files(record, graph, &parents, &mut edit)?;
+        let our_ancestors = graph.find_reachable_commits(&our_commits);
+        let their_ids = graph.find_reachable_commits(&their_commits).into_keys();
+        let commit_ids = their_ids
+            .filter(|id| !our_ancestors.contains_key(id))
+            .collect();
+        sides.push(MergedSide {
+            files,
+            commit_ids,
+            edit,
+        });
+    }
+    Ok(sides)
 }
 
 fn find_commits(record: &Record, manifest_id: Id) -> Vec<&CommitRecord> {

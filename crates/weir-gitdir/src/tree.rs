@@ -13,6 +13,7 @@ use weir_history::{History, find_submodules};
 
 use crate::Result;
 use crate::objects::ObjectCache;
+use crate::submodules::{SubmoduleChange, SubmoduleIds};
 
 /// A file, symlink or submodule, as git names it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,7 +151,7 @@ impl Directory {
 pub(crate) struct TreeBuilder<'a> {
     history: &'a History,
     manifest_id: Option<Id>,
-    submodule_paths: Vec<Vec<u8>>,
+    submodule_ids: SubmoduleIds,
     root: Directory,
 }
 
@@ -159,7 +160,7 @@ impl<'a> TreeBuilder<'a> {
         Self {
             history,
             manifest_id: None,
-            submodule_paths: Vec::new(),
+            submodule_ids: SubmoduleIds::new(),
             root: Directory::default(),
         }
     }
@@ -170,7 +171,7 @@ impl<'a> TreeBuilder<'a> {
         id: Id,
         objects: &mut ObjectCache<'_>,
     ) -> Result<ObjectId> {
-        for path in self.submodule_paths.drain(..) {
+        for path in std::mem::take(&mut self.submodule_ids).into_keys() {
             self.root.set_file(&path, None);
         }
         let tree = self.history.load_tree(id)?;
@@ -199,10 +200,26 @@ impl<'a> TreeBuilder<'a> {
                         id,
                     }),
                 );
-                self.submodule_paths.push(path);
+                self.submodule_ids.insert(path, id);
             }
         }
         Ok(self.root.write_trees(objects)?)
+    }
+
+    /// Returns the root tree in which each path of `files` has the second file in place of the first, its current one.
+    pub(crate) fn write_variant(
+        &mut self,
+        files: &[(&[u8], [GitFile; 2])],
+        objects: &mut ObjectCache<'_>,
+    ) -> io::Result<ObjectId> {
+        for &(path, [_, variant]) in files {
+            self.root.set_file(path, Some(variant));
+        }
+        let id = self.root.write_trees(objects);
+        for &(path, [current, _]) in files {
+            self.root.set_file(path, Some(current));
+        }
+        id
     }
 
     /// Sets or removes `files`, and writes their blobs.
@@ -226,6 +243,17 @@ impl<'a> TreeBuilder<'a> {
     pub(crate) fn add_staged_file(&mut self, path: &[u8], file: GitFile) {
         if self.root.is_path_free(path) {
             self.root.set_file(path, Some(file));
+        }
+    }
+
+    /// Applies `change` to the submodule at `path`, unless the manifest has changed that too.
+    pub(crate) fn change_submodule(&mut self, path: &[u8], change: &SubmoduleChange) {
+        if self.submodule_ids.get(path) == change.old.as_ref()
+            && (change.old.is_some() || self.root.is_path_free(path))
+        {
+            let mode = Mode::COMMIT;
+            self.root
+                .set_file(path, change.new.map(|id| GitFile { mode, id }));
         }
     }
 

@@ -14,15 +14,16 @@ use crate::files::{Files, delete_file};
 use crate::graph::CommitGraph;
 use crate::index::build_index;
 use crate::index_state::SEQUENCE_DIRECTORIES;
-use crate::links::{KnownAncestry, is_own_replacement, write_replacements};
+use crate::lfs::{PointerWriter, prune_lfs_objects};
+use crate::links::{is_own_replacement, write_replacements};
 use crate::objects::ObjectCache;
 use crate::pack::Pack;
 use crate::prune::{MAX_PACK_COUNT, find_live_ids, prune_packs};
-use crate::record::{Ancestry, Record};
+use crate::record::{Ancestry, RECORD_VERSION, Record};
+use crate::reflog::read_last_reflog_entry;
 use crate::refs::{
     BRANCH_PREFIX, GitHead, MERGE_HEAD_FILE, Refs, encode_id_lines, is_valid_ref_name,
 };
-use crate::resets::read_last_reflog_entry;
 use crate::tree::TreeBuilder;
 use crate::{MAIN_BRANCH, Result, Target, TreePath};
 
@@ -79,12 +80,13 @@ pub(crate) fn prepare_update(
         target,
         objects: &mut objects,
         trees: &mut trees,
+        pointers: PointerWriter::open(files, target.history)?,
         records: &mut record.commits,
         new_commits: &mut new_commits,
     };
     let mut written = writer.write_history(private_bases)?;
     used_ids.extend(written.git_ids.keys());
-    let ancestry = KnownAncestry::build(target, &record.commits, &used_ids)?;
+    let ancestry = writer.write_merge_bases(used_ids)?;
     let link_commits = |record: &mut Record, objects: &mut ObjectCache<'_>| {
         ancestry.link_commits(&mut record.commits, &written.git_ids);
         let graph = CommitGraph::open(files, record)?;
@@ -171,12 +173,30 @@ pub(crate) fn prepare_update(
         record.index.conflicted_paths = conflicted_paths
             .map(|path| TreePath(path.to_vec()))
             .collect();
+        record.picked_paths = target.pick.map(|_| {
+            let paths = target.merged_files.iter().map(|(path, _)| path);
+            let paths = paths.chain(&target.conflicted_paths);
+            paths.map(|path| TreePath(path.to_vec())).collect()
+        });
         record.last_reflog_entry = read_last_reflog_entry(files)?;
     }
     if let Some(index) = new_index.filter(|_| packs.len() > MAX_PACK_COUNT) {
         // The replacements are no roots, since they link all commits.
         let packed_refs = refs.apply_changes(&changes)?;
-        let live_ids = find_live_ids(files, record, [&content.head, &packed_refs], &index)?;
+        let bases = record
+            .commits
+            .iter()
+            .filter(|commit| ancestry.base_ids.contains(&commit.manifest_id));
+        let base_lines = encode_id_lines(bases.map(|commit| commit.git_id));
+        let live_ids = find_live_ids(
+            files,
+            record,
+            [&content.head, &packed_refs, &base_lines],
+            &index,
+        )?;
+        prune_lfs_objects(files, |id| {
+            !live_ids.contains(&id) && packs.iter().any(|pack| pack.index.lookup(id).is_some())
+        })?;
         packs = prune_packs(files, target.shared_pack_directory, packs, &live_ids)?;
         record
             .commits
@@ -191,6 +211,7 @@ pub(crate) fn prepare_update(
     changes.extend(replacements.into_iter().map(|(name, id)| (name, Some(id))));
     content.packed_refs = refs.apply_changes(&changes)?;
     record.position = Some(target.position.clone());
+    record.version = RECORD_VERSION;
     record.head = head;
     record.ref_version = target.ref_version.clone();
     record.lacks_history = written.lacks_history || ancestry.lacks_history;

@@ -39,7 +39,15 @@ impl OpenTree {
     /// Makes `root_path` a working tree with nothing checked out.
     pub(crate) fn create(root_path: &Path, branch: &str) -> Result<()> {
         validate_branch(branch)?;
-        StateDirectory::create(root_path, |path| Journal::create(path, branch))
+        let state = TreeState::new(None, branch.to_owned());
+        StateDirectory::create(root_path, |path| Journal::create(path, state))
+    }
+
+    pub(crate) fn recreate(root_path: &Path, journal_directory: &Path) -> Result<()> {
+        let state = Journal::open(journal_directory, true, &crate::system::Linux)?
+            .state()
+            .clone();
+        StateDirectory::create(root_path, |path| Journal::create(path, state))
     }
 
     pub(crate) fn open(

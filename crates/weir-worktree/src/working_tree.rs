@@ -90,6 +90,12 @@ impl WorkingTree {
         Self::open(root, options)
     }
 
+    /// Makes `root` a working tree with the state of a deleted one, whose journal is in `journal_directory`. No file of
+    /// the tree is written.
+    pub fn recreate(root: &Path, journal_directory: &Path) -> Result<()> {
+        OpenTree::recreate(root, journal_directory)
+    }
+
     /// Whether `root` is the root of a working tree.
     pub fn exists(root: &Path) -> Result<bool> {
         let path = root.join(STATE_DIRECTORY);

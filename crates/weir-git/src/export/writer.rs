@@ -1,32 +1,25 @@
 //! Writing history as a fast-import stream.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::io::{self, BufRead, Write};
 
 use bstr::ByteSlice;
 use gix_validate::path::component;
 use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, Reference, escape_path};
-use weir_history::{
-    ATTRIBUTES_EXTENSION, Change, GitAttributes, History, LogFilter, SubmoduleCache, Tree,
-    get_git_mode, is_occupied, quote_path,
-};
+use weir_history::{Change, SubmoduleCache, Tree, get_git_mode, is_occupied, quote_path};
 
 use super::ExportedRef;
 use super::plan::ExportPlan;
 use super::tags::{ExportedTags, write_tag_command};
-use crate::commit::{
-    CommitText, RESTORED_EXTENSION, format_identity, is_imported, parse_identity_time,
-};
-use crate::lfs::{LfsStore, list_files_changing_filter, needs_lfs_pointer, read_lfs_changes};
+use crate::commit::{CommitText, RESTORED_EXTENSION, format_identity, parse_identity_time};
+use crate::lfs::{LfsStore, read_lfs_changes};
+use crate::lfs_rules::LfsRules;
 use crate::process::GitRepository;
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, Result, Warning, WarningKind};
 
 /// Every commit is made on this ref. The stream resets it at its end, so git never creates it.
 const TEMPORARY_REF: &str = "refs/weir/export";
-
-/// A merge with more changes than this from its first parent starts from another parent's tree, if that is closer.
-const MAX_FIRST_PARENT_CHANGE_COUNT: usize = 32;
 
 /// The repository whose `git fast-import` reads the stream.
 pub(super) struct Destination<'a> {
@@ -63,7 +56,7 @@ pub(super) struct StreamWriter<'a> {
     pointer_marks: HashMap<Reference, usize>,
     /// Without one, the stream has the content of LFS files.
     destination: Option<Destination<'a>>,
-    attributes: GitAttributes,
+    lfs_rules: LfsRules<'a>,
     submodules: SubmoduleCache,
     warnings: BTreeSet<Warning>,
 }
@@ -86,7 +79,7 @@ impl<'a> StreamWriter<'a> {
             marks: HashMap::new(),
             pointer_marks: HashMap::new(),
             destination,
-            attributes: GitAttributes::default(),
+            lfs_rules: LfsRules::new(bridge.history),
             submodules: SubmoduleCache::new(&ids_without_submodules),
             warnings: BTreeSet::new(),
         }
@@ -138,29 +131,19 @@ impl<'a> StreamWriter<'a> {
         }
     }
 
-    /// A task that merges `main` differs from its first parent in thousands of files, and from `main` in a few.
     fn choose_base(
         &mut self,
         tree: &Tree,
         header: &ManifestHeader,
         parents: &[Id],
     ) -> Result<Base> {
-        let history = self.bridge.history;
         let first_parent = parents.first().copied();
-        let mut id = first_parent;
-        let mut changes = history.load_tree(id)?.diff(tree);
-        // An imported commit lists its LFS pointers relative to its first parent.
-        if changes.len() > MAX_FIRST_PARENT_CHANGE_COUNT
-            && self.destination.is_some()
-            && !is_imported(header)
-        {
-            for &parent in parents.iter().skip(1) {
-                let parent_changes = history.load_tree(parent)?.diff(tree);
-                if parent_changes.len() < changes.len() {
-                    (id, changes) = (Some(parent), parent_changes);
-                }
-            }
-        }
+        // A stream cannot name another parent's tree.
+        let candidates = match self.destination {
+            Some(_) => parents,
+            None => first_parent.as_slice(),
+        };
+        let (id, changes) = self.lfs_rules.choose_base(tree, header, candidates)?;
         let commands = match id {
             Some(base_id) => self.format_tree_commands(base_id, id == first_parent)?,
             None => String::new(),
@@ -288,53 +271,32 @@ impl<'a> StreamWriter<'a> {
             changes,
             mut commands,
         } = self.choose_base(&tree, header, parents)?;
-        let lfs_changes = read_lfs_changes(header);
-        let mut files: BTreeMap<&Vec<u8>, FileState> = changes
-            .iter()
-            .filter_map(|change| Some((&change.path, change.new?)))
-            .collect();
-        files.extend(
-            lfs_changes
-                .keys()
-                .filter_map(|path| Some((path, tree.find_file(path)?))),
-        );
-        // git has pointers for these, which it would check out as they are.
-        let former_lfs_files = if !header.extensions.contains_key(ATTRIBUTES_EXTENSION)
-            || self.destination.is_none()
-        {
-            Vec::new()
-        } else {
-            let trees = [&history.load_tree(parent)?, &tree];
-            list_files_changing_filter(history, &mut self.attributes, trees, &changes, false)?
-        };
-        files.extend(former_lfs_files.iter().map(|(path, file)| (path, *file)));
+        let files = self
+            .lfs_rules
+            .list_written_files(&tree, header, parent, &changes)?;
 
         // Deletions come first, because `D` also removes a directory that has replaced a file.
         for change in changes.iter().filter(|change| change.new.is_none()) {
             commands += &format!("D {}\n", quote_path(&change.path));
         }
         commands += &self.format_submodule_commands(id, header, &tree, parent)?;
-        if let Some(base_id) = parent
-            && parents.len() > 1
-            && header.extensions.contains_key(ATTRIBUTES_EXTENSION)
-            && self.destination.is_some()
-        {
-            commands += &self.format_conversion_commands(&tree, base_id, &changes, parents)?;
+        if self.destination.is_some() {
+            let conversions = self
+                .lfs_rules
+                .list_conversions(&tree, header, parent, &changes, parents)?;
+            for (parent_id, path, file) in conversions {
+                commands += &self.format_copy_command(parent_id, &path, file)?;
+            }
         }
         let mut entries = Vec::new();
         let mut blob_ids = Vec::new();
-        for (path, file) in files {
-            if !can_git_check_out(path, file.mode) {
+        for (path, file, uses_lfs) in files {
+            if !can_git_check_out(&path, file.mode) {
                 let message =
                     "git refuses to check out a commit that has this path; rename or delete it";
                 self.warnings
-                    .insert(Warning::new(WarningKind::Path, escape_path(path), message));
+                    .insert(Warning::new(WarningKind::Path, escape_path(&path), message));
             }
-            let uses_lfs = if is_imported(header) {
-                lfs_changes.get(path) == Some(&true)
-            } else {
-                needs_lfs_pointer(history, &mut self.attributes, &tree, path, file)?
-            };
             let lfs_store = match &self.destination {
                 Some(destination) if uses_lfs => Some(destination.lfs_store),
                 _ => None,
@@ -358,56 +320,20 @@ impl<'a> StreamWriter<'a> {
             commands += &format!(
                 "M {} :{mark} {}\n",
                 get_git_mode(file.mode),
-                quote_path(path)
+                quote_path(&path)
             );
         }
         Ok(commands)
     }
 
-    /// Returns the commands that give the merge `tree` another parent's entries for the files that its side may have
-    /// converted to Git LFS pointers. Their content is unchanged, so `changes` from the parent `base_id` lack them.
-    fn format_conversion_commands(
-        &mut self,
-        tree: &Tree,
-        base_id: Id,
-        changes: &[Change],
-        parents: &[Id],
-    ) -> Result<String> {
-        let history = self.bridge.history;
-        let base_tree = history.load_tree(base_id)?;
-        let new_lfs_files = list_files_changing_filter(
-            history,
-            &mut self.attributes,
-            [&base_tree, tree],
-            changes,
-            true,
-        )?;
-        let mut commands = String::new();
-        for &id in parents.iter().filter(|&&id| id != base_id) {
-            let parent_tree = history.load_tree(id)?;
-            let mut paths = list_pointer_paths(history, id, base_id)?;
-            paths.extend(new_lfs_files.iter().map(|(path, _)| path.clone()));
-            for path in &paths {
-                if let Some(file) = tree.find_file(path)
-                    && [&base_tree, &parent_tree]
-                        .iter()
-                        .all(|side| side.find_file(path) == Some(file))
-                    && self.attributes.uses_lfs(history, &parent_tree, path)?
-                    && self.attributes.uses_lfs(history, tree, path)?
-                    && let [_, "blob", blob_id, ..] = self
-                        .read_entry(id, &quote_path(path))?
-                        .split_whitespace()
-                        .collect::<Vec<_>>()[..]
-                {
-                    commands += &format!(
-                        "M {} {blob_id} {}\n",
-                        get_git_mode(file.mode),
-                        quote_path(path)
-                    );
-                }
-            }
-        }
-        Ok(commands)
+    /// Returns the command that gives `file` the blob that the commit `id` has at `path`.
+    fn format_copy_command(&mut self, id: Id, path: &[u8], file: FileState) -> Result<String> {
+        let path = quote_path(path);
+        let reply = self.read_entry(id, &path)?;
+        Ok(match reply.split_whitespace().collect::<Vec<_>>()[..] {
+            [_, "blob", blob_id, ..] => format!("M {} {blob_id} {path}\n", get_git_mode(file.mode)),
+            _ => String::new(),
+        })
     }
 
     /// Returns the destination's answer to `ls` for `quoted_path` in the commit `id`.
@@ -518,25 +444,6 @@ impl<'a> StreamWriter<'a> {
     fn get_next_mark(&self) -> usize {
         self.marks.len() + self.pointer_marks.len() + 1
     }
-}
-
-/// Returns the paths at which git wrote a pointer, in the commits of `id` that `excluded_id` lacks.
-fn list_pointer_paths(history: &History, id: Id, excluded_id: Id) -> Result<BTreeSet<Vec<u8>>> {
-    // A sole merge base excludes the same commits, and spares the walk from `excluded_id` down to it.
-    let excluded_id = match history.find_merge_bases(id, excluded_id)?[..] {
-        [base_id] => base_id,
-        _ => excluded_id,
-    };
-    let filter = LogFilter {
-        excluded_id: Some(excluded_id),
-        ..LogFilter::default()
-    };
-    let mut paths = BTreeSet::new();
-    for manifest in history.iterate_filtered_log(&[id], Vec::new(), filter)? {
-        let changes = read_lfs_changes(manifest?.header()).into_iter();
-        paths.extend(changes.filter_map(|(path, is_pointer)| is_pointer.then_some(path)));
-    }
-    Ok(paths)
 }
 
 fn describe_loss(id: Id, header: &ManifestHeader, text: &CommitText) -> Warning {

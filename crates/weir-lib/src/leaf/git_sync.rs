@@ -18,7 +18,7 @@ use weir_worktree::{ChangeKind, GitState, HiddenKind, WorkingTree, protect_metad
 
 use super::Session;
 use super::git_update::{build_position, convert_git_error, read_ref_version};
-use super::store_links::update_store_links;
+use super::store_links::protect_unpushed_commits;
 use crate::operations::branch::check_branch_choice;
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 
@@ -170,6 +170,10 @@ fn build_git_state<'a>(
         unfinished_command: index.unfinished_command.as_deref(),
         ..GitState::default()
     };
+    for (path, change) in &index.submodule_changes {
+        let commit = change.new.map(|id| id.to_string());
+        state.submodule_changes.push((&path.0, commit));
+    }
     if access == TreeAccess::Write {
         let stale_paths = directory.list_stale_paths(session.tree_root);
         state.stale_paths =
@@ -243,9 +247,12 @@ fn reset_index_state(
         merged_paths.extend(merge.conflicts.iter().map(|conflict| &*conflict.path));
     }
     directory
-        .reset_index_state(&forced_paths, &uncommitted_paths, |path| {
-            merged_paths.contains(path)
-        })
+        .reset_index_state(
+            &forced_paths,
+            &uncommitted_paths,
+            access != TreeAccess::Overwrite,
+            |path| merged_paths.contains(path),
+        )
         .map_err(|error| convert_git_error(error, session.tree_root))
 }
 
@@ -343,8 +350,8 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
     if leaf.write_access.is_err() {
         return;
     }
-    if may_write && let Err(error) = update_store_links(leaf) {
-        tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits");
+    if may_write {
+        protect_unpushed_commits(leaf);
     }
     let invalidate_refs = || -> ApiResult<()> {
         let entry = leaf.git_directories.get_entry(session.tree_root);

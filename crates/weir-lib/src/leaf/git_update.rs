@@ -1,6 +1,8 @@
 //! Describes a working tree to its `.git`.
 
+use std::collections::HashSet;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -11,8 +13,10 @@ use weir_protocol::Tag;
 use weir_sync::{Request, Response};
 use weir_worktree::TreeState;
 
-use super::{Leaf, OutboxSink};
+use super::{Leaf, OutboxSink, Session};
 use crate::operations::DEFAULT_BRANCH;
+use crate::operations::pick_description::PickDescription;
+use crate::operations::reclone::list_unpushed_manifests;
 use crate::{ApiError, ApiResult, ErrorCode};
 
 /// The directory, in the leaf's, through which its working trees share packs.
@@ -72,7 +76,17 @@ pub(super) fn update_git_directory(
     let ref_version = read_ref_version(&status.state.branch, leaf)?;
     let tags = list_visible_tags(Instant::now() + fetch_timeout, leaf)?;
     let deadline = Instant::now() + fetch_timeout;
+    let mut pick = None;
+    if let Some(merge) = &status.state.merge {
+        let description = PickDescription::find(&merge.parents, &Session::new(leaf, tree_root))?;
+        pick = description.and_then(|description| description.get_pick());
+    }
+    let unpushed_ids = LazyLock::new(|| {
+        HashSet::<Id>::from_iter(list_unpushed_manifests(leaf).unwrap_or_default())
+    });
     let target = Target {
+        pick,
+        is_unpushed: &|id| !leaf.node.get_config().scope.is_full() && unpushed_ids.contains(&id),
         history,
         fetch_manifest: &|id| fetch_manifest(id, deadline, leaf),
         find_merge_bases: &|heads| find_merge_bases(heads, deadline, leaf),

@@ -4,6 +4,7 @@
 mod git_directories;
 mod git_sync;
 mod git_update;
+mod link_location;
 mod session;
 mod sink;
 mod store_links;
@@ -122,7 +123,7 @@ impl Leaf {
         if connectivity == Connectivity::Daemon {
             git_directories.open_all(&directory);
         }
-        Ok(Leaf {
+        let leaf = Leaf {
             git_directories,
             write_access,
             directory,
@@ -131,7 +132,10 @@ impl Leaf {
             queries: LocalQueries::new(node.store().clone(), history, node.shared().clone()),
             node,
             is_stopping: AtomicBool::new(false),
-        })
+        };
+        // An earlier release, or a process that was killed, has made no links.
+        store_links::protect_unpushed_commits(&leaf);
+        Ok(leaf)
     }
 
     /// Waits until the leaf shows all that it did before it lost part of its log (P3).

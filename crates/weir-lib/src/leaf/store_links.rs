@@ -1,6 +1,6 @@
 //! Keeps the commits that no hub has acknowledged through `git clean -ffdx`, which deletes everything but `.git`.
 //!
-//! While a leaf has such commits, its `.git` has hard links to the store's log. A command that finds those and no
+//! While a leaf has such commits, its [`LinkLocation`] has hard links to the store's log. A command that finds those and no
 //! `.weir` makes a leaf of them. The token is left out, since a `.git` is copied where a `.weir` is not.
 
 use std::collections::BTreeSet;
@@ -16,16 +16,18 @@ use weir_worktree::WorkingTree;
 
 use super::Leaf;
 use super::git_update::convert_git_error;
+use super::link_location::LinkLocation;
 use crate::location::is_trusted_user;
 use crate::operations::DEFAULT_BRANCH;
 use crate::secrets::exclude_from_commits;
 use crate::{ApiResult, PathContext};
 
-/// The directory of weir's own files in a `.git`. Its lock guards the two below.
-const PARENT_DIRECTORY: &str = ".git/weir";
-const LINK_DIRECTORY: &str = ".git/weir/leaf";
+/// The links, in a [`LinkLocation`]. A lock on the location guards this and the next directory.
+const LINK_DIRECTORY: &str = "leaf";
 /// The root in which a `.weir` is built before it is moved into place.
-const STAGING_DIRECTORY: &str = ".git/weir/new-root";
+const STAGING_DIRECTORY: &str = "new-root";
+/// Has the working tree's journal. It is linked if git's `HEAD` does not show what is checked out.
+const TREE_STATE_DIRECTORY: &str = "worktree";
 /// The log, and the commits that a `push` lands.
 const LINKED_DIRECTORIES: [&str; 4] = [
     LEAF_STORE_DIRECTORY,
@@ -34,19 +36,35 @@ const LINKED_DIRECTORIES: [&str; 4] = [
     "offline-commits",
 ];
 
-/// Makes the links current, or deletes them if the hubs have every commit.
-pub(super) fn update_store_links(leaf: &Leaf) -> ApiResult<()> {
+/// Makes the links current, or deletes them if the hubs have every commit. A failure is only logged.
+pub(super) fn protect_unpushed_commits(leaf: &Leaf) {
+    if leaf.write_access.is_ok()
+        && let Err(error) = update_store_links(leaf)
+    {
+        tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits");
+    }
+}
+
+fn update_store_links(leaf: &Leaf) -> ApiResult<()> {
     let Some(root) = leaf.directory.parent() else {
         return Ok(());
     };
-    let directory = root.join(LINK_DIRECTORY);
-    let Some(_lock) = lock_parent_directory(root).with_path(&directory)? else {
+    let Some(location) = LinkLocation::find(root) else {
         return Ok(());
     };
-    if leaf.node.get_status()?.unacknowledged_count == 0 {
-        return delete_links(&directory).with_path(&directory);
+    let has_unpushed_writes = || ApiResult::Ok(leaf.node.get_status()?.unacknowledged_count > 0);
+    if location.is_external && has_unpushed_writes()? {
+        location.create_external(root).with_path(&location.path)?;
     }
-    for name in LINKED_DIRECTORIES {
+    let directory = location.path.join(LINK_DIRECTORY);
+    let Some(_lock) = lock_directory(&location.path).with_path(&directory)? else {
+        return Ok(());
+    };
+    if !has_unpushed_writes()? {
+        return delete_links(&location).with_path(&directory);
+    }
+    let tree_state_directory = location.is_external.then_some(TREE_STATE_DIRECTORY);
+    for name in LINKED_DIRECTORIES.into_iter().chain(tree_state_directory) {
         link_files(&leaf.directory.join(name), &directory.join(name)).with_path(&directory)?;
     }
     // The configuration comes last, and so shows that the links are complete.
@@ -62,25 +80,31 @@ pub(super) fn update_store_links(leaf: &Leaf) -> ApiResult<()> {
     Ok(())
 }
 
-/// Gives `root` a `.weir` again, if it has none and its `.git` has the links.
+/// Gives `root` a `.weir` again, if it has none and the links exist.
 pub(crate) fn restore_deleted_leaf(root: &Path) -> ApiResult<()> {
-    let (directory, leaf_directory) = (root.join(LINK_DIRECTORY), root.join(LEAF_DIRECTORY));
-    let config_path = directory.join(LEAF_CONFIG_FILE);
+    let leaf_directory = root.join(LEAF_DIRECTORY);
     let is_deleted =
         || Ok::<_, io::Error>(allow_absence(leaf_directory.symlink_metadata())?.is_none());
+    if !is_deleted().with_path(&leaf_directory)? {
+        return Ok(());
+    }
+    let Some(location) = LinkLocation::find(root) else {
+        return Ok(());
+    };
+    let directory = location.path.join(LINK_DIRECTORY);
+    let config_path = directory.join(LEAF_CONFIG_FILE);
     // Another user's configuration could send the commits anywhere.
-    if !is_deleted().with_path(&leaf_directory)?
-        || !config_path
-            .metadata()
-            .is_ok_and(|metadata| is_trusted_user(metadata.uid()))
+    if !config_path
+        .metadata()
+        .is_ok_and(|metadata| is_trusted_user(metadata.uid()))
     {
         return Ok(());
     }
-    let lock = lock_parent_directory(root).with_path(&directory)?;
+    let lock = lock_directory(&location.path).with_path(&directory)?;
     if lock.is_none() || !is_deleted().with_path(&leaf_directory)? {
         return Ok(());
     }
-    let staging_root = root.join(STAGING_DIRECTORY);
+    let staging_root = location.path.join(STAGING_DIRECTORY);
     let staged_directory = staging_root.join(LEAF_DIRECTORY);
     allow_absence(fs::remove_dir_all(&staging_root)).with_path(&staging_root)?;
     create_directory(&staged_directory, 0o700).with_path(&staged_directory)?;
@@ -89,34 +113,40 @@ pub(crate) fn restore_deleted_leaf(root: &Path) -> ApiResult<()> {
     for name in LINKED_DIRECTORIES {
         copy_files(&directory.join(name), &staged_directory.join(name)).with_path(&directory)?;
     }
-    // The new tree has nothing checked out, until its first command follows git.
-    let branch = GitDirectory::forget_head(&root.join(".git"))
-        .map_err(|error| convert_git_error(error, root))?;
-    WorkingTree::create(
-        &staging_root,
-        branch.as_deref().unwrap_or(DEFAULT_BRANCH),
-        Default::default(),
-    )?;
+    if location.is_external {
+        WorkingTree::recreate(&staging_root, &directory.join(TREE_STATE_DIRECTORY))?;
+    } else {
+        // The new tree has nothing checked out, until its first command follows git.
+        let branch = GitDirectory::forget_head(&root.join(".git"))
+            .map_err(|error| convert_git_error(error, root))?;
+        WorkingTree::create(
+            &staging_root,
+            branch.as_deref().unwrap_or(DEFAULT_BRANCH),
+            Default::default(),
+        )?;
+    }
     fs::rename(&staged_directory, &leaf_directory)
         .and_then(|()| sync_directory(root))
         .and_then(|()| fs::remove_dir(&staging_root))
         .with_path(&leaf_directory)
 }
 
-/// Returns `None` unless `root` has a `.git` that weir made and that is not inside `.weir`, as a mounted tree's is.
-fn lock_parent_directory(root: &Path) -> io::Result<Option<File>> {
-    let git_directory = root.join(".git");
-    if git_directory.is_symlink() || !GitDirectory::exists(&git_directory)? {
-        return Ok(None);
-    }
-    let file = File::open(root.join(PARENT_DIRECTORY))?;
-    file.lock()?;
-    Ok(Some(file))
+/// Returns `None` if `path` does not exist.
+fn lock_directory(path: &Path) -> io::Result<Option<File>> {
+    let file = allow_absence(File::open(path))?;
+    file.as_ref().map(File::lock).transpose()?;
+    Ok(file)
 }
 
-fn delete_links(directory: &Path) -> io::Result<()> {
+fn delete_links(location: &LinkLocation) -> io::Result<()> {
+    let directory = location.path.join(LINK_DIRECTORY);
     allow_absence(fs::remove_file(directory.join(LEAF_CONFIG_FILE)))?;
-    allow_absence(fs::remove_dir_all(directory)).map(drop)
+    let path = if location.is_external {
+        &location.path
+    } else {
+        &directory
+    };
+    allow_absence(fs::remove_dir_all(path)).map(drop)
 }
 
 /// Lists the entries of `directory`, apart from the store's index. A leaf rebuilds that from the log.
@@ -132,6 +162,8 @@ fn list_entries(directory: &Path) -> io::Result<Vec<DirEntry>> {
                 || name.ends_with(".summary")
                 || name.starts_with("weir-store-format")
         });
+    } else if directory.ends_with(TREE_STATE_DIRECTORY) {
+        entries.retain(|entry| entry.file_name().to_string_lossy().starts_with("journal-"));
     }
     Ok(entries)
 }

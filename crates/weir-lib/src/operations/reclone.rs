@@ -408,7 +408,7 @@ impl RetainedSet {
 }
 
 /// Returns the manifests of the latest writes, as many as are unacknowledged.
-fn list_unpushed_manifests(leaf: &Leaf) -> ApiResult<Vec<Id>> {
+pub(crate) fn list_unpushed_manifests(leaf: &Leaf) -> ApiResult<Vec<Id>> {
     let store = leaf.node.store();
     let write_count = leaf.node.get_status()?.unacknowledged_count;
     let last_sequence = store.get_durable_sequence(Origin::OUTBOX);

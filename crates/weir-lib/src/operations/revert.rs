@@ -90,6 +90,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
                 parent,
                 author: author.cloned(),
                 message: message.clone(),
+                target: Some(target_id),
             };
             description.save(session)?;
         }

@@ -56,9 +56,11 @@ pub(crate) struct Journal {
 
 impl Journal {
     /// Creates the journal of an empty tree in `directory`, durably apart from the directory's entries.
-    pub(crate) fn create(directory: &Path, branch: &str) -> io::Result<()> {
-        let mut record = JournalRecord::default();
-        branch.clone_into(&mut record.state.branch);
+    pub(crate) fn create(directory: &Path, state: TreeState) -> io::Result<()> {
+        let record = JournalRecord {
+            state,
+            ..JournalRecord::default()
+        };
         JournalFile::create(directory, &record)
     }
 

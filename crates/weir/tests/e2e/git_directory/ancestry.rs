@@ -143,7 +143,7 @@ fn revert_of_a_landing_in_git_undoes_no_other_landing() {
 
 /// Returns alice and bob. In bob's `.git`, the fork point of his task seems to add `other.txt` and to change
 /// `library.txt`. The task has changed `source/main.txt`.
-fn start_task_at_abridged_commit() -> (Cluster, Agent, Agent) {
+pub(crate) fn start_task_at_abridged_commit() -> (Cluster, Agent, Agent) {
     let (cluster, alice) = start_project();
     land_task(&alice, "first", &["library.txt"]);
     let bob = cluster.clone_agent("bob", &[]);
@@ -352,4 +352,216 @@ fn scoped_leaf_learns_from_a_hub_that_a_task_has_landed() {
         bob.run_git("merge-base newest HEAD"),
         bob.run_git("rev-parse HEAD")
     );
+}
+
+#[track_caller]
+fn assert_commit_is_refused(agent: &Agent, path: &str) {
+    let error = agent
+        .try_json(&["commit", "-m", "Refused"])
+        .expect_error(1, "invalid_state");
+    assert!(get_string(&error, "message").contains(path), "{error}");
+}
+
+#[test]
+fn scoped_leaf_without_a_hub_gives_git_no_false_merge_base() {
+    let (cluster, bob, id) = super::start_scoped_leaf_with_landed_task();
+    cluster.stop();
+    bob.run_json(&["--timeout", "2", "checkout", &id]);
+    assert_eq!(bob.try_git("merge-base newest HEAD").exit_status, Some(1));
+    assert!(bob.try_git("merge newest").stderr.contains("unrelated"));
+    let task_id = bob.run_git("rev-parse HEAD");
+    bob.run_git("rebase --strategy-option=ours newest");
+    bob.run_git(&format!("checkout {task_id} -- library.txt"));
+    assert_commit_is_refused(&bob, "library.txt");
+
+    bob.run_git(&format!("reset --hard {task_id}"));
+    cluster.restart();
+    bob.run_json(&["pull"]);
+    assert_eq!(bob.run_git("merge-base newest HEAD"), task_id);
+}
+
+#[test]
+fn scoped_leaf_without_a_hub_keeps_the_merge_base_that_it_has_learned() {
+    let (cluster, bob, id) = super::start_scoped_leaf_with_landed_task();
+    bob.run_json(&["checkout", &id, "--new-branch", "sequel"]);
+    let base_id = bob.run_git("rev-parse HEAD");
+    bob.write_file("task.txt", "pushed");
+    bob.commit_and_push("Pushed");
+    cluster.stop();
+    bob.write_file("task.txt", "unpushed");
+    bob.run_json(&["commit", "-m", "Unpushed"]);
+    assert_eq!(bob.run_git("merge-base newest HEAD"), base_id);
+}
+
+#[test]
+fn staged_edits_that_undo_only_some_of_an_abridged_commit_are_committed() {
+    let (cluster, _alice, bob) = start_task_at_abridged_commit();
+    bob.run_git("rm other.txt");
+    bob.write_file("library.txt", "third\nextended\n");
+    bob.run_git("add --all");
+    bob.commit_and_push("Delete and extend");
+
+    let carol = cluster.clone_agent("carol", &[]);
+    fs::create_dir(carol.directory.join("package")).unwrap();
+    carol.run_git("mv .gitignore library.txt other.txt source package");
+    carol.commit_and_push("Move all files");
+}
+
+#[test]
+fn rest_of_a_committed_git_revert_is_refused_after_a_file_is_put_back() {
+    for command in [
+        "commit -m Partial",
+        "commit --amend -m Partial",
+        "reset HEAD~1",
+    ] {
+        let (_cluster, _alice, bob) = start_task_at_abridged_commit();
+        bob.run_git("revert --no-commit main");
+        bob.run_git("commit -m Undo");
+        bob.run_git("checkout main -- library.txt");
+        bob.run_git(command);
+        assert_commit_is_refused(&bob, "other.txt");
+        bob.run_json(&["restore", "other.txt"]);
+        bob.write_file("library.txt", "edited\n");
+        bob.commit_and_push("Edit");
+    }
+}
+
+#[test]
+fn git_revert_in_the_commit_that_ends_a_cherry_pick_is_refused() {
+    let (_cluster, alice, bob) = start_task_at_abridged_commit();
+    start_task(&alice, "side");
+    alice.write_file("source/main.txt", "side\n");
+    let id = alice.commit_and_push("Side");
+    bob.run_json(&["wait", &id]);
+    bob.try_json(&["cherry-pick", &id])
+        .expect_error(3, "merge_conflict");
+    bob.write_file("source/main.txt", "resolved\n");
+    bob.run_git("commit --all -m Resolved");
+    bob.run_git("revert --no-commit main");
+    bob.run_git("commit --amend -m Resolved");
+    assert_commit_is_refused(&bob, "other.txt");
+}
+
+#[test]
+fn git_revert_of_the_third_parent_of_a_merge_is_refused() {
+    let (_cluster, alice, bob) = start_task_at_abridged_commit();
+    start_task(&bob, "side");
+    bob.write_file("side.txt", "side\n");
+    bob.commit_and_push("Side");
+    bob.run_git("branch second-parent");
+    land_task(&alice, "fourth", &["kept.txt"]);
+    land_task(&alice, "fifth", &["mistake.txt"]);
+    bob.run_json(&["pull"]);
+    bob.run_json(&["checkout", "main"]);
+    bob.run_git("branch newest");
+    bob.run_json(&["checkout", "task"]);
+    bob.run_git("merge --no-edit second-parent newest");
+    bob.run_git("revert --no-commit newest");
+    bob.run_git("commit --amend -m Undo");
+    assert_commit_is_refused(&bob, "kept.txt");
+}
+
+#[test]
+fn imported_commit_on_main_is_no_ancestor_of_a_later_landing_beside_it() {
+    let cluster = Cluster::start(2);
+    let project = Agent::new(cluster.get_root().join("project"), "project");
+    let commit_file = |name: &str| {
+        project.write_file(name, name);
+        for command_line in ["init --initial-branch=main", "add --all", "commit -m Add"] {
+            project.run_git(command_line);
+        }
+    };
+    commit_file("base.txt");
+    let alice = cluster.clone_agent("alice", &[]);
+    alice.run_json(&["git", "import", "../project", "--push"]);
+    commit_file("fix.txt");
+    land_task(&alice, "first", &["first.txt"]);
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "");
+    alice.commit_and_push("Task");
+    project.run_git("switch -c feature");
+    commit_file("feature.txt");
+    alice.run_json(&["git", "import", "../project", "--push"]);
+
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.run_json(&["checkout", "feature"]);
+    bob.run_git("branch their-feature");
+    bob.run_json(&["checkout", "task"]);
+    if bob.try_git("merge --no-edit their-feature").exit_status == Some(0) {
+        assert_eq!(bob.read_file("fix.txt"), "fix.txt");
+    }
+    assert_eq!(
+        bob.try_git("merge-base --is-ancestor their-feature~1 main")
+            .exit_status,
+        Some(1)
+    );
+}
+
+#[test]
+fn merge_of_another_protected_branch_starts_from_its_fork_point() {
+    let (cluster, alice) = start_project();
+    land_task(&alice, "first", &["first.txt"]);
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.run_git("branch oldest");
+    land_task(&alice, "flawed", &["flawed.txt"]);
+    alice.write_file("VERSION", "1");
+    alice.run_json(&["commit", "-m", "Release", "--branch", "release", "--push"]);
+    alice.write_file("hotfix.txt", "");
+    alice.run_json(&["commit", "-m", "Hotfix", "--branch", "hotfix"]);
+    alice.run_json(&["land", "--into", "release"]);
+    start_task(&alice, "deletion");
+    fs::remove_file(alice.directory.join("flawed.txt")).unwrap();
+    alice.commit_and_push("Deletion");
+    alice.run_json(&["land"]);
+
+    bob.run_json(&["pull"]);
+    bob.run_json(&["checkout", "release"]);
+    bob.run_git("branch their-release");
+    start_task(&bob, "task");
+    // This many updates prune the packs.
+    for index in 0..17 {
+        let base_id = bob.run_git("merge-base HEAD their-release");
+        assert_eq!(bob.run_git(&format!("show {base_id}:flawed.txt")), "flawed");
+        bob.write_file("task.txt", index.to_string());
+        bob.run_json(&["commit", "-m", "Task"]);
+        if index == 0 {
+            bob.run_git("multi-pack-index write");
+        }
+    }
+    bob.run_git("fsck --strict");
+}
+
+#[test]
+fn git_directory_of_an_earlier_release_gets_its_replacements() {
+    let (cluster, alice) = start_project();
+    land_task(&alice, "first", &["first.txt"]);
+    let first_id = get_string(&alice.run_json(&["status"]), "id");
+    land_task(&alice, "second", &["second.txt"]);
+    for command in [&["pull"][..], &["daemon", "start"]] {
+        let bob = cluster.clone_agent(command[0], &["--no-daemon"]);
+        bob.run_git("branch newest");
+        bob.run_json(&["checkout", &first_id]);
+        bob.run_git("replace --delete newest");
+        let mut record: serde_json::Map<_, _> =
+            serde_json::from_str(&bob.read_file(".git/weir/record.json")).unwrap();
+        record.remove("version");
+        bob.write_file(
+            ".git/weir/record.json",
+            serde_json::to_vec(&record).unwrap(),
+        );
+        bob.run_json(command);
+        bob.run_git("merge-base --is-ancestor HEAD newest");
+    }
+}
+
+#[test]
+fn merge_of_a_task_into_main_without_fast_forward_is_committed() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "task");
+    alice.commit_and_push("Task");
+    alice.run_git("switch main");
+    alice.run_git("merge --no-ff --no-edit task");
+    alice.commit_and_push("Merge the task");
+    assert_eq!(read_from_main(&alice, "task.txt"), "task");
 }

@@ -155,3 +155,36 @@ fn clean_does_not_find_the_state_of_a_mounted_tree() {
     assert_eq!(bob.run_git("clean -ffdx"), "");
     assert_eq!(list_changed_paths(&bob), ["library.txt"]);
 }
+
+#[test]
+fn unpushed_commit_survives_a_clean_in_a_repository_that_weir_did_not_make() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-git", "--no-daemon"]);
+    bob.run_git("init");
+    let config = bob.read_file(".weir/config.toml");
+    bob.write_file("library.txt", "unpushed\n");
+    let id = get_string(&bob.run_json(&["commit", "-m", "Unpushed"]), "id");
+    bob.write_file("source/main.txt", "uncommitted\n");
+    bob.run_git("add --all");
+    bob.run_git("clean -ffdx");
+    assert!(!bob.directory.join(".weir").exists());
+    assert!(!bob.directory.join(".git/weir").exists());
+    assert_eq!(bob.run_json(&["status"])["id"], *id);
+    assert_eq!(list_changed_paths(&bob), ["source/main.txt"]);
+    bob.write_file(".weir/config.toml", config);
+    bob.run_json(&["daemon", "stop"]);
+    bob.run_json(&["push"]);
+    assert_eq!(read_from_main(&alice, "library.txt"), "unpushed\n");
+}
+
+#[test]
+fn opening_a_leaf_links_the_unpushed_commits_of_an_earlier_release() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    bob.write_file("library.txt", "unpushed\n");
+    let id = get_string(&bob.run_json(&["commit", "-m", "Unpushed"]), "id");
+    fs::remove_dir_all(bob.directory.join(".git/weir/leaf")).unwrap();
+    bob.run_json(&["status"]);
+    bob.run_git("clean -ffdx");
+    assert_eq!(bob.run_json(&["status"])["id"], *id);
+}

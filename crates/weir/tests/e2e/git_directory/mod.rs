@@ -1,13 +1,16 @@
 //! The `.git` of a working tree, as stock git sees and changes it.
 
-mod ancestry;
+pub(crate) mod ancestry;
 mod cache;
+mod conflicts;
 mod deletion;
 mod differential;
 mod hooks;
 mod index;
+mod lfs;
 mod model;
 mod reads;
+mod submodules;
 mod writes;
 
 use std::process::Command;
@@ -60,13 +63,13 @@ pub(crate) fn start_project() -> (Cluster, Agent) {
     (cluster, alice)
 }
 
-fn start_task(agent: &Agent, branch: &str) {
+pub(crate) fn start_task(agent: &Agent, branch: &str) {
     agent.run_json(&["pull"]);
     agent.run_json(&["checkout", "main", "--new-branch", branch]);
 }
 
 /// Lands a task that writes its branch's name to each of `paths`.
-fn land_task(agent: &Agent, branch: &str, paths: &[&str]) {
+pub(crate) fn land_task(agent: &Agent, branch: &str, paths: &[&str]) {
     start_task(agent, branch);
     for path in paths {
         agent.write_file(path, format!("{branch}\n"));
@@ -86,7 +89,7 @@ fn read_from_main(agent: &Agent, path: &str) -> String {
 
 /// Returns a scoped leaf whose git branch `newest` is the tip, and a task that has landed. The leaf has that task and
 /// its fork point, but not the landings in between.
-pub(crate) fn start_scoped_leaf_with_landed_task() -> (Cluster, Agent, String) {
+fn start_scoped_leaf_with_landed_task() -> (Cluster, Agent, String) {
     let (cluster, alice) = start_project();
     land_task(&alice, "before", &["library.txt"]);
     let base_id = get_string(&alice.run_json(&["status"]), "id");

@@ -1,30 +1,27 @@
-//! Git LFS, submodules and a tree's `.git`.
+//! A tree's `.git`.
 
-use crate::git_directory::{GitUser, start_project, start_scoped_leaf_with_landed_task};
-use crate::support::{Cluster, run_git};
+use crate::git_directory::ancestry::start_task_at_abridged_commit;
+use crate::git_directory::{GitUser, land_task, start_project, start_task};
+use crate::support::{Cluster, CommandExt};
 
 #[test]
-#[should_panic(expected = "known issue: a commit with an LFS file has another id in a tree's .git")]
-fn a_commit_with_an_lfs_file_has_its_export_id_in_the_git_directory_of_a_tree() {
+#[should_panic(expected = "known issue: without replacements, an LFS file is a staged change")]
+fn tool_that_ignores_replacements_sees_no_change_of_an_lfs_file() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file(".gitattributes", "*.bin filter=lfs\n");
     agent.write_file("model.bin", "content");
     agent.commit_and_push("Add a model");
-    agent.run_json(&["git", "export", "../exported"]);
-    let read_id = |name: &str| run_git(&cluster.get_root().join(name), &["rev-parse", "main"], b"");
     assert_eq!(
-        read_id("agent"),
-        read_id("exported"),
-        "known issue: a commit with an LFS file has another id in a tree's .git"
+        agent.run_git("--no-replace-objects status --short"),
+        "",
+        "known issue: without replacements, an LFS file is a staged change"
     );
 }
 
 #[test]
 #[should_panic(expected = "known issue: tar cannot read a .git in which git has never run")]
 fn tar_reads_a_new_tree() {
-    use crate::support::CommandExt;
-
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file("file", "content");
@@ -41,33 +38,77 @@ fn tar_reads_a_new_tree() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: git clean -ffdx in another repository deletes unpushed commits"
-)]
-fn unpushed_commit_survives_a_clean_in_a_repository_that_weir_did_not_make() {
+#[should_panic(expected = "known issue: git clean -ffdx deletes commits that have no links")]
+fn unpushed_commit_survives_a_clean_in_another_repository_without_a_state_directory() {
     let (cluster, _alice) = start_project();
     let bob = cluster.clone_agent("bob", &["--no-git", "--no-daemon"]);
+    let run_weir = |arguments: &[&str]| {
+        bob.build_command(arguments)
+            .env("XDG_STATE_HOME", "/dev/null")
+            .run()
+    };
     bob.run_git("init");
     bob.write_file("library.txt", "unpushed\n");
-    bob.run_json(&["commit", "-m", "Unpushed"]);
+    run_weir(&["commit", "-m", "Unpushed"]).expect_success();
     bob.run_git("clean -ffdx");
     assert_eq!(
-        bob.run(&["cat", "HEAD", "library.txt"]).exit_status,
+        run_weir(&["cat", "HEAD", "library.txt"]).exit_status,
         Some(0),
-        "known issue: git clean -ffdx in another repository deletes unpushed commits"
+        "known issue: git clean -ffdx deletes commits that have no links"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: without a hub, git does not see that a task has landed")]
-fn scoped_leaf_without_a_hub_gives_git_no_false_merge_base() {
-    let (cluster, bob, id) = start_scoped_leaf_with_landed_task();
-    cluster.stop();
-    bob.run_json(&["--timeout", "2", "checkout", &id]);
-    let outcome = bob.try_git("merge-base newest HEAD");
-    assert!(
-        outcome.exit_status != Some(0)
-            || outcome.get_text().trim() == bob.run_git("rev-parse HEAD"),
-        "known issue: without a hub, git does not see that a task has landed"
+#[should_panic(
+    expected = "known issue: the rest of an uncommitted git revert undoes another landing"
+)]
+fn rest_of_an_uncommitted_git_revert_is_refused_after_a_file_is_put_back() {
+    let (_cluster, _alice, bob) = start_task_at_abridged_commit();
+    bob.run_git("revert --no-commit main");
+    bob.run_git("checkout main -- library.txt");
+    bob.run_git("commit --allow-empty -m Undo");
+    bob.try_json(&["commit", "-m", "Undo"]);
+    assert_eq!(
+        bob.run(&["cat", "HEAD", "other.txt"]).exit_status,
+        Some(0),
+        "known issue: the rest of an uncommitted git revert undoes another landing"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an edit after a mixed reset replaces landed lines")]
+fn edit_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "");
+    alice.commit_and_push("Task");
+    land_task(&alice, "landed", &["library.txt"]);
+    alice.run_git("branch newest");
+    alice.run_json(&["checkout", "task"]);
+    alice.run_git("reset newest");
+    alice.write_file("library.txt", "edited\n");
+    assert_ne!(
+        alice.try_json(&["commit", "-m", "Squashed"]).exit_status,
+        Some(0),
+        "known issue: an edit after a mixed reset replaces landed lines"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: git cherry-pick of a landing takes an earlier one too")]
+fn git_cherry_pick_of_a_landing_takes_no_other_landing() {
+    let (_cluster, alice, bob) = start_task_at_abridged_commit();
+    land_task(&alice, "fourth", &["fourth.txt"]);
+    land_task(&alice, "fifth", &["fifth.txt"]);
+    bob.run_json(&["pull"]);
+    bob.run_json(&["checkout", "main"]);
+    bob.run_git("branch newest");
+    bob.run_json(&["checkout", "task"]);
+    bob.run_git("cherry-pick newest");
+    bob.try_json(&["commit", "-m", "Picked"]);
+    assert_ne!(
+        bob.run(&["cat", "HEAD", "fourth.txt"]).exit_status,
+        Some(0),
+        "known issue: git cherry-pick of a landing takes an earlier one too"
     );
 }

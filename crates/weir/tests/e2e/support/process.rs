@@ -15,6 +15,10 @@ pub fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> 
     command
         .args(arguments)
         .env("WEIR_AUTHOR", "tester")
+        .env(
+            "XDG_STATE_HOME",
+            std::env::temp_dir().join("weir-test-state"),
+        )
         .env_remove("WEIR_TOKEN")
         .stdin(Stdio::null());
     command

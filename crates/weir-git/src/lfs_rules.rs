@@ -1,0 +1,221 @@
+//! Decides which files of a manifest are Git LFS pointers in its git commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_format::{FileState, Id, ManifestHeader};
+use weir_history::{
+    ATTRIBUTES_EXTENSION, Change, GitAttributes, History, HistoryError, LogFilter, Tree,
+};
+
+use crate::commit::{is_imported, list_git_parents};
+use crate::lfs::{list_files_changing_filter, needs_lfs_pointer, read_lfs_changes};
+use crate::{GitError, Result};
+
+/// A merge with more changes than this from its first parent starts from another parent's tree, if that is closer.
+const MAX_FIRST_PARENT_CHANGE_COUNT: usize = 32;
+
+/// The paths at which a git commit has a pointer in place of the content.
+pub type PointerPaths = BTreeSet<Vec<u8>>;
+
+/// The rules that exports and the `.git` of a working tree share, so that they give a commit the same id.
+pub struct LfsRules<'a> {
+    history: &'a History,
+    attributes: GitAttributes,
+}
+
+impl<'a> LfsRules<'a> {
+    /// Returns the rules for the manifests of `history`.
+    pub fn new(history: &'a History) -> Self {
+        Self {
+            history,
+            attributes: GitAttributes::default(),
+        }
+    }
+
+    /// Returns the pointers of the manifest `id`, given those of each of its git `parents`.
+    pub fn derive_pointer_paths(
+        &mut self,
+        id: Id,
+        parents: &[(Id, PointerPaths)],
+    ) -> Result<PointerPaths> {
+        let (manifest, tree) = (self.history.read_manifest(id)?, self.history.load_tree(id)?);
+        let header = manifest.header();
+        let parent_ids = Vec::from_iter(parents.iter().map(|&(id, _)| id));
+        let parents = BTreeMap::from_iter(parents.iter().map(|(id, paths)| (*id, paths)));
+        let (base_id, changes) = self.choose_base(&tree, header, &parent_ids)?;
+        let mut paths = base_id.map(|id| parents[&id].clone()).unwrap_or_default();
+        let mut set_pointer = |path: Vec<u8>, is_pointer| {
+            if is_pointer {
+                paths.insert(path);
+            } else {
+                paths.remove(&path);
+            }
+        };
+        for change in changes.iter().filter(|change| change.new.is_none()) {
+            set_pointer(change.path.clone(), false);
+        }
+        for (id, path, _) in self.list_conversions(&tree, header, base_id, &changes, &parent_ids)? {
+            let is_pointer = parents[&id].contains(&path);
+            set_pointer(path, is_pointer);
+        }
+        for (path, _, is_pointer) in self.list_written_files(&tree, header, base_id, &changes)? {
+            set_pointer(path, is_pointer);
+        }
+        Ok(paths)
+    }
+
+    /// Returns the pointers that `git add` with Git LFS would make of the files of the manifest `id`.
+    pub fn list_filtered_paths(&mut self, id: Id) -> Result<PointerPaths> {
+        let tree = self.history.load_tree(id)?;
+        let mut paths = PointerPaths::new();
+        for (path, file) in tree.iterate_files() {
+            if needs_lfs_pointer(self.history, &mut self.attributes, &tree, path, file)? {
+                paths.insert(path.to_vec());
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Returns the pointers that the imported manifest `id` and its visible first parents have set.
+    pub fn list_imported_paths(&self, id: Id) -> Result<PointerPaths> {
+        let tree = self.history.load_tree(id)?;
+        let (mut paths, mut seen_paths) = (PointerPaths::new(), BTreeSet::new());
+        let mut next_id = Some(id);
+        while let Some(id) = next_id {
+            let manifest = self.history.read_manifest(id)?;
+            for (path, is_pointer) in read_lfs_changes(manifest.header()) {
+                if seen_paths.insert(path.clone())
+                    && is_pointer
+                    && let Some(file) = tree.find_file(&path)
+                    && self.history.load_tree(id)?.find_file(&path) == Some(file)
+                {
+                    paths.insert(path);
+                }
+            }
+            next_id = match list_git_parents(self.history, manifest.header()) {
+                Err(GitError::History(HistoryError::HistoryMissing { .. })) => None,
+                parents => parents?.first().copied(),
+            };
+        }
+        Ok(paths)
+    }
+
+    /// Returns the parent whose entries the commit of `tree` inherits, and the changes from it.
+    ///
+    /// A task that merges `main` differs from its first parent in thousands of files, and from `main` in a few.
+    pub(crate) fn choose_base(
+        &self,
+        tree: &Tree,
+        header: &ManifestHeader,
+        parents: &[Id],
+    ) -> Result<(Option<Id>, Vec<Change>)> {
+        let mut id = parents.first().copied();
+        let mut changes = self.history.load_tree(id)?.diff(tree);
+        // An imported commit lists its LFS pointers relative to its first parent.
+        if changes.len() > MAX_FIRST_PARENT_CHANGE_COUNT && !is_imported(header) {
+            for &parent in parents.iter().skip(1) {
+                let parent_changes = self.history.load_tree(parent)?.diff(tree);
+                if parent_changes.len() < changes.len() {
+                    (id, changes) = (Some(parent), parent_changes);
+                }
+            }
+        }
+        Ok((id, changes))
+    }
+
+    /// Returns the files of `tree` whose entries its commit does not inherit, each with whether it is a pointer.
+    pub(crate) fn list_written_files(
+        &mut self,
+        tree: &Tree,
+        header: &ManifestHeader,
+        base_id: Option<Id>,
+        changes: &[Change],
+    ) -> Result<Vec<(Vec<u8>, FileState, bool)>> {
+        let (history, attributes) = (self.history, &mut self.attributes);
+        let lfs_changes = read_lfs_changes(header);
+        let mut files: BTreeMap<Vec<u8>, FileState> = changes
+            .iter()
+            .filter_map(|change| Some((change.path.clone(), change.new?)))
+            .collect();
+        files.extend(
+            lfs_changes
+                .keys()
+                .filter_map(|path| Some((path.clone(), tree.find_file(path)?))),
+        );
+        // git has pointers for these, which it would check out as they are.
+        if header.extensions.contains_key(ATTRIBUTES_EXTENSION) {
+            let trees = [&history.load_tree(base_id)?, tree];
+            files.extend(list_files_changing_filter(
+                history, attributes, trees, changes, false,
+            )?);
+        }
+        let mut written_files = Vec::new();
+        for (path, file) in files {
+            let is_pointer = if is_imported(header) {
+                lfs_changes.get(&path) == Some(&true)
+            } else {
+                needs_lfs_pointer(history, attributes, tree, &path, file)?
+            };
+            written_files.push((path, file, is_pointer));
+        }
+        Ok(written_files)
+    }
+
+    /// Returns the files for which the merge `tree` takes the entry of another parent than `base_id`, since that side may
+    /// have converted them to pointers. Their content is unchanged, so `changes` lack them.
+    pub(crate) fn list_conversions(
+        &mut self,
+        tree: &Tree,
+        header: &ManifestHeader,
+        base_id: Option<Id>,
+        changes: &[Change],
+        parents: &[Id],
+    ) -> Result<Vec<(Id, Vec<u8>, FileState)>> {
+        let (history, attributes) = (self.history, &mut self.attributes);
+        let mut conversions = Vec::new();
+        let is_marked_merge =
+            parents.len() > 1 && header.extensions.contains_key(ATTRIBUTES_EXTENSION);
+        let Some(base_id) = base_id.filter(|_| is_marked_merge) else {
+            return Ok(conversions);
+        };
+        let base_tree = history.load_tree(base_id)?;
+        let new_lfs_files =
+            list_files_changing_filter(history, attributes, [&base_tree, tree], changes, true)?;
+        for &id in parents.iter().filter(|&&id| id != base_id) {
+            let parent_tree = history.load_tree(id)?;
+            let mut paths = list_pointer_paths(history, id, base_id)?;
+            paths.extend(new_lfs_files.iter().map(|(path, _)| path.clone()));
+            for path in paths {
+                if let Some(file) = tree.find_file(&path)
+                    && [&base_tree, &parent_tree]
+                        .iter()
+                        .all(|side| side.find_file(&path) == Some(file))
+                    && attributes.uses_lfs(history, &parent_tree, &path)?
+                    && attributes.uses_lfs(history, tree, &path)?
+                {
+                    conversions.push((id, path, file));
+                }
+            }
+        }
+        Ok(conversions)
+    }
+}
+
+/// Returns the paths at which git wrote a pointer, in the commits of `id` that `excluded_id` lacks.
+fn list_pointer_paths(history: &History, id: Id, excluded_id: Id) -> Result<BTreeSet<Vec<u8>>> {
+    // A sole merge base excludes the same commits, and spares the walk from `excluded_id` down to it.
+    let excluded_id = match history.find_merge_bases(id, excluded_id)?[..] {
+        [base_id] => base_id,
+        _ => excluded_id,
+    };
+    let filter = LogFilter {
+        excluded_id: Some(excluded_id),
+        ..LogFilter::default()
+    };
+    let mut paths = BTreeSet::new();
+    for manifest in history.iterate_filtered_log(&[id], Vec::new(), filter)? {
+        let changes = read_lfs_changes(manifest?.header()).into_iter();
+        paths.extend(changes.filter_map(|(path, is_pointer)| is_pointer.then_some(path)));
+    }
+    Ok(paths)
+}

@@ -1,0 +1,121 @@
+//! The stages that git's index has for the conflicts of weir's pending merge, revert or cherry-pick.
+
+use std::collections::BTreeMap;
+
+use gix_index::entry::{Flags, Stage, Stat};
+use weir_format::{FileState, Id, Record};
+use weir_history::{HistoryError, MergeRequest, PickDirection, RecordSink, Rename, Tree};
+
+use crate::objects::ObjectCache;
+use crate::tree::GitFile;
+use crate::{Result, Target};
+
+const STAGES: [Stage; 3] = [Stage::Base, Stage::Ours, Stage::Theirs];
+
+struct DiscardingSink;
+
+impl RecordSink for DiscardingSink {
+    fn write_record(&self, _: Record) -> Result<(), HistoryError> {
+        Ok(())
+    }
+
+    fn flush(&self) -> Result<(), HistoryError> {
+        Ok(())
+    }
+}
+
+/// Adds the versions that the merge base and the two sides have of each conflicted file.
+///
+/// A missing stage tells git that this side deleted the file, and a file without stages is untracked.
+pub(crate) fn add_conflicts(
+    state: &mut gix_index::State,
+    target: &Target<'_>,
+    objects: &mut ObjectCache<'_>,
+) -> Result<()> {
+    let mut trees: [Tree; 3] = Default::default();
+    for (tree, id) in trees.iter_mut().zip(find_sides(target)) {
+        *tree = target.history.load_tree(id)?;
+    }
+    let renames = std::cell::LazyCell::new(|| list_renames(target));
+    let merged_files = BTreeMap::from_iter(target.merged_files.iter().copied());
+    for &path in &target.conflicted_paths {
+        let mut files = trees.each_ref().map(|tree| {
+            tree.find_file(path)
+                .or_else(|| find_renamed_file(tree, path, &renames))
+        });
+        // The side that brought this file is unknown, or is a third parent.
+        if let Some(&Some(merged)) = merged_files.get(path)
+            && !files[1..].contains(&Some(merged))
+        {
+            for file in &mut files[1..] {
+                file.get_or_insert(merged);
+            }
+        }
+        objects.write_blobs(
+            target.history,
+            files.iter().flatten().map(|file| file.content),
+        )?;
+        for (stage, file) in STAGES.into_iter().zip(files) {
+            if let Some(GitFile { id, mode }) = file.map(|file| GitFile::from_state(file, objects))
+            {
+                let flags = Flags::from_stage(stage);
+                state.dangerously_push_entry(Stat::default(), id, flags, mode, path.into());
+            }
+        }
+    }
+    state.sort_entries();
+    Ok(())
+}
+
+fn find_renamed_file(tree: &Tree, path: &[u8], renames: &[Rename]) -> Option<FileState> {
+    let mut renames = renames.iter().filter(|rename| rename.target == path);
+    renames.find_map(|rename| tree.find_file(&rename.source))
+}
+
+/// Returns the manifest of each of [`STAGES`], unless a scoped leaf lacks the history that leads to it.
+fn find_sides(target: &Target<'_>) -> [Option<Id>; 3] {
+    let history = target.history;
+    let ours = target.position.parents.first().copied();
+    let sides = match (target.pick, &target.position.parents[..]) {
+        (Some((id, direction)), _) => {
+            let mainline = history
+                .read_manifest(id)
+                .and_then(|manifest| history.list_mainline_parents(manifest.header()));
+            let parent = mainline.ok().and_then(|ids| ids.first().copied());
+            match direction {
+                PickDirection::Forward => [parent, ours, Some(id)],
+                PickDirection::Reverse => [Some(id), ours, parent],
+            }
+        }
+        (None, &[first, second, ..]) if first != second => {
+            let bases = history.find_nearby_merge_bases(first, second);
+            [
+                bases.ok().and_then(|ids| ids.first().copied()),
+                ours,
+                Some(second),
+            ]
+        }
+        _ => [None, ours, None],
+    };
+    sides.map(|id| id.filter(|&id| history.read_manifest(id).is_ok()))
+}
+
+/// Repeats the merge, since the working tree does not keep the renames that it followed.
+fn list_renames(target: &Target<'_>) -> Vec<Rename> {
+    let history = target.history;
+    let Some((&ours, others)) = target.position.parents.split_first() else {
+        return Vec::new();
+    };
+    let request = MergeRequest {
+        ours,
+        others,
+        keep_all_parents: false,
+    };
+    let result = match target.pick {
+        Some((id, direction)) => history.pick_changes(ours, id, direction, &DiscardingSink),
+        None => history
+            .merge(request, &DiscardingSink)
+            .map(|merge| merge.tree),
+    };
+    result.map(|tree| tree.renames).unwrap_or_default()
+}

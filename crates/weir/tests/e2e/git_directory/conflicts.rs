@@ -1,0 +1,83 @@
+//! git's commands on the conflicts of weir's merges, reverts and cherry-picks.
+
+use std::fs;
+
+use super::{GitUser, land_task, list_changed_paths, start_project, start_task};
+use crate::support::get_string;
+
+fn format_text(first_line: &str) -> String {
+    let lines = String::from_iter((0..40).map(|number| format!("{number}\n")));
+    format!("{first_line}\n{lines}")
+}
+
+#[test]
+fn index_has_all_three_versions_of_a_conflicted_file_that_one_side_renamed() {
+    for [our_path, their_path] in [["new.txt", "old.txt"], ["old.txt", "new.txt"]] {
+        let (_cluster, alice) = start_project();
+        alice.write_file("old.txt", format_text("base"));
+        alice.commit_and_push("Add");
+        for (branch, path) in [("theirs", their_path), ("ours", our_path)] {
+            start_task(&alice, branch);
+            fs::remove_file(alice.directory.join("old.txt")).unwrap();
+            alice.write_file(path, format_text(branch));
+            alice.commit_and_push(branch);
+        }
+        for command in ["merge", "cherry-pick"] {
+            alice
+                .try_json(&[command, "theirs"])
+                .expect_error(3, "merge_conflict");
+            for (stage, expected) in [(1, "base"), (2, "ours"), (3, "theirs")] {
+                let actual = alice.try_git(&format!("show :{stage}:new.txt"));
+                assert_eq!(actual.expect_success(), format_text(expected), "{command}");
+            }
+            alice.run_git("merge --abort");
+            assert!(list_changed_paths(&alice).is_empty());
+        }
+    }
+}
+
+#[test]
+fn git_tracks_a_conflicted_file_at_a_path_that_no_parent_has() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "task");
+    alice.run_git("mv source renamed");
+    alice.commit_and_push("Rename");
+    land_task(&alice, "addition", &["source/added.txt"]);
+    alice.run_json(&["checkout", "task"]);
+    alice
+        .try_json(&["merge", "main"])
+        .expect_error(3, "merge_conflict");
+    alice.run_git("clean -fd");
+    assert_eq!(alice.read_file("renamed/added.txt"), "addition\n");
+    alice.run_git("merge --abort");
+    assert!(list_changed_paths(&alice).is_empty());
+}
+
+#[test]
+fn revert_that_git_aborted_stays_aborted_after_a_git_commit() {
+    for is_aborted in [true, false] {
+        let (_cluster, alice) = start_project();
+        land_task(&alice, "feature", &["library.txt", "feature.txt"]);
+        let landing_id = get_string(&alice.run_json(&["status"]), "id");
+        land_task(&alice, "later", &["library.txt"]);
+        start_task(&alice, "task");
+        alice
+            .try_json(&["revert", &landing_id])
+            .expect_error(3, "merge_conflict");
+        assert_eq!(
+            alice.run_git("show :1:library.txt :3:library.txt"),
+            "feature old"
+        );
+        if is_aborted {
+            alice.run_git("merge --abort");
+        }
+        alice.write_file("library.txt", "edited\n");
+        alice.run_git("commit --all -m Checkpoint");
+        let status = alice.run(&["status"]).expect_success();
+        assert_eq!(
+            status.contains("merge is in progress"),
+            !is_aborted,
+            "{status}"
+        );
+    }
+}
