@@ -12,3 +12,10 @@ reopen it. The queued retirement then ran.
 **Cost.** One lookup for each listed head and queued retirement. It was not measured.
 
 **Test.** `an_earlier_head_that_a_lagging_hub_lists_late_is_not_retired`, in crates/weir-sync/src/leaf/scope/heads.rs, failed without the fix. The seed, 201007606, no longer gives that schedule, so it could not confirm the fix.
+
+## A staged retirement
+
+An independent tester (a model) then saw observers drop heads that their authors' daemons pushed again just after a restore. The retirement had been written but not flushed, so the listing still found the head open.
+The leaf now remembers which omitted heads it has retired, and reopens one when it is listed. That costs 32 bytes of memory for each lost head.
+
+**Test.** `reclone::restored_hubs::scoped_leaves_list_the_heads_that_return_just_after_a_restore`.

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use weir_format::{Artifact, Id, Kind, Lane, Reference};
 use weir_protocol::{DeltaFetch, DeltaTarget};
-use weir_store::{ScopeRecord, UnresolvedEntries, VerifiedRecords};
+use weir_store::{
+    ManifestInfo, ScopeRecord, Store, StoreError, UnresolvedEntries, VerifiedRecords,
+};
 
 use super::admission::{admit_manifest, is_local_head, write_record};
 use super::requests::{FETCH_SIZE, Requests};
-use crate::leaf::EpochBoundary;
+use crate::leaf::scope::{EarlierParents, EpochBoundary};
 use crate::replica::{FetchPurpose, FetchReply, Replica, compute_backoff};
 use crate::replication::store_fetched;
 use crate::{BranchRule, ConnectionId, Listing, ListingQuery, Message, Time};
@@ -76,6 +78,7 @@ pub(crate) struct Closure {
     ancestor_request_id: Option<u64>,
     ancestor_limit: u32,
     pub epoch_boundary: EpochBoundary,
+    earlier_parents: EarlierParents,
 }
 
 impl Closure {
@@ -104,6 +107,26 @@ impl Closure {
             );
         }
         closure
+    }
+
+    /// As [`EpochBoundary::should_reopen`].
+    pub(crate) fn should_reopen(
+        &mut self,
+        store: &Store,
+        info: &ManifestInfo,
+    ) -> Result<bool, StoreError> {
+        self.epoch_boundary
+            .should_reopen(store, info, &mut self.earlier_parents)
+    }
+
+    /// Whether the leaf showed the manifest, or a child of it, in an earlier epoch.
+    pub(crate) fn was_known_earlier(
+        &mut self,
+        store: &Store,
+        info: &ManifestInfo,
+    ) -> Result<bool, StoreError> {
+        self.earlier_parents
+            .was_known_before(store, self.epoch_boundary, info)
     }
 
     pub(crate) fn add_target(&mut self, id: Id, target: Target) {
@@ -300,9 +323,9 @@ impl Closure {
             }
         }
         if target.is_head && (info.is_none() || !is_local_head(replica, id)) {
-            let should_reopen = info.as_ref().map_or(Ok(false), |info| {
-                self.epoch_boundary.should_reopen(&replica.store, info)
-            });
+            let should_reopen = info
+                .as_ref()
+                .map_or(Ok(false), |info| self.should_reopen(&replica.store, info));
             match should_reopen {
                 Ok(true) => _ = write_record(replica, ScopeRecord::ReopenHead(id)),
                 Ok(false) => _ = write_record(replica, ScopeRecord::RestoreHead(id)),

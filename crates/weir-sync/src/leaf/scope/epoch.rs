@@ -15,6 +15,43 @@ use crate::replica::Replica;
 /// Every epoch begins with a record of this branch.
 pub(in crate::leaf) const EPOCH_BRANCH: &str = "main";
 const METADATA_KEY: &str = "scope-epoch";
+const TIMELINE_PAGE_SIZE: usize = 4096;
+
+/// The parents that may have been beyond the horizon when the epoch began. A child that the hubs have lost may hide each.
+#[derive(Default)]
+pub(in crate::leaf) struct EarlierParents {
+    /// The last manifest whose parents are in `ids`.
+    last_ordinal: u64,
+    ids: BTreeSet<Id>,
+}
+
+impl EarlierParents {
+    /// Whether the leaf showed the manifest, or a child of it, before `boundary`.
+    pub(in crate::leaf) fn was_known_before(
+        &mut self,
+        store: &Store,
+        boundary: EpochBoundary,
+        info: &ManifestInfo,
+    ) -> Result<bool, StoreError> {
+        if boundary.is_from_earlier_epoch(info) {
+            return Ok(true);
+        }
+        // The timeline reaches `info`, so no page is empty.
+        while self.last_ordinal < boundary.last_ordinal {
+            let page = store.list_timeline_after(self.last_ordinal, TIMELINE_PAGE_SIZE)?;
+            for earlier in page
+                .iter()
+                .filter(|info| boundary.is_from_earlier_epoch(info))
+            {
+                self.last_ordinal = earlier.ordinal;
+                if !earlier.has_complete_history {
+                    self.ids.extend(&earlier.parents);
+                }
+            }
+        }
+        Ok(self.ids.contains(&info.id))
+    }
+}
 
 /// The newest epoch that a scoped leaf has seen, and where it began in the leaf's timeline.
 #[derive(Clone, Copy, Debug, Default)]
@@ -84,8 +121,9 @@ impl EpochBoundary {
         self,
         store: &Store,
         info: &ManifestInfo,
+        earlier_parents: &mut EarlierParents,
     ) -> Result<bool, StoreError> {
-        if !self.is_from_earlier_epoch(info) {
+        if !earlier_parents.was_known_before(store, self, info)? {
             return Ok(false);
         }
         let query = HeadQuery {

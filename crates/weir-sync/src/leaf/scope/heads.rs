@@ -6,7 +6,7 @@ use weir_format::Id;
 use weir_store::{HeadQuery, ScopeRecord, Store, StoreError};
 
 use crate::Listing;
-use crate::leaf::fetch::{is_local_head, write_record};
+use crate::leaf::fetch::{Closure, is_local_head, write_record};
 use crate::replica::Replica;
 
 /// The most heads that one query asks about.
@@ -21,6 +21,10 @@ pub(super) struct HeadTracker {
     unchecked: BTreeSet<Id>,
     /// The scope's heads from an earlier epoch. The hubs have lost those that the first complete list omits.
     earlier_heads: Vec<Id>,
+    /// The omitted heads that this process has retired. That takes effect only with the next flush.
+    retired_omissions: BTreeSet<Id>,
+    /// Listed heads that such a retirement, or a child from an earlier epoch, may hide.
+    hidden_candidates: Vec<Id>,
     /// The pages of a list that has not ended.
     partial: Retirement,
     complete: VecDeque<Retirement>,
@@ -71,6 +75,8 @@ impl HeadTracker {
             self.unchecked.remove(&id);
             self.listed.insert(id);
             self.partial.successors.push(id);
+            self.hidden_candidates
+                .extend(self.retired_omissions.take(&id));
             for retirement in &mut self.complete {
                 if retirement.omitted_heads.remove(&id) {
                     retirement.retired_heads.retain(|&head| head != id);
@@ -93,8 +99,10 @@ impl HeadTracker {
     }
 
     pub(super) fn handle_visible(&mut self, replica: &mut Replica, id: Id) {
-        if !self.listed.contains(&id) && is_local_head(replica, id) {
-            self.unchecked.insert(id);
+        match (self.listed.contains(&id), is_local_head(replica, id)) {
+            (false, true) => _ = self.unchecked.insert(id),
+            (true, false) => self.hidden_candidates.push(id),
+            _ => {}
         }
     }
 
@@ -109,6 +117,26 @@ impl HeadTracker {
             .collect()
     }
 
+    /// Reopens the listed heads that are hidden by what the hubs have lost.
+    pub(super) fn reopen_heads(
+        &mut self,
+        replica: &mut Replica,
+        closure: &mut Closure,
+    ) -> Result<(), StoreError> {
+        while let Some(&id) = self.hidden_candidates.last() {
+            // If it is still a head, its retirement is staged.
+            if self.listed.contains(&id)
+                && let Some(info) = replica.store.get_manifest_info(id)?
+                && (replica.store.is_head(id)? || closure.should_reopen(&replica.store, &info)?)
+                && !write_record(replica, ScopeRecord::ReopenHead(id))
+            {
+                break;
+            }
+            self.hidden_candidates.pop();
+        }
+        Ok(())
+    }
+
     /// Writes the retirements that are due, in the order of their listings.
     pub(super) fn retire_heads(&mut self, replica: &mut Replica) {
         while let Some(retirement) = self.complete.front_mut()
@@ -120,6 +148,8 @@ impl HeadTracker {
                     return;
                 }
                 self.listed.remove(&id);
+                self.retired_omissions
+                    .extend(retirement.omitted_heads.take(&id));
                 retirement.retired_heads.pop();
             }
             self.complete.pop_front();

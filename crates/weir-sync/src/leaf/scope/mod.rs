@@ -17,6 +17,7 @@ use weir_protocol::{BranchRecord, TipPosition, find_depth};
 use weir_store::{Published, StoreError};
 
 pub(super) use self::epoch::EPOCH_BRANCH;
+pub(super) use self::epoch::EarlierParents;
 pub use self::epoch::EpochBoundary;
 use self::heads::HeadTracker;
 pub(super) use self::lookups::Lookup;
@@ -212,11 +213,15 @@ impl ScopedSync {
     }
 
     fn add_revisions(&mut self, replica: &Replica) {
-        let boundary = self.fetcher.closure.epoch_boundary;
         for (id, depth, mut is_head) in self.rules.list_revisions() {
             // Only a hub's listing may reopen a head.
             if let Ok(Some(info)) = replica.store.get_manifest_info(id) {
-                is_head &= !boundary.is_from_earlier_epoch(&info);
+                is_head = is_head
+                    && self
+                        .fetcher
+                        .closure
+                        .was_known_earlier(&replica.store, &info)
+                        == Ok(false);
             }
             self.fetcher.closure.add_target(
                 id,
@@ -491,6 +496,9 @@ impl ScopedSync {
             }
         }
         if !self.fetcher.closure.has_unexamined_targets() {
+            if let Err(error) = self.heads.reopen_heads(replica, &mut self.fetcher.closure) {
+                replica.stop_if_failed(&error);
+            }
             self.heads.retire_heads(replica);
         }
         self.send_query(replica, connection);
