@@ -9,8 +9,8 @@ use weir_lib::secrets::{check_secret_path, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{generate_cluster, generate_hub_config};
 use weir_node::{
-    AdminConfig, HubConfig, IoContext, NodeError, keep_known_addresses, lock_directory,
-    update_configured_hubs,
+    AdminConfig, ClientConfig, HubConfig, IoContext, NodeError, keep_known_addresses,
+    lock_directory, update_configured_hubs,
 };
 use weir_sync::{HubAddress, Membership};
 
@@ -177,12 +177,33 @@ impl ClusterDirectory {
         Ok(self.admin.save(&self.path.join(ADMIN_FILE))?)
     }
 
-    /// Lists `members` in `client.toml` and in their own configurations, for nodes that start with an empty disk.
+    /// Returns the path of `client.toml`, and of each file here that `token create --output` wrote for this cluster.
+    fn list_client_config_paths(&self) -> ApiResult<Vec<PathBuf>> {
+        let mut paths = vec![self.get_client_config_path()];
+        for entry in std::fs::read_dir(&self.path)? {
+            let path = entry?.path();
+            if path != paths[0]
+                && path
+                    .extension()
+                    .is_some_and(|extension| extension == "toml")
+                && path
+                    .symlink_metadata()
+                    .is_ok_and(|metadata| metadata.is_file())
+                && ClientConfig::load(&path)
+                    .is_ok_and(|config| config.repository == self.admin.client.repository)
+            {
+                paths.push(path);
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Lists `members` in the clients' and in their own configurations, for nodes that start with an empty disk.
     pub(crate) fn update_configs(&self, members: &[HubAddress]) -> ApiResult<()> {
         let hub_paths = members
             .iter()
             .map(|hub| self.get_hub_config_path(&hub.name));
-        for path in hub_paths.chain([self.get_client_config_path()]) {
+        for path in hub_paths.chain(self.list_client_config_paths()?) {
             if is_present(&path)? {
                 update_configured_hubs(&path, members)?;
             }

@@ -1,5 +1,7 @@
 //! Backups and restores after hubs were replaced, or their group was rebuilt.
 
+use weir_node::ClientConfig;
+
 use crate::backups::{create_backup, run_backup, run_while_stopped};
 use crate::support::Cluster;
 
@@ -73,4 +75,22 @@ fn restored_cluster_removes_two_hubs_whose_addresses_were_used_again() {
             .expect_success();
     }
     cluster.run_cluster_command(&["wait"]).expect_success();
+}
+
+#[test]
+fn replacement_updates_the_configuration_of_a_token_in_the_directory() {
+    let cluster = Cluster::start(2);
+    let path = cluster.get_directory().join("ci.toml");
+    cluster
+        .run_admin_command(&["token", "create", "ci", "--output", path.to_str().unwrap()])
+        .expect_success();
+    let token = ClientConfig::load(&path).unwrap().token;
+    cluster
+        .run_cluster_command(&["replace-hub", "hub-1", "hub-3"])
+        .expect_success();
+    let config = ClientConfig::load(&path).unwrap();
+    assert_eq!(
+        (config.hubs, config.token),
+        (cluster.load_client_config().hubs, token)
+    );
 }
