@@ -10,4 +10,4 @@ A leaf of depth 1 held a landing without its source. A restore lost the landing,
 
 **Cost.** After a restore, a process that meets such a head reads the earlier timeline once, and keeps its parents in memory. It was not measured.
 
-**Test.** `reclone::restored_hubs::scoped_leaf_lists_the_source_of_a_lost_landing_that_it_holds`.
+**Test.** `backups::scoped_leaf_lists_the_source_of_a_lost_landing_that_it_holds`.

@@ -18,4 +18,4 @@ reopen it. The queued retirement then ran.
 An independent tester (a model) then saw observers drop heads that their authors' daemons pushed again just after a restore. The retirement had been written but not flushed, so the listing still found the head open.
 The leaf now remembers which omitted heads it has retired, and reopens one when it is listed. That costs 32 bytes of memory for each lost head.
 
-**Test.** `reclone::restored_hubs::scoped_leaves_list_the_heads_that_return_just_after_a_restore`.
+**Test.** `backups::scoped_leaves_list_the_heads_that_return_just_after_a_restore`.

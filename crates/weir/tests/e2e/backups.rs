@@ -524,3 +524,63 @@ fn backup_whose_update_timed_out_restores_no_tag_without_its_commit() {
     // This fails if `first` is absent, or if the name `release` is taken.
     reader.run_json(&["tag", "release", "first"]);
 }
+
+const MAIN_SCOPE: [&str; 4] = ["--branch", "main", "--depth", "1"];
+
+fn start_cluster_with_commit() -> Cluster {
+    let cluster = Cluster::start(2);
+    let founder = cluster.clone_agent("founder", &["--no-daemon"]);
+    founder.write_file("base", "content");
+    founder.commit_and_push("Start");
+    cluster
+}
+
+fn wait_for_open_head(observer: &Agent, id: &String) {
+    wait_until("the observer lists the head", || {
+        observer.run_json(&["pull"]);
+        collect_field(&observer.run_json(&["heads", "--open"])["leaves"], "id").contains(id)
+    });
+}
+
+#[test]
+fn scoped_leaf_lists_the_source_of_a_lost_landing_that_it_holds() {
+    let cluster = start_cluster_with_commit();
+    let author = cluster.clone_agent("author", &MAIN_SCOPE);
+    let other = cluster.clone_agent("other", &MAIN_SCOPE);
+    other.write_file("other", "content");
+    other.commit_and_push("Other");
+    create_backup(&cluster);
+    author.write_file("work", "content");
+    let source_id = author.commit_and_push("Work");
+    let observer = cluster.clone_agent("observer", &MAIN_SCOPE);
+    for agent in [&author, &other] {
+        agent.run_json(&["daemon", "stop"]);
+    }
+    restore_cluster(&cluster);
+    observer.run_json(&["pull"]);
+    author.run_json(&["push"]);
+    wait_for_open_head(&observer, &source_id);
+}
+
+#[test]
+fn scoped_leaves_list_the_heads_that_return_just_after_a_restore() {
+    let cluster = start_cluster_with_commit();
+    create_backup(&cluster);
+    let authors = [1, 2, 3, 4].map(|index| {
+        let author = cluster.clone_agent(&format!("author-{index}"), &MAIN_SCOPE);
+        author.run_json(&["checkout", "--new-branch", &format!("task-{index}")]);
+        author.write_file("work", "content");
+        (author.commit_and_push("Work"), author)
+    });
+    let observers = [1, 2, 3, 4]
+        .map(|index| cluster.clone_agent(&format!("observer-{index}"), &["--depth", "1"]));
+    restore_cluster(&cluster);
+    // The daemons reconnect by themselves, and no request makes an observer flush.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    for (id, author) in &authors {
+        author.run_json(&["push"]);
+        for observer in &observers {
+            wait_for_open_head(observer, id);
+        }
+    }
+}
