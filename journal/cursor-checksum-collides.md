@@ -1,4 +1,4 @@
-# A writer can make two timelines share a cursor (open)
+# A writer could make two timelines share a cursor
 
 **Found by** the authors (models), who noted it in [http-cursors.md](http-cursors.md). The test reproduces it on real hubs.
 
@@ -11,6 +11,11 @@ sets with equal sums in milliseconds. If two hubs make those sets visible in opp
 - A hash of the last manifests before the cursor refuses equal sets whose order differs at the window's start, and misses a collision before the window.
 - Accepting only a hub's own cursors is sound, and makes every honest client replay millions of events after each failover.
 
-**What should work** is a collision-resistant hash of sets, such as a sum of curve points, kept for every few thousand rows. It needs a migration of the index, and is not built.
+**Fix.** Each row of the timeline, and each cursor, also has 16 bytes of a hash of the set: LtHash, a sum of 1,024 lanes of 16 bits, whose state of 2 KiB is in the checkpoint.
+Computing it on demand in memory was rejected, since the first request after each start would read the whole timeline.
 
-**Test.** `a_cursor_is_refused_although_the_ids_before_it_have_the_same_sum`, in crates/weir/tests/e2e/known_issues/http.rs, is an expected failure.
+The first start of this release computes the state from the timeline, and rewrites no row. A cursor of an earlier row has no hash and is still checked by its sum, so that clients resume across the upgrade.
+
+**Cost.** 16 bytes and two BLAKE3 passes over 2 KiB for each manifest, on the writer's thread, and version 3 of the index. Cursors are 32 characters longer. The time was not measured.
+
+**Tests.** `http::cursors::a_cursor_is_refused_although_the_ids_before_it_have_the_same_sum`, and `an_upgraded_index_has_the_timeline_hash_of_a_rebuilt_one` in weir-store.

@@ -28,7 +28,7 @@ backwards quadratic.
 Hubs have equal prefixes whenever no push was in flight, so cursors often survive a failover. When one does not, the client gets
 `invalid_cursor` and falls back to an earlier cursor or to `start`. How often that happens at peak load is not measured; I expect
 it to be common between hubs, so a consumer should prefer one hub. The sum is not a defence against a writer who searches for
-colliding ids, which could make a client skip events after a failover, and nothing worse.
+colliding ids, which could make a client skip events after a failover. [A hash of the set](cursor-checksum-collides.md) beside it is.
 
 The first event of a stream is `ready`, with the starting cursor. Without it, a client that is disconnected before its first
 manifest has no position, and resumes at a later "now".

@@ -9,12 +9,15 @@ use weir_format::{FormatError, Id, Reference, VersionVector};
 
 use crate::disk::Disk;
 use crate::log::{Extent, LogCursor, Part, is_absence};
+use crate::set_hash::SetHash;
 use crate::{Store, StoreError};
 
 pub(crate) const CHECKPOINT_NAME: &str = "checkpoint";
 pub(crate) const TEMPORARY_CHECKPOINT_NAME: &str = "checkpoint.new";
 /// Change it with the encoding of the index or of this file. An index of another version is rebuilt from the log.
-const PREAMBLE: &[u8] = b"weir index 2\n";
+const PREAMBLE: &[u8] = b"weir index 3\n";
+/// The version of release 0.4.0, which lacks the hash of the visible set.
+const VERSION_2_PREAMBLE: &[u8] = b"weir index 2\n";
 /// The version of releases up to 0.3.0, which a start upgrades in place.
 const VERSION_1_PREAMBLE: &[u8] = b"weir index 1\n";
 
@@ -56,6 +59,8 @@ pub(crate) struct CheckpointState {
     pub streams: VersionVector,
     pub notes: BTreeMap<String, Bytes>,
     pub visible: VisibleTotals,
+    /// `None` until the checkpoint of an earlier release is upgraded.
+    pub visible_hash: Option<SetHash>,
     pub blob_count: u64,
     pub manifest_count: u64,
     pub log_bytes: u64,
@@ -94,6 +99,7 @@ impl Default for CheckpointState {
             streams: VersionVector::default(),
             notes: BTreeMap::new(),
             visible: VisibleTotals::default(),
+            visible_hash: Some(SetHash::default()),
             blob_count: 0,
             manifest_count: 0,
             log_bytes: 0,
@@ -145,9 +151,10 @@ impl CheckpointState {
             write_varint(output, segment.into());
             write_varint(output, size_bytes.into());
         }
+        output.extend_from_slice(&*self.visible_hash.expect("the index is upgraded").0);
     }
 
-    fn read_from(reader: &mut Reader<'_>, is_version_1: bool) -> Result<Self, FormatError> {
+    fn read_from(reader: &mut Reader<'_>, preamble: &[u8]) -> Result<Self, FormatError> {
         let mut checkpoint_state = Self {
             cursor: LogCursor::read_from(reader)?,
             scrub_cursor: LogCursor::read_from(reader)?,
@@ -165,13 +172,17 @@ impl CheckpointState {
                 Bytes::copy_from_slice(reader.read_bytes("note value", usize::MAX)?),
             );
         }
-        if !is_version_1 {
+        if preamble != VERSION_1_PREAMBLE {
             for _ in 0..reader.read_count("segment count", usize::MAX)? {
                 let segment = reader.read_varint("segment number")? as u32;
                 let size_bytes = reader.read_varint("segment size")? as u32;
                 checkpoint_state.segment_sizes.insert(segment, size_bytes);
             }
         }
+        checkpoint_state.visible_hash = match preamble {
+            PREAMBLE => Some(SetHash(Box::new(reader.read_array("visible hash")?))),
+            _ => None,
+        };
         Ok(checkpoint_state)
     }
 }
@@ -199,10 +210,10 @@ impl Checkpoint {
             return None;
         }
         let (preamble, body) = content.split_at_checked(PREAMBLE.len())?;
-        if preamble != PREAMBLE && preamble != VERSION_1_PREAMBLE {
+        if ![PREAMBLE, VERSION_2_PREAMBLE, VERSION_1_PREAMBLE].contains(&preamble) {
             return None;
         }
-        Self::decode(&mut Reader::new(body), preamble == VERSION_1_PREAMBLE).ok()
+        Self::decode(&mut Reader::new(body), preamble).ok()
     }
 
     /// Atomically replaces the file. Everything that it refers to must be synced, but for directory entries.
@@ -231,8 +242,8 @@ impl Checkpoint {
         output
     }
 
-    fn decode(reader: &mut Reader<'_>, is_version_1: bool) -> Result<Self, FormatError> {
-        let checkpoint_state = CheckpointState::read_from(reader, is_version_1)?;
+    fn decode(reader: &mut Reader<'_>, preamble: &[u8]) -> Result<Self, FormatError> {
+        let checkpoint_state = CheckpointState::read_from(reader, preamble)?;
         let run_count = reader.read_count("run count", usize::MAX)?;
         let run_numbers = (0..run_count)
             .map(|_| reader.read_varint("run number"))
@@ -246,7 +257,7 @@ impl Checkpoint {
             run_numbers,
             damaged,
             gate_snapshot: reader.get_remaining().to_vec(),
-            is_version_1,
+            is_version_1: preamble == VERSION_1_PREAMBLE,
         })
     }
 }

@@ -33,6 +33,7 @@ mod index;
 mod log;
 mod options;
 mod schema;
+mod set_hash;
 mod store;
 mod types;
 mod verify;

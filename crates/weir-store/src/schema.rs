@@ -187,8 +187,10 @@ pub(crate) fn encode_manifest_info(info: &ManifestInfo) -> Value {
     value.push(
         u8::from(info.closed)
             | u8::from(info.has_complete_history) << 1
-            | u8::from(has_parents) << 2,
+            | u8::from(has_parents) << 2
+            | u8::from(info.timeline_hash.is_some()) << 3,
     );
+    value.extend(info.timeline_hash.iter().flatten());
     write_varint(&mut value, info.generation);
     write_signed(&mut value, info.time_microseconds);
     write_bytes(&mut value, info.branch.as_bytes());
@@ -210,6 +212,9 @@ pub(crate) fn decode_manifest_info(key: &[u8], value: &[u8]) -> (ManifestInfo, b
             id,
             ordinal: u64::from_be_bytes(Reader::new(key).read_array("ordinal")?),
             timeline_checksum,
+            timeline_hash: (flags & 8 != 0)
+                .then(|| reader.read_array("timeline hash"))
+                .transpose()?,
             closed: flags & 1 != 0,
             has_complete_history: flags & 2 != 0,
             generation: reader.read_varint("generation")?,

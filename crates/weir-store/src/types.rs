@@ -28,6 +28,8 @@ pub struct ManifestInfo {
     /// The wrapping sum of [`Id::get_prefix`] over the timeline up to here. Ordinals differ between nodes and may
     /// change at a restart; a cursor is valid wherever its ordinal has the same checksum.
     pub timeline_checksum: u64,
+    /// A collision-resistant hash of the same set. `None` if a release before 0.5.0 made the manifest visible.
+    pub timeline_hash: Option<[u8; 16]>,
     /// One more than the greatest generation of the parents that were visible before it; 1 if there were none.
     pub generation: u64,
     /// Whether every ancestor was visible before it. If not, an ancestor may have a greater `generation`.

@@ -67,12 +67,19 @@ impl SuspendedLogs {
 pub struct TimelinePosition {
     ordinal: u64,
     checksum: u64,
+    /// A writer can make checksums collide, but not this. Positions from before 0.5.0 lack it.
+    hash: Option<u128>,
 }
 
 impl TimelinePosition {
     /// The number of manifests before this position.
     pub fn ordinal(self) -> u64 {
         self.ordinal
+    }
+
+    /// Returns whether a client with `cursor` has seen this set. Only a cursor from before 0.5.0 may lack the hash.
+    fn matches_cursor(self, cursor: Self) -> bool {
+        cursor == self || cursor == Self { hash: None, ..self }
     }
 }
 
@@ -81,13 +88,16 @@ impl From<&ManifestInfo> for TimelinePosition {
         Self {
             ordinal: info.ordinal,
             checksum: info.timeline_checksum,
+            hash: info.timeline_hash.map(u128::from_be_bytes),
         }
     }
 }
 
 impl fmt::Display for TimelinePosition {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{:016x}", self.ordinal, self.checksum)
+        write!(formatter, "{}-{:016x}", self.ordinal, self.checksum)?;
+        self.hash
+            .map_or(Ok(()), |hash| write!(formatter, "{hash:032x}"))
     }
 }
 
@@ -95,10 +105,15 @@ impl FromStr for TimelinePosition {
     type Err = ApiError;
 
     fn from_str(cursor: &str) -> ApiResult<Self> {
-        let parse_fields = |(ordinal, checksum): (&str, &str)| {
+        let parse_fields = |(ordinal, digits): (&str, &str)| {
+            let (checksum, hash) = digits.split_at_checked(16).unwrap_or((digits, ""));
             Some(Self {
                 ordinal: ordinal.parse().ok()?,
                 checksum: u64::from_str_radix(checksum, 16).ok()?,
+                hash: match hash {
+                    "" => None,
+                    _ => Some(u128::from_str_radix(hash, 16).ok()?),
+                },
             })
         };
         cursor
@@ -130,7 +145,7 @@ impl LocalQueries {
     /// Fails unless this node's timeline passes through `position`.
     pub fn check_timeline_position(&self, position: TimelinePosition) -> ApiResult<()> {
         match self.get_timeline_position(position.ordinal)? {
-            actual if actual == position => Ok(()),
+            actual if actual.matches_cursor(position) => Ok(()),
             actual if actual.ordinal < position.ordinal => Err(ApiError::new(
                 ErrorCode::Unavailable,
                 format!(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::maintenance::Maintenance;
 use super::scrub::scrub_reported_frames;
-use super::upgrade::upgrade_index;
+use super::upgrade::{add_visible_hash, upgrade_index};
 use super::{StoreWriter, publish, visibility};
 use crate::checkpoint::{CHECKPOINT_NAME, Checkpoint, TEMPORARY_CHECKPOINT_NAME};
 use crate::disk::{Access, Disk};
@@ -95,6 +95,9 @@ impl StoreWriter {
         let segments = &store.shared.segments;
         let start = store.shared.state.read().checkpoint_state.cursor;
         let mut maintenance = Maintenance::new(&store);
+        if add_visible_hash(&store)? {
+            maintenance.request_checkpoint();
+        }
         if needs_upgrade {
             upgrade_index(&store)?;
             maintenance.request_checkpoint();

@@ -1,10 +1,16 @@
-//! Upgrades an index of version 1 in place. A rebuild would read every summary, and would drop what only the index
+//! Upgrades an index of an earlier version in place. A rebuild would read every summary, and would drop what only the index
 //! still has of frames that were lost in both files.
+
+use weir_format::Id;
 
 use super::view::IndexView;
 use super::visibility::list_git_entries;
 use crate::index::{END_KEY, Key, Table, Value};
-use crate::schema::{ArtifactLocation, CLOSED_HEAD_PREFIX, concatenate_key, encode_head_value};
+use crate::schema::{
+    ArtifactLocation, CLOSED_HEAD_PREFIX, concatenate_key, decode_manifest_info, encode_head_value,
+    make_timeline_key,
+};
+use crate::set_hash::SetHash;
 use crate::{Store, StoreError};
 
 const TIMELINE_PAGE_SIZE: usize = 4096;
@@ -35,6 +41,41 @@ pub(super) fn upgrade_index(store: &Store) -> Result<(), StoreError> {
         .layers
         .scan(Table::Artifacts, &[]..END_KEY, &[], require_record)
         .map_err(|damage| store.discard_index(damage))
+}
+
+/// Computes the hash of the visible set, and returns true, if the checkpoint lacks it. Call it before the replay.
+pub(super) fn add_visible_hash(store: &Store) -> Result<bool, StoreError> {
+    if store
+        .shared
+        .state
+        .read()
+        .checkpoint_state
+        .visible_hash
+        .is_some()
+    {
+        return Ok(false);
+    }
+    let mut hash = SetHash::default();
+    let mut ordinal = 0;
+    while let page @ [.., last] = &store.list_timeline_ids(ordinal, TIMELINE_PAGE_SIZE)?[..] {
+        for &(_, id) in page {
+            hash.insert(id);
+        }
+        ordinal = last.0;
+    }
+    store.shared.state.write().checkpoint_state.visible_hash = Some(hash);
+    Ok(true)
+}
+
+impl Store {
+    /// Unlike [`Store::list_timeline_after`], it reads no manifest, so a damaged one cannot stop the start.
+    fn list_timeline_ids(&self, ordinal: u64, limit: usize) -> Result<Vec<(u64, Id)>, StoreError> {
+        let [start, end] = [1, limit as u64 + 1].map(|offset| make_timeline_key(ordinal + offset));
+        self.scan_table(Table::Timeline, &start..&end, usize::MAX, |key, value| {
+            let (info, _) = decode_manifest_info(key, value);
+            Some((info.ordinal, info.id))
+        })
+    }
 }
 
 fn index_git_ids(store: &Store) -> Result<(), StoreError> {

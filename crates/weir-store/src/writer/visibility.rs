@@ -101,10 +101,14 @@ fn publish_manifest(
     let view = IndexView::new(store);
     let mut totals = view.state.checkpoint_state.visible;
     totals.add_manifest(id);
+    let visible_hash = view.state.checkpoint_state.visible_hash.clone();
+    let mut visible_hash = visible_hash.expect("the index is upgraded before any promotion");
+    visible_hash.insert(id);
     let mut info = ManifestInfo {
         id,
         ordinal: totals.count,
         timeline_checksum: totals.timeline_checksum,
+        timeline_hash: Some(visible_hash.compute_digest()),
         generation: 1,
         has_complete_history: true,
         parents: header.parents.clone(),
@@ -188,6 +192,7 @@ fn publish_manifest(
         state.memtable.insert(table, key, value);
     }
     state.checkpoint_state.visible = totals;
+    state.checkpoint_state.visible_hash = Some(visible_hash);
     *previous_parent = branch_parent;
     Ok(true)
 }

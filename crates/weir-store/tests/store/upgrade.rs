@@ -79,3 +79,18 @@ fn the_upgrade_notices_a_missing_segment() {
     let (writer, report) = try_open(&disk).unwrap();
     assert!(report.missing_artifact_count > 0 && writer.store().has_missing_data());
 }
+
+#[test]
+fn an_upgraded_index_has_the_timeline_hash_of_a_rebuilt_one() {
+    let [upgraded, rebuilt] = [false, true].map(|is_rebuilt| {
+        let disk = load_fixture();
+        if is_rebuilt {
+            disk.remove("checkpoint").unwrap();
+        }
+        let (writer, _) = try_open(&disk).unwrap();
+        writer.store().list_timeline_before(u64::MAX, 1).unwrap()[0]
+            .timeline_hash
+            .unwrap()
+    });
+    assert_eq!(upgraded, rebuilt);
+}

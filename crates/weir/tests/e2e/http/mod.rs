@@ -2,6 +2,7 @@
 
 mod access;
 mod client;
+mod cursors;
 mod events;
 mod invalid_files;
 mod invalid_input;

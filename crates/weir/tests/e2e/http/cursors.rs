@@ -1,9 +1,9 @@
-//! Known issues of the HTTP API.
+//! Cursors of the timeline, on another hub than the one that issued them.
 
 use serde_json::{Value, json};
 use weir_format::Id;
 
-use crate::http::{Api, build_manifest};
+use super::{Api, build_manifest};
 use crate::support::{Cluster, collect_field, get_string};
 
 /// Returns two disjoint sets of as many indexes, whose `values` have the same sum. It takes the differences of
@@ -26,7 +26,6 @@ fn find_equal_sums(values: &[u64]) -> [Vec<usize>; 2] {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the cursor of another set of manifests is accepted")]
 fn a_cursor_is_refused_although_the_ids_before_it_have_the_same_sum() {
     let build_root = |index: usize| {
         let mut manifest = build_manifest(&[], &index.to_string(), json!([]));
@@ -55,7 +54,6 @@ fn a_cursor_is_refused_although_the_ids_before_it_have_the_same_sum() {
     let cursor = get_string(&page.expect_json(), "next_cursor");
     assert_eq!(
         apis[1].get(&format!("/v1/timeline?cursor={cursor}")).status,
-        400,
-        "known issue: the cursor of another set of manifests is accepted"
+        400
     );
 }
