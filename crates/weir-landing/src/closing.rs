@@ -51,13 +51,21 @@ pub fn build_closing_manifest(
 /// Builds the open head that represents `fork`, which no list shows: it is a landing manifest, or has a deposed leader's
 /// proposal as a child. It has the tree of `fork`, and depends on `fork` alone.
 pub(crate) fn build_restoring_manifest(fork: &ManifestInfo) -> Result<Manifest, FormatError> {
+    build_empty_child(fork, format!("Restore the fork {:.12}", fork.id))
+}
+
+/// Builds an open head with the tree of `parent`.
+pub(crate) fn build_empty_child(
+    parent: &ManifestInfo,
+    message: String,
+) -> Result<Manifest, FormatError> {
     let header = ManifestHeader {
-        parents: vec![fork.id],
-        baseline: Some(fork.id),
-        branch: fork.branch.clone(),
+        parents: vec![parent.id],
+        baseline: Some(parent.id),
+        branch: parent.branch.clone(),
         author: CLOSING_AUTHOR.to_owned(),
-        time_microseconds: fork.time_microseconds,
-        message: format!("Restore the fork {:.12}", fork.id),
+        time_microseconds: parent.time_microseconds,
+        message,
         ..ManifestHeader::default()
     };
     Manifest::build(&header, [])

@@ -83,14 +83,9 @@ impl PreparedMerge {
                 return false;
             }
         }
-        if result.conflicts.is_empty() {
-            self.list_contended_paths(tip).is_empty()
-        } else {
-            !result
-                .conflicts
-                .iter()
-                .any(|conflict| self.has_changed(tip, &conflict.path))
-        }
+        let mut conflicts = result.conflicts.iter();
+        self.list_contended_paths(tip).is_empty()
+            && !conflicts.any(|conflict| self.has_changed(tip, &conflict.path))
     }
 
     fn has_changed(&self, tip: &Tree, path: &[u8]) -> bool {

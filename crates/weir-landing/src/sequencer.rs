@@ -10,7 +10,7 @@ use weir_protocol::{BranchRecord, BranchState, LandingKind, Policy, RefusalReaso
 use weir_store::ManifestInfo;
 
 use crate::batch::{Batch, Decision, Progress, Run, Step, Task};
-use crate::closing::build_restoring_manifest;
+use crate::closing::{build_empty_child, build_restoring_manifest};
 use crate::error::LandingError;
 use crate::heads::{list_open_heads, resolve_branch, resolve_branch_before};
 use crate::job::Context;
@@ -128,6 +128,7 @@ impl Sequencer {
                 self.propose(state, run);
             }
             None if was_protected => {
+                self.reopen_closed_tip(run)?;
                 self.tip = None;
                 self.policy = Policy::default();
                 run.batch.has_released_paths = true;
@@ -136,6 +137,28 @@ impl Sequencer {
             _ => {}
         }
         Ok(Decision::ProtectionSet)
+    }
+
+    /// Gives the tip an empty child unless an open head contains it. An unprotected branch consists only of its heads.
+    fn reopen_closed_tip(&self, run: &mut Run) -> Result<(), LandingError> {
+        let context = &self.context;
+        let BranchState::Tip(id) = self.state else {
+            return Ok(());
+        };
+        // A tip that is not stored yet has no child.
+        let Some(tip) = context.store.get_manifest_info(id)? else {
+            return Ok(());
+        };
+        for head in list_open_heads(context, &self.branch)? {
+            if head == id || context.history.find_independent_heads(&[id, head])? == [head] {
+                return Ok(());
+            }
+        }
+        let message = format!("Reopen the tip {id:.12}");
+        let manifest = build_empty_child(&tip, message).map_err(HistoryError::from)?;
+        run.batch.steps.push(Step::AwaitManifest(manifest.id()));
+        run.batch.artifacts.manifests.push((manifest, None));
+        Ok(())
     }
 
     /// A protected branch would hide the tag of its name, so no such branch becomes protected.

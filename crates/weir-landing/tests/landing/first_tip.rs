@@ -157,3 +157,16 @@ fn a_former_tip_that_conflicts_with_the_first_tip_of_a_new_protection_stays_a_fo
         (None, vec![landing])
     );
 }
+
+#[test]
+fn a_closed_tip_stays_in_its_branch_when_that_is_protected_again() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let source = fixture.commit("main", &[root], &[("closed", "closed")]);
+    fixture.close_head(source);
+    fixture.land_cleanly(source);
+    fixture.set_protection("main", false);
+    fixture.set_protection("main", true);
+    let task = fixture.commit("task", &[root], &[("task", "task")]);
+    fixture.land_cleanly(task);
+    assert_eq!(fixture.list_paths("main"), ["base", "closed", "task"]);
+}

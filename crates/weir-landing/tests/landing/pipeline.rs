@@ -313,3 +313,22 @@ fn merge_with_renames_equals_a_fresh_one_whatever_lands_during_its_job() {
         }
     }
 }
+
+#[test]
+fn conflicts_of_a_slow_merge_include_those_with_a_landing_during_its_job() {
+    let (mut fixture, root) = Fixture::with_root(&[("deleted", "base"), ("edited", "base")]);
+    let deletion = fixture.commit("deletion", &[root], &[("deleted", "")]);
+    let tip = fixture.land_cleanly(deletion);
+    let source = fixture.commit("slow", &[root], &[("deleted", "own"), ("edited", "own")]);
+    let ticket = fixture.submit(source, "main");
+    let job = take_slow_job(&mut fixture);
+    let other = fixture.commit("other", &[tip], &[("edited", "other")]);
+    fixture.land_cleanly(other);
+    fixture.run_job(job);
+    fixture.drain();
+    let LandingOutcome::Conflicted { conflicts, .. } = fixture.get_outcome(ticket) else {
+        panic!("the source has no conflict");
+    };
+    let paths = Vec::from_iter(conflicts.iter().map(|conflict| &conflict.path[..]));
+    assert_eq!(paths, [&b"deleted"[..], b"edited"]);
+}
