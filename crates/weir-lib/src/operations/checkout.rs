@@ -102,9 +102,7 @@ impl Operation for CheckoutRequest {
         };
         if let Some(id) = previous_id
             && id != revision.id
-            && let Some(commit) = list_unlanded_commits(session, context)?
-                .iter()
-                .find(|commit| commit.id == id)
+            && let Some(commit) = list_unlanded_commits(Some(id), session, context)?.first()
         {
             context.report_notice(&format!(
                 "{id:.12} has not landed, so it is not in {}; `weir push` lands it",

@@ -60,7 +60,9 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
         // This comes first, so that if `REV` already means an earlier attempt's commit, that attempt's record exists.
         let named_id = wait_for_revision(&self.revision, session, context)?.id;
         let start_time = Instant::now();
-        if let Some(outcome) = find_pending_outcome(record, false, session, context)? {
+        if let Some(outcome) = find_pending_outcome(record, false, session, context)?
+            && !is_other_pick_pending(record, outcome.id, session)?
+        {
             return require_commit(outcome, start_time, self.push)?
                 .finish(self.push, session, context);
         }
@@ -139,6 +141,18 @@ impl<const REVERTS: bool> PickRequest<REVERTS> {
             }
         })
     }
+}
+
+/// Returns whether the pending pick on `parent` has another target than the attempt of `record`.
+fn is_other_pick_pending(
+    record: &OperationRecord,
+    parent: Id,
+    session: &Session,
+) -> ApiResult<bool> {
+    let target = PickDescription::find(&[parent], session)?.and_then(|saved| saved.target);
+    Ok(target
+        .zip(record.read_attempt()?)
+        .is_some_and(|(id, attempt)| attempt.target_ids != [id]))
 }
 
 /// Fails if `target` merged landed work into a task or into an old tip, as the commit after a conflicted `land` does.

@@ -171,7 +171,7 @@ impl Operation for StatusRequest {
                 .map(WarningRecord::from)
                 .collect(),
             merge_parents: state.merge.map(|merge| merge.parents),
-            unlanded: list_unlanded_commits(session, context)?,
+            unlanded: list_unlanded_commits(None, session, context)?,
             repaired_file_count: session.get_repaired_file_count(),
             summary: VisibleSummary::from(&store_status),
             unacknowledged_count: node.unacknowledged_count,

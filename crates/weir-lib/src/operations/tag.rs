@@ -76,7 +76,7 @@ impl CreateTagRequest {
         let tag = Tag::new(self.name.clone(), id, Vec::new())?;
         refresh_branch(&tag.name, session, context)?;
         check_tag_hides_no_branch(&tag.name, &session.leaf.queries)?;
-        session.leaf.push_manifest(id, context)?;
+        session.push_manifest(id, context)?;
         let request = BranchRequest::CreateTag(tag.clone());
         CreateTagResult::from_response(tag, session.leaf.ask_leader(request, context)?)
     }

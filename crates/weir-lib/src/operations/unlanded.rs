@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Origin, parse_records};
-use weir_node::LEAF_DIRECTORY;
+use weir_node::{Connectivity, LEAF_DIRECTORY};
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_store::{HeadQuery, Store};
-use weir_sync::{is_abandoned, read_branch_record};
+use weir_sync::{NodeState, is_abandoned, read_branch_record};
 
 use super::DEFAULT_BRANCH;
 use super::hub_queries::ask_hubs;
@@ -26,8 +26,8 @@ const LEAF_SET_DIRECTORY: &str = "unlanded-imports";
 const OFFLINE_SET_DIRECTORY: &str = "offline-commits";
 /// How many of a landed source's nearest ancestors are searched for commits that landed with it.
 const SEARCHED_ANCESTOR_COUNT: usize = 1024;
-/// How long a hub may be silent before a scoped leaf lists a commit without its answer.
-const STATUS_HUB_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a scoped leaf waits for hubs, in all, before it lists commits without their answer.
+const STATUS_HUB_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A commit that is meant for a protected branch, and is not known to be in it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,29 +63,38 @@ impl UnlandedCommit {
             return self.is_fork(session);
         }
         let mut status = queries.get_landing_status(self.id, &self.branch)?;
-        if status == LandingStatus::Unlanded && store.is_scoped() {
+        if status == LandingStatus::Unlanded
+            && store.is_scoped()
+            && (session.leaf.connectivity != Connectivity::Daemon
+                || session.leaf.node.get_status()?.state != NodeState::Isolated)
+        {
             let query = |hub: &HubClient| hub.get_landing_status(self.id, &self.branch);
-            // The answer is optional, so a long explicit timeout does not extend the wait.
-            let mut context = context.clone();
-            let timeout = context.get_timeout().min(STATUS_HUB_TIMEOUT);
-            context.explicit_timeout = None;
-            status = ask_hubs(session, &context, timeout, query).unwrap_or(status);
+            status = ask_hubs(session, context, Duration::ZERO, query).unwrap_or(status);
         }
         Ok(status == LandingStatus::Unlanded)
     }
 }
 
 /// Lists the commits that a `push` would land, without those that the leaf knows to be landed or closed.
+/// With `only_id`, it examines no other commit.
 pub(super) fn list_unlanded_commits(
+    only_id: Option<Id>,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Vec<UnlandedCommit>> {
+    let timeout = context.get_timeout().min(STATUS_HUB_TIMEOUT);
+    let hub_context = Context::new(
+        context.environment.clone(),
+        Some(timeout),
+        context.get_caller().clone(),
+    );
     let mut commits = Vec::new();
     for set in UnlandedSet::list_sets(session) {
         for commit in set.list()? {
-            if !set.is_obsolete(&commit, session)?
+            if only_id.is_none_or(|id| id == commit.id)
+                && !set.is_obsolete(&commit, session)?
                 && session.leaf.is_protected(&commit.branch, context)?
-                && commit.is_pending(session, context)?
+                && commit.is_pending(session, &hub_context)?
             {
                 commits.push(commit);
             }

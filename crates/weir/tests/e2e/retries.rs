@@ -502,3 +502,18 @@ fn retried_check_and_tag_take_the_commit_of_the_first_attempt() {
     runner.try_json(&command).expect_error(1, "invalid_state");
     assert_eq!(runner.run_json(&command)["id"], untested_id);
 }
+
+#[test]
+fn retried_revert_does_not_report_the_conflicts_of_another_revert() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let [_, first, second, _] = ["0", "1", "2", "3"].map(|text| commit_file(&agent, "file", text));
+    run_and_lose_outcome(&agent, &["revert", &first]);
+    agent.run_json(&["merge", "--abort"]);
+    agent
+        .try_json(&["revert", &second])
+        .expect_error(3, "merge_conflict");
+    agent
+        .try_json(&["revert", &first])
+        .expect_error(1, "invalid_state");
+}

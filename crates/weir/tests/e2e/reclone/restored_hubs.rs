@@ -199,3 +199,15 @@ fn leaves_are_recloned_after_the_hubs_lost_a_protection_and_a_widened_revision()
         .try_json(&["reclone"])
         .expect_error(1, "history_missing");
 }
+
+#[test]
+fn tag_pushes_a_fetched_commit_that_the_hubs_have_lost() {
+    let cluster = start_cluster();
+    create_backup(&cluster);
+    let [author, tagger] = ["author", "tagger"].map(|name| cluster.clone_agent(name, &SCOPE));
+    let id = push_task(&author, "task");
+    author.run_json(&["daemon", "stop"]);
+    tagger.run_json(&["checkout", &id]);
+    restore_hubs(&cluster);
+    assert_eq!(tagger.run_json(&["tag", "v1", &id])["id"], id);
+}

@@ -238,3 +238,33 @@ fn a_commit_lands_on_its_branch_although_another_protected_branch_has_continued_
     agent.run_json(&["push"]);
     assert_eq!(list_main_files(&agent), ["config", "fix"]);
 }
+
+#[test]
+fn status_of_a_scoped_leaf_shares_its_timeout_among_silent_hubs() {
+    let cluster = Cluster::start(3);
+    let founder = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &SCOPE);
+    for name in ["a", "b", "c", "d"] {
+        agent.run_json(&["checkout", "main"]);
+        founder.run_json(&["checkout", &commit_file(&agent, name, &[])]);
+        agent.run_json(&["wait", &commit_file(&founder, "continued", &[])]);
+    }
+    agent.run_json(&["pull"]);
+    agent.run_json(&["daemon", "stop"]);
+    let signal_hubs = |signal| {
+        for hub in ["hub-1", "hub-2", "hub-3"] {
+            cluster.signal_hub(hub, signal);
+        }
+    };
+    signal_hubs(Signal::STOP);
+    let start_time = std::time::Instant::now();
+    let outcome = agent.try_json(&["status"]);
+    let duration = start_time.elapsed();
+    signal_hubs(Signal::CONT);
+    assert_eq!(
+        collect_field(&outcome.expect_json()["unlanded"], "id").len(),
+        4
+    );
+    // One second for each commit and hub would be twelve.
+    assert!(duration.as_secs() < 10, "{duration:?}");
+}
