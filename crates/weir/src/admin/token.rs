@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
 use weir_format::limits::{MAX_NAME_BYTES, MAX_TOKEN_CHECK_COUNT};
-use weir_format::{FormatError, validate_check_name};
+use weir_format::{FormatError, Id, validate_check_name};
 use weir_lib::secrets::check_secret_path;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
@@ -155,8 +155,16 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
     }
     output_path.as_deref().map(check_secret_path).transpose()?;
     let membership = ClusterView::fetch_complete(&cluster)?;
+    // Such a file says that a failed command has discarded the secret of the token with `hash`.
+    let get_marker_path = |hash: Id| cluster.path.join(format!("discarded-token-{hash}"));
+    let discarded_hashes: Vec<Id> = membership
+        .list_tokens()
+        .filter(|(token, _)| token.name == arguments.name && get_marker_path(token.hash).exists())
+        .map(|(token, _)| token.hash)
+        .collect();
     let mut reports = membership
         .list_tokens()
+        .filter(|(token, _)| !discarded_hashes.contains(&token.hash))
         .map(|(token, is_revoked)| TokenReport::new(token, is_revoked));
     if reports.any(|report| report.name == arguments.name && report.state == TokenState::Active) {
         let message = format!("an active token is already named {:?}", arguments.name);
@@ -184,13 +192,23 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
         .save(path)?;
     }
     let mut document = json!(TokenReport::new(&token, false));
-    let pending_hubs = publish_changes(&cluster, &hubs, &[AdminChange::AddToken(token)], context)
-        .map_err(|error| {
+    let marker_path = get_marker_path(token.hash);
+    let revocations = discarded_hashes
+        .iter()
+        .map(|&hash| AdminChange::RevokeToken { hash });
+    let changes = Vec::from_iter(revocations.chain([AdminChange::AddToken(token)]));
+    let pending_hubs = publish_changes(&cluster, &hubs, &changes, context).map_err(|error| {
         let _ = output_path.as_ref().map(std::fs::remove_file);
-        error.with_hint(
+        match std::fs::write(&marker_path, "") {
+            Ok(()) => error,
+            Err(_) => error.with_hint(
             "once two hubs serve, run it again; if `token list` shows the name, revoke it first",
-        )
+        ),
+        }
     })?;
+    for hash in discarded_hashes {
+        let _ = std::fs::remove_file(get_marker_path(hash));
+    }
     document["pending_hubs"] = json!(pending_hubs);
     match &output_path {
         Some(path) => document["client_config"] = json!(escape_local_path(path)),
@@ -233,7 +251,8 @@ fn revoke_token(name: &str, path: &Path, context: &Context) -> ApiResult<()> {
             "the token \"admin\" cannot be revoked: administration commands connect with it";
         return Err(ApiError::new(ErrorCode::InvalidInput, message));
     }
-    let cluster = ClusterDirectory::open_locked(path, context)?;
+    // It takes no lock, which a replacement of a hub can hold for hours.
+    let cluster = ClusterDirectory::open(path)?;
     let view = ClusterView::fetch(&cluster)?;
     let tokens = view
         .membership

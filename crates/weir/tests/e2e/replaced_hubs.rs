@@ -1,9 +1,9 @@
-//! Backups and restores after hubs were replaced, or their group was rebuilt.
+//! Backups, restores and tokens after hubs were lost or replaced, or their group was rebuilt.
 
 use weir_node::ClientConfig;
 
 use crate::backups::{create_backup, run_backup, run_while_stopped};
-use crate::support::Cluster;
+use crate::support::{Cluster, TEST_TIMEOUT};
 
 #[test]
 fn backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing() {
@@ -93,4 +93,30 @@ fn replacement_updates_the_configuration_of_a_token_in_the_directory() {
         (config.hubs, config.token),
         (cluster.load_client_config().hubs, token)
     );
+}
+
+#[test]
+fn token_is_revoked_while_a_replacement_holds_the_lock_of_the_directory() {
+    let cluster = Cluster::start(2);
+    let _lock = weir_node::lock_directory(&cluster.get_directory(), TEST_TIMEOUT).unwrap();
+    let outcome = cluster.run_admin_command(&["token", "revoke", "default"]);
+    assert_eq!(outcome.expect_json()["state"], "revoked");
+}
+
+#[test]
+fn repeated_token_create_replaces_only_the_token_of_a_failed_attempt() {
+    let cluster = Cluster::start(2);
+    cluster.kill_hub("hub-2");
+    cluster
+        .run_admin_command(&["token", "create", "agent", "--timeout", "3"])
+        .expect_error(4, "outcome_unknown");
+    cluster.restart();
+    let create_token = || cluster.run_admin_command(&["token", "create", "agent"]);
+    create_token().expect_success();
+    create_token().expect_error(1, "already_exists");
+    let result = cluster.run_admin_command(&["token", "list"]).expect_json();
+    let tokens = result["tokens"].as_array().unwrap().iter();
+    let active_tokens =
+        tokens.filter(|token| token["name"] == "agent" && token["state"] == "active");
+    assert_eq!(active_tokens.count(), 1);
 }
