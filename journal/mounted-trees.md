@@ -67,7 +67,9 @@ So a mounted tree has no unsynced files of weir's and no background flush.
 
 The prototype kept each inode and invalidated its attributes, so an open file changed under its reader, which plain trees promise not to do. A changed file now gets a new inode, and its entry is expired.
 
-A notification misses an answer that the kernel has yet to cache. The server therefore first takes the lock of each directory that was some thread's last. That is reasoning only: without it the test of concurrent readers still passed five runs of 1,000 checkouts.
+A notification misses an answer that the kernel has yet to cache. The server therefore first takes the lock of each directory that was some thread's last. Without it the test of concurrent readers still passed five runs of 1,000 checkouts.
+`answer_that_a_checkout_overtakes_is_not_cached` forces the race: the server holds back its answer to a lookup or a listing while a checkout runs. No stale file remains, and the test fails without the notifications.
+It too passes without the server's own lock, on Linux 7.3: there the notification itself waits for the reader, in `fuse_reverse_inval_entry`. The lock stays for kernels that do not wait, of which none was tried.
 
 I expected `syncfs` to deliver the stores that a process has made through a mapping. On FUSE it only queues them, and the first commit of the test missed its store. `FUSE_HAS_SYNCFS` would wait, but this kernel lacks it, and
 answering `open` would cost every search a round trip for each file. The server now follows `syncfs` with a request of its own, and waits until each reader thread has been seen asleep. Without that last step one run in five failed.

@@ -35,11 +35,13 @@ pub(crate) fn delay_reply(thread_id: u32) {
 #[test]
 fn answer_that_a_checkout_overtakes_is_not_cached() {
     run_mounted(|| {
-        // A listing, a lookup of a file, and a lookup of an absent one.
-        for name in [None, Some("changed"), Some("added")] {
-            let mut fixture =
-                Fixture::with_files(false, &[("d/changed", "old"), ("d/deleted", "")]);
-            let files = make_files(&[("d/changed", "new"), ("d/added", "new")]);
+        // The checkout changes one name, so that no notification for another one waits for the delayed reply.
+        for (name, is_listing) in [("file", true), ("file", false), ("absent", false)] {
+            let mut fixture = Fixture::with_files(false, &[("other", "")]);
+            let mut files = make_files(&[("d/file", "old")]);
+            let old_id = fixture.store_files(None, &files);
+            fixture.checkout(old_id).unwrap();
+            files.extend(make_files(&[(&format!("d/{name}"), "new")]));
             let id = fixture.store_files(None, &files);
             let path = fixture.get_path("d");
             assert!(path.is_dir());
@@ -52,9 +54,10 @@ fn answer_that_a_checkout_overtakes_is_not_cached() {
                         start_sender,
                         end_receiver,
                     });
-                    match name {
-                        Some(name) => drop(path.join(name).metadata()),
-                        None => drop(path.read_dir().unwrap().next()),
+                    if is_listing {
+                        drop(path.read_dir().unwrap().next());
+                    } else {
+                        drop(path.join(name).metadata());
                     }
                 });
                 start_receiver
@@ -63,12 +66,11 @@ fn answer_that_a_checkout_overtakes_is_not_cached() {
                 fixture.checkout(id).unwrap();
                 drop(end_sender);
             });
-            let actual = ["changed", "added", "deleted"]
-                .map(|name| fs::read_to_string(path.join(name)).ok());
+            let actual = fs::read_to_string(path.join(name)).ok();
             assert_eq!(
-                actual,
-                [Some("new".into()), Some("new".into()), None],
-                "{name:?}"
+                actual.as_deref(),
+                Some("new"),
+                "{name}, is_listing: {is_listing}"
             );
         }
     });

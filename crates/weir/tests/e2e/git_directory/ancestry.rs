@@ -446,11 +446,17 @@ fn git_revert_in_the_commit_that_ends_a_cherry_pick_is_refused() {
 fn git_revert_of_the_third_parent_of_a_merge_is_refused() {
     let (_cluster, alice, bob) = start_task_at_abridged_commit();
     start_task(&bob, "side");
-    bob.write_file("side.txt", "side\n");
-    bob.commit_and_push("Side");
-    bob.run_git("branch second-parent");
     land_task(&alice, "fourth", &["kept.txt"]);
-    land_task(&alice, "fifth", &["mistake.txt"]);
+    // weir sorts the merged parents by id, and the landing must be the last.
+    for index in 0.. {
+        let name = format!("attempt-{index}");
+        bob.write_file("side.txt", &name);
+        land_task(&alice, &name, &["mistake.txt"]);
+        if bob.commit_and_push(&name) < get_string(&alice.run_json(&["status"]), "id") {
+            break;
+        }
+    }
+    bob.run_git("branch second-parent");
     bob.run_json(&["pull"]);
     bob.run_json(&["checkout", "main"]);
     bob.run_git("branch newest");
