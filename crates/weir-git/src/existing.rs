@@ -5,11 +5,15 @@
 
 use std::collections::HashMap;
 
+use bstr::ByteSlice;
 use weir_format::Id;
 
 use crate::catalog::TimeQuery;
 use crate::commit::{CommitText, REF_EXTENSION};
 use crate::{Bridge, Result};
+
+/// The commit header that names the manifest of an abridged commit in a working tree's `.git`.
+const MANIFEST_HEADER: &str = "weir-manifest";
 
 pub(crate) struct ExistingCommits {
     /// Sorted, so that the choice among them does not depend on the order of arrival.
@@ -33,6 +37,25 @@ impl ExistingCommits {
             }
         }
         Ok(Self { ids_by_text })
+    }
+
+    /// Returns the manifest that the abridged commit with `text` names, unless that text was amended.
+    pub(crate) fn find_abridged(&self, text: &CommitText) -> Option<Id> {
+        let id: Id = text
+            .find_header(MANIFEST_HEADER)?
+            .to_str()
+            .ok()?
+            .parse()
+            .ok()?;
+        let original_text = CommitText {
+            headers: text
+                .headers
+                .replace(format!("{MANIFEST_HEADER} {id}\n"), ""),
+            message: text.message.clone(),
+        };
+        self.find_by_text(&original_text)
+            .contains(&id)
+            .then_some(id)
     }
 
     /// Returns the manifests with the author, committer, other headers and message of `text`.

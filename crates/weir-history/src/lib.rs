@@ -43,7 +43,7 @@ pub use baseline::ATTRIBUTES_EXTENSION;
 pub use blame::BlamedLine;
 pub use content::{ContentChunks, hash_file};
 pub use error::{HistoryError, Result};
-pub use graph::{KnownMergeBases, Log, LogFilter};
+pub use graph::{CopyIndex, CopyKey, KnownMergeBases, Log, LogFilter};
 pub use grouper::RecordGrouper;
 pub use history::History;
 pub use memory::MemoryRepository;

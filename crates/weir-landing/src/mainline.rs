@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use foldhash::{HashMap, HashSet};
 use weir_format::Id;
-use weir_history::HistoryError;
+use weir_history::{CopyIndex, CopyKey, HistoryError};
 use weir_store::ManifestInfo;
 
 use crate::job::Context;
@@ -32,7 +32,7 @@ pub(crate) enum Relation {
 pub(crate) struct Divergence {
     /// The source and its ancestors that the tip lacks, children before parents.
     pub(crate) commits: Vec<ManifestInfo>,
-    /// The merge bases, sorted. Unrelated histories have none.
+    /// The merge bases, sorted. Unrelated histories have none. One may be the tip's copy of one of `commits`.
     pub(crate) bases: Vec<Id>,
     /// The landings whose work the source continues: those that brought in a commit on which it builds, and the
     /// earlier ones of its own branch.
@@ -70,6 +70,8 @@ impl Effort {
 
 pub(crate) struct MainlineIndex {
     labels: HashMap<Id, Label>,
+    /// The manifests of `labels`, except the landings that were appended, which may not be stored yet.
+    copies: CopyIndex,
     /// By generation: the manifests from which every ancestor without a label descends, each with the least label of
     /// its visited children.
     frontier: BTreeMap<(u64, Id), (Label, ManifestInfo)>,
@@ -83,6 +85,7 @@ impl MainlineIndex {
     pub(crate) fn new(tip: ManifestInfo) -> Self {
         let mut index = Self {
             labels: HashMap::default(),
+            copies: CopyIndex::default(),
             frontier: BTreeMap::new(),
             tip_number: 0,
             oldest_number: 0,
@@ -127,6 +130,38 @@ impl MainlineIndex {
         }
     }
 
+    /// Whether a copy of a commit of `relation` has landed after the tip `pinned_number`, which outdates its bases.
+    pub(crate) fn has_new_copy(
+        &self,
+        context: &Context,
+        relation: &Relation,
+        pinned_number: i64,
+    ) -> Result<bool, HistoryError> {
+        if let Relation::Diverged(Divergence { commits, .. }) = relation {
+            for commit in commits {
+                if self
+                    .find_copy(context, commit, pinned_number + 1)?
+                    .is_some()
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns a copy of `commit` whose label has at least `min_number`.
+    fn find_copy(
+        &self,
+        context: &Context,
+        commit: &ManifestInfo,
+        min_number: i64,
+    ) -> Result<Option<Id>, HistoryError> {
+        let candidates = self.copies.iterate_candidates(make_copy_key(commit));
+        let candidates = candidates.filter(|id| self.labels[id].number >= min_number);
+        context.history.find_copy(commit.id, candidates)
+    }
+
     /// Extends the mainline by `chain`, oldest first, which brings in `commits`.
     pub(crate) fn append(&mut self, chain: &[Id], commits: &[ManifestInfo]) {
         let mut inherited = HashMap::default();
@@ -140,6 +175,7 @@ impl MainlineIndex {
         for commit in commits {
             let label = inherited.get(&commit.id).copied().unwrap_or(tip_label);
             self.labels.insert(commit.id, label);
+            self.copies.insert(make_copy_key(commit));
             for &parent in &commit.parents {
                 let parent_label = inherited.entry(parent).or_insert(label);
                 *parent_label = label.min(*parent_label);
@@ -169,6 +205,7 @@ impl MainlineIndex {
         };
         let info = context.read_info(label.id)?;
         self.labels.retain(|_, label| label.number > cutoff);
+        self.copies.retain(|id| self.labels.contains_key(&id));
         self.frontier.retain(|_, (label, _)| label.number > cutoff);
         self.add_to_frontier(info, label);
         self.oldest_number = cutoff;
@@ -191,12 +228,27 @@ impl MainlineIndex {
         let mut continued_landings = Vec::new();
         // The ancestors of common ancestors, which are no merge bases.
         let mut earlier_ids = HashSet::default();
+        // The commits of which the tip has a copy, and their ancestors.
+        let mut copied_ids = HashSet::default();
         while let Some((generation, id)) = queue.pop() {
             if !effort.try_spend() || !self.extend_to(context, generation, &mut effort)? {
                 return Ok(None);
             }
             let info = queued_infos.remove(&id).expect("each id is queued once");
             let Some(&label) = self.labels.get(&id) else {
+                if !copied_ids.contains(&id)
+                    && let Some(copy) = self.find_copy(context, &info, i64::MIN)?
+                {
+                    let label = self.labels[&copy];
+                    common_ancestors.push((copy, label));
+                    if id != source && copy != label.id && !continued_landings.contains(&label.id) {
+                        continued_landings.push(label.id);
+                    }
+                    copied_ids.insert(id);
+                }
+                if copied_ids.contains(&id) {
+                    copied_ids.extend(&info.parents);
+                }
                 for &parent in &info.parents {
                     if seen_ids.insert(parent) {
                         let parent_info = context.read_info(parent)?;
@@ -268,12 +320,14 @@ impl MainlineIndex {
             // The reads come first, so that an error leaves the index whole.
             let label = *label;
             let parents = read_labelled_parents(context, info, label)?;
+            let copy_key = make_copy_key(info);
             self.frontier.pop_last();
             for (parent, parent_label) in parents {
                 self.add_to_frontier(parent, parent_label);
             }
             if matches!(effort, Effort::Limited(_)) || next_generation == generation {
                 self.labels.insert(id, label);
+                self.copies.insert(copy_key);
                 self.oldest_number = self.oldest_number.min(label.number);
             }
         }
@@ -286,6 +340,14 @@ impl MainlineIndex {
             .entry((info.generation, info.id))
             .or_insert((label, info));
         *least_label = label.min(*least_label);
+    }
+}
+
+fn make_copy_key(info: &ManifestInfo) -> CopyKey {
+    CopyKey {
+        generation: info.generation,
+        time_microseconds: info.time_microseconds,
+        id: info.id,
     }
 }
 

@@ -77,12 +77,16 @@ impl Tip {
     ) -> Result<Progress, LandingError> {
         self.index
             .trim(context, self.pins.values().min().copied())?;
-        let was_pinned = self
+        let pinned_number = self
             .pins
-            .insert(landing.number, self.index.get_tip_number())
-            .is_some();
-        let relation = match landing.relation.take() {
-            Some(relation) if was_pinned && self.index.is_current(&relation) => Some(relation),
+            .insert(landing.number, self.index.get_tip_number());
+        let relation = match landing.relation.take().zip(pinned_number) {
+            Some((relation, number))
+                if self.index.is_current(&relation)
+                    && !self.index.has_new_copy(context, &relation, number)? =>
+            {
+                Some(relation)
+            }
             _ => self.index.search(context, landing.source)?,
         };
         let progress = match &relation {

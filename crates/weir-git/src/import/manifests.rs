@@ -147,24 +147,33 @@ impl Builder<'_> {
             ));
         }
 
-        for &id in self.existing.find_by_text(&commit.text) {
+        // The parents of an abridged commit are false, so as a new manifest it would hide the true merge bases.
+        let abridged_id = self.existing.find_abridged(&commit.text);
+        for &id in abridged_id
+            .iter()
+            .chain(self.existing.find_by_text(&commit.text))
+        {
             let stored_tree = self.bridge.history.load_tree(id)?;
             let header = stored_tree.layers()[0].header();
-            let stored_parents = match list_git_parents(self.bridge.history, header) {
-                // The commit's own parents are visible, or are built in this import with the ids that they had.
-                Err(GitError::History(HistoryError::HistoryMissing { .. })) => continue,
-                result => result?,
+            let is_same_commit = if abridged_id == Some(id) {
+                stored_tree.diff(&tree).is_empty()
+            } else {
+                let stored_parents = match list_git_parents(self.bridge.history, header) {
+                    // The commit's own parents are visible, or are built in this import with the ids that they had.
+                    Err(GitError::History(HistoryError::HistoryMissing { .. })) => continue,
+                    result => result?,
+                };
+                stored_parents == parents
+                    && header.extensions.get(TREES_EXTENSION) == commit.irregular_trees.as_ref()
+                    && stored_tree.diff(&tree).is_empty()
+                    && self
+                        .submodules
+                        .load_present_submodules(self.bridge.history, id)?
+                        == submodules
+                    && (commit.git_id.is_none()
+                        || self.has_same_pointers(&stored_tree, &base.tree, &lfs_changes)?)
             };
-            if stored_parents == parents
-                && header.extensions.get(TREES_EXTENSION) == commit.irregular_trees.as_ref()
-                && stored_tree.diff(&tree).is_empty()
-                && self
-                    .submodules
-                    .load_present_submodules(self.bridge.history, id)?
-                    == submodules
-                && (commit.git_id.is_none()
-                    || self.has_same_pointers(&stored_tree, &base.tree, &lfs_changes)?)
-            {
+            if is_same_commit {
                 self.built.ids.push(id);
                 self.built
                     .existing_ids

@@ -5,10 +5,10 @@
 
 use std::collections::BinaryHeap;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use weir_format::Id;
 
-use crate::{GraphNode, History, HistoryError, Result};
+use crate::{CopyIndex, CopyKey, GraphNode, History, HistoryError, Result};
 
 const LEFT: u8 = 1;
 const RIGHT: u8 = 2;
@@ -23,7 +23,8 @@ impl History {
         Ancestry::new(self).find_independent_heads(heads)
     }
 
-    /// Returns the common ancestors of `left` and `right` that are not ancestors of another one, sorted.
+    /// Returns the common ancestors of `left` and `right` that are not ancestors of another one, sorted. A git commit
+    /// of which each has its own manifest counts as one, and is returned as either manifest.
     pub fn find_merge_bases(&self, left: Id, right: Id) -> Result<Vec<Id>> {
         Ancestry::new(self).find_bases_of_pair(left, right)
     }
@@ -247,6 +248,65 @@ impl<'a> Ancestry<'a> {
             return Err(HistoryError::HistoryMissing { missing });
         }
         bases.sort_unstable();
+        let copies = self.find_copies(&marks, is_exact)?;
+        if copies.is_empty() {
+            return Ok(bases);
+        }
+        self.add_copies_to_bases(bases, copies, &[left, right].concat())
+    }
+
+    /// Returns the pairs of copies among the vertices that only one side reaches, without most ancestors of a pair.
+    fn find_copies(&self, marks: &HashMap<usize, u8>, is_exact: bool) -> Result<Vec<[Id; 2]>> {
+        let mut sides = [LEFT, RIGHT].map(|side| {
+            let entries = marks.iter().filter(|&(_, &marks)| marks == side);
+            let vertices = entries.map(|(&index, _)| &self.vertices[index]);
+            Vec::from_iter(vertices.filter_map(|vertex| Some((vertex.id, vertex.node.as_ref()?))))
+        });
+        // The result must not depend on which side is the left one.
+        sides.sort_by_key(|side| (side.len(), side.iter().map(|&(id, _)| id).min()));
+        let [smaller_side, mut larger_side] = sides;
+        let make_key = |id, node: &GraphNode| CopyKey {
+            generation: if is_exact { node.generation } else { 0 },
+            time_microseconds: node.time_microseconds,
+            id,
+        };
+        let mut index = CopyIndex::default();
+        for (id, node) in smaller_side {
+            index.insert(make_key(id, node));
+        }
+        larger_side.sort_unstable_by_key(|&(id, node)| (node.generation, id));
+        let (mut copies, mut earlier_ids) = (Vec::new(), HashSet::<Id>::default());
+        for (id, node) in larger_side.into_iter().rev() {
+            if !earlier_ids.contains(&id) {
+                let candidates = index.iterate_candidates(make_key(id, node));
+                let Some(copy) = self.history.find_copy(id, candidates)? else {
+                    continue;
+                };
+                copies.push([id, copy]);
+            }
+            earlier_ids.extend(&node.parents);
+        }
+        Ok(copies)
+    }
+
+    /// Returns those of `bases` and of the pairs `copies` that precede no other on either side, sorted.
+    fn add_copies_to_bases(
+        &mut self,
+        mut bases: Vec<Id>,
+        mut copies: Vec<[Id; 2]>,
+        heads: &[Id],
+    ) -> Result<Vec<Id>> {
+        for side in 0..2 {
+            let ids = Vec::from_iter(copies.iter().map(|pair| pair[side]).chain(bases.clone()));
+            let (independent, _) = self.reduce_heads(&ids, AbsentVertices::Ignored)?;
+            bases.retain(|base| independent.contains(base));
+            copies.retain(|pair| independent.contains(&pair[side]));
+        }
+        // A head among the bases would seem to be an ancestor of the other head.
+        let side = usize::from(copies.iter().any(|pair| heads.contains(&pair[0])));
+        bases.extend(copies.iter().map(|pair| pair[side]));
+        bases.sort_unstable();
+        bases.dedup();
         Ok(bases)
     }
 

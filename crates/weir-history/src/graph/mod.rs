@@ -1,6 +1,7 @@
 //! Walks over the history graph.
 
 mod ancestry;
+mod copies;
 mod known_bases;
 mod log;
 mod mainline;
@@ -8,6 +9,7 @@ mod spans;
 mod walk_trace;
 
 pub(crate) use self::ancestry::Ancestry;
+pub use self::copies::{CopyIndex, CopyKey};
 pub use self::known_bases::KnownMergeBases;
 pub use self::log::{Log, LogFilter};
 pub(crate) use self::spans::SpanCache;

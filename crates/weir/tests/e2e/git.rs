@@ -1,5 +1,7 @@
 //! `git import` and `git export` against a running cluster. The crate weir-git tests the conversion in depth.
 
+mod copies;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;

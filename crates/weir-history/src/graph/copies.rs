@@ -1,0 +1,87 @@
+//! Copies: manifests that are one commit in git (journal/one-git-commit-as-two-manifests.md).
+//!
+//! A manifest has a branch and a git commit has none, so two nodes that import one commit independently can store
+//! two manifests. A commit of which both sides of a merge have a copy counts as a common ancestor.
+
+use std::collections::BTreeSet;
+
+use weir_format::{GIT_HEADERS_EXTENSION, Id};
+
+use crate::{History, Result, find_submodules};
+
+const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
+
+/// A manifest, with what [`CopyIndex`] compares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CopyKey {
+    /// Its generation, or 0 in every key if generations are not exact.
+    pub generation: u64,
+    /// Its header's time.
+    pub time_microseconds: i64,
+    /// Its id.
+    pub id: Id,
+}
+
+/// Finds possible copies without reading a manifest.
+#[derive(Default)]
+pub struct CopyIndex(BTreeSet<CopyKey>);
+
+impl CopyIndex {
+    /// Adds a manifest.
+    pub fn insert(&mut self, key: CopyKey) {
+        self.0.insert(key);
+    }
+
+    /// Removes the manifests for which `is_kept` is false.
+    pub fn retain(&mut self, is_kept: impl Fn(Id) -> bool) {
+        self.0.retain(|key| is_kept(key.id));
+    }
+
+    /// Iterates over the manifests that may be copies of `key`'s.
+    pub fn iterate_candidates(&self, key: CopyKey) -> impl Iterator<Item = Id> {
+        // One of two copies is imported, so its time is in whole seconds.
+        let fraction = key.time_microseconds.rem_euclid(MICROSECONDS_PER_SECOND);
+        let first = CopyKey {
+            time_microseconds: key.time_microseconds - fraction,
+            id: Id([0; 32]),
+            ..key
+        };
+        let mut last = CopyKey {
+            id: Id([u8::MAX; 32]),
+            ..first
+        };
+        if fraction == 0 {
+            last.time_microseconds += MICROSECONDS_PER_SECOND - 1;
+        }
+        self.0.range(first..=last).map(|key| key.id)
+    }
+}
+
+impl History {
+    /// Returns the first of the visible `candidates`, which a [`CopyIndex`] has found, that is a copy of `id`.
+    pub fn find_copy(&self, id: Id, candidates: impl Iterator<Item = Id>) -> Result<Option<Id>> {
+        for candidate in candidates {
+            if self.are_copies(id, candidate)? {
+                return Ok(Some(candidate));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A commit from a stream has no git id, and any writer can claim one, so the content decides.
+    fn are_copies(&self, left: Id, right: Id) -> Result<bool> {
+        let manifests = [self.read_manifest(left)?, self.read_manifest(right)?];
+        let headers = manifests.each_ref().map(|manifest| manifest.header());
+        let git_headers = headers.map(|header| header.extensions.get(GIT_HEADERS_EXTENSION));
+        Ok(git_headers != [None, None]
+            && are_equal_if_present(git_headers)
+            && are_equal_if_present(headers.map(|header| header.get_git_id()))
+            && headers[0].message.trim_end() == headers[1].message.trim_end()
+            && are_equal_if_present(headers.map(find_submodules))
+            && self.diff(Some(left), Some(right))?.is_empty())
+    }
+}
+
+fn are_equal_if_present<T: PartialEq>([left, right]: [Option<T>; 2]) -> bool {
+    left.zip(right).is_none_or(|(left, right)| left == right)
+}

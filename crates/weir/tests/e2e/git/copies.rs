@@ -1,0 +1,113 @@
+//! Merges and landings after two leaves have stored one git commit as two manifests.
+
+use std::fs;
+
+use crate::support::{Agent, Cluster, get_string, run_git};
+
+const BASE_STREAM: &str = "commit refs/heads/main\ncommitter A <a> 1 +0000\ndata 0\n\
+    M 644 inline base\ndata 0\n\n";
+const FEATURE_STREAM: &str = "commit refs/heads/feature\ncommitter A <a> 2 +0000\ndata 0\n\
+    from refs/heads/main^0\nM 644 inline first\ndata 2\n1\n\n\
+    commit refs/heads/feature\ncommitter A <a> 3 +0000\ndata 0\nM 644 inline second\ndata 2\n2\n\n";
+
+/// Returns an agent on `feature`, whose commits add the files `first` and `second`, and a scoped leaf that has stored
+/// copies of those commits on `main`. They are made in git if `is_imported`, and otherwise exported.
+fn start_repository(is_imported: bool) -> (Cluster, Agent, Agent) {
+    let cluster = Cluster::start(2);
+    let source = cluster.get_root().join("source");
+    run_git(&source, &["init", "--bare"], b"");
+    run_git(&source, &["fast-import"], BASE_STREAM.as_bytes());
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.run_json(&["git", "import", "../source", "--push"]);
+    if is_imported {
+        run_git(&source, &["fast-import"], FEATURE_STREAM.as_bytes());
+        agent.run_json(&["git", "import", "../source", "--push"]);
+        agent.run_json(&["checkout", "feature"]);
+    } else {
+        agent.run_json(&["checkout", "main", "--new-branch", "feature"]);
+        for path in ["first", "second"] {
+            agent.write_file(path, path);
+            agent.commit_and_push(path);
+        }
+        agent.run_json(&["git", "export", "../source"]);
+    }
+    run_git(&source, &["branch", "-M", "feature", "main"], b"");
+    let importer = cluster.clone_agent("importer", &["--branch", "main"]);
+    let report = importer.run_json(&["git", "import", "../source", "--push"]);
+    assert_eq!(report["imported_count"], 2);
+    importer.run_json(&["checkout", "main"]);
+    (cluster, agent, importer)
+}
+
+fn push_deletion(agent: &Agent, path: &str) -> String {
+    fs::remove_file(agent.directory.join(path)).unwrap();
+    agent.commit_and_push("Delete a file")
+}
+
+fn list_present_files(agent: &Agent) -> Vec<&str> {
+    let paths = ["base", "first", "second"].into_iter();
+    Vec::from_iter(paths.filter(|path| agent.directory.join(path).exists()))
+}
+
+#[test]
+fn landing_keeps_the_deletions_that_follow_each_copy() {
+    for is_imported in [true, false] {
+        let (_cluster, agent, importer) = start_repository(is_imported);
+        push_deletion(&importer, "first");
+        push_deletion(&agent, "second");
+        agent.run_json(&["land"]);
+        agent.run_json(&["checkout", "main"]);
+        assert_eq!(list_present_files(&agent), ["base"]);
+    }
+}
+
+#[test]
+fn merge_on_a_full_or_scoped_leaf_keeps_the_deletions_that_follow_each_copy() {
+    for is_imported in [true, false] {
+        let (cluster, agent, importer) = start_repository(is_imported);
+        let main_id = push_deletion(&importer, "first");
+        let feature_id = push_deletion(&agent, "second");
+        let shallow = cluster.clone_agent("shallow", &["--branch", "main", "--depth", "1"]);
+        for (leaf, id) in [
+            (&shallow, &feature_id),
+            (&importer, &feature_id),
+            (&agent, &main_id),
+        ] {
+            leaf.run_json(&["wait", id]);
+            leaf.run_json(&["merge", id]);
+            assert_eq!(list_present_files(leaf), ["base"]);
+        }
+    }
+}
+
+#[test]
+fn tip_that_is_a_copy_is_the_base_of_a_merge_and_of_a_landing() {
+    let (_cluster, agent, _importer) = start_repository(true);
+    let expected = get_string(&agent.run_json(&["show", "feature"]), "id");
+    push_deletion(&agent, "second");
+    agent.run_json(&["pull"]);
+    assert_eq!(
+        agent.run_json(&["merge-base", "main", "feature"])["id"],
+        expected
+    );
+    agent.run_json(&["land"]);
+    agent.run_json(&["checkout", "main"]);
+    assert_eq!(list_present_files(&agent), ["base", "first"]);
+}
+
+#[test]
+fn import_of_a_working_tree_recognizes_its_abridged_commits() {
+    let (_cluster, agent, importer) = start_repository(true);
+    agent.run_json(&["pull"]);
+    for (leaf, name) in [(&agent, "task"), (&importer, "landed")] {
+        leaf.run_json(&["checkout", "main", "--new-branch", name]);
+        leaf.write_file(name, name);
+        leaf.commit_and_push(name);
+    }
+    importer.run_json(&["land"]);
+    agent.run_json(&["pull"]);
+    agent.run_json(&["merge", "main", "--push"]);
+    let log = run_git(&agent.directory, &["log", "--format=raw"], b"");
+    assert!(log.contains("\nweir-manifest "), "{log}");
+    assert_eq!(agent.run_json(&["git", "import", "."])["imported_count"], 0);
+}
