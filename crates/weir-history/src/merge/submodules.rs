@@ -11,7 +11,7 @@ use std::rc::Rc;
 use weir_format::path::iterate_ancestors;
 use weir_format::{GIT_HEADERS_EXTENSION, Id, Kind, Manifest, ManifestHeader, validate_path};
 
-use super::{Conflict, ConflictKind, PickDirection, TreeMerge};
+use super::{Conflict, ConflictKind, PickDirection, TreeMerge, UndoneQuery};
 use crate::{Change, History, HistoryError, Result, Tree};
 
 /// Every submodule of the tree, as `COMMIT PATH` and a NUL byte.
@@ -305,6 +305,50 @@ impl History {
             merge.apply_changes(&cache.merge_submodules(self, bases)?, &theirs);
         }
         merge.add_to_tree(tip, tree)
+    }
+
+    /// As [`History::find_undone_path`], for the submodules of the visible manifests of `old` and `new`.
+    pub(super) fn find_undone_submodule(
+        &self,
+        [old, new]: [&Tree; 2],
+        query: UndoneQuery<'_>,
+    ) -> Result<Option<Vec<u8>>> {
+        if !may_have_submodules(old) && !may_have_submodules(new) {
+            return Ok(None);
+        }
+        let mut cache = SubmoduleCache::default();
+        let mut load_submodules = |tree: &Tree| match tree.layers().first() {
+            None => Ok(Rc::default()),
+            Some(manifest) => match find_submodules(manifest.header()) {
+                Some(submodules) => Ok(remove_replaced(submodules.into(), tree)),
+                None => cache.load_present_submodules(self, manifest.id()),
+            },
+        };
+        let (old, new) = (load_submodules(old)?, load_submodules(new)?);
+        if old == new {
+            return Ok(None);
+        }
+        // A later tree without a list has the same submodules, and may not be stored.
+        let has_list = |tree: &Tree| find_submodules(tree.layers()[0].header()).is_some();
+        let index = query.recent_trees.iter().rposition(has_list).unwrap_or(0);
+        let current = load_submodules(&query.recent_trees[index])?;
+        let is_renamed = |path: &Vec<u8>| {
+            let mut added = current.iter().filter(|(path, _)| !new.contains_key(*path));
+            added.any(|(added_path, commit)| {
+                new.get(path) == Some(commit) && !old.contains_key(added_path)
+            })
+        };
+        let mut paths = BTreeSet::from_iter(old.keys().chain(new.keys()));
+        paths.retain(|&path| {
+            old.get(path) != new.get(path)
+                && current.get(path) == old.get(path)
+                && (current.contains_key(path) || !is_renamed(path))
+        });
+        for tree in query.other_trees {
+            let other = load_submodules(tree)?;
+            paths.retain(|&path| other.get(path) != old.get(path));
+        }
+        Ok(paths.pop_first().cloned())
     }
 
     /// Merges the submodules of `parents` for a merge whose files a client has chosen as `files`. The result has only

@@ -61,8 +61,8 @@ struct LaterTree<'a> {
 impl History {
     /// Returns a path at which the query's tree has undone a part of the change from `old` to `new`.
     ///
-    /// A part is the addition, deletion or mode of a file, or a hunk. It follows renames. Attributes do not apply,
-    /// because they settle overlaps that prove nothing here.
+    /// A part is the addition, deletion or mode of a file, a hunk, or the change of a submodule. It follows renames.
+    /// Attributes do not apply, because they settle overlaps that prove nothing here.
     pub fn find_undone_path(
         &self,
         [old, new]: [&Tree; 2],
@@ -111,7 +111,7 @@ impl History {
                 return Ok(Some(change.path.clone()));
             }
         }
-        Ok(None)
+        self.find_undone_submodule([old, new], query)
     }
 
     /// Iterates over the trees before and after each change of `path` in the query's history, newest first.

@@ -274,3 +274,48 @@ pub fn can_revert_offline_without_list(path: &str) -> bool {
 fn a_scoped_leaf_reverts_an_edit_offline_although_no_commit_lists_the_submodules() {
     assert!(can_revert_offline_without_list("file"));
 }
+
+#[test]
+fn task_whose_landed_submodule_change_was_reverted_is_refused_until_that_is_restored() {
+    let (_cluster, agent) = start_repository(&format_submodule(1));
+    import_commit(&agent, "update", Some("main"), &format_submodule(2));
+    agent.run_json(&["checkout", "update"]);
+    agent.run_json(&["land"]);
+    let landing_id = get_string(&agent.run_json(&["show", "main"]), "id");
+    agent.run_json(&["revert", &landing_id, "--push"]);
+    agent.run_json(&["checkout", "update"]);
+    agent.write_file("fix", "needs the update");
+    let fix_id = agent.commit_and_push("Fix the update");
+    let outcome = agent.run(&["land"]);
+    assert_eq!(outcome.exit_status, Some(1));
+    assert!(
+        outcome.stderr.contains("reverted in lib"),
+        "{}",
+        outcome.stderr
+    );
+
+    agent.run_json(&["checkout", "main", "--new-branch", "restored"]);
+    agent.run_json(&["cherry-pick", &landing_id]);
+    agent.run_json(&["merge", &fix_id]);
+    agent.run_json(&["land"]);
+    assert_eq!(read_submodule(&agent, "main"), Some(2));
+}
+
+#[test]
+fn task_whose_landed_submodule_was_updated_or_renamed_lands_again() {
+    for commands in [format_submodule(2), "R lib moved\n".to_owned()] {
+        let (_cluster, agent) = start_repository("");
+        import_commit(&agent, "task", Some("main"), &format_submodule(1));
+        agent.run_json(&["checkout", "task"]);
+        agent.run_json(&["land"]);
+        import_commit(&agent, "main", Some("main"), &commands);
+        agent.run_json(&["checkout", "task"]);
+        agent.write_file("fix", "content");
+        agent.commit_and_push("Continue the task");
+        agent.run_json(&["land"]);
+        assert_eq!(
+            agent.run(&["cat", "main", "fix"]).expect_success(),
+            "content"
+        );
+    }
+}
