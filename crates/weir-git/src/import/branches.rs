@@ -27,7 +27,7 @@ pub(super) fn find_branch_name(ref_name: &str) -> Option<&str> {
 }
 
 /// Each branch claims the unclaimed first-parent chain of its tip. Any other commit takes the branch of its newest
-/// child, so that it is no head, or else the name of the ref that the stream made it on.
+/// child, so that it is no head, or else the name of a ref that names it, or of the ref that the stream made it on.
 pub(super) fn assign_branches(
     stream: &mut ParsedStream,
     options: &ImportOptions,
@@ -94,9 +94,18 @@ pub(super) fn assign_branches(
             revision = commits[index].parents.first().copied();
         }
     }
+    let mut final_names = BTreeMap::new();
+    for (ref_name, &target) in refs.iter() {
+        if let Some(Revision::Parsed(index)) = target
+            && (!final_names.contains_key(&index) || *ref_name == commits[index].ref_name)
+        {
+            final_names.insert(index, ref_name);
+        }
+    }
     for (index, commit) in commits.iter().enumerate().rev() {
+        let ref_name = final_names.remove(&index).unwrap_or(&commit.ref_name);
         let branch = branches[index]
-            .get_or_insert_with(|| to_branch(&commit.ref_name))
+            .get_or_insert_with(|| to_branch(ref_name))
             .clone();
         for &parent in &commit.parents {
             if let Revision::Parsed(parent_index) = parent {

@@ -184,3 +184,20 @@ fn a_git_branch_with_imported_commits_that_have_not_landed_stays() {
     );
     assert_eq!(git.list_branches(), branches);
 }
+
+#[test]
+fn forks_of_an_exported_stream_are_imported_on_the_same_branches_as_from_a_repository() {
+    let leaf = Leaf::new();
+    let root = commit_file(&leaf, "main", &[], "root");
+    for path in ["first", "second", "third"] {
+        commit_file(&leaf, "main", &[root], path);
+    }
+    let mut stream = Vec::new();
+    leaf.get_bridge().export_stream(&[], &mut stream).unwrap();
+    let [stream_leaf, repository_leaf] = [Leaf::new(), Leaf::new()];
+    stream_leaf.import_stream(stream).unwrap();
+    repository_leaf.import_repository(&leaf.export_repository().0);
+    let branches = stream_leaf.list_open_branches();
+    assert_eq!(branches, repository_leaf.list_open_branches());
+    assert!(branches[2].starts_with("weir/heads/"), "{branches:?}");
+}
