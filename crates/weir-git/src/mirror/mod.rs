@@ -112,6 +112,16 @@ impl Mirror {
             .map(drop)
     }
 
+    /// Returns whether the mirror has no refs. Its hash function, which every advertisement names, may then change.
+    pub fn is_empty(&self) -> bool {
+        self.state
+            .lock()
+            .refs
+            .iterate_names("refs/")
+            .next()
+            .is_none()
+    }
+
     /// Returns the heads of the unprotected branches that [`Mirror::advertise`] lists.
     pub fn list_advertised_heads(&self, bridge: &Bridge<'_>) -> Result<Vec<Id>> {
         let named_refs = &mut self.state.lock().named_refs;
@@ -130,7 +140,8 @@ impl Mirror {
         service: Service,
         hidden_heads: &[Id],
     ) -> Result<Vec<u8>> {
-        let mut state = (service != Service::UploadPackVersion2).then(|| self.state.lock());
+        let needs_update = service != Service::UploadPackVersion2 || self.is_empty();
+        let mut state = needs_update.then(|| self.state.lock());
         let mut arguments = Vec::new();
         if let Some(state) = &mut state {
             let mut heads = self.update_refs(bridge, state, &[BRANCH_PREFIX.to_owned()])?;

@@ -48,7 +48,9 @@ async fn answer_request(server: &Arc<GitServer>, request: Request) -> ApiResult<
     let (suffix, body) = if parts.method == Method::GET {
         let advertise = move |server: &GitServer| {
             let bridge = match service {
-                Service::UploadPackVersion2 => server.leaf.get_bridge(),
+                Service::UploadPackVersion2 if !server.mirror.is_empty() => {
+                    server.leaf.get_bridge()
+                }
                 _ => server.pull_leaf()?,
             };
             if service != Service::ReceivePack {

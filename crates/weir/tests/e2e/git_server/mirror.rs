@@ -76,3 +76,23 @@ fn a_server_that_was_started_before_an_import_of_sha_256_keeps_its_ids() {
     let expected = run_git(&source, &["rev-parse", "main"], b"");
     assert_eq!(person.run_git(&["rev-parse", "main"]), expected.trim());
 }
+
+#[test]
+fn first_request_after_an_import_of_sha_256_succeeds() {
+    let cluster = Cluster::start(2);
+    let server = Server::start(&cluster, "server");
+    let source = cluster.get_root().join("source");
+    run_git(&source, &["init", "--bare", "--object-format=sha256"], b"");
+    // Only a request exports an unprotected branch.
+    let stream = b"commit refs/heads/task\ncommitter A <a> 1 +0000\ndata 0\n";
+    run_git(&source, &["fast-import"], stream);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.run_json(&["git", "import", "../source", "--push"]);
+
+    let person = Person::clone_from(&cluster, &server, "person", [&[], &[]]);
+    let expected = run_git(&source, &["rev-parse", "task"], b"");
+    assert_eq!(
+        person.run_git(&["rev-parse", "origin/task"]),
+        expected.trim()
+    );
+}
