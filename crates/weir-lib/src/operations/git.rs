@@ -50,6 +50,8 @@ pub struct GitImportOptions {
     pub main_branch: Option<String>,
     /// Whether a Git LFS pointer whose object is absent is stored as the file.
     pub allow_lfs_pointers: bool,
+    /// Whether a push follows, which must then confirm the head of each branch.
+    pub is_pushed: bool,
 }
 
 /// Imports a git repository or a fast-import stream. Commits that are already here are skipped.
@@ -62,6 +64,7 @@ pub fn import_history(
     let source = &*options.source;
     refuse_url(source, "run `git clone --bare URL DIR`, and import DIR")?;
     let path = context.resolve_path(source);
+    let is_pushed = options.is_pushed;
     let options = ImportOptions {
         main_branch: options.main_branch.clone(),
         allow_lfs_pointers: options.allow_lfs_pointers,
@@ -74,7 +77,17 @@ pub fn import_history(
                 BufReader::with_capacity(STREAM_BUFFER_BYTES, context.open_input(source)?);
             bridge.import_stream(&mut input, &options, store.sink)
         };
-        Ok(result?)
+        let report = result?;
+        if is_pushed {
+            // A head that was already here is not in the outbox, and hubs that were restored may lack it.
+            for head in &report.branches {
+                store
+                    .sink
+                    .write_manifest(&store.history.read_manifest(head.id)?)?;
+            }
+            store.sink.flush()?;
+        }
+        Ok(report)
     })
 }
 

@@ -3,7 +3,9 @@
 use std::fs;
 
 use super::{SCOPE, commit_file};
-use crate::support::{Agent, Cluster, CommandExt, build_command, collect_field, wait_until};
+use crate::support::{
+    Agent, Cluster, CommandExt, build_command, collect_field, run_git, wait_until,
+};
 
 /// Starts a cluster with one commit on `main`.
 fn start_cluster() -> Cluster {
@@ -210,4 +212,25 @@ fn tag_pushes_a_fetched_commit_that_the_hubs_have_lost() {
     tagger.run_json(&["checkout", &id]);
     restore_hubs(&cluster);
     assert_eq!(tagger.run_json(&["tag", "v1", &id])["id"], id);
+}
+
+#[test]
+fn import_pushes_the_commits_that_the_leaf_got_from_its_feed() {
+    let cluster = start_cluster();
+    create_backup(&cluster);
+    let source = cluster.get_root().join("source");
+    run_git(&source, &["init", "--bare"], b"");
+    let stream = b"commit refs/heads/task\ncommitter A <a> 1 +0000\ndata 0\n";
+    run_git(&source, &["fast-import"], stream);
+    let arguments = ["git", "import", "../source", "--push"];
+    let importer = cluster.clone_agent("importer", &["--no-daemon"]);
+    let expected = collect_field(&importer.run_json(&arguments)["branches"], "id");
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    restore_hubs(&cluster);
+    assert_eq!(agent.run_json(&arguments)["imported_count"], 0);
+    for hub in ["hub-1", "hub-2"] {
+        wait_until("the hub has the imported head", || {
+            list_open_heads(&agent, &["--hub", hub]).contains(&expected[0])
+        });
+    }
 }
