@@ -1,6 +1,6 @@
 //! `git import` and `git export` against a running cluster. The crate weir-git tests the conversion in depth.
 
-mod copies;
+pub mod copies;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -10,15 +10,33 @@ const FEATURE_STREAM: &str = "commit refs/heads/feature\ncommitter A <a> 2 +0000
     from refs/heads/main^0\nM 644 inline first\ndata 2\n1\n\n\
     commit refs/heads/feature\ncommitter A <a> 3 +0000\ndata 0\nM 644 inline second\ndata 2\n2\n\n";
 
-/// Returns an agent on `feature`, whose commits add the files `first` and `second`, and a scoped leaf that has stored
-/// copies of those commits on `main`. They are made in git if `is_imported`, and otherwise exported.
-fn start_repository(is_imported: bool) -> (Cluster, Agent, Agent) {
-    let cluster = Cluster::start(2);
+/// Imports `main` of the new git repository `source`, and returns the agent that did so.
+pub fn import_base(cluster: &Cluster) -> Agent {
     let source = cluster.get_root().join("source");
     run_git(&source, &["init", "--bare"], b"");
     run_git(&source, &["fast-import"], BASE_STREAM.as_bytes());
     let agent = cluster.clone_agent("agent", &[]);
     agent.run_json(&["git", "import", "../source", "--push"]);
+    agent
+}
+
+/// Renames `feature` to `branch` in git, and returns a scoped leaf that has imported its `commit_count` commits again.
+pub fn import_copies(cluster: &Cluster, branch: &str, commit_count: usize) -> Agent {
+    let source = cluster.get_root().join("source");
+    run_git(&source, &["branch", "-M", "feature", branch], b"");
+    let importer = cluster.clone_agent("importer", &["--branch", "main"]);
+    let report = importer.run_json(&["git", "import", "../source", "--push"]);
+    assert_eq!(report["imported_count"], commit_count);
+    importer.run_json(&["checkout", branch]);
+    importer
+}
+
+/// Returns an agent on `feature`, whose commits add the files `first` and `second`, and a scoped leaf that has stored
+/// copies of those commits on `branch`. They are made in git if `is_imported`, and otherwise exported.
+fn start_repository(branch: &str, is_imported: bool) -> (Cluster, Agent, Agent) {
+    let cluster = Cluster::start(2);
+    let source = cluster.get_root().join("source");
+    let agent = import_base(&cluster);
     if is_imported {
         run_git(&source, &["fast-import"], FEATURE_STREAM.as_bytes());
         agent.run_json(&["git", "import", "../source", "--push"]);
@@ -31,15 +49,11 @@ fn start_repository(is_imported: bool) -> (Cluster, Agent, Agent) {
         }
         agent.run_json(&["git", "export", "../source"]);
     }
-    run_git(&source, &["branch", "-M", "feature", "main"], b"");
-    let importer = cluster.clone_agent("importer", &["--branch", "main"]);
-    let report = importer.run_json(&["git", "import", "../source", "--push"]);
-    assert_eq!(report["imported_count"], 2);
-    importer.run_json(&["checkout", "main"]);
+    let importer = import_copies(&cluster, branch, 2);
     (cluster, agent, importer)
 }
 
-fn push_deletion(agent: &Agent, path: &str) -> String {
+pub fn push_deletion(agent: &Agent, path: &str) -> String {
     fs::remove_file(agent.directory.join(path)).unwrap();
     agent.commit_and_push("Delete a file")
 }
@@ -52,7 +66,7 @@ fn list_present_files(agent: &Agent) -> Vec<&str> {
 #[test]
 fn landing_keeps_the_deletions_that_follow_each_copy() {
     for is_imported in [true, false] {
-        let (_cluster, agent, importer) = start_repository(is_imported);
+        let (_cluster, agent, importer) = start_repository("main", is_imported);
         push_deletion(&importer, "first");
         push_deletion(&agent, "second");
         agent.run_json(&["land"]);
@@ -64,7 +78,7 @@ fn landing_keeps_the_deletions_that_follow_each_copy() {
 #[test]
 fn merge_on_a_full_or_scoped_leaf_keeps_the_deletions_that_follow_each_copy() {
     for is_imported in [true, false] {
-        let (cluster, agent, importer) = start_repository(is_imported);
+        let (cluster, agent, importer) = start_repository("main", is_imported);
         let main_id = push_deletion(&importer, "first");
         let feature_id = push_deletion(&agent, "second");
         let shallow = cluster.clone_agent("shallow", &["--branch", "main", "--depth", "1"]);
@@ -82,7 +96,7 @@ fn merge_on_a_full_or_scoped_leaf_keeps_the_deletions_that_follow_each_copy() {
 
 #[test]
 fn tip_that_is_a_copy_is_the_base_of_a_merge_and_of_a_landing() {
-    let (_cluster, agent, _importer) = start_repository(true);
+    let (_cluster, agent, _importer) = start_repository("main", true);
     let expected = get_string(&agent.run_json(&["show", "feature"]), "id");
     push_deletion(&agent, "second");
     agent.run_json(&["pull"]);
@@ -96,8 +110,24 @@ fn tip_that_is_a_copy_is_the_base_of_a_merge_and_of_a_landing() {
 }
 
 #[test]
+fn task_that_continues_a_copy_of_reverted_work_is_refused() {
+    let (_cluster, agent, importer) = start_repository("other", true);
+    agent.run_json(&["land"]);
+    agent.run_json(&["revert", "HEAD", "--push"]);
+    importer.write_file("fix", "content");
+    importer.commit_and_push("Fix the feature");
+    let outcome = importer.run(&["land"]);
+    assert_eq!(outcome.exit_status, Some(1));
+    assert!(
+        outcome.stderr.contains("was reverted"),
+        "{}",
+        outcome.stderr
+    );
+}
+
+#[test]
 fn import_of_a_working_tree_recognizes_its_abridged_commits() {
-    let (_cluster, agent, importer) = start_repository(true);
+    let (_cluster, agent, importer) = start_repository("main", true);
     agent.run_json(&["pull"]);
     for (leaf, name) in [(&agent, "task"), (&importer, "landed")] {
         leaf.run_json(&["checkout", "main", "--new-branch", name]);
