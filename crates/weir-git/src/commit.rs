@@ -22,6 +22,8 @@ const MESSAGE_EXTENSION: &str = "git-message";
 pub(crate) const ID_EXTENSION: &str = ManifestHeader::GIT_ID_EXTENSION;
 /// Marks a manifest that only gives a branch a head, or closes one. In git it is its parent.
 pub(crate) const REF_EXTENSION: &str = "git-ref";
+/// The commit header that names the manifest of an abridged commit in a tree's `.git`. `git commit --amend` keeps it.
+pub const MANIFEST_HEADER: &str = "weir-manifest";
 
 /// A git commit without its tree and parents.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

@@ -9,11 +9,8 @@ use bstr::ByteSlice;
 use weir_format::Id;
 
 use crate::catalog::TimeQuery;
-use crate::commit::{CommitText, REF_EXTENSION};
+use crate::commit::{CommitText, MANIFEST_HEADER, REF_EXTENSION};
 use crate::{Bridge, Result};
-
-/// The commit header that names the manifest of an abridged commit in a working tree's `.git`.
-const MANIFEST_HEADER: &str = "weir-manifest";
 
 pub(crate) struct ExistingCommits {
     /// Sorted, so that the choice among them does not depend on the order of arrival.

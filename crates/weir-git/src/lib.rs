@@ -24,7 +24,7 @@ use weir_format::Id;
 use weir_history::History;
 
 pub use self::catalog::{Catalog, TimeQuery};
-pub use self::commit::{encode_commit, list_git_parents, skip_ref_manifests};
+pub use self::commit::{MANIFEST_HEADER, encode_commit, list_git_parents, skip_ref_manifests};
 pub use self::error::{GitError, Result};
 pub use self::export::{ExportReport, ExportedRef};
 pub use self::import::{ImportOptions, ImportReport, ImportedBranch, ImportedTag};

@@ -7,7 +7,9 @@ use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_object::Kind;
 use weir_format::{Id, Manifest};
-use weir_git::{PointerPaths, encode_commit, list_git_parents, skip_ref_manifests};
+use weir_git::{
+    MANIFEST_HEADER, PointerPaths, encode_commit, list_git_parents, skip_ref_manifests,
+};
 use weir_history::History;
 
 use crate::lfs::{CommitTrees, PointerWriter};
@@ -19,8 +21,6 @@ use crate::refs::BRANCH_PREFIX;
 use crate::tree::TreeBuilder;
 use crate::{MAIN_BRANCH, Result, Target};
 
-/// The commit header that names the manifest of an abridged commit. `git commit --amend` keeps it.
-pub(crate) const MANIFEST_HEADER: &str = "weir-manifest";
 pub(crate) const REMOTE_PREFIX: &str = "refs/remotes/origin/";
 
 /// The merge bases of two branches that merge each other have merge bases in turn.

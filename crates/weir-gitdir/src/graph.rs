@@ -7,9 +7,9 @@ use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
 use gix_object::{CommitRef, Find, Kind};
+use weir_git::MANIFEST_HEADER;
 
 use crate::HASH_KIND;
-use crate::commits::MANIFEST_HEADER;
 use crate::error::convert_error;
 use crate::files::Files;
 use crate::record::{Ancestry, CommitRecord, Record};
