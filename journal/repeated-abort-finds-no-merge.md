@@ -1,6 +1,6 @@
 # A repeated `merge --abort` found no merge
 
-**Found by** the history checker, in a run of CI beside other load. Its run with mounted trees was taken out of `cargo test` for it, and is back.
+**Found by** the history checker, in a run of CI beside other load, and independently by a model tester. The checker's run with mounted trees was taken out of `cargo test` for it, and is back.
 
 **How it showed.** `status` reported a merge, and `merge --abort` then ended with exit status 1: "no merge is in progress".
 
