@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use weir_format::{Batch, Lane, Origin};
+use weir_format::{Batch, Lane};
 use weir_store::{FlushResult, JobResult, LogPosition, StoreError, VerifiedRecords};
 
 use crate::hub::{BranchJobOutput, HubOutput};
@@ -50,12 +50,8 @@ pub(crate) enum Output {
     Maintained(JobResult),
     ClosuresPreloaded,
     Branch(BranchJobOutput),
-    /// A waiting batch was verified again, after its delta base arrived.
-    BatchVerified {
-        origin: Origin,
-        sequence: u64,
-        result: Result<VerifiedRecords, StoreError>,
-    },
+    /// Waiting batches were verified again, after a delta base arrived.
+    BatchesVerified(crate::replication::Reverification),
     /// Batches for a subscriber that is behind the cache, and the first error that ended an origin's range.
     BatchesRead {
         connection: ConnectionId,

@@ -11,6 +11,7 @@ mod fetched_records;
 mod fetcher;
 mod missing_artifacts;
 mod receiver;
+mod reverification;
 
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ pub(crate) use self::fetched_records::store_fetched;
 use self::missing_artifacts::MissingArtifactFetcher;
 pub(crate) use self::missing_artifacts::{AbsentReferences, FetchTarget};
 pub(crate) use self::receiver::{Receiver, find_absent_bases, has_base};
+pub(crate) use self::reverification::Reverification;
 use crate::inbound::Content;
 use crate::job::Output;
 use crate::replica::{Connection, Event, FetchPurpose, FetchReply, FetchRequest, Replica, Role};
@@ -224,13 +226,7 @@ impl Replication {
             Output::Flushed(result) => replica.finish_flush(result),
             Output::ClosuresPreloaded => replica.closures.finish_job(),
             Output::Maintained(result) => replica.finish_maintenance(result),
-            Output::BatchVerified {
-                origin,
-                sequence,
-                result,
-            } => self
-                .receiver
-                .finish_verification(replica, origin, sequence, result),
+            Output::BatchesVerified(output) => self.receiver.finish_job(replica, output),
             Output::BatchesRead {
                 connection,
                 batches,

@@ -3,7 +3,7 @@
 //! A batch waits for its delta bases, for room in a flush, or for disk space. Its sender gets no credit for it
 //! meanwhile, so the credit windows bound the queues.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use weir_format::{Batch, Id, Lane, Origin, Reference, parse_records};
 use weir_store::{Presence, Store, StoreError, VerifiedRecords};
 
 use super::batch_repair::BatchRepair;
+use super::reverification::{Candidate, Reverification, verify_candidates};
 use crate::job::Output;
 use crate::replica::{Replica, Role};
 use crate::{ConnectionId, Message, NodeState, Time};
@@ -22,6 +23,8 @@ const BASE_DELAY: Duration = Duration::from_millis(700);
 const URGENT_BASE_DELAY: Duration = Duration::from_millis(100);
 /// How long a batch blocks its stream for a delta base before another copy is requested, and between such requests.
 const COPY_REQUEST_INTERVAL: Duration = Duration::from_millis(2500);
+/// The bytes of one stream's batches past which a job gets no more of them.
+const MAX_CANDIDATE_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub(crate) struct Receiver {
@@ -38,6 +41,8 @@ struct QueuedBatch {
     pushed_by: Option<Arc<str>>,
     body: Bytes,
     state: BatchState,
+    /// Whether a running job may verify it.
+    is_in_job: bool,
     receive_time: Time,
     /// When a copy is requested next, once the batch has blocked its stream.
     copy_request_time: Option<Time>,
@@ -46,9 +51,8 @@ struct QueuedBatch {
 enum BatchState {
     Verified(VerifiedRecords),
     MissingBase(Id),
-    /// Verification failed for a local reason, such as a read error. The next tick repeats it.
+    /// Verification is running, or failed for a local reason, such as a read error. The next tick then repeats it.
     Unverified,
-    Verifying,
 }
 
 /// Whether the blob `id` can serve as a delta base.
@@ -125,7 +129,8 @@ impl Receiver {
             sender,
             pushed_by,
             body,
-            state: BatchState::Verifying,
+            state: BatchState::Unverified,
+            is_in_job: false,
             receive_time: replica.now,
             copy_request_time: None,
         };
@@ -134,12 +139,15 @@ impl Receiver {
             .or_default()
             .insert(sequence, queued);
         match records {
-            Some(records) => self.finish_verification(replica, origin, sequence, records),
+            Some(records) => {
+                self.set_result(replica, origin, sequence, records);
+                self.advance_queue(replica, origin);
+            }
             None => self.verify_again(replica, origin, sequence),
         }
     }
 
-    pub(super) fn finish_verification(
+    fn set_result(
         &mut self,
         replica: &mut Replica,
         origin: Origin,
@@ -165,7 +173,6 @@ impl Receiver {
                 replica.stop_if_failed(&error);
             }
         }
-        self.advance_queue(replica, origin);
     }
 
     /// Appends the queued batches that are ready.
@@ -179,17 +186,22 @@ impl Receiver {
     }
 
     fn advance_queue(&mut self, replica: &mut Replica, origin: Origin) {
+        if let Some(sequence) = self.append_verified(replica, origin) {
+            self.verify_again(replica, origin, sequence);
+        }
+    }
+
+    /// Appends the next batches of `origin`. Returns the one at which it stops, if that is due for a verification.
+    fn append_verified(&mut self, replica: &mut Replica, origin: Origin) -> Option<u64> {
         loop {
             let sequence = replica.storage.staged.get(origin) + 1;
             let can_append = replica.can_append(origin.lane());
-            let Some(queue) = self.queues.get_mut(&origin) else {
-                return;
-            };
+            let queue = self.queues.get_mut(&origin)?;
             let Some(queued) = queue.get_mut(&sequence) else {
                 if queue.is_empty() {
                     self.queues.remove(&origin);
                 }
-                return;
+                return None;
             };
             match std::mem::replace(&mut queued.state, BatchState::Unverified) {
                 BatchState::Verified(records) if can_append => {
@@ -199,43 +211,90 @@ impl Receiver {
                         .iter()
                         .all(|&base| has_base(&replica.store, base))
                     {
-                        return self.verify_again(replica, origin, sequence);
+                        return Some(sequence);
                     }
                     let (id, sender, byte_count) =
                         (queued.connection, queued.sender.clone(), queued.body.len());
                     let pushed_by = queued.pushed_by.clone();
-                    if replica
+                    replica
                         .append_pushed(origin, records, sender, pushed_by)
-                        .is_err()
-                    {
-                        return;
-                    }
+                        .ok()?;
                     queue.remove(&sequence);
                     replica.storage.hold_credit(id, byte_count);
                 }
-                BatchState::MissingBase(base) if has_base(&replica.store, base) => {
-                    return self.verify_again(replica, origin, sequence);
-                }
                 state => {
+                    let is_due = matches!(state, BatchState::MissingBase(base) if has_base(&replica.store, base));
                     queued.state = state;
-                    return;
+                    return is_due.then_some(sequence);
                 }
             }
         }
     }
 
+    /// Starts a job that verifies the batch `sequence` of `origin`, and the queued batches of its lane that can follow.
     fn verify_again(&mut self, replica: &mut Replica, origin: Origin, sequence: u64) {
         let queue = self.queues.get_mut(&origin);
         let Some(queued) = queue.and_then(|queue| queue.get_mut(&sequence)) else {
             return;
         };
-        queued.state = BatchState::Verifying;
-        let body = queued.body.clone();
-        replica.spawn_job(move |store| Output::BatchVerified {
-            origin,
-            sequence,
-            result: store.verify_body(body),
-        });
+        if queued.is_in_job {
+            return;
+        }
+        queued.state = BatchState::Unverified;
+        let mut streams = vec![self.take_candidates(origin, sequence)];
+        for other in Vec::from_iter(self.queues.keys().copied()) {
+            if other != origin && other.lane() == origin.lane() {
+                streams.push(self.take_candidates(other, replica.storage.staged.get(other) + 1));
+            }
+        }
+        replica.spawn_job(move |store| Output::BatchesVerified(verify_candidates(store, streams)));
+    }
+
+    /// Assigns to a job the consecutive batches of `origin`, from `first_sequence`, that no job has.
+    fn take_candidates(&mut self, origin: Origin, first_sequence: u64) -> VecDeque<Candidate> {
+        let queue = self
+            .queues
+            .get_mut(&origin)
+            .expect("the origin has a queue");
+        let (mut candidates, mut total_bytes) = (VecDeque::new(), 0);
+        let mut sequence = first_sequence;
+        while total_bytes < MAX_CANDIDATE_BYTES
+            && let Some(queued) = queue.get_mut(&sequence)
+            && !std::mem::replace(&mut queued.is_in_job, true)
+        {
+            total_bytes += queued.body.len();
+            candidates.push_back(Candidate {
+                origin,
+                sequence,
+                body: queued.body.clone(),
+            });
+            sequence += 1;
+        }
+        candidates
+    }
+
+    /// Ends the job of `candidate`. Returns false if it has left the queue, or another copy has replaced it.
+    fn release_candidate(&mut self, candidate: &Candidate) -> bool {
+        self.queues
+            .get_mut(&candidate.origin)
+            .and_then(|queue| queue.get_mut(&candidate.sequence))
+            .filter(|queued| queued.body == candidate.body)
+            .is_some_and(|queued| std::mem::take(&mut queued.is_in_job))
+    }
+
+    pub(super) fn finish_job(&mut self, replica: &mut Replica, output: Reverification) {
+        for (candidate, result) in output.results {
+            if self.release_candidate(&candidate) {
+                self.set_result(replica, candidate.origin, candidate.sequence, result);
+                self.append_verified(replica, candidate.origin);
+            }
+        }
+        for candidate in &output.skipped {
+            self.release_candidate(candidate);
+        }
+        for origin in Vec::from_iter(self.queues.keys().copied()) {
+            self.advance_queue(replica, origin);
+        }
     }
 
     /// Returns the next batch of each origin that has one in its queue.

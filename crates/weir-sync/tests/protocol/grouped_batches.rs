@@ -73,3 +73,31 @@ fn a_batch_that_took_its_base_from_an_invalid_batch_is_not_appended() {
         );
     }
 }
+
+/// A job takes 0.5 ms here, so one for each batch would take half a second.
+#[test]
+fn batches_that_wait_for_each_other_are_verified_in_few_jobs() {
+    for origin_count in [1, 2] {
+        let (mut cluster, origins) = start_cluster();
+        let mut base = make_blob(1, 500);
+        let mut records = vec![base.clone()];
+        for _ in 0..1000 {
+            let delta = make_delta(&base, "x");
+            base.id = delta.id;
+            base.payload = [&base.payload[..], b"x"].concat().into();
+            records.push(delta);
+        }
+        let batches = Vec::from_iter(records.iter().enumerate().map(|(index, record)| {
+            let sequence = (index / origin_count + 1) as u64;
+            (origins[index % origin_count], sequence, record)
+        }));
+        let get_last_presence = |cluster: &Cluster| {
+            let store = cluster.get_store("leaf");
+            store.get_presence(base.reference()).unwrap()
+        };
+        send_together(&mut cluster, &batches[1..]);
+        assert_eq!(get_last_presence(&cluster), Presence::Absent);
+        send_together(&mut cluster, &batches[..1]);
+        assert_ne!(get_last_presence(&cluster), Presence::Absent);
+    }
+}
