@@ -115,3 +115,24 @@ fn first_hubs_on_new_machines_wait_for_an_added_hub_that_is_down() {
         "known issue: the first hubs serve as a new cluster"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the hub on the full disk answers no query")]
+fn a_hub_that_restarts_on_a_full_disk_answers_as_it_did_before() {
+    let mut cluster = Cluster::start(3);
+    let disk = cluster.network.get_node("hub-a").disk.clone();
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    let blob = make_blob(1, 500_000);
+    cluster.push_to_hub("hub-b", &[blob]).unwrap();
+    cluster.wait_for_state("hub-a", NodeState::DiskFull);
+    cluster.network.kill("hub-a");
+    cluster.start_hub("hub-a");
+    cluster.run_for(seconds(60.0));
+    let state = cluster.get_status("hub-a").state;
+    disk.set_capacity(None);
+    cluster.wait_for_state("hub-a", NodeState::Serving);
+    assert!(
+        state != NodeState::Recovering,
+        "known issue: the hub on the full disk answers no query"
+    );
+}

@@ -26,10 +26,19 @@ impl Cluster {
     /// Repeats the landing of `source` until it succeeds, while `hub` takes a push every 0.2 s.
     #[track_caller]
     fn land_during_pushes(&mut self, hub: &str, source: Id, timeout_seconds: f64) {
+        let is_landed = self.try_landing_during_pushes(hub, source, timeout_seconds);
+        assert!(is_landed, "{source} has not landed");
+    }
+
+    /// Like [`Self::land_during_pushes`], but returns false after `timeout_seconds`.
+    #[track_caller]
+    fn try_landing_during_pushes(&mut self, hub: &str, source: Id, timeout_seconds: f64) -> bool {
         let deadline = self.network.now + seconds(timeout_seconds);
         let mut request_id = self.begin_landing(hub, source);
         loop {
-            assert!(self.network.now < deadline, "{source} has not landed");
+            if self.network.now >= deadline {
+                return false;
+            }
             let blob = make_blob(self.network.allocate_number(), 100);
             self.begin_hub_push(hub, &[blob]);
             self.run_for(seconds(0.2));
@@ -40,6 +49,7 @@ impl Cluster {
             }
         }
         self.finish_landing(hub, request_id);
+        true
     }
 }
 
@@ -219,4 +229,36 @@ fn landing_fails_and_tips_are_confirmed_while_a_majority_of_disks_is_full() {
         .disk
         .set_capacity(None);
     cluster.land_during_pushes(&leader, source, 3.0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing lands while every flush takes 6 s")]
+fn landing_succeeds_while_flushes_exceed_the_stall_timeout() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let source = cluster.push_task("hub-a", root);
+    for node in cluster.network.nodes.values_mut() {
+        node.flush_time = seconds(6.0);
+    }
+    assert!(
+        cluster.try_landing_during_pushes("hub-b", source, 180.0),
+        "known issue: nothing lands while every flush takes 6 s"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a hung read blocks its landing")]
+fn landing_succeeds_although_one_of_its_reads_never_returns() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let source = cluster.push_task(&leader, root);
+    cluster.network.get_node(&leader).hung_job_kind = Some(JobKind::Background);
+    cluster.begin_landing(&leader, source);
+    cluster.run_for(seconds(0.005));
+    let node = cluster.network.get_node(&leader);
+    assert_eq!(node.drop_jobs(JobKind::Background), 1);
+    node.hung_job_kind = None;
+    assert!(
+        cluster.try_landing_during_pushes(&followers[0], source, 120.0),
+        "known issue: a hung read blocks its landing"
+    );
 }

@@ -39,6 +39,14 @@ pub(crate) struct Node {
     needs_poll: bool,
 }
 
+impl Node {
+    /// Makes the running jobs of `kind` never finish, and returns their number.
+    pub(crate) fn drop_jobs(&mut self, kind: JobKind) -> usize {
+        let is_dropped = |(_, job): &mut (Time, Job)| job.kind() == kind;
+        self.jobs.extract_if(.., is_dropped).count()
+    }
+}
+
 enum Packet {
     Open { certified_hub: Option<String> },
     Opened,
