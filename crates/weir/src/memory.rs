@@ -11,7 +11,7 @@ const TRIM_COUNT: u32 = 4;
 /// A trim delays the threads that allocate meanwhile, and a hub is never idle, so it trims only after this much growth.
 const MIN_HUB_GROWTH_PAGE_COUNT: u64 = 65_536;
 
-/// Makes a hub return large buffers as it frees them.
+/// Makes a hub return large buffers as it frees them. Call it before any thread starts.
 /// journal/deferred-set.md has the figures.
 pub(crate) fn configure_hub_allocator() {
     // SAFETY: `mallopt` has no preconditions.
@@ -21,6 +21,10 @@ pub(crate) fn configure_hub_allocator() {
         libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
         // Fast bins are merged all at once, which stalls a thread for over 100 ms after a large promotion.
         libc::mallopt(libc::M_MXFAST, 0);
+        // By default each thread of a burst gets an arena, up to eight for each core of the machine, and what one
+        // frees no other can use (journal/soak.md).
+        let arena_count = weir_os::threads::get_core_count();
+        libc::mallopt(libc::M_ARENA_MAX, arena_count as libc::c_int);
     }
 }
 
@@ -113,4 +117,40 @@ fn read_anonymous_page_count() -> Option<u64> {
     let resident_count = fields.next()??;
     let file_backed_count = fields.next()??;
     resident_count.checked_sub(file_backed_count)
+}
+
+#[cfg(all(test, target_env = "gnu"))]
+mod tests {
+    use std::sync::Barrier;
+
+    const CHILD_VARIABLE: &str = "WEIR_TEST_COUNT_ARENAS";
+
+    /// glibc fixes its limit once a process has a few threads, so the test repeats itself in a process of its own.
+    #[test]
+    fn a_burst_of_threads_leaves_a_hub_one_arena_for_each_core() {
+        let core_count = weir_os::threads::get_core_count().max(2);
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            super::configure_hub_allocator();
+            let barrier = Barrier::new(3 * core_count);
+            std::thread::scope(|scope| {
+                for _ in 0..3 * core_count {
+                    scope.spawn(|| (std::hint::black_box(vec![1_u8; 4096]), barrier.wait()));
+                }
+            });
+            // SAFETY: `malloc_stats` has no preconditions. It prints each arena to stderr.
+            return unsafe { libc::malloc_stats() };
+        }
+        let output = std::process::Command::new(std::env::current_exe().unwrap())
+            .arg("a_burst_of_threads_leaves_a_hub_one_arena_for_each_core")
+            .env(CHILD_VARIABLE, "1")
+            .output()
+            .unwrap();
+        let arena_count = String::from_utf8_lossy(&output.stderr)
+            .matches("Arena ")
+            .count();
+        assert!(
+            (1..=core_count).contains(&arena_count),
+            "{arena_count} arenas"
+        );
+    }
 }
