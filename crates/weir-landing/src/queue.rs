@@ -327,13 +327,30 @@ impl Queue {
         self.unproposed_steps.len() + self.proposed_steps.len()
     }
 
+    /// Returns how many of the first tasks the sequencer takes next.
+    ///
+    /// A slow merge uses the tip of the time at which it was queued, and is repeated if its files have changed since.
+    /// So while many are queued, no new landing starts: each would cost more the longer the backlog is.
+    fn count_ready_tasks(&self) -> usize {
+        let slow_landings = self.slow_landings.iter();
+        let mut merges = slow_landings.filter(|(_, work)| matches!(work, SlowWork::Merge { .. }));
+        let is_backlogged = merges.nth(MAX_BATCH_TASK_COUNT).is_some();
+        let is_new =
+            |task: &Task| matches!(task, Task::Land(landing) if landing.relation.is_none());
+        let tasks = self.tasks.iter().take(MAX_BATCH_TASK_COUNT);
+        tasks
+            .take_while(|task| !(is_backlogged && is_new(task)))
+            .count()
+    }
+
     fn start_sequencer(&mut self, ledgers: LedgerHeads, host: &mut dyn Host) {
         let max_step_count = match &self.sequencer {
             SequencerSlot::Running => return,
             SequencerSlot::Idle(sequencer) if !sequencer.needs_stored_tip() => MAX_STEP_COUNT,
             SequencerSlot::Idle(_) | SequencerSlot::Empty => 0,
         };
-        if self.tasks.is_empty() || self.count_steps() > max_step_count {
+        let task_count = self.count_ready_tasks();
+        if task_count == 0 || self.count_steps() > max_step_count {
             return;
         }
         let mut sequencer = match std::mem::replace(&mut self.sequencer, SequencerSlot::Running) {
@@ -344,7 +361,6 @@ impl Queue {
                 self.record.as_ref(),
             )),
         };
-        let task_count = self.tasks.len().min(MAX_BATCH_TASK_COUNT);
         let is_idle = task_count == 1 && self.slow_job_count == 0 && self.count_steps() == 0;
         let tasks = self.tasks.drain(..task_count).collect();
         let unix_time = host.get_unix_time();

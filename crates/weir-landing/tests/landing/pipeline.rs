@@ -332,3 +332,26 @@ fn conflicts_of_a_slow_merge_include_those_with_a_landing_during_its_job() {
     let paths = Vec::from_iter(conflicts.iter().map(|conflict| &conflict.path[..]));
     assert_eq!(paths, [&b"deleted"[..], b"edited"]);
 }
+
+/// A merge with the tip of the backlog's start would be outdated, and the last landing would overtake its repetition.
+#[test]
+fn landing_at_the_end_of_a_backlog_is_merged_once() {
+    let text = make_text(LARGE_LINE_COUNT, &[]);
+    let (mut fixture, root) = Fixture::with_root(&[("large", &text)]);
+    let mut tickets = Vec::new();
+    for index in 0..1000 {
+        let name = format!("task-{index}");
+        let (path, text) = match index {
+            500 | 998 => ("large", make_text(LARGE_LINE_COUNT, &[(index, "edit")])),
+            _ => (&*name, name.clone()),
+        };
+        let source = fixture.commit(&name, &[root], &[(path, &text)]);
+        tickets.push(fixture.submit(source, "main"));
+    }
+    fixture.run_until_idle();
+    let landed_ids = Vec::from_iter(tickets.iter().map(|&ticket| fixture.get_landing(ticket).0));
+    assert_eq!(
+        fixture.read_header(landed_ids[999]).parents[0],
+        landed_ids[998]
+    );
+}
