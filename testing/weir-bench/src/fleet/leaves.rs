@@ -136,7 +136,10 @@ impl Leaves {
     pub(super) fn control_daemons(&self, action: &str) -> Result<()> {
         let weir = Weir::find()?;
         for root in self.list_leaf_roots().iter().filter(|root| root.exists()) {
-            weir.run(root, &["daemon", action])?;
+            weir.run(
+                root,
+                &["daemon", action, "--timeout", SETUP_TIMEOUT_SECONDS],
+            )?;
         }
         Ok(())
     }
