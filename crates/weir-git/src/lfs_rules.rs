@@ -1,7 +1,9 @@
 //! Decides which files of a manifest are Git LFS pointers in its git commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use bstr::ByteSlice;
+use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::{FileState, Id, ManifestHeader};
 use weir_history::{
     ATTRIBUTES_EXTENSION, Change, GitAttributes, History, HistoryError, LogFilter, Tree,
@@ -21,6 +23,8 @@ pub type PointerPaths = BTreeSet<Vec<u8>>;
 pub struct LfsRules<'a> {
     history: &'a History,
     attributes: GitAttributes,
+    /// The paths of the `.gitattributes` files among the entries of each manifest.
+    attribute_paths: HashMap<Id, Vec<Vec<u8>>>,
 }
 
 impl<'a> LfsRules<'a> {
@@ -29,6 +33,7 @@ impl<'a> LfsRules<'a> {
         Self {
             history,
             attributes: GitAttributes::default(),
+            attribute_paths: HashMap::new(),
         }
     }
 
@@ -161,6 +166,28 @@ impl<'a> LfsRules<'a> {
         Ok(written_files)
     }
 
+    /// Returns whether a `.gitattributes` file of `tree` contains `lfs`.
+    fn may_use_lfs(&mut self, tree: &Tree) -> Result<bool> {
+        for layer in tree.layers() {
+            let paths = self.attribute_paths.entry(layer.id()).or_insert_with(|| {
+                let paths = layer.entries().map(|entry| entry.path);
+                paths
+                    .filter(|path| path.ends_with(b".gitattributes"))
+                    .map(<[u8]>::to_vec)
+                    .collect()
+            });
+            for file in paths.iter().filter_map(|path| tree.find_file(path)) {
+                let content = self
+                    .history
+                    .read_content(file.content, MAX_TEXT_MERGE_BYTES)?;
+                if content.is_some_and(|content| content.contains_str("lfs")) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the files for which the merge `tree` takes the entry of another parent than `base_id`, since that side may
     /// have converted them to pointers. Their content is unchanged, so `changes` lack them.
     pub(crate) fn list_conversions(
@@ -171,13 +198,17 @@ impl<'a> LfsRules<'a> {
         changes: &[Change],
         parents: &[Id],
     ) -> Result<Vec<(Id, Vec<u8>, FileState)>> {
-        let (history, attributes) = (self.history, &mut self.attributes);
         let mut conversions = Vec::new();
         let is_marked_merge =
             parents.len() > 1 && header.extensions.contains_key(ATTRIBUTES_EXTENSION);
         let Some(base_id) = base_id.filter(|_| is_marked_merge) else {
             return Ok(conversions);
         };
+        // The search for a merge base takes time for each landing since the fork.
+        if !self.may_use_lfs(tree)? {
+            return Ok(conversions);
+        }
+        let (history, attributes) = (self.history, &mut self.attributes);
         let base_tree = history.load_tree(base_id)?;
         let new_lfs_files =
             list_files_changing_filter(history, attributes, [&base_tree, tree], changes, true)?;

@@ -13,6 +13,7 @@ use crate::support::{Git, Leaf, commit_file, format_commit, list_names};
 struct CountingRepository {
     store: Store,
     read_count: AtomicUsize,
+    node_count: AtomicUsize,
 }
 
 impl Repository for CountingRepository {
@@ -26,21 +27,27 @@ impl Repository for CountingRepository {
     }
 
     fn get_graph_node(&self, id: Id) -> weir_history::Result<Option<GraphNode>> {
+        self.node_count.fetch_add(1, Ordering::Relaxed);
         self.store.get_graph_node(id)
     }
 }
 
 /// Returns how many artifacts `work` reads, with an empty cache.
 fn count_reads(leaf: &Leaf, work: impl FnOnce(Bridge<'_>)) -> usize {
+    record_reads(leaf, work).read_count.load(Ordering::Relaxed)
+}
+
+fn record_reads(leaf: &Leaf, work: impl FnOnce(Bridge<'_>)) -> Arc<CountingRepository> {
     let repository = Arc::new(CountingRepository {
         store: leaf.store.clone(),
         read_count: AtomicUsize::new(0),
+        node_count: AtomicUsize::new(0),
     });
     work(Bridge {
         history: &History::new(repository.clone()),
         ..leaf.get_bridge()
     });
-    repository.read_count.load(Ordering::Relaxed)
+    repository
 }
 
 #[test]
@@ -199,4 +206,41 @@ fn an_import_that_is_behind_does_not_reopen_a_branch_that_was_closed_at_a_later_
     git.run(&["branch", "--force", "task", "task^"], "");
     leaf.import_repository(&git);
     assert_eq!(leaf.list_open_branches(), [""; 0]);
+}
+
+/// Returns whether an export of many merged tasks with one base reads a bounded number of graph nodes for each.
+fn is_export_of_tasks_linear(attributes: &str) -> bool {
+    const TASK_COUNT: usize = 300;
+    let leaf = Leaf::new();
+    let stream = format!(
+        "commit refs/heads/main\ncommitter A <a> 1 +0000\ndata 0\nM 644 inline .gitattributes\ndata <<END\n{attributes}\nEND\n\n"
+    );
+    let root = leaf.import_stream(stream).unwrap().branches[0].id;
+    let mut tip = root;
+    for index in 0..TASK_COUNT {
+        let path = format!("task-{index}");
+        let task = commit_file(&leaf, "task", &[root], &path);
+        tip = commit_file(&leaf, "main", &[tip, task], &path);
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let reads = record_reads(&leaf, |bridge| {
+        bridge
+            .export_repository(&["main".to_owned()], directory.path())
+            .unwrap();
+    });
+    reads.node_count.load(Ordering::Relaxed) < 20 * TASK_COUNT
+}
+
+#[test]
+fn an_export_without_lfs_searches_for_no_merge_bases() {
+    assert!(is_export_of_tasks_linear("*.bin binary"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the export walks back to the base of each task")]
+fn an_export_with_lfs_is_linear_in_the_number_of_tasks() {
+    assert!(
+        is_export_of_tasks_linear("*.bin filter=lfs"),
+        "known issue: the export walks back to the base of each task"
+    );
 }
