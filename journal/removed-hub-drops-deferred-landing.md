@@ -8,7 +8,7 @@
 
 **Fix.** A hub sends new entries to its peers, and answers the write once one member has stored them. A peer that connects gets all entries, a page at a time. Every hub
 requests the landing, which is idempotent. A refusal is not: a hub that was down could land the commit after a later change of policy. So hubs also announce refusals, and repeat their latest 4,096 on each
-new connection. Those are in memory only. If all of its peers have restarted, the returning hub asks once more, and the policy of that time decides.
+new connection. Those were at first in memory only, and a tester (a model) made a refused commit land by restarting every hub. They are now in the file `refused-landings`, which each refusal rewrites.
 
 | Rejected | Why |
 |---|---|

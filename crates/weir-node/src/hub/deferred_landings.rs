@@ -64,20 +64,15 @@ impl State {
 impl DeferredLandings {
     pub(super) fn open(directory: &Path) -> Result<Self, NodeError> {
         let open = || {
-            let content = match std::fs::read(directory.join(FILE_NAME)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-                result => result?,
-            };
             let mut state = State::default();
-            let (ids, _torn_id) = content.as_chunks::<ID_BYTES>();
-            for &[id, token_hash] in ids.as_chunks().0 {
-                state.add_entry(Id(id), Id(token_hash));
+            for [id, token_hash] in read_entries(&directory.join(FILE_NAME))? {
+                state.add_entry(id, token_hash);
             }
             io::Result::Ok(Self {
                 disk: FileDisk::open(directory)?,
                 state: Mutex::new(state),
                 addition: Notify::new(),
-                replication: Replication::default(),
+                replication: Replication::open(directory)?,
             })
         };
         open().with_operation(|| format!("read {FILE_NAME}"))
@@ -209,6 +204,21 @@ impl DeferredLandings {
         }
         Ok(())
     }
+}
+
+/// Reads the whole entries of the file at `path`, which may be absent.
+fn read_entries(path: &Path) -> io::Result<Vec<[Id; 2]>> {
+    let content = match std::fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result?,
+    };
+    let (ids, _torn_id) = content.as_chunks::<ID_BYTES>();
+    Ok(ids
+        .as_chunks()
+        .0
+        .iter()
+        .map(|entry| entry.map(Id))
+        .collect())
 }
 
 fn encode_entries(entries: impl Iterator<Item = [Id; 2]>) -> Vec<u8> {

@@ -21,6 +21,7 @@ use weir_sync::{
     list_stored_tags, load_membership, read_hidden_tags_record,
 };
 
+use super::backup::is_from_earlier_release;
 use super::directory::is_present;
 use super::membership::call_any_hub;
 use super::status::{PROBE_TIMEOUT, map_hubs};
@@ -152,10 +153,16 @@ fn pull_from_serving_hubs(
         let hub = slice::from_ref(leaf_config.find_hub(&name)?);
         let timeout = context.get_timeout();
         let can_pull = if is_incomplete {
-            continues_records(&group, &merged_vector, records, vector)
+            let has_batches = continues_records(&group, &merged_vector, records, vector);
+            // Those releases did not record the batches that a rebuild had given up.
+            let is_preserved = (has_batches || is_from_earlier_release(directory))
                 && call_any_hub(config, hub, timeout, async |client| {
                     preserves_records(client, &status, records).await
-                })?
+                })?;
+            if is_preserved && !has_batches {
+                waive_batches(directory, vector)?;
+            }
+            is_preserved
         } else {
             let hub_vector = call_any_hub(config, hub, timeout, WireClient::fetch_vector)?;
             merged_vector.merge(&hub_vector);
@@ -207,7 +214,7 @@ fn pull_from_serving_hubs(
             ));
         }
         return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
-            "restore this backup; to back up the hubs as they are, use a new directory",
+            "if the hubs have lost landings, restore this backup; to keep them as they are, use a new directory, or first run `weir cluster rebuild --force`",
         ));
     }
     Ok((pulled_names, asked_hubs))

@@ -24,6 +24,14 @@ fn backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing() {
         land_file(name);
         create_backup(&cluster).expect_success();
     }
+    // This leaves the backup as 0.4.0 would have.
+    run_while_stopped(
+        &cluster,
+        "rm backup/waived-vector && sed -i /log_position/d backup/backup.json",
+    );
+    for _ in 0..2 {
+        create_backup(&cluster).expect_success();
+    }
 
     run_while_stopped(
         &cluster,
@@ -119,4 +127,28 @@ fn repeated_token_create_replaces_only_the_token_of_a_failed_attempt() {
     let active_tokens =
         tokens.filter(|token| token["name"] == "agent" && token["state"] == "active");
     assert_eq!(active_tokens.count(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a backup is refused although no landing was lost")]
+fn backup_is_updated_after_both_holders_of_a_push_have_lost_it() {
+    let cluster = Cluster::start(5);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.write_file("base", "base");
+    agent.commit_and_push("Base");
+    create_backup(&cluster).expect_success();
+    cluster.stop();
+    let hubs = ["hub-1", "hub-2"].map(|name| cluster.spawn_hub(name));
+    for name in ["hub-1", "hub-2"] {
+        cluster.wait_for_state(name, weir_sync::NodeState::Serving);
+    }
+    cluster.push_check_in("hub-1", "lost");
+    create_backup(&cluster).expect_error(4, "unavailable");
+    drop(hubs);
+    run_while_stopped(&cluster, "rm -r cluster/hub-[12].data");
+    assert_eq!(
+        create_backup(&cluster).exit_status,
+        Some(0),
+        "known issue: a backup is refused although no landing was lost"
+    );
 }

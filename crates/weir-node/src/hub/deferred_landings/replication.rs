@@ -1,7 +1,9 @@
 //! Gives every hub the entries of the deferred landings, so that none depends on the hub that took its write.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::io;
 use std::ops::Bound;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,7 +13,7 @@ use weir_format::Id;
 use weir_protocol::{DeferredLandingMessage as Message, ErrorCode, SyncError};
 use weir_sync::{DeferredLandingEvent as Event, Request, Response};
 
-use super::run_blocking;
+use super::{encode_entries, read_entries, run_blocking};
 use crate::error::NodeError;
 use crate::hub::HubHandle;
 
@@ -21,8 +23,11 @@ const PAGE_MANIFEST_COUNT: usize = 2048;
 const MAX_REFUSAL_COUNT: usize = 4096;
 const RESEND_INTERVAL: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
+const REFUSALS_FILE_NAME: &str = "refused-landings";
+
 pub(super) struct Replication {
+    /// Its lock orders the writes of the file.
+    refusals_path: Mutex<PathBuf>,
     /// The writes that wait for a second copy, by nonce.
     waiters: Mutex<HashMap<u64, oneshot::Sender<()>>>,
     /// A peer that was absent must not request these landings again: the policy may have changed since.
@@ -33,6 +38,15 @@ pub(super) struct Replication {
 type Transfers = HashMap<String, (u64, Id)>;
 
 impl Replication {
+    pub(super) fn open(directory: &Path) -> io::Result<Self> {
+        let refusals_path = directory.join(REFUSALS_FILE_NAME);
+        Ok(Self {
+            waiters: Mutex::default(),
+            refusals: Mutex::new(read_entries(&refusals_path)?.into()),
+            refusals_path: Mutex::new(refusals_path),
+        })
+    }
+
     /// Sends `entries` to the connected peers, and returns once a member has stored them.
     pub(super) async fn replicate_entries(
         &self,
@@ -63,15 +77,29 @@ impl Replication {
         hub: &HubHandle,
         entry: [Id; 2],
     ) -> Result<(), NodeError> {
-        self.record_refusals(&[entry]);
+        run_blocking(hub, move |landings| {
+            landings.replication.record_refusals(&[entry]);
+            Ok(())
+        })
+        .await?;
         send_message(hub, None, Message::Refused(vec![entry])).await
     }
 
+    /// Blocks on the disk.
     fn record_refusals(&self, entries: &[[Id; 2]]) {
+        if entries.is_empty() {
+            return;
+        }
+        let path = self.refusals_path.lock();
         let mut refusals = self.refusals.lock();
         refusals.extend(entries);
         let excess_count = refusals.len().saturating_sub(MAX_REFUSAL_COUNT);
         refusals.drain(..excess_count);
+        let content = encode_entries(refusals.iter().copied());
+        drop(refusals);
+        if let Err(error) = crate::write_private_file(&path, &content) {
+            tracing::warn!(%error, "the refusal of a deferred landing was not stored");
+        }
     }
 
     /// Handles the connections and messages of the peers, until `hub` stops.

@@ -472,6 +472,7 @@ fn a_hub_that_was_down_does_not_land_a_deferred_write_that_was_refused() {
     wait_for_fork("hub-1");
     wait_for_fork("hub-2");
     allow_token("*");
+    cluster.stop();
     cluster.restart();
     wait_for_fork("hub-3");
     assert_eq!(get_main(&api)["tip"], root);
