@@ -21,3 +21,6 @@ The wire protocol has a new message. Speed was not measured.
 
 **Tests.** In `crates/weir/tests/e2e/http/landings.rs`: `a_deferred_write_lands_after_its_hub_is_removed`, `a_deferred_write_lands_after_each_hub_in_turn_has_lost_its_disk` and
 `a_hub_that_was_down_does_not_land_a_deferred_write_that_was_refused`.
+
+The same tester found that a page with a parent but not its refused child landed the parent alone. The child is now looked up in the store
+(`a_hub_that_was_down_lands_no_part_of_a_refused_deferred_push`).

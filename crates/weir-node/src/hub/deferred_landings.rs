@@ -276,22 +276,28 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
     let store = hub.store().clone();
     let (visible, has_deferred) =
         run_blocking(hub, move |landings| landings.find_visible(&store)).await?;
-    let branches: BTreeMap<Id, &String> =
-        visible.iter().map(|info| (info.id, &info.branch)).collect();
     for request in visible.chunks(1).flat_map(select_landing_sources) {
-        let source = request.source;
-        let token_hashes = run_blocking(hub, move |landings| {
-            Ok(landings.state.lock().token_hashes.get(&source).cloned())
+        let (source, branch, store) = (request.source, request.branch.clone(), hub.store().clone());
+        let lookup = run_blocking(hub, move |landings| {
+            let values = landings.state.lock().token_hashes.get(&source).cloned();
+            let values = values.unwrap_or_default();
+            // Of one write, only the newest visible manifest of each line lands. A peer may have sent this one's
+            // entries without its child's, so the store decides.
+            if !values.contains(&source) {
+                for &id in &values {
+                    if store
+                        .get_manifest_info(id)?
+                        .is_some_and(|child| child.branch == branch)
+                    {
+                        return Ok(None);
+                    }
+                }
+            }
+            Ok(Some(values))
         });
-        let token_hashes = token_hashes.await?.unwrap_or_default();
-        // Of one write, only the newest visible manifest of each line lands.
-        if !token_hashes.contains(&source)
-            && token_hashes
-                .iter()
-                .any(|id| branches.get(id) == Some(&&request.branch))
-        {
+        let Some(token_hashes) = lookup.await? else {
             continue;
-        }
+        };
         if !land_as_writers(hub, request, token_hashes).await? {
             tracing::info!("manifest {source} is visible now, and stays a fork: it cannot land");
         }

@@ -477,3 +477,46 @@ fn a_hub_that_was_down_does_not_land_a_deferred_write_that_was_refused() {
     wait_for_fork("hub-3");
     assert_eq!(get_main(&api)["tip"], root);
 }
+
+#[test]
+fn a_hub_that_was_down_lands_no_part_of_a_refused_deferred_push() {
+    const LINE_COUNT: usize = 30;
+    let cluster = Cluster::start(3);
+    let api = Api::connect(&cluster, "hub-1");
+    let root = api.push_manifest(&build_commit("main", &[], "file", "root"));
+    let tip = api.push_manifest(&build_commit("main", &[&root], "file", "tip"));
+    let build_deferred = |index: usize, content: &str| {
+        let entries =
+            json!([{"path": index.to_string(), "mode": "file", "id": hash_blob(content)}]);
+        let mut manifest = build_manifest(&[&root], content, entries);
+        manifest["baseline"] = json!(root);
+        manifest
+    };
+    // These make the entries span two messages.
+    let mut manifests = Vec::from_iter((0..4000).map(|index| build_deferred(index, "never")));
+    for index in 0..LINE_COUNT {
+        let parent = build_deferred(index, "late");
+        let child = build_commit("main", &[&compute_id(&api, &parent)], "file", "conflict");
+        manifests.extend([parent, child]);
+    }
+    api.post_json("/v1/push", &json!({"manifests": manifests}))
+        .expect_json();
+    let directory = cluster.get_directory();
+    wait_until("hub-3 has the entries", || {
+        std::fs::metadata(directory.join("hub-3.data/deferred-landings"))
+            .is_ok_and(|metadata| metadata.len() == manifests.len() as u64 * 2 * 64)
+    });
+    let wait_for_forks = |name: &str| {
+        wait_until("the hub has left each line as a fork", || {
+            let log = std::fs::read_to_string(directory.join(format!("{name}.log"))).unwrap();
+            log.matches("stays a fork").count() >= LINE_COUNT
+        });
+    };
+    cluster.kill_hub("hub-3");
+    api.send("POST", "/v1/blobs", b"late").expect_json();
+    wait_for_forks("hub-1");
+    cluster.restart();
+    wait_for_forks("hub-3");
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    assert_eq!(get_main(&api)["tip"], tip);
+}
