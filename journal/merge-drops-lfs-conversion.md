@@ -15,8 +15,8 @@ searches the merged commits. Comparing every LFS file would need a request to gi
 
 **Cost.** For each merge, a search for its merge base and a read of the merged commits' headers, and one request to `git fast-import` for each such file.
 A tester (a model) found that the search made an export of 3,000 tasks with one base take 22 s of CPU time instead of 0.7 s. It now runs only if a `.gitattributes` contains `lfs`, and that export takes 0.8 s.
-With Git LFS the cost stays. Ending the search at the commits that an export has seen on the mainline was rejected, since git ids would depend on how exports are divided.
-`an_export_without_lfs_searches_for_no_merge_bases` and the expected failure `an_export_with_lfs_is_linear_in_the_number_of_tasks` are in weir-git.
+With Git LFS, the landings of one export share a set of their tips' ancestors, which gives the same commits without a walk for each.
+The tests are `an_export_without_lfs_searches_for_no_merge_bases` and `an_export_with_lfs_is_linear_in_the_number_of_tasks` in weir-git.
 
 **Test.** `external_tools_a_landing_with_a_merge_keeps_a_conversion_to_a_pointer` in crates/weir/tests/e2e/git_server/lfs.rs.
 `a_merge_keeps_the_conversion_of_a_file_that_already_had_the_lfs_attribute` in git.rs covers the second case.

@@ -1,6 +1,6 @@
 //! Decides which files of a manifest are Git LFS pointers in its git commit.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bstr::ByteSlice;
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
@@ -9,6 +9,7 @@ use weir_history::{
     ATTRIBUTES_EXTENSION, Change, GitAttributes, History, HistoryError, LogFilter, Tree,
 };
 
+use crate::ancestor_set::AncestorSet;
 use crate::commit::{is_imported, list_git_parents};
 use crate::lfs::{list_files_changing_filter, needs_lfs_pointer, read_lfs_changes};
 use crate::{GitError, Result};
@@ -25,6 +26,8 @@ pub struct LfsRules<'a> {
     attributes: GitAttributes,
     /// The paths of the `.gitattributes` files among the entries of each manifest.
     attribute_paths: HashMap<Id, Vec<Vec<u8>>>,
+    /// For each branch, the ancestors of the first parent of its last landing.
+    ancestors_by_branch: HashMap<String, AncestorSet>,
 }
 
 impl<'a> LfsRules<'a> {
@@ -34,6 +37,7 @@ impl<'a> LfsRules<'a> {
             history,
             attributes: GitAttributes::default(),
             attribute_paths: HashMap::new(),
+            ancestors_by_branch: HashMap::new(),
         }
     }
 
@@ -214,7 +218,17 @@ impl<'a> LfsRules<'a> {
             list_files_changing_filter(history, attributes, [&base_tree, tree], changes, true)?;
         for &id in parents.iter().filter(|&&id| id != base_id) {
             let parent_tree = history.load_tree(id)?;
-            let mut paths = list_pointer_paths(history, id, base_id)?;
+            let mut merged_ids = None;
+            if header.get_landing_term().is_some() && base_id == parents[0] {
+                let ancestors = self
+                    .ancestors_by_branch
+                    .entry(header.branch.clone())
+                    .or_default();
+                merged_ids = ancestors.list_new_commits(history, base_id, id)?;
+            }
+            let merged_ids =
+                merged_ids.map_or_else(|| list_merged_commits(history, id, base_id), Ok)?;
+            let mut paths = list_pointer_paths(history, merged_ids)?;
             paths.extend(new_lfs_files.iter().map(|(path, _)| path.clone()));
             for path in paths {
                 if let Some(file) = tree.find_file(&path)
@@ -232,8 +246,8 @@ impl<'a> LfsRules<'a> {
     }
 }
 
-/// Returns the paths at which git wrote a pointer, in the commits of `id` that `excluded_id` lacks.
-fn list_pointer_paths(history: &History, id: Id, excluded_id: Id) -> Result<BTreeSet<Vec<u8>>> {
+/// Returns the commits of `id` that `excluded_id` lacks.
+fn list_merged_commits(history: &History, id: Id, excluded_id: Id) -> Result<HashSet<Id>> {
     // A sole merge base excludes the same commits, and spares the walk from `excluded_id` down to it.
     let excluded_id = match history.find_merge_bases(id, excluded_id)?[..] {
         [base_id] => base_id,
@@ -243,9 +257,15 @@ fn list_pointer_paths(history: &History, id: Id, excluded_id: Id) -> Result<BTre
         excluded_id: Some(excluded_id),
         ..LogFilter::default()
     };
-    let mut paths = BTreeSet::new();
-    for manifest in history.iterate_filtered_log(&[id], Vec::new(), filter)? {
-        let changes = read_lfs_changes(manifest?.header()).into_iter();
+    let log = history.iterate_filtered_log(&[id], Vec::new(), filter)?;
+    log.map(|manifest| Ok(manifest?.id())).collect()
+}
+
+/// Returns the paths at which git wrote a pointer in the commits `ids`.
+fn list_pointer_paths(history: &History, ids: HashSet<Id>) -> Result<PointerPaths> {
+    let mut paths = PointerPaths::new();
+    for id in ids {
+        let changes = read_lfs_changes(history.read_manifest(id)?.header()).into_iter();
         paths.extend(changes.filter_map(|(path, is_pointer)| is_pointer.then_some(path)));
     }
     Ok(paths)

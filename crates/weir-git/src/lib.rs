@@ -2,6 +2,7 @@
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
+mod ancestor_set;
 mod catalog;
 mod commit;
 mod error;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use weir_format::{Artifact, Id, ManifestHeader, Reference};
+use weir_format::{Artifact, Id, LandingTerm, ManifestHeader, Reference};
 use weir_git::{Bridge, ImportOptions, WarningKind};
 use weir_history::{Change, GraphNode, History, RecordSink, Repository};
 use weir_store::Store;
@@ -220,7 +220,16 @@ fn is_export_of_tasks_linear(attributes: &str) -> bool {
     for index in 0..TASK_COUNT {
         let path = format!("task-{index}");
         let task = commit_file(&leaf, "task", &[root], &path);
-        tip = commit_file(&leaf, "main", &[tip, task], &path);
+        let mut header = ManifestHeader {
+            parents: vec![tip, task],
+            branch: "main".to_owned(),
+            ..ManifestHeader::default()
+        };
+        header.mark_landing(LandingTerm { epoch: 1, term: 1 });
+        let landing = leaf.history.build_manifest(header, Some(task), []).unwrap();
+        leaf.sink.write_manifest(&landing).unwrap();
+        leaf.sink.flush().unwrap();
+        tip = landing.id();
     }
     let directory = tempfile::tempdir().unwrap();
     let reads = record_reads(&leaf, |bridge| {
@@ -237,10 +246,6 @@ fn an_export_without_lfs_searches_for_no_merge_bases() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the export walks back to the base of each task")]
 fn an_export_with_lfs_is_linear_in_the_number_of_tasks() {
-    assert!(
-        is_export_of_tasks_linear("*.bin filter=lfs"),
-        "known issue: the export walks back to the base of each task"
-    );
+    assert!(is_export_of_tasks_linear("*.bin filter=lfs"));
 }
