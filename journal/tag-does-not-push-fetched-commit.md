@@ -8,6 +8,9 @@
 
 **Fix.** It writes the manifest to the outbox first, as `land` does.
 
+**A first version** took that write for a commit of the command, as a tester (a model) found. A refused `tag` then kept its retry record, and named the wrong `id`. The request now runs
+outside the recorded attempt, which `retries::a_refused_tag_leaves_no_attempt_to_finish` tests.
+
 **Cost.** One push for each tag. Not measured.
 
 **Test:** `reclone::restored_hubs::tag_pushes_a_fetched_commit_that_the_hubs_have_lost`.

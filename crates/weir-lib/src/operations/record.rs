@@ -168,11 +168,16 @@ impl OperationRecord {
             if let Some(id) = session.sink.get_last_manifest_id() {
                 return Err(describe_partial_failure(error, id));
             }
-            if !error.retryable && !matches!(error.code, ErrorCode::Io | ErrorCode::DiskFull) {
-                self.remove_attempt()?;
-            }
-            Err(error)
+            self.end_attempt(error)
         })
+    }
+
+    /// Returns `error`, of an attempt that committed nothing, and deletes the record unless a retry should find it.
+    pub(super) fn end_attempt<T>(&self, error: ApiError) -> ApiResult<T> {
+        if !error.retryable && !matches!(error.code, ErrorCode::Io | ErrorCode::DiskFull) {
+            self.remove_attempt()?;
+        }
+        Err(error)
     }
 
     /// Adds the attempt's commit, so that a retry finds it wherever the working tree is by then.

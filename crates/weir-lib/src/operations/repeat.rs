@@ -113,7 +113,8 @@ pub(super) fn run_with_first_target<T>(
             id
         }
     };
-    record.run_attempt(&[id], session, context, |_| send_request(id))
+    record.run_attempt(&[id], session, context, |_| Ok(()))?;
+    send_request(id).or_else(|error| record.end_attempt(error))
 }
 
 /// Returns whether `current_id` descends from `id`, which `attempt` has committed, and differs from it in a file that

@@ -517,3 +517,16 @@ fn retried_revert_does_not_report_the_conflicts_of_another_revert() {
         .try_json(&["revert", &first])
         .expect_error(1, "invalid_state");
 }
+
+#[test]
+fn a_refused_tag_leaves_no_attempt_to_finish() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let tagged_id = commit_file(&agent, "file", "first");
+    agent.run_json(&["tag", "v1"]);
+    commit_file(&agent, "file", "second");
+    let outcome = agent.try_json(&["tag", "v1"]);
+    assert_eq!(outcome.expect_error(1, "already_exists")["id"], tagged_id);
+    agent.run_json(&["checkout", &tagged_id]);
+    assert_eq!(agent.run_json(&["tag", "v1"])["already_tagged"], true);
+}
