@@ -12,6 +12,6 @@ A lost majority lost a push that the backup held. After `cluster rebuild` one up
 
 **Test.** `backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing` in `crates/weir/tests/e2e/replaced_hubs.rs`.
 
-A second tester (a model) found two more cases. If 0.4.0 made the first update, nothing was saved, so such a backup now needs only hubs that have its tips and ledger heads.
+A second tester (a model) found two more cases. If 0.4.0 made the first update, nothing was saved, so such a backup now needs only hubs that have its tips and ledger heads. So does one whose `waived-vector` is damaged.
 And if both holders of a push lose it without a rebuild, the update is still refused: the check cannot tell that batch from the mark of a lost policy. The hint now names `cluster rebuild --force`, and
 `backup_is_updated_after_both_holders_of_a_push_have_lost_it` is expected to fail. Reading the lacking batches, and requiring only the leader's, should fix it. That was not tried.

@@ -24,3 +24,6 @@ The wire protocol has a new message. Speed was not measured.
 
 The same tester found that a page with a parent but not its refused child landed the parent alone. The child is now looked up in the store
 (`a_hub_that_was_down_lands_no_part_of_a_refused_deferred_push`).
+
+Each finished manifest also rewrote the whole file, now on every hub, because the threshold compared manifests with entries. It is rewritten once half of its manifests, or 1,024, are finished, and a start
+applies the stored refusals to it (`one_refusal_among_many_deferred_writes_rewrites_no_entries_and_outlives_a_restart`).

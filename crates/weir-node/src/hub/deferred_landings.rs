@@ -32,6 +32,8 @@ const ENTRY_BYTES: usize = 2 * ID_BYTES;
 const LANDING_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const TIMELINE_PAGE_SIZE: usize = 4096;
+/// The most finished manifests in the file. Their refusals must still be known at the next start.
+const MAX_FINISHED_COUNT: usize = replication::MAX_REFUSAL_COUNT / 4;
 
 /// The manifests that wait to be landed. Its synchronous methods block on the disk.
 pub struct DeferredLandings {
@@ -51,6 +53,8 @@ struct State {
     /// The hashes of the tokens that wrote each of both sets.
     token_hashes: BTreeMap<Id, BTreeSet<Id>>,
     stored_count: usize,
+    /// How many manifests have been forgotten since the file was last rewritten.
+    finished_count: usize,
 }
 
 impl State {
@@ -68,12 +72,14 @@ impl DeferredLandings {
             for [id, token_hash] in read_entries(&directory.join(FILE_NAME))? {
                 state.add_entry(id, token_hash);
             }
-            io::Result::Ok(Self {
+            let landings = Self {
                 disk: FileDisk::open(directory)?,
                 state: Mutex::new(state),
                 addition: Notify::new(),
                 replication: Replication::open(directory)?,
-            })
+            };
+            landings.remove_tokens(landings.replication.list_refusals());
+            io::Result::Ok(landings)
         };
         open().with_operation(|| format!("read {FILE_NAME}"))
     }
@@ -181,14 +187,15 @@ impl DeferredLandings {
         Ok((visible, !state.deferred.is_empty()))
     }
 
-    /// Forgets `manifests`, and rewrites the file once most of it is done.
+    /// Forgets `manifests`, and rewrites the file once much of it is done.
     fn remove_manifests(&self, manifests: &[ManifestInfo]) -> Result<(), NodeError> {
         let mut state = self.state.lock();
         for info in manifests {
             state.candidates.remove(&info.id);
             state.token_hashes.remove(&info.id);
         }
-        if !manifests.is_empty() && 2 * state.token_hashes.len() < state.stored_count {
+        state.finished_count += manifests.len();
+        if state.finished_count > state.token_hashes.len().min(MAX_FINISHED_COUNT) {
             let mut entries = Vec::new();
             for (&id, token_hashes) in &state.token_hashes {
                 entries.extend(token_hashes.iter().map(|&hash| [id, hash]));
@@ -201,6 +208,7 @@ impl DeferredLandings {
             };
             replace().with_operation(|| format!("write {FILE_NAME}"))?;
             state.stored_count = entries.len();
+            state.finished_count = 0;
         }
         Ok(())
     }
@@ -324,13 +332,16 @@ async fn land_as_writers(
         if let Ok(token) = membership.check_token(token_hash, get_unix_time()) {
             request.requested_by = Some(token.name.clone());
             let outcome = hub.land(request.clone(), LANDING_TIMEOUT).await?;
-            if outcome.is_unneeded() || matches!(outcome, LandingOutcome::Landed { .. }) {
+            if matches!(outcome, LandingOutcome::Landed { .. }) {
                 return Ok(true);
             }
             let replication = &hub.deferred_landings.replication;
             replication
                 .announce_refusal(hub, [request.source, token_hash])
                 .await?;
+            if outcome.is_unneeded() {
+                return Ok(true);
+            }
         }
     }
     Ok(false)

@@ -34,8 +34,9 @@ const MAX_ROUND_COUNT: usize = 10;
 /// The backup's vector as of the last update from hubs that had given up some of its batches, as a rebuild does.
 const WAIVED_VECTOR_FILE: &str = "waived-vector";
 
-/// The tips, policies and ledgers of a store, and the part of its vector that the hubs must have.
-type History = (Vec<BranchRecord>, VersionVector);
+/// The tips, policies and ledgers of a store, the part of its vector that the hubs must have, and whether a rebuild
+/// may have given up some of that part without a record.
+type History = (Vec<BranchRecord>, VersionVector, bool);
 
 /// A backup that no leaf has open.
 pub(super) struct UpdatedBackup {
@@ -84,28 +85,33 @@ fn read_history(directory: &Path, config: &ClientConfig) -> ApiResult<History> {
         return Ok(History::default());
     }
     let leaf = LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?;
+    let waived = read_waived_vector(directory)?;
     let vector = leaf
         .store()
         .get_vector()
-        .get_changes_since(&read_waived_vector(directory)?);
-    Ok((list_shown_records(leaf.store())?, vector))
+        .get_changes_since(&waived.clone().unwrap_or_default());
+    let may_lack_waiver = is_from_earlier_release(directory) || waived.is_none();
+    Ok((list_shown_records(leaf.store())?, vector, may_lack_waiver))
 }
 
-fn read_waived_vector(directory: &Path) -> ApiResult<VersionVector> {
+/// Returns `None` if the file is damaged.
+fn read_waived_vector(directory: &Path) -> ApiResult<Option<VersionVector>> {
     let path = directory.join(WAIVED_VECTOR_FILE);
     if !is_present(&path)? {
-        return Ok(VersionVector::default());
+        return Ok(Some(VersionVector::default()));
     }
-    let read_vector = || {
-        VersionVector::read_from(&mut Reader::new(&std::fs::read(&path)?))
-            .map_err(std::io::Error::other)
-    };
-    Ok(read_vector().with_operation(|| format!("read {}", path.display()))?)
+    let content = std::fs::read(&path).with_operation(|| format!("read {}", path.display()))?;
+    let mut reader = Reader::new(&content);
+    let vector = VersionVector::read_from(&mut reader).ok();
+    Ok(vector.filter(|_| reader.is_empty()))
 }
 
 /// Makes later updates accept hubs that lack batches of `vector`.
 fn waive_batches(directory: &Path, vector: &VersionVector) -> ApiResult<()> {
-    let (mut waived, mut content) = (read_waived_vector(directory)?, Vec::new());
+    let (mut waived, mut content) = (
+        read_waived_vector(directory)?.unwrap_or_default(),
+        Vec::new(),
+    );
     if waived.merge(vector) {
         waived.write_to(&mut content);
         write_private_file(&directory.join(WAIVED_VECTOR_FILE), &content)?;
@@ -118,7 +124,7 @@ fn waive_batches(directory: &Path, vector: &VersionVector) -> ApiResult<()> {
 fn pull_from_serving_hubs(
     directory: &Path,
     config: &ClientConfig,
-    (records, vector): &History,
+    (records, vector, may_lack_waiver): &History,
     context: &Context,
 ) -> ApiResult<(Vec<String>, Vec<HubAddress>)> {
     let mut pending_hubs = find_serving_hubs(config, &config.hubs)?;
@@ -154,8 +160,7 @@ fn pull_from_serving_hubs(
         let timeout = context.get_timeout();
         let can_pull = if is_incomplete {
             let has_batches = continues_records(&group, &merged_vector, records, vector);
-            // Those releases did not record the batches that a rebuild had given up.
-            let is_preserved = (has_batches || is_from_earlier_release(directory))
+            let is_preserved = (has_batches || *may_lack_waiver)
                 && call_any_hub(config, hub, timeout, async |client| {
                     preserves_records(client, &status, records).await
                 })?;

@@ -24,6 +24,8 @@ fn backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing() {
         land_file(name);
         create_backup(&cluster).expect_success();
     }
+    std::fs::write(cluster.get_root().join("backup/waived-vector"), [0; 20]).unwrap();
+    create_backup(&cluster).expect_success();
     // This leaves the backup as 0.4.0 would have.
     run_while_stopped(
         &cluster,

@@ -20,7 +20,7 @@ use crate::hub::HubHandle;
 /// How many manifests a newly connected peer gets in one message.
 const PAGE_MANIFEST_COUNT: usize = 2048;
 /// How many of its latest refusals a hub remembers.
-const MAX_REFUSAL_COUNT: usize = 4096;
+pub(super) const MAX_REFUSAL_COUNT: usize = 4096;
 const RESEND_INTERVAL: Duration = Duration::from_secs(2);
 
 const REFUSALS_FILE_NAME: &str = "refused-landings";
@@ -85,6 +85,10 @@ impl Replication {
         send_message(hub, None, Message::Refused(vec![entry])).await
     }
 
+    pub(super) fn list_refusals(&self) -> Vec<[Id; 2]> {
+        self.refusals.lock().clone().into()
+    }
+
     /// Blocks on the disk.
     fn record_refusals(&self, entries: &[[Id; 2]]) {
         if entries.is_empty() {
@@ -128,7 +132,7 @@ impl Replication {
         for (peer, event) in events {
             match event {
                 Event::Connected => {
-                    let entries = Vec::from(self.refusals.lock().clone());
+                    let entries = self.list_refusals();
                     if !entries.is_empty() {
                         send_message(hub, Some(&peer), Message::Refused(entries)).await?;
                     }

@@ -520,3 +520,42 @@ fn a_hub_that_was_down_lands_no_part_of_a_refused_deferred_push() {
     cluster.run_cluster_command(&["wait"]).expect_success();
     assert_eq!(get_main(&api)["tip"], tip);
 }
+
+#[test]
+fn one_refusal_among_many_deferred_writes_rewrites_no_entries_and_outlives_a_restart() {
+    let cluster = Cluster::start(2);
+    let [root, id] = write_deferred_commit(&cluster);
+    let api = Api::connect(&cluster, "hub-1");
+    let entries = json!([{"path": "file", "mode": "file", "id": hash_blob("never")}]);
+    for index in 0..4 {
+        api.push_manifest(&build_manifest(
+            &[&root],
+            &index.to_string(),
+            entries.clone(),
+        ));
+    }
+    let allow_token = |pattern| {
+        cluster
+            .run_admin_command(&["branch", "protect", "main", "--allow-token", pattern])
+            .expect_success();
+    };
+    let directory = cluster.get_directory();
+    let wait_for_forks = |count: usize| {
+        for name in ["hub-1.log", "hub-2.log"] {
+            wait_until("the hub has left the write as a fork", || {
+                let log = std::fs::read_to_string(directory.join(name)).unwrap();
+                log.matches(&format!("{id} is visible now")).count() >= count
+            });
+        }
+    };
+    allow_token("nobody");
+    api.send("POST", "/v1/blobs", b"late").expect_json();
+    wait_for_forks(1);
+    allow_token("*");
+    cluster.stop();
+    let metadata = std::fs::metadata(directory.join("hub-1.data/deferred-landings")).unwrap();
+    assert_eq!(metadata.len(), 5 * 2 * 64);
+    cluster.restart();
+    wait_for_forks(2);
+    assert_eq!(get_main(&Api::connect(&cluster, "hub-1"))["tip"], root);
+}
