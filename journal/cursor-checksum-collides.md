@@ -14,7 +14,8 @@ sets with equal sums in milliseconds. If two hubs make those sets visible in opp
 **Fix.** Each row of the timeline, and each cursor, also has 16 bytes of a hash of the set: LtHash, a sum of 1,024 lanes of 16 bits, whose state of 2 KiB is in the checkpoint.
 Computing it on demand in memory was rejected, since the first request after each start would read the whole timeline.
 
-The first start of this release computes the state from the timeline, and rewrites no row. A cursor of an earlier row has no hash and is still checked by its sum, so that clients resume across the upgrade.
+The first start of this release computes the state from the timeline, and rewrites no row. A position is still checked by its sum if the row or the cursor has no hash, so that clients resume across the upgrade.
+A first version refused a cursor with a hash at a row without one, which a tester (a model) showed with a hub that was refilled after the upgrade.
 
 **Cost.** 16 bytes and two BLAKE3 passes over 2 KiB for each manifest, on the writer's thread, and version 3 of the index. Cursors are 32 characters longer. The time was not measured.
 

@@ -77,9 +77,13 @@ impl TimelinePosition {
         self.ordinal
     }
 
-    /// Returns whether a client with `cursor` has seen this set. Only a cursor from before 0.5.0 may lack the hash.
+    /// Returns whether a client with `cursor` has seen this set. If either is from before 0.5.0, the checksum decides.
     fn matches_cursor(self, cursor: Self) -> bool {
-        cursor == self || cursor == Self { hash: None, ..self }
+        (self.ordinal, self.checksum) == (cursor.ordinal, cursor.checksum)
+            && self
+                .hash
+                .zip(cursor.hash)
+                .is_none_or(|(own, other)| own == other)
     }
 }
 
@@ -425,4 +429,22 @@ fn create_filter(query: &LogQuery) -> LogFilter {
 
 fn count_record_bytes(record: &ManifestRecord) -> usize {
     record.message.len() + record.author.len() + record.branch.len() + record.parents.len() * 64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::TimelinePosition;
+
+    #[test]
+    fn hashes_are_compared_only_if_both_positions_have_one() {
+        let build = |checksum, hash| TimelinePosition {
+            ordinal: 1,
+            checksum,
+            hash,
+        };
+        assert!(build(1, None).matches_cursor(build(1, Some(1))));
+        assert!(build(1, Some(1)).matches_cursor(build(1, None)));
+        assert!(!build(1, Some(1)).matches_cursor(build(1, Some(2))));
+        assert!(!build(1, None).matches_cursor(build(2, Some(1))));
+    }
 }

@@ -6,11 +6,14 @@ use weir_node::Connectivity;
 use weir_protocol::{BranchRequest, BranchResponse, Tag, TagOutcome};
 
 use super::branch::{check_name_has_no_credential, refresh_branch};
+use super::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use super::record::OperationRecord;
 use super::repeat::run_with_first_target;
 use super::revision::{CURRENT_REVISION, wait_for_revision};
 use super::{Access, Operation};
-use crate::{ApiError, ApiResult, Context, ErrorCode, LocalQueries, Session, TagList};
+use crate::{
+    ApiError, ApiResult, Context, ErrorCode, HubClient, LocalQueries, Queries, Session, TagList,
+};
 
 /// Pushes a revision, and gives it a name that never moves. Repeating it with the same revision is safe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,10 +79,25 @@ impl CreateTagRequest {
         let tag = Tag::new(self.name.clone(), id, Vec::new())?;
         refresh_branch(&tag.name, session, context)?;
         check_tag_hides_no_branch(&tag.name, &session.leaf.queries)?;
-        session.push_manifest(id, context)?;
+        if needs_new_push(id, session, context) {
+            session.push_manifest(id, context)?;
+        } else {
+            session.leaf.push_manifest(id, context)?;
+        }
         let request = BranchRequest::CreateTag(tag.clone());
         CreateTagResult::from_response(tag, session.leaf.ask_leader(request, context)?)
     }
+}
+
+/// Returns whether a hub says that it lacks `id`, and that the token may write. With a read-only token, a write would
+/// never leave the outbox.
+fn needs_new_push(id: Id, session: &Session, context: &Context) -> bool {
+    let query = |hub: &HubClient| match hub.resolve_revision(&id.to_string()) {
+        // Only a write token may read the membership.
+        Err(_) => hub.get_membership().map(|_| true),
+        Ok(_) => Ok(false),
+    };
+    ask_hubs(session, context, HUB_TIMEOUT, query).unwrap_or(false)
 }
 
 impl CreateTagResult {

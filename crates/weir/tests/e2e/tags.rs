@@ -138,3 +138,16 @@ fn qualified_tag_name_never_means_a_branch() {
     let outcome = agent.try_json(&["log", "refs/tags/v2"]);
     outcome.expect_error(1, "not_found");
 }
+
+#[test]
+fn a_tag_that_a_read_only_token_requests_leaves_no_unacknowledged_write() {
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    author.write_file("file", "content");
+    author.commit_and_push("Start");
+    let reader = cluster.clone_with_token("reader", &["--read-only"]);
+    reader
+        .try_json(&["tag", "v1", "main"])
+        .expect_error(1, "forbidden");
+    assert_eq!(reader.run_json(&["status"])["unacknowledged_count"], 0);
+}
