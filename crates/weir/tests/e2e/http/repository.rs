@@ -159,6 +159,10 @@ fn a_deferred_chain_lists_what_it_lacks_and_hides_its_files_until_that_arrives()
             .expect_json()["deferred"],
         json!([])
     );
+    // The two writes land one after the other, and only once they are visible.
+    wait_until("the child is the committed tip", || {
+        api.get("/v1/branches").expect_json()["branches"][0]["tip"] == child_id
+    });
     assert_eq!(
         api.get("/v1/revision?name=main").expect_json(),
         json!({"id": child_id})
