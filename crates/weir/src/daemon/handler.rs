@@ -27,6 +27,7 @@ use super::ownership::LeafOwnership;
 use super::protocol::{
     DaemonStatus, Reply, Request, STATUS_OPERATION, STOP_OPERATION, VERSION, hash_token,
 };
+use super::record_locks::RecordLocks;
 use super::remote_caller::RemoteCaller;
 use super::unread_results::UnreadResults;
 use crate::arguments::convert_seconds;
@@ -40,6 +41,7 @@ pub(crate) struct RequestHandler {
     pub daemon_context: Context,
     pub ownership: Arc<LeafOwnership>,
     pub base_cache_sizer: Mutex<BaseCacheSizer>,
+    pub record_locks: RecordLocks,
     pub unread_results: UnreadResults,
     /// A byte that is written here stops the daemon.
     pub stop_sender: Arc<UnixStream>,
@@ -178,6 +180,7 @@ impl RequestHandler {
             request,
             connection,
             record,
+            record_locks: &self.record_locks,
             unread_results: &self.unread_results,
         };
         if request.operation == STATUS_OPERATION {
@@ -208,6 +211,7 @@ struct OperationCall<'a> {
     request: &'a Request,
     connection: &'a Arc<Connection>,
     record: &'a mut Option<OperationRecord>,
+    record_locks: &'a RecordLocks,
     unread_results: &'a UnreadResults,
 }
 
@@ -221,8 +225,11 @@ impl OperationVisitor for OperationCall<'_> {
             self.check_token()?;
         }
         let (tree_root, context) = self.describe_caller(operation.get_access() != Access::Query)?;
+        let _record_guard;
         if operation.keeps_record() {
             let record = OperationRecord::locate(&operation, &tree_root, &context);
+            _record_guard = self.record_locks.lock_record(&record, &context)?;
+            self.leaf.check_caller(&context)?;
             self.unread_results.settle_record(&record);
             if self.request.keep_record {
                 self.connection

@@ -12,6 +12,7 @@ mod ownership;
 mod peer;
 mod pipes;
 pub(crate) mod protocol;
+mod record_locks;
 mod remote_caller;
 pub(crate) mod remote_store;
 mod server;

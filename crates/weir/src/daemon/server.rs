@@ -65,6 +65,7 @@ pub(crate) fn run_daemon(location: &Location, lock: LeafLock, context: &Context)
             leaf: leaf.into(),
             daemon_context: weir_lib::Context::clone(context),
             base_cache_sizer: Default::default(),
+            record_locks: Default::default(),
             unread_results: Default::default(),
             ownership: ownership.clone(),
             stop_sender: stop_sender.clone(),

@@ -155,6 +155,51 @@ fn repeated_request_is_a_retry_only_while_its_record_is_kept() {
     assert_eq!(agent.read_file("file"), "bad");
 }
 
+/// The daemon goes on with the request of a killed command, which keeps its record, while the retry arrives.
+#[test]
+fn retry_that_overlaps_the_first_attempt_has_its_outcome() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let [root_id, _] = ["good", "bad"].map(|content| {
+        agent.write_file("file", content);
+        agent.commit_and_push(content)
+    });
+    let send_concurrently = |operation: &str, parameters: serde_json::Value| {
+        let request = &json!({
+            "operation": operation, "tree": agent.directory, "parameters": parameters, "keep_record": true,
+        });
+        let mut clients = [&agent; 4].map(SocketClient::connect);
+        let replies = std::thread::scope(|scope| {
+            clients
+                .each_mut()
+                .map(|client| scope.spawn(move || client.send_request(request)))
+                .map(|thread| thread.join().unwrap())
+        });
+        (replies, clients[0].record_path.take().unwrap())
+    };
+    for expected_content in ["good", "bad"].repeat(3) {
+        let (replies, record_path) = send_concurrently("revert", json!({ "revision": "HEAD" }));
+        let expected_id = agent.run_json(&["status"])["id"].take();
+        for reply in replies {
+            assert_eq!(reply["result"]["id"], expected_id, "{reply}");
+        }
+        assert_eq!(agent.read_file("file"), expected_content);
+        std::fs::remove_file(record_path).unwrap();
+    }
+    agent.run_json(&["checkout", &root_id, "--new-branch", "task"]);
+    agent.write_file("file", "task");
+    agent.commit_and_push("task");
+    for (operation, parameters) in [
+        ("merge", json!({ "revisions": ["main"] })),
+        ("land", json!({})),
+    ] {
+        for reply in send_concurrently(operation, parameters).0 {
+            assert_eq!(reply["error"]["code"], "merge_conflict", "{reply}");
+        }
+        agent.run_json(&["merge", "--abort"]);
+    }
+}
+
 #[test]
 fn idle_connection_does_not_delay_the_stop_of_the_daemon() {
     let cluster = Cluster::start(2);
