@@ -199,6 +199,7 @@ impl Reconfiguration {
     ) -> ApiResult<HubAddress> {
         let name = &hub.name;
         check_file_name(name)?;
+        check_config_is_replaceable(cluster, name)?;
         if view.membership.get_removal(name) >= Some(Removal::Draining)
             || self.removed_name.as_ref() == Some(name)
         {
@@ -370,6 +371,22 @@ fn wait_until_drained(
             return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(CONTINUE_HINT));
         }
         std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Fails if the configuration of the hub `name` would replace a file of another kind, such as a token's.
+fn check_config_is_replaceable(cluster: &ClusterDirectory, name: &str) -> ApiResult<()> {
+    match cluster.load_hub_config(name) {
+        Err(error) if error.code == ErrorCode::InvalidConfig => {
+            let path = cluster.get_hub_config_path(name);
+            let message = format!(
+                "{} exists, and is not a hub's configuration",
+                path.display()
+            );
+            Err(ApiError::new(ErrorCode::AlreadyExists, message)
+                .with_hint("choose another name for the hub, or move that file"))
+        }
+        result => result.map(drop),
     }
 }
 

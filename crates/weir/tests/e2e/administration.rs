@@ -235,6 +235,20 @@ fn every_hub_is_replaced_under_load_and_a_leaf_follows() {
     assert_eq!(hubs, serde_json::json!(["hub-4", "hub-5"]));
 }
 
+#[test]
+fn added_hub_does_not_overwrite_the_configuration_of_a_token() {
+    let cluster = Cluster::start(2);
+    cluster.clone_with_token("ci", &[]);
+    let config_path = cluster.get_directory().join("ci.toml");
+    let expected_content = fs::read(&config_path).unwrap();
+    for arguments in [&["add-hub", "ci"][..], &["replace-hub", "hub-1", "ci"]] {
+        let outcome = cluster.run_cluster_command(arguments);
+        outcome.expect_error(1, "already_exists");
+        assert_eq!(fs::read(&config_path).unwrap(), expected_content);
+    }
+    assert_eq!(cluster.list_hub_names(), ["hub-1", "hub-2"]);
+}
+
 /// The operator starts the processes, as on real machines. The new hub takes the dead one's address.
 #[test]
 fn dead_hub_is_replaced_at_its_address_and_a_lost_config_is_issued_again() {
