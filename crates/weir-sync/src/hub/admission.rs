@@ -210,13 +210,23 @@ impl Hub {
             connection.lane,
             push.body.len(),
         );
-        match access {
-            Access::Write => self.finish_push_verification(admitted, push, result),
-            Access::Read => admitted.reject(
-                &mut self.replica,
-                SyncError::new(ErrorCode::PermissionDenied, "the token is read-only"),
-            ),
+        let is_query = |prepared| self.is_visibility_query(prepared);
+        if access == Access::Write || result.as_ref().is_ok_and(is_query) {
+            self.finish_push_verification(admitted, push, result)
+        } else {
+            let error = SyncError::new(ErrorCode::PermissionDenied, "the token is read-only");
+            admitted.reject(&mut self.replica, error)
         }
+    }
+
+    /// Whether `push` is one manifest that this hub shows already. It stores nothing: a leaf sends it to learn which
+    /// hubs hold the manifest, and keeps it in its outbox until it is acknowledged.
+    fn is_visibility_query(&self, push: &PreparedPush) -> bool {
+        let ([id], [_]) = (&push.condition.visible[..], &push.condition.durable[..]) else {
+            return false;
+        };
+        push.new_records.records().is_empty()
+            && matches!(self.replica.store.is_visible(*id), Ok(true))
     }
 
     pub(super) fn handle_local_push(

@@ -352,3 +352,26 @@ fn tree_that_was_moved_before_a_reclone_works_without_a_daemon() {
     let patch = moved.run(&["diff"]).expect_success();
     assert!(patch.contains("-committed"), "{patch}");
 }
+
+#[test]
+fn refused_landing_does_not_block_the_reclone_of_a_read_only_leaf() {
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    author.write_file("file", "root");
+    let root_id = author.commit_and_push("Root");
+    author.run_json(&["checkout", "--new-branch", "task"]);
+    author.write_file("file", "task");
+    author.commit_and_push("Task");
+    let reader = cluster.clone_with_token("reader", &["--read-only"]);
+    reader.run_json(&["checkout", "task"]);
+    reader.try_json(&["land"]).expect_error(1, "forbidden");
+    reader.run_json(&["reclone"]);
+
+    reader.write_file("file", "own");
+    reader.run_json(&["commit", "-m", "Own"]);
+    for command in ["push", "reclone"] {
+        reader.try_json(&[command]).expect_error(1, "forbidden");
+    }
+    author.run_json(&["pull"]);
+    assert_eq!(author.run_json(&["show", "main"])["id"], root_id);
+}
