@@ -64,7 +64,7 @@ pub(super) fn refresh_branch(branch: &str, session: &Session, context: &Context)
         return Ok(());
     }
     let error = match leaf.fetch_branch(branch, context) {
-        Err(error) if error.code == ErrorCode::Unavailable => error,
+        Err(error) if is_connection_error(&error) => error,
         result => return result,
     };
     let is_followed = leaf.is_followed(branch)?;
@@ -79,6 +79,14 @@ pub(super) fn refresh_branch(branch: &str, session: &Session, context: &Context)
         "{branch} may be outdated on this leaf: {error}"
     )));
     Ok(())
+}
+
+/// Whether `error` says that the leaf has no hub, because it reaches none or they refuse it.
+fn is_connection_error(error: &ApiError) -> bool {
+    matches!(
+        error.code,
+        ErrorCode::Unavailable | ErrorCode::Unauthenticated | ErrorCode::Incompatible
+    )
 }
 
 /// Returns what a new working tree of `branch` checks out. Only `main` may have no commit yet.
@@ -214,7 +222,7 @@ fn check_branch_is_free(
     let leaf = session.leaf;
     // Work goes on without a hub. The name may then collide, as it may with a concurrent choice.
     if let Err(error) = leaf.fetch_branch(branch, context)
-        && error.code != ErrorCode::Unavailable
+        && !is_connection_error(&error)
     {
         return Err(error);
     }

@@ -32,7 +32,8 @@ impl Operation for CloseRequest {
     type Output = CommitResult;
 
     fn get_access(&self) -> Access {
-        if self.push {
+        // Any revision but `HEAD` may have to be fetched.
+        if self.push || self.revision != CURRENT_REVISION {
             Access::Network
         } else {
             Access::Local

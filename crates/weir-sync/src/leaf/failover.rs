@@ -66,6 +66,8 @@ pub(super) struct HubLinks {
     failure_count: usize,
     /// The hubs that refused the leaf for a reason that is not retryable, since one last accepted it.
     refusing_hubs: BTreeSet<String>,
+    /// The latest final refusal and the name of its hub, unless that hub has failed in another way since.
+    final_refusal: Option<(String, SyncError)>,
     /// The hubs that the current search has passed over because they are lagging.
     lagging_hubs: BTreeSet<String>,
     lag_tolerance_end_time: Time,
@@ -135,6 +137,7 @@ impl HubLinks {
             next_dial_time: replica.now,
             failure_count: 0,
             refusing_hubs: BTreeSet::new(),
+            final_refusal: None,
             lagging_hubs: BTreeSet::new(),
             lag_tolerance_end_time: Time::ZERO,
             last_error: None,
@@ -189,6 +192,17 @@ impl HubLinks {
     /// Whether the leaf has tried every hub, and has found none that is serving.
     pub(crate) fn is_cut_off(&self) -> bool {
         !self.is_serving() && self.failure_count >= self.order.len()
+    }
+
+    /// Returns the error for a request that needs a hub while [`Self::is_cut_off`] holds.
+    pub(super) fn make_cut_off_error(&self) -> SyncError {
+        match &self.final_refusal {
+            Some((_, error)) => error.clone(),
+            None => SyncError::new(
+                ErrorCode::Unavailable,
+                self.describe_problem().unwrap_or_default(),
+            ),
+        }
     }
 
     pub(crate) fn set_state(&mut self, id: ConnectionId, state: NodeState, is_lagging: bool) {
@@ -466,6 +480,7 @@ impl HubLinks {
             .max((1.0 + handshake_ratio).log2() as u32);
         self.next_return_time = self.next_return_time.max(replica.now + MIN_RETURN_INTERVAL);
         self.refusing_hubs.clear();
+        self.final_refusal = None;
         self.current = Some(link);
         self.last_error = None;
     }
@@ -508,10 +523,17 @@ impl HubLinks {
         self.last_error = Some(format!("no hub is available; {}: {reason}", link.hub.name));
         // One refusal proves little: a new token may not have reached that hub yet.
         if reason.code.is_retryable() {
+            self.final_refusal
+                .take_if(|(name, _)| *name == link.hub.name);
             return false;
         }
-        self.refusing_hubs.insert(link.hub.name);
-        self.current.is_none() && self.refusing_hubs.len() >= self.order.len().min(2)
+        self.refusing_hubs.insert(link.hub.name.clone());
+        let is_final =
+            self.current.is_none() && self.refusing_hubs.len() >= self.order.len().min(2);
+        if is_final {
+            self.final_refusal = Some((link.hub.name, reason.clone()));
+        }
+        is_final
     }
 
     pub(super) fn apply_hub_changes(&mut self, replica: &mut Replica, changes: Vec<AdminChange>) {

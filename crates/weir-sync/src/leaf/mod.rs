@@ -426,11 +426,7 @@ impl Leaf {
             }
             scope.follow_tips(&mut self.replica, &self.branches, &newly_shown);
             if connection.is_none() && self.hubs.is_cut_off() {
-                let reason = self.hubs.describe_problem().unwrap_or_default();
-                scope.fail_lookups(
-                    &mut self.replica,
-                    &SyncError::new(ErrorCode::Unavailable, reason),
-                );
+                scope.fail_lookups(&mut self.replica, &self.hubs.make_cut_off_error());
             }
             let [_, bulk_connection] = self.feed.get_connections();
             for output in scope.advance(

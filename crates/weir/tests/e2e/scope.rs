@@ -1,7 +1,9 @@
 //! Leaves that hold part of the repository.
 
 use crate::support::proxy::Network;
-use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
+use crate::support::{
+    Agent, Cluster, CommandExt, build_command, collect_field, get_string, wait_until,
+};
 
 fn count_manifests(agent: &Agent) -> usize {
     agent.run_json(&["log", "--all"])["manifests"]
@@ -214,5 +216,60 @@ fn land_merges_the_tip_of_a_target_outside_the_scope() {
             ),
             [id]
         );
+    }
+}
+
+#[test]
+fn close_without_a_daemon_fetches_heads_outside_the_scope() {
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    let [left_id, _] = build_fork(&author, 1);
+    let agent = cluster.clone_agent("agent", &["--branch", "main", "--no-daemon"]);
+    agent.run_json(&["close", &left_id]);
+
+    // The head that the leaf holds is outdated.
+    agent.run_json(&["checkout", "right"]);
+    agent.run_json(&["checkout", "main"]);
+    author.write_file("right", "newer");
+    author.commit_and_push("Newer");
+    agent.run_json(&["close", "right"]);
+    agent.run_json(&["push"]);
+    author.run_json(&["pull"]);
+    let heads = author.run_json(&["heads", "--open"]);
+    assert_eq!(collect_field(&heads["leaves"], "branch"), ["main"]);
+
+    cluster.stop();
+    agent.write_file("own", "own");
+    agent.run_json(&["commit", "-m", "Own", "--branch", "own"]);
+    agent.run_json(&["close", "own"]);
+}
+
+#[test]
+fn revoked_token_fails_a_lookup_finally_and_leaves_local_work_possible() {
+    let cluster = Cluster::start(2);
+    build_fork(&cluster.clone_with_token("author", &[]), 1);
+    let agent = Agent::new(cluster.get_root().join("agent"), "agent");
+    build_command(["clone", "--branch", "main"])
+        .arg(cluster.get_directory().join("author.toml"))
+        .arg(&agent.directory)
+        .run()
+        .expect_success();
+    let outcome = cluster.run_admin_command(&["token", "revoke", "author"]);
+    outcome.expect_success();
+    wait_until("the hubs refuse the token", || {
+        agent.run(&["pull"]).exit_status == Some(1)
+    });
+    for branch in ["with-daemon", "without-daemon"] {
+        for arguments in [["checkout", "left"], ["merge", "left"], ["tag", "v1"]] {
+            let outcome = agent.try_json(&arguments);
+            outcome.expect_error(1, "unauthenticated");
+        }
+        agent.run_json(&["checkout", "main", "--new-branch", branch]);
+        agent.write_file("own", branch);
+        agent.run_json(&["commit", "-m", "Own"]);
+        agent.run_json(&["checkout", branch]);
+        agent.run_json(&["close", branch]);
+        agent.run_json(&["checkout", "main"]);
+        agent.run_json(&["daemon", "stop"]);
     }
 }
