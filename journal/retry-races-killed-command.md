@@ -8,6 +8,7 @@ With a daemon, a command that was killed and repeated at once could end with a f
 
 **Fix.** The daemon holds a lock for each record while its operation runs. A request whose caller has exited by the time that it has the lock does nothing. Without a daemon, the leaf's lock does the same.
 
-**Cost.** Identical commands of one author in one tree run one after the other. One that waits for longer than its timeout ends with exit status 4.
+**Cost.** Identical commands of one author in one tree run one after the other. One that waits for a killed command for longer than its timeout ends with exit status 4.
+A first version did so behind a live command too, and a second `land` then reported `timeout` instead of `outcome_unknown`. It now goes on beside that command.
 
 **Test.** `retry_that_overlaps_the_first_attempt_has_its_outcome` in `crates/weir/tests/e2e/socket_api.rs`.
