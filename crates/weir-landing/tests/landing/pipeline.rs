@@ -355,3 +355,43 @@ fn landing_at_the_end_of_a_backlog_is_merged_once() {
         landed_ids[998]
     );
 }
+
+/// Returns how many tasks land in 30 rounds. In each, `offered_count` fork from the tip, and the leader runs 50 jobs.
+fn count_landings_at_fixed_capacity(offered_count: usize) -> usize {
+    let (mut fixture, _) = Fixture::with_root(&[("base", "base")]);
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut landed_count = 0;
+    for round in 0..30 {
+        let tip = fixture.get_tip("main");
+        for index in 0..offered_count {
+            let name = format!("task-{round}-{index}");
+            let path = format!("file-{}", random.random_range(0..2000));
+            let source = fixture.commit(&name, &[tip], &[(&path, &name)]);
+            fixture.submit(source, "main");
+        }
+        for _ in 0..50 {
+            fixture.poll();
+            if let Some(job) = fixture.host.jobs.pop_front() {
+                fixture.run_job(job);
+            }
+        }
+        fixture.flush();
+        fixture.poll();
+        while fixture.commit_entry() {
+            landed_count += 1;
+        }
+    }
+    landed_count
+}
+
+/// The queue accepts a backlog in which the tasks grow old, so that more of them conflict.
+#[test]
+#[should_panic(expected = "known issue: an overloaded leader lands fewer tasks")]
+fn overload_does_not_lower_the_rate_of_landings() {
+    let [at_capacity, overloaded] = [45, 180].map(count_landings_at_fixed_capacity);
+    assert!(at_capacity > 1000, "{at_capacity} tasks landed");
+    assert!(
+        10 * overloaded >= 9 * at_capacity,
+        "known issue: an overloaded leader lands fewer tasks: {overloaded} against {at_capacity}"
+    );
+}

@@ -1,5 +1,5 @@
 //! The README's known issues. Each test asserts the right behaviour, and is expected to fail at that assertion.
-//! In each, the hubs cannot tell the run from one in which they must act as they do.
+//! In most, the hubs cannot tell the run from one in which they must act as they do.
 
 use weir_protocol::BranchRequest;
 use weir_sync::{AdminChange, NodeState, Request};
@@ -134,5 +134,47 @@ fn a_hub_that_restarts_on_a_full_disk_answers_as_it_did_before() {
     assert!(
         state != NodeState::Recovering,
         "known issue: the hub on the full disk answers no query"
+    );
+}
+
+/// Work takes no virtual time, so the slow hub runs once a second, and a small window limits what it handles then.
+#[test]
+#[should_panic(expected = "known issue: the slow hub is behind 60 s after the last push")]
+fn a_hub_that_is_short_of_cpu_converges_within_a_minute() {
+    let tuning = weir_sync::Tuning {
+        window_bytes: [256 << 10; 2],
+        ..Default::default()
+    };
+    let mut cluster = Cluster::start_with(3, tuning);
+    let run_slow_hub = |cluster: &mut Cluster| {
+        for (is_paused, duration) in [(false, 0.001), (true, 1.0)] {
+            cluster.network.get_node("hub-c").is_paused = is_paused;
+            cluster.run_for(seconds(duration));
+        }
+    };
+    let mut acknowledged_ids = Vec::new();
+    for seed in 0..250 {
+        if seed % 10 == 0 {
+            run_slow_hub(&mut cluster);
+        }
+        let blob = make_blob(seed, 250_000);
+        let manifest = make_manifest("task", &[], None, &[blob.reference()]);
+        let id = manifest.id;
+        if cluster.push_to_hub("hub-a", &[blob, manifest]).is_ok() {
+            acknowledged_ids.push(id);
+        }
+    }
+    let count_missing = |cluster: &Cluster| {
+        let ids = acknowledged_ids.iter();
+        ids.filter(|&&id| !cluster.is_visible("hub-c", id)).count()
+    };
+    (0..60).for_each(|_| run_slow_hub(&mut cluster));
+    let missing_count = count_missing(&cluster);
+    assert!(missing_count < acknowledged_ids.len());
+    cluster.network.get_node("hub-c").is_paused = false;
+    cluster.wait_until(|cluster| count_missing(cluster) == 0);
+    assert!(
+        missing_count == 0,
+        "known issue: the slow hub is behind 60 s after the last push, by {missing_count} manifests"
     );
 }
