@@ -2,8 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 
+use rustix::fs::{XattrFlags, fsetxattr, getxattr};
+use rustix::io::Errno;
 use weir_os::files::{create_directory, replace_file, sync_directory};
 
 use crate::error::{IoContext, NodeError};
@@ -14,6 +17,45 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> Result<(), NodeError> 
     replace_private_file(path, |file| file.write_all(content))
         .and_then(|()| sync_parent_directory(path))
         .with_operation(|| format!("write {}", path.display()))
+}
+
+/// As [`write_private_file`], for an existing file, whose owner and permissions are kept.
+pub(crate) fn rewrite_file(path: &Path, content: &[u8]) -> Result<(), NodeError> {
+    replace_private_file(path, |file| {
+        file.write_all(content)?;
+        copy_access(path, file)
+    })
+    .and_then(|()| sync_parent_directory(path))
+    .with_operation(|| format!("write {}", path.display()))
+}
+
+/// Gives `file` the group, ACL, mode and owner of `source_path`, as far as this process may.
+fn copy_access(source_path: &Path, file: &File) -> io::Result<()> {
+    const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
+    const MAX_ATTRIBUTE_BYTES: usize = 65536;
+    let metadata = source_path.metadata()?;
+    let try_chown = |uid, gid| match fchown(file, uid, gid) {
+        // `EINVAL` is for an id that the user namespace does not map.
+        Err(error)
+            if matches!(
+                Errno::from_io_error(&error),
+                Some(Errno::PERM | Errno::INVAL)
+            ) =>
+        {
+            Ok(false)
+        }
+        result => result.map(|()| true),
+    };
+    // With another group, the same mode would admit other users.
+    if try_chown(None, Some(metadata.gid()))? {
+        let mut acl = vec![0; MAX_ATTRIBUTE_BYTES];
+        match getxattr(source_path, ACL_ATTRIBUTE, &mut acl[..]) {
+            Err(Errno::NODATA | Errno::NOTSUP) => {}
+            length => fsetxattr(file, ACL_ATTRIBUTE, &acl[..length?], XattrFlags::empty())?,
+        }
+        file.set_permissions(metadata.permissions())?;
+    }
+    try_chown(Some(metadata.uid()), None).map(drop)
 }
 
 /// Replaces `path` with a file of mode 0600 that `write_content` fills. Its directory entry is not fsynced.

@@ -16,7 +16,7 @@ use weir_sync::HubAddress;
 
 use super::address::keep_known_addresses;
 use crate::error::{IoContext, NodeError};
-use crate::files::write_private_file;
+use crate::files::{rewrite_file, write_private_file};
 
 /// Parses the file at `path` and passes the result to `validate`, whose error gets the path added.
 pub(crate) fn load_toml<T: DeserializeOwned>(
@@ -81,7 +81,7 @@ pub fn update_configured_hubs(path: &Path, members: &[HubAddress]) -> Result<(),
         document.remove("preferred_hub");
     }
     document["hubs"] = Item::ArrayOfTables(hubs.into_iter().map(build_table).collect());
-    write_private_file(path, document.to_string().as_bytes())
+    rewrite_file(path, document.to_string().as_bytes())
 }
 
 /// Deserializes text without blank lines and without the whitespace around each line.

@@ -1,5 +1,5 @@
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 
 use super::*;
 use crate::provision::{generate_cluster, generate_hub_config};
@@ -163,6 +163,24 @@ fn updating_the_hubs_keeps_comments_and_edited_addresses() {
             .unwrap()
             .contains("# Ours.\ntoken =")
     );
+}
+
+#[test]
+fn updating_the_hubs_keeps_the_owner_and_the_mode() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("ci.toml");
+    generate_configs().1.save(&path).unwrap();
+    if rustix::process::geteuid().is_root() {
+        chown(&path, Some(65534), Some(65534)).unwrap();
+    }
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    let read_access = || {
+        let metadata = path.metadata().unwrap();
+        (metadata.uid(), metadata.gid(), metadata.mode())
+    };
+    let expected_access = read_access();
+    update_configured_hubs(&path, &[build_hub("a", "host:1"), build_hub("c", "host:3")]).unwrap();
+    assert_eq!(read_access(), expected_access);
 }
 
 #[test]
