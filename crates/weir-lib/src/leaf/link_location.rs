@@ -1,6 +1,6 @@
 //! Where a leaf keeps the links to its store that `git clean` must not reach.
 
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, Metadata};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
@@ -8,6 +8,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use weir_gitdir::GitDirectory;
 use weir_os::files::allow_absence;
+
+use crate::secrets::{IGNORE_FILE, exclude_from_commits};
 
 /// In an external location, a symlink to the root of its tree.
 const ROOT_LINK: &str = "root";
@@ -33,13 +35,14 @@ impl LinkLocation {
         }
         let mut directories = root.ancestors();
         let git_metadata = directories.find_map(|path| path.join(".git").metadata().ok())?;
-        // The name survives a move of the repository, and differs for a new one that gets the same inodes.
-        let birth_time = git_metadata
-            .created()
-            .ok()?
-            .duration_since(UNIX_EPOCH)
-            .ok()?;
-        let name = format!("{}-{}", root.metadata().ok()?.ino(), birth_time.as_nanos());
+        let root_metadata = root.metadata().ok()?;
+        // The name survives a move of the repository, and differs for a new directory or `.git` that gets the same inode.
+        let name = format!(
+            "{}-{}-{}",
+            root_metadata.ino(),
+            get_birth_nanoseconds(&root_metadata)?,
+            get_birth_nanoseconds(&git_metadata)?
+        );
         let state_directory = std::env::var_os("XDG_STATE_HOME")
             .map(PathBuf::from)
             .filter(|path| path.is_absolute())
@@ -56,13 +59,19 @@ impl LinkLocation {
             .recursive(true)
             .mode(0o700)
             .create(&self.path)?;
+        // The state directory may be inside a working tree. Rewriting the rule would hide it from a concurrent scan.
+        let parent_directory = self.path.with_file_name("");
+        let ignore_metadata = allow_absence(parent_directory.join(IGNORE_FILE).metadata())?;
+        if ignore_metadata.is_none_or(|metadata| metadata.len() == 0) {
+            exclude_from_commits(&parent_directory).map_err(io::Error::other)?;
+        }
         let link_path = self.path.join(ROOT_LINK);
         allow_absence(fs::remove_file(&link_path))?;
         match symlink(root, link_path) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
             _ => {}
         }
-        for entry in self.path.with_file_name("").read_dir()? {
+        for entry in parent_directory.read_dir()? {
             let path = entry?.path();
             let modified_time = path.metadata().and_then(|metadata| metadata.modified());
             if modified_time
@@ -75,4 +84,9 @@ impl LinkLocation {
         }
         Ok(())
     }
+}
+
+fn get_birth_nanoseconds(metadata: &Metadata) -> Option<u128> {
+    let birth_time = metadata.created().ok()?;
+    Some(birth_time.duration_since(UNIX_EPOCH).ok()?.as_nanos())
 }

@@ -1,6 +1,8 @@
 //! Commands that delete or copy `.weir` or `.git` lose no commit.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Command;
 
 use super::{GitUser, land_task, list_changed_paths, read_from_main, start_project};
@@ -187,4 +189,50 @@ fn opening_a_leaf_links_the_unpushed_commits_of_an_earlier_release() {
     bob.run_json(&["status"]);
     bob.run_git("clean -ffdx");
     assert_eq!(bob.run_json(&["status"])["id"], *id);
+}
+
+#[test]
+fn deleted_leaf_is_not_restored_in_a_directory_that_gets_its_inode() {
+    let (cluster, alice) = start_project();
+    let state_directory = cluster.get_root().join("state");
+    let scratch = cluster.clone_agent("alice/scratch", &["--no-git", "--no-daemon"]);
+    scratch.write_file("experiment.txt", "");
+    run_with_state_directory(&scratch, &state_directory, &["commit", "-m", "Unpushed"]);
+    let feature = Agent::new(alice.directory.join("feature"), "alice");
+    feature.write_file("new.txt", "");
+
+    // No file system is sure to reuse an inode, so the links are renamed as if it had.
+    let [old_prefix, new_prefix] =
+        [&scratch, &feature].map(|agent| format!("{}-", agent.directory.metadata().unwrap().ino()));
+    let link_directory = state_directory.join("weir/unpushed");
+    let name = fs::read_dir(&link_directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().file_name().into_string().unwrap())
+        .find(|name| name.starts_with(&old_prefix))
+        .unwrap();
+    let new_name = name.replacen(&old_prefix, &new_prefix, 1);
+    fs::rename(link_directory.join(name), link_directory.join(new_name)).unwrap();
+    fs::remove_dir_all(&scratch.directory).unwrap();
+
+    run_with_state_directory(&feature, &state_directory, &["status"]);
+    assert_eq!(list_changed_paths(&feature), ["feature/new.txt"]);
+}
+
+#[test]
+fn links_in_a_state_directory_inside_the_tree_are_not_committed() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-git", "--no-daemon"]);
+    bob.run_git("init");
+    bob.write_file("library.txt", "unpushed\n");
+    let state_directory = bob.directory.join("state");
+    run_with_state_directory(&bob, &state_directory, &["commit", "-m", "Unpushed"]);
+    assert!(state_directory.exists());
+    assert_eq!(list_changed_paths(&bob), [""; 0]);
+    assert_eq!(bob.run_git("status --short state"), "");
+}
+
+fn run_with_state_directory(agent: &Agent, state_directory: &Path, arguments: &[&str]) {
+    let mut command = agent.build_command(arguments);
+    command.env("XDG_STATE_HOME", state_directory);
+    command.run().expect_success();
 }
