@@ -23,3 +23,6 @@ and an abridged commit whose manifest the importing leaf lacks is stored as a ne
 A push that continues the other copy lands with a merge instead of a fast-forward.
 
 **Tests.** crates/weir/tests/e2e/git/copies.rs.
+
+**A first version** compared every pair of commits of one second on a scoped leaf, so a merge of two branches of 6,000 such commits took 56 s, as a tester (a model) found.
+Candidates are now divided by message; only commits that share both are compared in pairs. `a_scoped_leaf_does_not_compare_every_pair_of_commits_with_one_time` tests that.

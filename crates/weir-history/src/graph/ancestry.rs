@@ -271,14 +271,46 @@ impl<'a> Ancestry<'a> {
             id,
         };
         let mut index = CopyIndex::default();
+        let mut unread_keys = HashMap::default();
         for (id, node) in smaller_side {
             index.insert(make_key(id, node));
+            unread_keys.insert(id, make_key(id, node));
         }
+        // Thousands of commits may have one time, so the candidates are divided by message.
+        let mut indexes_by_message = HashMap::<String, CopyIndex>::default();
+        let mut read_times = HashSet::default();
+        let read_message = |id| -> Result<String> {
+            Ok(self
+                .history
+                .read_manifest(id)?
+                .header()
+                .message
+                .trim_end()
+                .to_owned())
+        };
         larger_side.sort_unstable_by_key(|&(id, node)| (node.generation, id));
         let (mut copies, mut earlier_ids) = (Vec::new(), HashSet::<Id>::default());
         for (id, node) in larger_side.into_iter().rev() {
             if !earlier_ids.contains(&id) {
-                let candidates = index.iterate_candidates(make_key(id, node));
+                let key = make_key(id, node);
+                if index.iterate_candidates(key).next().is_none() {
+                    continue;
+                }
+                if read_times.insert((key.generation, key.time_microseconds)) {
+                    for other in index
+                        .iterate_candidates(key)
+                        .filter_map(|id| unread_keys.remove(&id))
+                    {
+                        indexes_by_message
+                            .entry(read_message(other.id)?)
+                            .or_default()
+                            .insert(other);
+                    }
+                }
+                let Some(message_index) = indexes_by_message.get(&read_message(id)?) else {
+                    continue;
+                };
+                let candidates = message_index.iterate_candidates(key);
                 let Some(copy) = self.history.find_copy(id, candidates)? else {
                     continue;
                 };

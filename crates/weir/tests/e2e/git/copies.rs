@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::support::{Agent, Cluster, get_string, run_git};
+use crate::support::{Agent, Cluster, CommandExt, get_string, run_git};
 
 const BASE_STREAM: &str = "commit refs/heads/main\ncommitter A <a> 1 +0000\ndata 0\n\
     M 644 inline base\ndata 0\n\n";
@@ -140,4 +140,31 @@ fn import_of_a_working_tree_recognizes_its_abridged_commits() {
     let log = run_git(&agent.directory, &["log", "--format=raw"], b"");
     assert!(log.contains("\nweir-manifest "), "{log}");
     assert_eq!(agent.run_json(&["git", "import", "."])["imported_count"], 0);
+}
+
+#[test]
+fn a_scoped_leaf_does_not_compare_every_pair_of_commits_with_one_time() {
+    let cluster = Cluster::start(2);
+    let import_branch = |agent: &Agent, branch: &str, commit_count| {
+        let mut stream = String::new();
+        for index in 0..commit_count {
+            stream += &format!(
+                "commit refs/heads/{branch}\ncommitter A <a> 1 +0000\ndata <<END\n{branch} {index}\nEND\n"
+            );
+            if index == 0 && branch != "main" {
+                stream += "from refs/heads/main^0\n";
+            }
+            stream += "\n";
+        }
+        let mut command = agent.build_command(&["git", "import", "-", "--push"]);
+        command.run_with_input(stream.as_bytes()).expect_success();
+    };
+    import_branch(&cluster.clone_agent("agent", &[]), "main", 300);
+    let scoped = cluster.clone_agent("scoped", &["--branch", "main", "--depth", "1"]);
+    for branch in ["left", "right"] {
+        import_branch(&scoped, branch, 8000);
+    }
+    let start_time = std::time::Instant::now();
+    scoped.run_json(&["merge-base", "left", "right"]);
+    assert!(start_time.elapsed().as_secs() < 15);
 }
