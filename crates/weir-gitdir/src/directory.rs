@@ -324,12 +324,11 @@ impl GitDirectory {
 
     /// Reduces the state of the index to what survives a move of the working tree: the entries of the sorted
     /// `forced_paths`, and the flags. Those of a file are suspended if it `is_merged`, and dropped if git's version of it
-    /// is among the sorted `uncommitted_paths`. The changes of submodules survive if it `keeps_submodules`.
+    /// is among the sorted `uncommitted_paths`.
     pub fn reset_index_state(
         &mut self,
         forced_paths: &[Vec<u8>],
         uncommitted_paths: &[Vec<u8>],
-        keeps_submodules: bool,
         is_merged: impl Fn(&[u8]) -> bool,
     ) -> Result<()> {
         let mut index = IndexState {
@@ -338,11 +337,6 @@ impl GitDirectory {
             reset_files: list_stashed_files(&self.files, &self.record)?,
             ..IndexState::default()
         };
-        if keeps_submodules {
-            index
-                .submodule_changes
-                .clone_from(&self.record.index.submodule_changes);
-        }
         index
             .added_files
             .retain(|path, _| forced_paths.binary_search(&path.0).is_ok() && !is_merged(&path.0));

@@ -13,7 +13,6 @@ use crate::HASH_KIND;
 use crate::error::convert_error;
 use crate::files::Files;
 use crate::record::{Ancestry, CommitRecord, Record};
-use crate::submodules::SubmoduleIds;
 use crate::tree::GitFile;
 
 pub(crate) struct CommitGraph<'a> {
@@ -136,50 +135,17 @@ impl<'a> CommitGraph<'a> {
         id: Option<ObjectId>,
         prefix: &[u8],
     ) -> io::Result<BTreeMap<Vec<u8>, GitFile>> {
-        let files = self.list_entries(id)?.0.into_iter();
-        Ok(files
-            .map(|(path, file)| ([prefix, &path].concat(), file))
-            .collect())
+        let mut files = Vec::new();
+        self.visit_changes([None, id], |path, [_, file]| {
+            files.extend(file.map(|file| ([prefix, path].concat(), file)));
+            true
+        })?;
+        Ok(files.into_iter().collect())
     }
 
     /// Calls `visit` for each file or symlink that differs between `trees`, until it returns false. Returns whether it
     /// never did.
     pub(crate) fn visit_changes(
-        &self,
-        trees: [Option<ObjectId>; 2],
-        mut visit: impl FnMut(&[u8], [Option<GitFile>; 2]) -> bool,
-    ) -> io::Result<bool> {
-        self.visit_entries(trees, |path, entries| {
-            let files = entries.map(|entry| entry.filter(|entry| entry.mode != Mode::COMMIT));
-            files == [None; 2] || visit(path, files)
-        })
-    }
-
-    /// Returns the submodules of the tree `id`.
-    pub(crate) fn list_submodules(&self, id: Option<ObjectId>) -> io::Result<SubmoduleIds> {
-        Ok(self.list_entries(id)?.1)
-    }
-
-    /// Returns the files and symlinks of the tree `id`, and its submodules.
-    pub(crate) fn list_entries(
-        &self,
-        id: Option<ObjectId>,
-    ) -> io::Result<(BTreeMap<Vec<u8>, GitFile>, SubmoduleIds)> {
-        let (mut files, mut submodule_ids) = (Vec::new(), SubmoduleIds::new());
-        self.visit_entries([None, id], |path, [_, entry]| {
-            match entry {
-                Some(entry) if entry.mode == Mode::COMMIT => {
-                    submodule_ids.insert(path.to_vec(), entry.id);
-                }
-                _ => files.extend(entry.map(|file| (path.to_vec(), file))),
-            }
-            true
-        })?;
-        Ok((files.into_iter().collect(), submodule_ids))
-    }
-
-    /// As [`Self::visit_changes`], and also for submodules.
-    fn visit_entries(
         &self,
         trees: [Option<ObjectId>; 2],
         mut visit: impl FnMut(&[u8], [Option<GitFile>; 2]) -> bool,
@@ -198,8 +164,10 @@ impl<'a> CommitGraph<'a> {
                     let entry = entry.map_err(convert_error)?;
                     let suffix = &b"/"[..usize::from(entry.mode.is_tree())];
                     let (mode, id) = (Mode::from(entry.mode), entry.oid.to_owned());
-                    let path = [&prefix[..], entry.filename, suffix].concat();
-                    entries.entry(path).or_default()[side] = Some(GitFile { mode, id });
+                    if !entry.mode.is_commit() {
+                        let path = [&prefix[..], entry.filename, suffix].concat();
+                        entries.entry(path).or_default()[side] = Some(GitFile { mode, id });
+                    }
                 }
             }
             for (path, files) in entries.into_iter().filter(|(_, [old, new])| old != new) {

@@ -19,7 +19,7 @@ use crate::{Error, HASH_KIND, IndexState, Result, Target};
 /// Returns the index of the checked-out manifest, and its encoding.
 ///
 /// A pending merge's result is staged, as in git. Otherwise `git clean` and `git restore` would drop the other side's
-/// changes, and the merge commit would revert them. The added files, submodules and flags of `kept_state` stay.
+/// changes, and the merge commit would revert them. The added files and flags of `kept_state` stay.
 pub(crate) fn build_index(
     target: &Target<'_>,
     kept_state: &IndexState,
@@ -42,9 +42,6 @@ pub(crate) fn build_index(
             trees.add_staged_file(&path.0, added.file);
             staged_paths.insert(&path.0);
         }
-    }
-    for (path, change) in &kept_state.submodule_changes {
-        trees.change_submodule(&path.0, change);
     }
     let files = trees.list_files();
     let stats = map_parallel(

@@ -17,7 +17,6 @@ use crate::graph::CommitGraph;
 use crate::record::Record;
 use crate::reflog::Reflog;
 use crate::resets::{ResetFile, hash_file, list_reset_files, list_resets};
-use crate::submodules::{SubmoduleChange, SubmoduleIds, list_submodule_changes};
 use crate::tree::GitFile;
 use crate::{Error, HASH_KIND, Result};
 
@@ -63,8 +62,6 @@ pub struct IndexState {
     pub conflicted_paths: BTreeSet<TreePath>,
     /// The git command that has stopped in a sequence of commits, such as `rebase`.
     pub unfinished_command: Option<String>,
-    /// The submodules that the next commit changes.
-    pub submodule_changes: BTreeMap<TreePath, SubmoduleChange>,
     pub(crate) reset_files: Vec<ResetFile>,
     /// The old `HEAD` and the new base of each rebase for which git found no merge base.
     pub(crate) unrelated_rebases: BTreeSet<[ObjectId; 2]>,
@@ -161,29 +158,18 @@ impl IndexState {
             None => graph.find_bases(record.head.commit.as_slice())?.pop(),
         };
         let base_tree = base.map(|base| graph.find_tree(base.git_id)).transpose()?;
-        let (mut base_files, base_submodules) = graph.list_entries(base_tree)?;
+        let mut base_files = graph.list_files(base_tree, b"")?;
 
         let index = gix_index::File::at(files.join("index"), HASH_KIND, true, Default::default())
             .map_err(|error| Error::UnreadableIndex(error.to_string()))?;
         let mut state = Self::default();
-        let (mut staged_files, mut staged_submodules) = (BTreeMap::new(), SubmoduleIds::new());
+        let mut staged_files = BTreeMap::new();
         for entry in index.entries() {
-            let (path, mode, id): (&[u8], _, _) = (entry.path(&index), entry.mode, entry.id);
+            let (path, mode, id) = (entry.path(&index), entry.mode, entry.id);
             // A sparse index has one entry for a whole directory.
             let entry_files = match mode {
-                Mode::DIR => {
-                    let ids = graph.list_submodules(Some(id))?.into_iter();
-                    staged_submodules.extend(ids.map(|(name, id)| ([path, &name].concat(), id)));
-                    graph.list_files(Some(id), path)?
-                }
-                Mode::COMMIT => {
-                    if entry.stage() == Stage::Unconflicted {
-                        staged_submodules.insert(path.to_vec(), id);
-                    } else if let Some(&id) = base_submodules.get(path) {
-                        staged_submodules.insert(path.to_vec(), id);
-                    }
-                    continue;
-                }
+                Mode::DIR => graph.list_files(Some(id), path)?,
+                Mode::COMMIT => continue,
                 _ => [(path.to_vec(), GitFile { mode, id })].into(),
             };
             for (path, file) in entry_files {
@@ -213,14 +199,6 @@ impl IndexState {
         let resets = list_resets(&reflog, record, &graph, &mut state.unrelated_rebases)?;
         let sides = [&base_files, &staged_files];
         state.reset_files = list_reset_files(files, record, &graph, (&reflog, &resets), sides)?;
-        let [old_gitmodules, gitmodules] = sides.map(|files| files.get(&b".gitmodules"[..]));
-        state.submodule_changes = list_submodule_changes(
-            &graph,
-            [&base_submodules, &staged_submodules],
-            gitmodules != old_gitmodules,
-            &resets,
-            &mut state.reset_files,
-        )?;
         base_files.retain(|path, _| !staged_files.contains_key(path));
         state.removed_paths = base_files.into_keys().map(TreePath).collect();
         Ok(state)

@@ -66,9 +66,9 @@ pub(crate) struct ResetFile {
 /// The trees of a move of `HEAD` that may have left the files behind.
 pub(crate) struct Reset {
     /// Of the common ancestor of the two sides.
-    pub ancestor_tree: ObjectId,
-    pub old_tree: ObjectId,
-    pub new_tree: ObjectId,
+    ancestor_tree: ObjectId,
+    old_tree: ObjectId,
+    new_tree: ObjectId,
 }
 
 /// Returns the moves since weir last replaced the index, and those that the private commits of `HEAD` followed. Adds the
@@ -212,8 +212,7 @@ pub(crate) fn list_stashed_files(files: &Files, record: &Record) -> io::Result<V
     for entry in reflog.to_str_lossy().lines().filter_map(parse_reflog_entry) {
         let stash = graph.list_files(Some(graph.find_tree(entry.new_id)?), b"")?;
         for file in &record.index.reset_files {
-            let is_submodule = file.current.is_some_and(|file| file.mode == Mode::COMMIT);
-            if !is_submodule && stash.get(&file.path.0) == file.old.as_ref() {
+            if stash.get(&file.path.0) == file.old.as_ref() {
                 stashed_files.push(ResetFile {
                     ancestor: None,
                     is_old_staged: false,
@@ -230,22 +229,6 @@ pub(crate) fn list_stashed_files(files: &Files, record: &Record) -> io::Result<V
 }
 
 impl ResetFile {
-    /// Returns the entry of a submodule that lacks a newer commit's change. It is stale whatever the files are.
-    pub(crate) fn for_submodule(path: TreePath) -> Self {
-        Self {
-            path,
-            ancestor: None,
-            old: None,
-            current: Some(GitFile {
-                mode: Mode::COMMIT,
-                id: HASH_KIND.null(),
-            }),
-            is_old_staged: true,
-            is_stashed: false,
-            is_merged: true,
-        }
-    }
-
     /// Whether the file below `tree_root` lacks the change of the newer commits.
     pub(crate) fn is_stale(&self, tree_root: &Path, graph: &CommitGraph<'_>) -> io::Result<bool> {
         let path = tree_root.join(OsStr::from_bytes(&self.path.0));

@@ -13,7 +13,6 @@ use weir_history::{History, find_submodules};
 
 use crate::Result;
 use crate::objects::ObjectCache;
-use crate::submodules::{SubmoduleChange, SubmoduleIds};
 
 /// A file, symlink or submodule, as git names it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,7 +150,7 @@ impl Directory {
 pub(crate) struct TreeBuilder<'a> {
     history: &'a History,
     manifest_id: Option<Id>,
-    submodule_ids: SubmoduleIds,
+    submodule_paths: Vec<Vec<u8>>,
     root: Directory,
 }
 
@@ -160,7 +159,7 @@ impl<'a> TreeBuilder<'a> {
         Self {
             history,
             manifest_id: None,
-            submodule_ids: SubmoduleIds::new(),
+            submodule_paths: Vec::new(),
             root: Directory::default(),
         }
     }
@@ -171,7 +170,7 @@ impl<'a> TreeBuilder<'a> {
         id: Id,
         objects: &mut ObjectCache<'_>,
     ) -> Result<ObjectId> {
-        for path in std::mem::take(&mut self.submodule_ids).into_keys() {
+        for path in self.submodule_paths.drain(..) {
             self.root.set_file(&path, None);
         }
         let tree = self.history.load_tree(id)?;
@@ -200,7 +199,7 @@ impl<'a> TreeBuilder<'a> {
                         id,
                     }),
                 );
-                self.submodule_ids.insert(path, id);
+                self.submodule_paths.push(path);
             }
         }
         Ok(self.root.write_trees(objects)?)
@@ -243,17 +242,6 @@ impl<'a> TreeBuilder<'a> {
     pub(crate) fn add_staged_file(&mut self, path: &[u8], file: GitFile) {
         if self.root.is_path_free(path) {
             self.root.set_file(path, Some(file));
-        }
-    }
-
-    /// Applies `change` to the submodule at `path`, unless the manifest has changed that too.
-    pub(crate) fn change_submodule(&mut self, path: &[u8], change: &SubmoduleChange) {
-        if self.submodule_ids.get(path) == change.old.as_ref()
-            && (change.old.is_some() || self.root.is_path_free(path))
-        {
-            let mode = Mode::COMMIT;
-            self.root
-                .set_file(path, change.new.map(|id| GitFile { mode, id }));
         }
     }
 

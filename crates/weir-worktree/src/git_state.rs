@@ -25,8 +25,6 @@ pub struct GitState<'a> {
     /// The files that git left at an older version when it moved `HEAD`, each with whether the newer version is that of
     /// a merged manifest.
     pub stale_paths: Vec<(&'a [u8], bool)>,
-    /// The submodules that git's index changes, each with its new commit.
-    pub submodule_changes: Vec<(&'a [u8], Option<String>)>,
 }
 
 /// Why git does not compare a file with its index.

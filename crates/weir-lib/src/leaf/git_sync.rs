@@ -170,10 +170,6 @@ fn build_git_state<'a>(
         unfinished_command: index.unfinished_command.as_deref(),
         ..GitState::default()
     };
-    for (path, change) in &index.submodule_changes {
-        let commit = change.new.map(|id| id.to_string());
-        state.submodule_changes.push((&path.0, commit));
-    }
     if access == TreeAccess::Write {
         let stale_paths = directory.list_stale_paths(session.tree_root);
         state.stale_paths =
@@ -247,12 +243,9 @@ fn reset_index_state(
         merged_paths.extend(merge.conflicts.iter().map(|conflict| &*conflict.path));
     }
     directory
-        .reset_index_state(
-            &forced_paths,
-            &uncommitted_paths,
-            access != TreeAccess::Overwrite,
-            |path| merged_paths.contains(path),
-        )
+        .reset_index_state(&forced_paths, &uncommitted_paths, |path| {
+            merged_paths.contains(path)
+        })
         .map_err(|error| convert_git_error(error, session.tree_root))
 }
 

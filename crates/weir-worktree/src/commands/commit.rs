@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use weir_format::path::to_prefix;
 use weir_format::{FileState, Id, Kind, Manifest, ManifestHeader, validate_path};
-use weir_history::{Change, SubmoduleCache, encode_submodules, find_submodules};
+use weir_history::Change;
 
 use super::candidates::find_candidates;
 use super::conflicts::{check_git_merge_markers, check_moved_conflicts, list_unresolved_conflicts};
@@ -107,20 +107,13 @@ pub(crate) fn commit(
     let (changes, fingerprints) = context.measure("read", || {
         store_candidates(tree, context, candidates, &allowed, start_time)
     })?;
-    let submodule_changes = list_submodule_changes(context, request.paths);
-    check_is_not_empty(tree, changes.len() + submodule_changes.len())?;
+    check_is_not_empty(tree, changes.len())?;
     let entries = changes.iter().map(Change::to_entry);
-    let mut manifest = context.measure("manifest", || {
+    let manifest = context.measure("manifest", || {
         context
             .history
-            .build_resolved_manifest(header, tree.state().id, entries.clone())
+            .build_resolved_manifest(header, tree.state().id, entries)
     })?;
-    if !submodule_changes.is_empty() {
-        let header = change_submodules(manifest.header(), &submodule_changes, tree, context)?;
-        manifest = context
-            .history
-            .build_manifest(header, tree.state().id, entries)?;
-    }
     let commit = PreparedCommit {
         manifest: &manifest,
         changes: &changes,
@@ -151,51 +144,8 @@ pub(crate) fn preview_commit(
     ContentChecker::new(tree, context.history, &candidates, &allowed)
         .check_candidates(tree, &candidates)?;
     let changes = classify_candidates(tree, candidates)?;
-    check_is_not_empty(
-        tree,
-        changes.len() + list_submodule_changes(context, paths).len(),
-    )?;
+    check_is_not_empty(tree, changes.len())?;
     Ok(changes)
-}
-
-/// Returns the new commit of each submodule that git's index changes and `paths` select.
-fn list_submodule_changes<'a>(
-    context: Context<'a>,
-    paths: &[Vec<u8>],
-) -> Vec<(&'a [u8], Option<&'a str>)> {
-    let scope = Scope::from_arguments(paths);
-    let changes = context
-        .git
-        .into_iter()
-        .flat_map(|git| &git.submodule_changes);
-    changes
-        .filter(|(path, _)| scope.contains(path))
-        .map(|(path, commit)| (*path, commit.as_deref()))
-        .collect()
-}
-
-/// Returns `header` with `changes` applied to its list of submodules.
-fn change_submodules(
-    header: &ManifestHeader,
-    changes: &[(&[u8], Option<&str>)],
-    tree: &OpenTree,
-    context: Context<'_>,
-) -> Result<ManifestHeader> {
-    let mut submodules = match (find_submodules(header), tree.state().id) {
-        (None, Some(id)) => {
-            (*SubmoduleCache::default().load_present_submodules(context.history, id)?).clone()
-        }
-        (submodules, _) => submodules.unwrap_or_default(),
-    };
-    for &(path, commit) in changes {
-        match commit {
-            Some(commit) => submodules.insert(path.to_vec(), commit.to_owned()),
-            None => submodules.remove(path),
-        };
-    }
-    let mut header = header.clone();
-    header.extensions.extend([encode_submodules(&submodules)]);
-    Ok(header)
 }
 
 /// Makes every check of a commit that does not depend on the content of all its files.
@@ -248,11 +198,9 @@ fn select_candidates(
     let allowed_paths = allowed
         .iterate_paths()
         .filter(|path| !tree.journal.ambiguous_files().contains_key(*path));
-    let submodule_changes = list_submodule_changes(context, &[]);
-    let named_paths = paths.iter().map(Vec::as_slice).chain(allowed_paths);
     check_paths(
         tree,
-        named_paths.filter(|path| submodule_changes.iter().all(|change| change.0 != *path)),
+        paths.iter().map(Vec::as_slice).chain(allowed_paths),
         &candidates,
     )?;
     Ok(candidates)

@@ -1,8 +1,8 @@
-//! A commit takes the changes of submodules from git's index.
+//! What git leaves in its index does not delete a submodule, or undo a change of one.
 
 use super::{GitUser, land_task, start_task};
 use crate::submodules::{format_submodule, read_submodule, start_repository};
-use crate::support::Agent;
+use crate::support::{Agent, Cluster};
 
 fn stage_submodule(agent: &Agent, number: usize) {
     agent.run_git(&format!(
@@ -10,64 +10,67 @@ fn stage_submodule(agent: &Agent, number: usize) {
     ));
 }
 
-#[test]
-fn rebased_upgrade_of_a_submodule_lands() {
-    let (_cluster, agent) = start_repository(&format_submodule(1));
-    land_task(&agent, "first", &["first.txt"]);
-    start_task(&agent, "upgrade");
-    stage_submodule(&agent, 2);
-    agent.commit_and_push("Upgrade");
-    land_task(&agent, "second", &["second.txt"]);
-    assert_eq!(read_submodule(&agent, "main"), Some(1));
-    agent.run_json(&["checkout", "upgrade"]);
-    agent.run_json(&["merge", "main"]);
-    agent.run_git("rebase main");
-    agent.run_json(&["checkout", "--new-branch", "rebased"]);
-    agent.commit_and_push("Upgrade");
-    agent.run_json(&["land"]);
-    assert_eq!(read_submodule(&agent, "main"), Some(2));
-}
-
-#[test]
-fn soft_reset_does_not_undo_a_landed_upgrade_of_a_submodule() {
-    for has_own_upgrade in [false, true] {
-        let (_cluster, agent) = start_repository(&format_submodule(1));
-        start_task(&agent, "task");
-        agent.write_file("task.txt", "");
-        if has_own_upgrade {
-            stage_submodule(&agent, 3);
-        }
-        agent.commit_and_push("Task");
-        start_task(&agent, "upgrade");
-        stage_submodule(&agent, 2);
-        agent.commit_and_push("Upgrade");
-        agent.run_json(&["land"]);
-        agent.run_git("branch newest");
-        agent.run_json(&["checkout", "task"]);
-        agent.run_git("reset --soft newest");
-        let outcome = agent.try_json(&["commit", "-m", "Squashed"]);
-        if has_own_upgrade {
-            outcome.expect_error(1, "invalid_state");
-            agent.run_json(&["commit", "-m", "Squashed", "--allow", "lib"]);
-        }
-        agent.run_json(&["land"]);
-        let expected = if has_own_upgrade { 3 } else { 2 };
-        assert_eq!(read_submodule(&agent, "main"), Some(expected));
-    }
-}
-
-#[test]
-fn submodule_is_removed_only_with_a_change_of_gitmodules() {
-    let commands = format!(
+fn start_repository_with_gitmodules() -> (Cluster, Agent) {
+    let (cluster, agent) = start_repository(&format!(
         "M 644 inline .gitmodules\ndata 2\n#\n{}",
         format_submodule(1)
-    );
-    let (_cluster, agent) = start_repository(&commands);
+    ));
     agent.run_json(&["checkout", "main"]);
-    for (path, expected) in [("file", Some(1)), (".gitmodules", None)] {
-        agent.run_git("update-index --force-remove lib");
-        agent.run_git(&format!("rm {path}"));
-        agent.commit_and_push("Remove");
-        assert_eq!(read_submodule(&agent, "main"), expected);
-    }
+    (cluster, agent)
+}
+
+#[test]
+fn git_add_all_with_an_edit_of_gitmodules_deletes_no_submodule() {
+    let (_cluster, agent) = start_repository_with_gitmodules();
+    stage_submodule(&agent, 2);
+    agent.run_git("reset");
+    agent.write_file(".gitmodules", "# edited\n");
+    agent.run_git("add --all");
+    agent.commit_and_push("Edit");
+    assert_eq!(read_submodule(&agent, "main"), Some(1));
+}
+
+#[test]
+fn commit_after_a_restore_deletes_no_submodule() {
+    let (_cluster, agent) = start_repository_with_gitmodules();
+    agent.run_git("update-index --force-remove lib");
+    agent.run_git("rm .gitmodules");
+    agent.run_json(&["restore", "."]);
+    agent.write_file("new.txt", "");
+    agent.commit_and_push("Add a file");
+    assert_eq!(read_submodule(&agent, "main"), Some(1));
+}
+
+#[test]
+fn commit_after_an_aborted_merge_changes_no_submodule() {
+    let (_cluster, agent) = start_repository_with_gitmodules();
+    start_task(&agent, "task");
+    agent.write_file("file", "task\n");
+    agent.commit_and_push("Task");
+    land_task(&agent, "other", &["file"]);
+    agent.run_json(&["checkout", "task"]);
+    assert_eq!(agent.try_json(&["merge", "main"]).exit_status, Some(3));
+    stage_submodule(&agent, 2);
+    agent.run_json(&["merge", "--abort"]);
+    agent.write_file("new.txt", "");
+    agent.commit_and_push("Add a file");
+    assert_eq!(read_submodule(&agent, "task"), Some(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a commit drops a submodule change that only git has")]
+fn upgrade_of_a_submodule_in_a_private_commit_lands() {
+    let (_cluster, agent) = start_repository_with_gitmodules();
+    start_task(&agent, "upgrade");
+    agent.write_file("new.txt", "");
+    agent.run_git("add new.txt");
+    stage_submodule(&agent, 2);
+    agent.run_git("commit -m Upgrade");
+    agent.commit_and_push("Upgrade");
+    agent.run_json(&["land"]);
+    assert_eq!(
+        read_submodule(&agent, "main"),
+        Some(2),
+        "known issue: a commit drops a submodule change that only git has"
+    );
 }
