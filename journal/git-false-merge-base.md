@@ -38,4 +38,4 @@ no rule orders those of a parent and its child. Cost: until `weir pull`, `git lo
 |---|---|---|
 | An imported commit on `main` counted as an ancestor of every later landing, also if it landed after that | Only two landings are ordered by time. Anything else needs a merge-base query, so a scoped leaf that has never reached a hub about a tag on such a commit omits the tag | `imported_commit_on_main_is_no_ancestor_of_a_later_landing_beside_it` |
 | The merge base of two protected branches had no commit in `.git` | An update writes it, and pruning keeps it. If it cannot be fetched, git finds no base | `merge_of_another_protected_branch_starts_from_its_fork_point` |
-| A `.git` from 0.4.0 had no replacements until the tree changed | The record has a version. A starting daemon, or any command that writes, updates an older one | `git_directory_of_an_earlier_release_gets_its_replacements` |
+| A `.git` from 0.4.0 had no replacements until the tree changed | The record has a version. A starting daemon or the next command updates an older one, [after following git](rebuild-ignores-git-changes.md) | `git_directory_of_an_earlier_release_gets_its_replacements` |

@@ -119,17 +119,25 @@ impl GitDirectory {
             has_moved: false,
             index_version: None,
         };
+        // A barrier hides `HEAD` and the index, so git's changes to them must be recorded first. If that fails or
+        // needs the working tree, the next command does it.
         if Barrier::exists(&directory.files)?
-            || directory.has_lost_pack()?
-            || should_lease && directory.is_from_earlier_release()
+            || should_lease
+                && directory.needs_rebuild()?
+                && matches!(directory.find_head_change(), Ok(None))
+                && directory.read_index(true).is_ok()
         {
             directory.invalidate(should_lease)?;
         }
         Ok(Some(directory))
     }
 
-    fn is_from_earlier_release(&self) -> bool {
-        self.record.position.is_some() && self.record.version < RECORD_VERSION
+    /// Whether an earlier release wrote the directory, or it has lost a pack.
+    pub fn needs_rebuild(&self) -> io::Result<bool> {
+        Ok(
+            self.record.position.is_some() && self.record.version < RECORD_VERSION
+                || self.has_lost_pack()?,
+        )
     }
 
     /// A pack may have been deleted, or missed by a copy of the directory during an update.
@@ -207,9 +215,7 @@ impl GitDirectory {
 
     /// Whether an update at `ref_version` could add refs or history.
     pub fn is_outdated(&self, ref_version: &RefVersion) -> bool {
-        self.record.lacks_history
-            || self.is_from_earlier_release()
-            || self.record.ref_version != *ref_version
+        self.record.lacks_history || self.record.ref_version != *ref_version
     }
 
     /// Returns how git has moved `HEAD` since the last update or [`Self::confirm_head_change`].
@@ -283,7 +289,13 @@ impl GitDirectory {
         }
         // Without an index, the next update writes one with the last flags.
         let mut index = match version {
-            Some(_) => IndexState::read(&self.files, &self.record)?,
+            Some(_) => match IndexState::read(&self.files, &self.record) {
+                Err(Error::Io(_)) if self.has_lost_pack()? => {
+                    IndexState::read_without_base(&self.files, &self.record)
+                        .map_err(|_| Error::LostPack)?
+                }
+                result => result?,
+            },
             None => self.record.index.clone(),
         };
         index.unfinished_command = unfinished_command;

@@ -18,6 +18,9 @@ pub enum Error {
     /// Without the index, it is unknown which files git hides or adds.
     #[error("cannot read git's index: {0}")]
     UnreadableIndex(String),
+    /// A sparse index or a reset refers to trees that are missing.
+    #[error("cannot tell what git has changed, since a pack in .git/objects/pack is missing")]
+    LostPack,
     /// A file of the git directory could not be read, parsed or written.
     #[error(transparent)]
     Io(#[from] io::Error),

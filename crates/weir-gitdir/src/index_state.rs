@@ -28,6 +28,8 @@ const SEQUENCE_FILES: [(&str, &str); 4] = [
     ("sequencer/todo", "cherry-pick"),
 ];
 pub(crate) const SEQUENCE_DIRECTORIES: [&str; 3] = ["rebase-apply", "rebase-merge", "sequencer"];
+/// With either flag, git does not compare an entry with the working tree.
+const HIDING_FLAGS: Flags = Flags::SKIP_WORKTREE.union(Flags::ASSUME_VALID);
 
 /// A path from the root of the working tree.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -159,7 +161,41 @@ impl IndexState {
         };
         let base_tree = base.map(|base| graph.find_tree(base.git_id)).transpose()?;
         let mut base_files = graph.list_files(base_tree, b"")?;
+        let (mut state, staged_files) = Self::read_entries(files, record, &graph, |path, _, _| {
+            base_files.get(path).copied()
+        })?;
+        let reflog = Reflog::read(files, record)?;
+        let resets = list_resets(&reflog, record, &graph, &mut state.unrelated_rebases)?;
+        let sides = [&base_files, &staged_files];
+        state.reset_files = list_reset_files(files, record, &graph, (&reflog, &resets), sides)?;
+        base_files.retain(|path, _| !staged_files.contains_key(path));
+        state.removed_paths = base_files.into_keys().map(TreePath).collect();
+        Ok(state)
+    }
 
+    /// As [`Self::read`], if the commit of the position was in a lost pack. Each hidden file counts as unchanged, and
+    /// each other one as added. Fails after a reset that may have left files behind.
+    pub(crate) fn read_without_base(files: &Files, record: &Record) -> Result<Self> {
+        let graph = CommitGraph::open(files, record)?;
+        let (mut state, _) = Self::read_entries(files, record, &graph, |_, file, flags| {
+            flags.intersects(HIDING_FLAGS).then_some(file)
+        })?;
+        let reflog = Reflog::read(files, record)?;
+        if !list_resets(&reflog, record, &graph, &mut state.unrelated_rebases)?.is_empty() {
+            return Err(Error::LostPack);
+        }
+        state.reset_files.clone_from(&record.index.reset_files);
+        state.removed_paths.clone_from(&record.index.removed_paths);
+        Ok(state)
+    }
+
+    /// Returns the state that the entries of the index show, and their files.
+    fn read_entries(
+        files: &Files,
+        record: &Record,
+        graph: &CommitGraph<'_>,
+        find_base_file: impl Fn(&[u8], GitFile, Flags) -> Option<GitFile>,
+    ) -> Result<(Self, BTreeMap<Vec<u8>, GitFile>)> {
         let index = gix_index::File::at(files.join("index"), HASH_KIND, true, Default::default())
             .map_err(|error| Error::UnreadableIndex(error.to_string()))?;
         let mut state = Self::default();
@@ -173,8 +209,8 @@ impl IndexState {
                 _ => [(path.to_vec(), GitFile { mode, id })].into(),
             };
             for (path, file) in entry_files {
-                let base_file = base_files.get(&path).copied();
-                state.add_entry(&path, file, entry.flags, base_file, &graph)?;
+                let base_file = find_base_file(&path, file, entry.flags);
+                state.add_entry(&path, file, entry.flags, base_file, graph)?;
                 staged_files.insert(path, file);
             }
         }
@@ -195,13 +231,7 @@ impl IndexState {
             .iter()
             .chain(state.conflicts.keys());
         state.conflicted_paths = conflicted_paths.cloned().collect();
-        let reflog = Reflog::read(files, record)?;
-        let resets = list_resets(&reflog, record, &graph, &mut state.unrelated_rebases)?;
-        let sides = [&base_files, &staged_files];
-        state.reset_files = list_reset_files(files, record, &graph, (&reflog, &resets), sides)?;
-        base_files.retain(|path, _| !staged_files.contains_key(path));
-        state.removed_paths = base_files.into_keys().map(TreePath).collect();
-        Ok(state)
+        Ok((state, staged_files))
     }
 
     /// Entries must be added in the order of the index.
@@ -222,7 +252,7 @@ impl IndexState {
             };
             self.added_files.insert(path(), added_file);
         }
-        if flags.intersects(Flags::SKIP_WORKTREE | Flags::ASSUME_VALID) {
+        if flags.intersects(HIDING_FLAGS) {
             let hidden_file = HiddenFile {
                 skips_worktree: flags.contains(Flags::SKIP_WORKTREE),
                 is_assumed_unchanged: flags.contains(Flags::ASSUME_VALID),

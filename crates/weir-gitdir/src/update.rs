@@ -170,9 +170,11 @@ pub(crate) fn prepare_update(
             }
         }
         let conflicted_paths = target.conflicted_paths.iter();
-        record.index.conflicted_paths = conflicted_paths
-            .map(|path| TreePath(path.to_vec()))
-            .collect();
+        // A move has cleared the earlier paths. They stay if only a lost pack is rebuilt.
+        record
+            .index
+            .conflicted_paths
+            .extend(conflicted_paths.map(|path| TreePath(path.to_vec())));
         record.picked_paths = target.pick.map(|_| {
             let paths = target.merged_files.iter().map(|(path, _)| path);
             let paths = paths.chain(&target.conflicted_paths);

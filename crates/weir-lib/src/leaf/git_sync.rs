@@ -113,7 +113,9 @@ pub(super) fn run_synchronized<T>(
         if access != TreeAccess::Read
             || !directory.is_pending()
                 && session.leaf.write_access.is_ok()
-                && directory.get_position() != Some(&build_position(&tree.get_state(tree_context)?))
+                && (directory.needs_rebuild()?
+                    || directory.get_position()
+                        != Some(&build_position(&tree.get_state(tree_context)?)))
         {
             let result = tree_context.measure("git", || directory.invalidate(entry.should_lease));
             result.map_err(convert_error)?;
@@ -355,7 +357,8 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
         entry.refresh_handle(&mut guard)?;
         if let Some(directory) = guard.as_mut().filter(|directory| !directory.is_pending())
             && let Some(position) = directory.get_position()
-            && directory.is_outdated(&read_ref_version(&position.branch, leaf)?)
+            && (directory.needs_rebuild()?
+                || directory.is_outdated(&read_ref_version(&position.branch, leaf)?))
         {
             drop(guard);
             invalidate_git_directory(session, context)?;

@@ -5,6 +5,7 @@ use std::fs;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use super::cache::remove_record_version;
 use super::{GitUser, land_task, read_from_main, start_project, start_task};
 use crate::support::{Agent, Cluster, get_string};
 
@@ -548,13 +549,7 @@ fn git_directory_of_an_earlier_release_gets_its_replacements() {
         bob.run_git("branch newest");
         bob.run_json(&["checkout", &first_id]);
         bob.run_git("replace --delete newest");
-        let mut record: serde_json::Map<_, _> =
-            serde_json::from_str(&bob.read_file(".git/weir/record.json")).unwrap();
-        record.remove("version");
-        bob.write_file(
-            ".git/weir/record.json",
-            serde_json::to_vec(&record).unwrap(),
-        );
+        remove_record_version(&bob);
         bob.run_json(command);
         bob.run_git("merge-base --is-ancestor HEAD newest");
     }

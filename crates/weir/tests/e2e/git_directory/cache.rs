@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use super::{GitUser, land_task, start_project};
+use super::{GitUser, land_task, list_changed_paths, start_project};
 use crate::support::Agent;
 
 fn list_pack_inodes(agent: &Agent) -> Vec<u64> {
@@ -76,4 +76,79 @@ fn pruning_drops_old_checkouts_and_keeps_what_private_work_needs() {
         "task-1 task-3 task-4 task-19"
     );
     alice.run_git("fsck --strict");
+}
+
+fn delete_packs(agent: &Agent) {
+    fs::remove_dir_all(agent.directory.join(".git/objects/pack")).unwrap();
+}
+
+/// Gives the agent's `.git` the record of release 0.4.0.
+pub(super) fn remove_record_version(agent: &Agent) {
+    let path = ".git/weir/record.json";
+    let mut record: serde_json::Map<_, _> = serde_json::from_str(&agent.read_file(path)).unwrap();
+    record.remove("version");
+    agent.write_file(path, serde_json::to_vec(&record).unwrap());
+}
+
+fn check_git_is_followed_before_rebuild(require_rebuild: fn(&Agent)) {
+    let (cluster, alice) = start_project();
+    alice.write_file("landed.txt", "landed\n");
+    alice.commit_and_push("Landed");
+    for command in [&["status"][..], &["pull"], &["daemon", "start"]] {
+        let prepare_agent = |name: &str, change_git: fn(&Agent)| {
+            let agent = cluster.clone_agent(&format!("{name}-{}", command[0]), &["--no-daemon"]);
+            change_git(&agent);
+            require_rebuild(&agent);
+            agent.run_json(command);
+            agent
+        };
+        let switched = prepare_agent("switched", |agent| {
+            agent.run_git("switch -c fix HEAD~1");
+        });
+        assert_eq!(switched.run_json(&["status"])["branch"], "fix");
+        let sparse = prepare_agent("sparse", |agent| {
+            agent.run_git("sparse-checkout set docs");
+            agent.run_git("update-index --assume-unchanged library.txt");
+            agent.write_file("library.txt", "hidden\n");
+        });
+        for agent in [switched, sparse] {
+            assert_eq!(agent.run_git("status --short"), "");
+            assert_eq!(list_changed_paths(&agent), [""; 0]);
+        }
+        let conflicted = prepare_agent("conflicted", |agent| {
+            agent.write_file("library.txt", "stashed\n");
+            agent.run_git("stash");
+            agent.write_file("library.txt", "staged\n");
+            agent.run_git("add library.txt");
+            assert_eq!(agent.try_git("stash pop").exit_status, Some(1));
+        });
+        conflicted.run_git("status");
+        let outcome = conflicted.try_json(&["commit", "-m", "Markers"]);
+        assert_eq!(outcome.exit_status, Some(3));
+    }
+}
+
+#[test]
+fn git_is_followed_before_the_directory_of_an_earlier_release_is_rebuilt() {
+    check_git_is_followed_before_rebuild(remove_record_version);
+}
+
+#[test]
+fn git_is_followed_before_deleted_packs_are_rebuilt() {
+    check_git_is_followed_before_rebuild(delete_packs);
+}
+
+#[test]
+fn soft_reset_to_a_newer_commit_is_refused_with_deleted_packs() {
+    let (_cluster, alice) = start_project();
+    alice.write_file("landed.txt", "landed\n");
+    alice.commit_and_push("Landed");
+    alice.run_git("switch -c fix HEAD~1");
+    alice.run_git("reset --soft main");
+    alice.run_json(&["daemon", "stop"]);
+    delete_packs(&alice);
+    let outcome = alice.try_json(&["commit", "-m", "Squashed"]);
+    outcome.expect_error(1, "invalid_state");
+    alice.run_json(&["checkout", "HEAD", "--force"]);
+    assert_eq!(alice.run_git("status --short"), "");
 }
