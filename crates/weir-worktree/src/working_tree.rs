@@ -105,11 +105,13 @@ impl WorkingTree {
 
     /// Loads the state and the stat cache of the working tree at `root`.
     pub fn open(root: &Path, options: Options) -> Result<Self> {
+        let tree = OpenTree::open(root, options, &Linux)?;
+        let last_state = Mutex::new(tree.state().clone());
         let shared = Arc::new(Shared {
-            tree: Mutex::new(OpenTree::open(root, options, &Linux)?),
+            tree: Mutex::new(tree),
             waiting_count: AtomicUsize::new(0),
             repaired_file_count: AtomicUsize::new(0),
-            last_state: Mutex::default(),
+            last_state,
             flush_lock: Mutex::default(),
             schedule: Mutex::default(),
             schedule_changed: Condvar::new(),

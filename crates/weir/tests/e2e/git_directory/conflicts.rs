@@ -81,3 +81,19 @@ fn revert_that_git_aborted_stays_aborted_after_a_git_commit() {
         );
     }
 }
+
+#[test]
+fn pull_as_the_first_command_of_a_process_keeps_the_conflicts_of_git() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    land_task(&alice, "landed", &["landed.txt"]);
+    bob.write_file("library.txt", "stashed\n");
+    bob.run_git("stash");
+    bob.write_file("library.txt", "staged\n");
+    bob.run_git("add library.txt");
+    assert_eq!(bob.try_git("stash pop").exit_status, Some(1));
+    bob.run_json(&["pull"]);
+    assert_eq!(bob.run_git("status --short"), "UU library.txt");
+    let outcome = bob.try_json(&["commit", "-m", "Markers"]);
+    assert_eq!(outcome.exit_status, Some(3));
+}
