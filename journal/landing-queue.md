@@ -68,6 +68,18 @@ On an idle machine, with the hubs on 12 cores, in alternating runs of 8 s:
 
 So the leader saturates below what those two threads allow, and overload still lowers its rate in some runs.
 
+**A backlog outdated its own merges.** The sequencer queued a job for every waiting landing at once, each with the tip of that moment. It now starts no new landing while over 128 merges wait for a job,
+which also delays one that needs no merge. `landing_at_the_end_of_a_backlog_is_merged_once` tests it. In alternating runs of 5 s on an idle machine, landed a second:
+
+| Offered | Before | After |
+|---|---|---|
+| 2,000 | 1,460, 1,483, 1,511 | 1,664, 1,673, 1,760 |
+| 3,000 | 1,110, 1,303, 1,501 | 1,412, 1,507, 1,454 |
+| 4,000 | 1,210, 1,100, 1,139 | 1,251, 1,187, 1,328 |
+
+The rate still falls, mostly because the share of conflicts rises from 12 to 29% as tasks wait. A short queue would avoid that, but would also refuse a burst from 3,000 agents, so it was not built.
+`overload_does_not_lower_the_rate_of_landings` is expected to fail.
+
 ## Runs of a minute
 
 Runs of 8 s hid the tail, because a chain's largest collapses come only after tens of thousands of landings. In the first run of 60 s, at 2,000 offered,

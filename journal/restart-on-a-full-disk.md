@@ -18,3 +18,5 @@ In the second, a list from the disk omits manifests that this hub has shown, whi
 | Space that is reserved for the catch-up | The backlog grows for as long as the disk is full |
 
 The refusal names the cause, `/healthz` fails, leaves use another hub, and the hub resumes by itself once it has space.
+
+**Test.** `a_hub_that_restarts_on_a_full_disk_answers_as_it_did_before` is expected to fail.

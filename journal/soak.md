@@ -20,7 +20,8 @@ A follower's memory was level at 390 to 450 MB from the fourth tenth on.
 
 ## Second run
 
-It had the hubs' larger caches for clones and followers, and [fairness](fairness.md). [ageing.md](../docs/performance/ageing.md#the-soak) has its figures.
+It had the hubs' larger caches for clones and followers, and [fairness](fairness.md). It ran on three four-core virtual hubs. The leader's memory grew from 535 to 1,256 MB, and a follower's from 452 to 730.
+The median `land` took 13 s in the seventh tenth. 886,830 requests failed, and 516,389 tasks landed.
 
 **One hub fell behind and stayed behind.** Its host took 45% of its CPU time for a while. Its clients kept pushing deltas on bases that it lacked, and each waited 5 s.
 Every poll looked up each base, and every tick parsed each push: 63% of the state machine's time in a profile. It had 196,622 deferred manifests.
@@ -33,7 +34,7 @@ Without any load the hub still needed over 7 minutes to catch up, so the rate of
 
 ## An attempt at a smaller scale
 
-Neither fault was reproduced, and neither is fixed. Each of these is one run of three hubs on one loaded machine, in the dev profile, with a tree of 10,000 files.
+This reproduced neither fault. Each of these is one run of three hubs on one loaded machine, in the dev profile, with a tree of 10,000 files.
 
 | Run | Result |
 |---|---|
@@ -41,6 +42,47 @@ Neither fault was reproduced, and neither is fixed. Each of these is one run of 
 | 400,000 pushes offered in 240 s, with one follower under `heaptrack` | The profile covers only 87 s. Of 161 MB live, 65 MB was the cache of delta bases, at its limit, and 27 MB records read from the log. It shows no leak, and says nothing of the leader |
 
 At that rate a backlog of over 300,000 manifests cannot meet P5's 60 s, whatever the links carry. The soak's hub was behind for half an hour, so its backlog alone may explain the 7 minutes.
+
+## Reproduction on one machine
+
+A model reproduced both faults with release builds, the full tree and the full rate, on a machine that other work overloaded. Each hub was pinned to four cores, and a follower was stopped for 45 ms of every 100.
+At a load average of 75 to 310 it fell 189,000 manifests behind in 180 s, the leader reached 1,438 MB, and a task did not end in 60 s. On an idle machine the same stops cause no lag in 60 s.
+
+### Memory
+
+A sampling heap profile of the leader (jemalloc's, 420 s, no stops, load average 140 to 280) went from 397 to 678 MB live. The large sites are all caches: 205 MB for clones, 70 for delta bases,
+and those of manifests, deltas, index pages and the mainline. No leak showed. The rest was free memory: glibc gave each thread of a burst an arena, which no other thread could reuse.
+
+**Fix.** A hub has one arena for each of its cores. Each row is one run with the stops.
+
+| Arenas | Length | Load average | The leader's largest memory | The followers' |
+|---|---|---|---|---|
+| 140, with 556 MB in use at the end | 240 s | 216 to 324 | 1,222 MB | 1,041 and 898 MB |
+| 4 | 560 s | 100 to 266 | 847 MB | 659 and 740 MB |
+
+**Cost.** Threads share the arenas' locks. The hubs' CPU time on an idle machine did not change; latency was not compared.
+**Test.** `a_burst_of_threads_leaves_a_hub_one_arena_for_each_core`.
+
+### Lag
+
+Once one batch waited for a delta base, those behind it lacked their bases on arrival too. Each was verified again in a job of its own, after a turn of the state machine, so the queue fed itself.
+
+**Fix.** One job verifies up to 512 KiB of each stream's queue, ordered by the bases. **Cost.** A batch in that range that was already verified is verified again.
+**Test.** `batches_that_wait_for_each_other_are_verified_in_few_jobs`.
+
+**The wrong guess** was that this was the whole cause. These are single runs of 60 s on an idle machine:
+
+| The follower is stopped for | Its lag at the end, before | After both fixes |
+|---|---|---|
+| 45% | None | None |
+| 70% | None | 33,000; the machine's CPUs waited 11 s for their host, against 0.5 s |
+| 80% | 111,000 of 167,000, then 11,000 a second | 68,000 of 154,000, then 13,000 a second |
+
+On the overloaded machine the follower still falls behind. It gets 0.7 cores there and needs at least 1. Its profile is flat: 22% verification, 22% the state machine, 8% index maintenance, and 6% searches for what deferred manifests lack.
+[ageing.md](../docs/performance/ageing.md#the-soak) has the three runs after the fixes. The third repeated the failed second when the machine's load had fallen, to get the model's check; it does not cancel that failure.
+
+**This stays open.** Any rate of catch-up has a backlog that takes over 60 s. Only slowing every hub to the slowest bounds it, and that lets one bad machine stop the cluster, so it was not built.
+Which request of the task stayed unanswered for 60 s was not traced. `a_hub_that_is_short_of_cpu_converges_within_a_minute` is expected to fail.
 
 ## Faults of the generator
 

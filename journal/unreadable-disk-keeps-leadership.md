@@ -20,3 +20,5 @@ is offered none, and `/healthz`, `weir_stalled` and `cluster wait` report it.
 **Cost.** One uncached read a second on each hub, also an idle one. A hub with an unreadable disk refuses HTTP writes, as any stalled hub does. Speed was not measured.
 
 **Tests.** `leader_hands_over_if_its_reads_hang_or_fail` in `crates/weir-sync/tests/protocol/landing/disk_faults.rs`, and `external_tools_show_that_a_hub_whose_reads_fail_is_unhealthy` in `crates/weir/tests/e2e/stalls.rs`.
+
+`landing_succeeds_although_one_of_its_reads_never_returns` shows what remains, and is expected to fail.
