@@ -15,3 +15,6 @@ The load was not the same in both. `syncfs` remains while the machine's dirty pa
 **Cost.** A tree whose own files exceed the allowance is also synced file by file. Not measured.
 
 **Test.** `many_files_are_synced_with_one_call_unless_other_processes_have_much_dirty_data`, in crates/weir-worktree/src/tests/lost_writes.rs, now covers an awaited flush.
+
+**Regression.** An independent tester (a model) showed that 64 open files fail a command under `ulimit -n 72`. A flush now opens at most a sixteenth of the limit,
+so below 1,024 descriptors it has fewer fsyncs in progress. The test is `awaited_flush_stays_within_a_low_descriptor_limit`, in the same file.

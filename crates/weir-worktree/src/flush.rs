@@ -27,8 +27,10 @@ const DIRTY_DATA_TIMEOUT: Duration = Duration::from_secs(3);
 const DIRTY_DATA_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// An awaited flush accepts this much more of that data for each fsync that syncing the whole file system saves.
 const DIRTY_BYTES_PER_FSYNC: u64 = 32 << 10;
-/// Otherwise it has this many fsyncs in progress.
-const CONCURRENT_FSYNC_COUNT: usize = 64;
+/// Otherwise it has up to this many fsyncs in progress.
+const CONCURRENT_FSYNC_COUNT: u64 = 64;
+/// Each holds a descriptor, and all of them together get a sixteenth of the limit.
+const DESCRIPTOR_LIMIT_PER_FSYNC: u64 = 16;
 
 /// A path of a transition in the journal.
 pub(crate) struct UnsyncedFile {
@@ -174,6 +176,9 @@ pub(crate) fn sync_files<'a>(
         }
     }
     let is_large = paths.len() > MAX_SMALL_FLUSH_PATH_COUNT;
+    let descriptor_limit = disk.system.get_descriptor_limit().unwrap_or(u64::MAX);
+    let max_fsync_count =
+        (descriptor_limit / DESCRIPTOR_LIMIT_PER_FSYNC).clamp(1, CONCURRENT_FSYNC_COUNT);
     let mut remaining_paths = Vec::from_iter(paths);
     while !remaining_paths.is_empty() {
         let max_group_size = match get_priority() {
@@ -181,7 +186,7 @@ pub(crate) fn sync_files<'a>(
             FlushPriority::Awaited if is_file_system_sync_faster(disk, remaining_paths.len()) => {
                 return Ok(sync_file_system(disk));
             }
-            FlushPriority::Awaited if is_large => CONCURRENT_FSYNC_COUNT,
+            FlushPriority::Awaited if is_large => max_fsync_count as usize,
             FlushPriority::Awaited | FlushPriority::Background => 1,
         };
         // A directory comes after its files: a later command may have replaced one of them before it was synced.

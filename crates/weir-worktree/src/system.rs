@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::inotify::{self, WatchFlags};
 use rustix::fs::{AtFlags, OFlags, RenameFlags, Timestamps};
 use rustix::io::{Errno, Result};
+use rustix::process::{Resource, getrlimit};
 use weir_format::limits::MAX_WORKING_TREE_THREAD_COUNT;
 use weir_os::files::allow_absence;
 use weir_os::threads::get_core_count;
@@ -51,12 +52,7 @@ pub(crate) trait System: Sync {
     fn sync_file(&self, file: BorrowedFd<'_>) -> Result<()>;
 
     /// Syncs each of `files`, in any order, and returns the results in their order.
-    fn sync_files(&self, files: &[OwnedFd]) -> Vec<Result<()>> {
-        files
-            .iter()
-            .map(|file| self.sync_file(file.as_fd()))
-            .collect()
-    }
+    fn sync_files(&self, files: &[OwnedFd]) -> Vec<Result<()>>;
 
     /// Writes the dirty pages of `files` to the device, but no metadata, and does not flush the device's cache.
     /// Like an fsync, it reports a writeback error once.
@@ -94,6 +90,9 @@ pub(crate) trait System: Sync {
 
     /// Returns how many threads one command may use.
     fn get_max_thread_count(&self) -> usize;
+
+    /// Returns how many descriptors the process may have open, unless that is unlimited.
+    fn get_descriptor_limit(&self) -> Option<u64>;
 }
 
 /// The real [`System`].
@@ -241,6 +240,10 @@ impl System for Linux {
             files.extend(allow_absence(File::open(path))?);
         }
         Ok(files)
+    }
+
+    fn get_descriptor_limit(&self) -> Option<u64> {
+        getrlimit(Resource::Nofile).current
     }
 
     fn get_max_thread_count(&self) -> usize {

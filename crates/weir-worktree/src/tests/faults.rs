@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::UNIX_EPOCH;
 
@@ -52,6 +52,8 @@ pub(crate) struct Faults {
     pub file_system_sync_count: usize,
     /// The size of other processes' dirty pages.
     pub dirty_bytes: u64,
+    /// A sync of over half this many files at once panics.
+    pub descriptor_limit: Option<u64>,
     /// How many more directories and files can be watched.
     pub remaining_watch_count: Option<usize>,
     /// The granularity of file timestamps.
@@ -276,6 +278,23 @@ impl System for SimulatedSystem {
     /// Returns none, so that the machine's other working trees take nothing from a test's quota.
     fn open_shared_files(&self) -> io::Result<Vec<File>> {
         Ok(Vec::new())
+    }
+
+    fn sync_files(&self, files: &[OwnedFd]) -> Vec<Result<()>> {
+        let limit = self.get_descriptor_limit().unwrap_or(u64::MAX);
+        assert!(
+            files.len() as u64 <= limit / 2,
+            "{} files are open",
+            files.len()
+        );
+        files
+            .iter()
+            .map(|file| self.sync_file(file.as_fd()))
+            .collect()
+    }
+
+    fn get_descriptor_limit(&self) -> Option<u64> {
+        FAULTS.with_borrow(|faults| faults.descriptor_limit)
     }
 
     fn get_max_thread_count(&self) -> usize {

@@ -238,6 +238,17 @@ fn flush_in_background(fixture: &mut Fixture) {
 }
 
 #[test]
+fn awaited_flush_stays_within_a_low_descriptor_limit() {
+    let mut fixture = create_large_unsynced_tree();
+    FAULTS.with_borrow_mut(|faults| {
+        faults.dirty_bytes = 1 << 30;
+        faults.descriptor_limit = Some(72);
+    });
+    fixture.flush();
+    assert_eq!(fixture.tree.journal.transitions(), []);
+}
+
+#[test]
 fn many_files_are_synced_with_one_call_unless_other_processes_have_much_dirty_data() {
     for (run_flush, dirty_bytes, expected_counts) in [
         (flush_in_background as fn(&mut Fixture), 1 << 20, (0, 1)),
