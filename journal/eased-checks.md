@@ -40,7 +40,9 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | The history checker asks a rolled-back hub for its status with the administrator's token | The old check was wrong, since that hub cannot know which tokens are revoked. A client's token must still get an answer or a retryable error | Kept |
 | 0376223: the history check with mounted trees leaves `cargo test` | The test was right, and had found [a bug](repeated-abort-finds-no-merge.md) | Restored |
 | 0376223: the checker waits for a new position file before it rolls a voter back | The fault was right, and had found [a bug](rollback-within-a-second.md) | The wait is gone |
-| The history checker accepts a pull whose `hub` is `null`, only on a relay's client | The old check was wrong: that leaf kept its feed when all hubs were paused, and had no hub by the end of the pull. Only the change's author has judged this | Kept |
+| The history checker accepts a pull whose `hub` is `null`, only on a relay's client | The old check was wrong: that leaf kept its feed when all hubs were paused, and had no hub by the end of the pull. The old check failed on reading the result, and had no hub to compare with | Kept |
+| 8a8cff98: a test [waits for a deferred landing](deferred-chain-test-precedes-landing.md) | The old test was wrong: a deferred write lands after it becomes visible. Its assertion stayed | Kept |
+| The test of a lost batch took the hub's first stream | Once leaders wrote empty batches, that was another stream, and the test compared nothing. The planted bug `never-replace-lost-batch` showed it | It finds the stream of its pushes |
 | Assertions that build directories are bind mounts | The mounts are gone, and every assertion on behaviour stayed | Kept |
 | Aborts, retried reverts, a repeated `branch protect`, absent LFS objects, streams without their last line, unidentified file systems, backups | The old tests asserted the bugs, or relied on them. The new ones assert the right results | Kept |
 

@@ -26,6 +26,8 @@ pub(crate) struct Sequencer {
     /// The state and the policy after every step so far.
     state: BranchState,
     policy: Policy,
+    /// Whether the branch is unprotected, and has been protected before.
+    has_ended_protection: bool,
     /// The tree and the ancestors of the tip, once a landing has needed them.
     tip: Option<Tip>,
 }
@@ -40,6 +42,8 @@ impl Sequencer {
             policy: record
                 .map(|record| record.policy.clone())
                 .unwrap_or_default(),
+            has_ended_protection: record
+                .is_some_and(|record| record.state == BranchState::Unprotected),
             tip: None,
         }
     }
@@ -93,6 +97,7 @@ impl Sequencer {
 
     fn propose(&mut self, state: BranchState, run: &mut Run) {
         self.state = state;
+        self.has_ended_protection = state == BranchState::Unprotected;
         let last_manifest = run.batch.artifacts.manifests.last();
         let has_new_artifact =
             last_manifest.is_some_and(|(manifest, _)| state == BranchState::Tip(manifest.id()));
@@ -122,6 +127,9 @@ impl Sequencer {
                 let mut state = self.state;
                 if !matches!(state, BranchState::Tip(_)) && self.policy.is_empty() {
                     let head = resolve_branch(&self.context, &self.branch)?;
+                    if let Some(head) = head {
+                        self.restore_former_tips(head, run)?;
+                    }
                     state = head.map_or(BranchState::AwaitingFirstTip, BranchState::Tip);
                 }
                 self.policy = policy;
@@ -193,22 +201,13 @@ impl Sequencer {
     }
 
     fn run_landing(&mut self, mut landing: Box<Landing>, run: &mut Run) {
-        let mut result = match self.advance_landing(&mut landing, run) {
+        let result = match self.advance_landing(&mut landing, run) {
             Ok(Progress::Decided(decision)) => Ok(decision),
             Ok(Progress::Slow(work)) => return run.batch.slow_landings.push((landing, work)),
             Ok(Progress::Blocked) => return run.batch.blocked_tasks.push(Task::Land(landing)),
             Ok(Progress::Returned) => return run.batch.returned_tasks.push(Task::Land(landing)),
             Err(error) => Err(error),
         };
-        if let Requester::Adoption(head) = landing.requester
-            && matches!(
-                result,
-                Ok(Decision::Conflicted(_)) | Err(LandingError::Refused(..))
-            )
-            && let Err(error) = self.restore_former_tip(head, run)
-        {
-            result = Err(error);
-        }
         if let Some(tip) = &mut self.tip {
             run.batch.has_released_paths |= tip.release_landing(landing.number);
         }
@@ -217,20 +216,25 @@ impl Sequencer {
             .push(Step::Answer(landing.requester, result));
     }
 
-    /// Gives `head`, which stays a fork, a restoring child if it is a landing from an earlier protection. Otherwise
-    /// it would pass for an uncommitted proposal, which lists omit and the next leader closes.
-    fn restore_former_tip(&self, head: Id, run: &mut Run) -> Result<(), LandingError> {
+    /// Gives a restoring child to each head that is a landing from an earlier protection, unless `first_tip` contains it.
+    /// Once the branch is protected again, that would pass for an uncommitted proposal, which lists omit and the next leader closes.
+    fn restore_former_tips(&self, first_tip: Id, run: &mut Run) -> Result<(), LandingError> {
+        if !self.has_ended_protection {
+            return Ok(());
+        }
         let context = &self.context;
-        if context
-            .history
-            .read_manifest(head)?
-            .header()
-            .is_proposal(context.term.epoch)
-        {
-            let manifest =
-                build_restoring_manifest(&context.read_info(head)?).map_err(HistoryError::from)?;
-            run.batch.steps.push(Step::AwaitManifest(manifest.id()));
-            run.batch.artifacts.manifests.push((manifest, None));
+        for head in list_open_heads(context, &self.branch)? {
+            let manifest = context.history.read_manifest(head)?;
+            if head != first_tip
+                && manifest.header().is_proposal(context.term.epoch)
+                && context.history.find_independent_heads(&[head, first_tip])? != [first_tip]
+            {
+                let child = build_restoring_manifest(&context.read_info(head)?)
+                    .map_err(HistoryError::from)?;
+                let pusher = context.store.find_pusher(head)?.map(Arc::from);
+                run.batch.steps.push(Step::AwaitManifest(child.id()));
+                run.batch.artifacts.manifests.push((child, pusher));
+            }
         }
         Ok(())
     }
@@ -307,10 +311,14 @@ impl Sequencer {
                 {
                     return Err(LandingError::from_unrelated_source(source.id, &self.branch));
                 }
+                self.restore_former_tips(head, run)?;
                 self.propose(BranchState::Tip(head), run);
                 return Ok(Progress::Returned);
             }
-            Some(head) => head,
+            Some(head) => {
+                self.restore_former_tips(head, run)?;
+                head
+            }
             None if self.state == BranchState::Unprotected => {
                 let message = format!("the branch {} does not exist", self.branch);
                 return Err(LandingError::Refused(RefusalReason::UnknownBranch, message));

@@ -1,6 +1,6 @@
 //! How a branch gets its first tip, and what becomes of its other heads.
 
-use weir_format::Manifest;
+use weir_format::{Id, Manifest};
 use weir_protocol::{BranchState, LandingOutcome, RefusalReason};
 
 use crate::support::Fixture;
@@ -138,10 +138,7 @@ fn a_former_tip_that_conflicts_with_the_first_tip_of_a_new_protection_stays_a_fo
     let task = fixture.commit("task", &[root], &[("file", "landed")]);
     let landing = fixture.land_cleanly(task);
     let fork = fixture.commit("main", &[root], &[("file", "fork")]);
-    let mut header = fixture.read_header(fork);
-    (header.parents, header.baseline) = (vec![fork], Some(fork));
-    header.time_microseconds = fixture.read_header(landing).time_microseconds + 1;
-    let newest = fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap());
+    let newest = write_child_newer_than(&mut fixture, fork, landing);
     fixture.set_protection("main", false);
     fixture.set_protection("main", true);
     fixture.run_until_idle();
@@ -156,6 +153,46 @@ fn a_former_tip_that_conflicts_with_the_first_tip_of_a_new_protection_stays_a_fo
         (header.get_landing_term(), header.parents),
         (None, vec![landing])
     );
+}
+
+#[test]
+fn a_former_tip_lands_on_the_first_tip_of_a_new_protection_by_a_landing() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let task = fixture.commit("task", &[root], &[("landed", "landed")]);
+    let landing = fixture.land_cleanly(task);
+    let fork = fixture.commit("main", &[root], &[("fork", "fork")]);
+    write_child_newer_than(&mut fixture, fork, landing);
+    fixture.set_protection("main", false);
+    fixture.elect_leader();
+    let next_task = fixture.commit("next", &[root], &[("next", "next")]);
+    fixture.land_cleanly(next_task);
+    fixture.run_until_idle();
+    let expected_paths = ["base", "fork", "landed", "next"];
+    assert_eq!(fixture.list_paths("main"), expected_paths);
+    assert_eq!(fixture.list_open_heads(), [fixture.get_tip("main")]);
+}
+
+#[test]
+fn an_uncommitted_landing_that_conflicts_in_a_repeated_adoption_becomes_no_fork() {
+    let (mut fixture, root) = Fixture::with_root(&[("file", "base")]);
+    let [first_task, second_task] =
+        ["first", "second"].map(|name| fixture.commit(name, &[root], &[("file", name)]));
+    let tip = fixture.land_cleanly(second_task);
+    let mut header = fixture.read_header(tip);
+    (header.parents, header.baseline) = (vec![root, first_task], Some(first_task));
+    fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap());
+    fixture.adopting_branches.push("main".to_owned());
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_open_heads(), [first_task, tip]);
+}
+
+/// Writes an empty child of `parent` whose time is later than that of `other`.
+fn write_child_newer_than(fixture: &mut Fixture, parent: Id, other: Id) -> Id {
+    let mut header = fixture.read_header(parent);
+    (header.parents, header.baseline) = (vec![parent], Some(parent));
+    header.time_microseconds = fixture.read_header(other).time_microseconds + 1;
+    fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap())
 }
 
 #[test]

@@ -112,8 +112,8 @@ fn a_lost_batch_is_replaced_with_the_copy_of_a_peer() {
         .get_store("hub-a")
         .get_vector()
         .iter()
-        .next()
-        .unwrap();
+        .find(|&(_, batch_count)| batch_count == 3)
+        .expect("a stream has the three pushes");
     let batch = cluster.get_store("hub-a").read_batch(origin, 2);
     lose_frame(&mut cluster, "hub-a", &history);
     cluster.start_hub("hub-a");
