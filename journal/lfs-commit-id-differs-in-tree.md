@@ -1,4 +1,4 @@
-# A commit with a Git LFS file has another id in a tree's `.git`
+# A commit with a Git LFS file has another id in a tree's `.git` (open)
 
 **Found by** an independent tester (a model).
 
@@ -7,20 +7,25 @@ diffs and commits are right.
 
 **Cause.** A tree's `.git` has the content of such a file, and an export has a pointer.
 
-**Fix.** A commit that can have an export's id is written with pointers, and gets a replacement whose tree has the content (`weir-gitdir/src/lfs.rs`). The index has the
-content too, so git needs no filter, with or without git-lfs. The export and `.git` choose the pointers with the same code (`weir-git/src/lfs_rules.rs`). For an imported
-commit without its parents, weir tries no pointers, then those of `.gitattributes`, then those that its visible first parents set, until the id is the original.
+**Fix.** None. An equal id means that the commit's own tree has the pointer, while the working file must have the content. Only a clean and smudge filter
+reconciles the two for every reader, and a tree's `.git` promises that no filter runs and that it is whole when it is copied alone.
 
-**Cost.** An equal id means that the commit's own tree has the pointer, so whatever ignores replacements sees it:
+**Built and undone.** Commit aab761ff wrote each commit that can have an export's id with pointers, and gave it a replacement whose tree had the content. The index had the
+content too, so git needed no filter. The export and `.git` chose the pointers with the same code. For an imported commit without its parents, weir tried no pointers,
+then those of `.gitattributes`, then those that its visible first parents set, until the id was the original. The ids were equal, but whatever ignores replacements saw the pointers:
 
-- `git clone` of the tree gets pointers. So `.git/lfs` has their objects, which is one more copy of each such file in each tree.
-- A reset by such a tool writes the pointer into the file. `weir commit` refuses that.
-- **Open, and new with this fix:** libgit2 lists the file as a staged change, and `cargo package` 1.95 refuses the tree as dirty. That version's gitoxide reads
-  `core.useReplaceRefs` inverted, so no setting suits both it and git. This ends where ids become local, at the first landing with a merge.
+- `git clone` of the tree got them. So `.git/lfs` had their objects, which was one more copy of each such file in each tree.
+- libgit2 listed each file as a staged change, and `cargo package` 1.95 refused the tree as dirty. That version's gitoxide reads `core.useReplaceRefs` inverted, so no setting suited both it and git.
+- A reset by such a tool wrote the pointer into the file, which `weir commit` had to refuse.
+- A second tester (a model) found that `git pull` from a clone of the tree overwrote every such file with its pointer. After an unrelated edit, `weir commit` was refused. After a rename
+  it succeeded, since it looked for each pointer only at its old path, and `main` got 132 bytes of pointer in place of 3 MB.
+
+That loss in plain use is worse than another id. A wider check for pointers would have left each such pull refused.
 
 **Rejected.** Two ways without a filter were tried with git 2.47. With a pointer in the tree, git lists the file as modified, and `git restore`
 overwrites it with the pointer, which `weir commit` would publish. With a replacement ref from the pointer to the content, `git restore` is right, and
 `git status` still lists the file as modified. Pointers in the index with a filter of weir's were not built. They would satisfy libgit2 while the
 stat data holds, but `git show`, `git diff` and merges would have pointers, and a copied `.git` would need the filter's program.
 
-**Test.** `crates/weir/tests/e2e/git_directory/lfs.rs`. `tool_that_ignores_replacements_sees_no_change_of_an_lfs_file` in `known_issues/git.rs` is expected to fail.
+**Tests.** `a_commit_with_an_lfs_file_has_its_export_id_in_the_git_directory_of_a_tree` in crates/weir/tests/e2e/known_issues/git.rs is expected to fail.
+crates/weir/tests/e2e/git_directory/lfs.rs has the pull from a clone.

@@ -148,11 +148,6 @@ pub struct LfsStore {
 }
 
 impl LfsStore {
-    /// Returns the store in `directory`, which need not exist.
-    pub fn new(directory: PathBuf) -> Self {
-        Self { directory }
-    }
-
     pub(crate) fn open(repository: &GitRepository<'_>) -> Result<Self> {
         let storage = repository.read_path(&[
             "config",
@@ -187,7 +182,7 @@ impl LfsStore {
     }
 
     /// Stores `content` as an object, and returns its pointer.
-    pub fn export_object(&self, content: Reference, history: &History) -> Result<Pointer> {
+    pub(crate) fn export_object(&self, content: Reference, history: &History) -> Result<Pointer> {
         let temporary_directory = self.directory.join("tmp");
         fs::create_dir_all(&temporary_directory)?;
         let mut file =

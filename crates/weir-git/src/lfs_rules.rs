@@ -5,23 +5,18 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use bstr::ByteSlice;
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::{FileState, Id, ManifestHeader};
-use weir_history::{
-    ATTRIBUTES_EXTENSION, Change, GitAttributes, History, HistoryError, LogFilter, Tree,
-};
+use weir_history::{ATTRIBUTES_EXTENSION, Change, GitAttributes, History, LogFilter, Tree};
 
+use crate::Result;
 use crate::ancestor_set::AncestorSet;
-use crate::commit::{is_imported, list_git_parents};
+use crate::commit::is_imported;
 use crate::lfs::{list_files_changing_filter, needs_lfs_pointer, read_lfs_changes};
-use crate::{GitError, Result};
 
 /// A merge with more changes than this from its first parent starts from another parent's tree, if that is closer.
 const MAX_FIRST_PARENT_CHANGE_COUNT: usize = 32;
 
-/// The paths at which a git commit has a pointer in place of the content.
-pub type PointerPaths = BTreeSet<Vec<u8>>;
-
-/// The rules that exports and the `.git` of a working tree share, so that they give a commit the same id.
-pub struct LfsRules<'a> {
+/// The rules of one export, with their caches.
+pub(crate) struct LfsRules<'a> {
     history: &'a History,
     attributes: GitAttributes,
     /// The paths of the `.gitattributes` files among the entries of each manifest.
@@ -32,81 +27,13 @@ pub struct LfsRules<'a> {
 
 impl<'a> LfsRules<'a> {
     /// Returns the rules for the manifests of `history`.
-    pub fn new(history: &'a History) -> Self {
+    pub(crate) fn new(history: &'a History) -> Self {
         Self {
             history,
             attributes: GitAttributes::default(),
             attribute_paths: HashMap::new(),
             ancestors_by_branch: HashMap::new(),
         }
-    }
-
-    /// Returns the pointers of the manifest `id`, given those of each of its git `parents`.
-    pub fn derive_pointer_paths(
-        &mut self,
-        id: Id,
-        parents: &[(Id, PointerPaths)],
-    ) -> Result<PointerPaths> {
-        let (manifest, tree) = (self.history.read_manifest(id)?, self.history.load_tree(id)?);
-        let header = manifest.header();
-        let parent_ids = Vec::from_iter(parents.iter().map(|&(id, _)| id));
-        let parents = BTreeMap::from_iter(parents.iter().map(|(id, paths)| (*id, paths)));
-        let (base_id, changes) = self.choose_base(&tree, header, &parent_ids)?;
-        let mut paths = base_id.map(|id| parents[&id].clone()).unwrap_or_default();
-        let mut set_pointer = |path: Vec<u8>, is_pointer| {
-            if is_pointer {
-                paths.insert(path);
-            } else {
-                paths.remove(&path);
-            }
-        };
-        for change in changes.iter().filter(|change| change.new.is_none()) {
-            set_pointer(change.path.clone(), false);
-        }
-        for (id, path, _) in self.list_conversions(&tree, header, base_id, &changes, &parent_ids)? {
-            let is_pointer = parents[&id].contains(&path);
-            set_pointer(path, is_pointer);
-        }
-        for (path, _, is_pointer) in self.list_written_files(&tree, header, base_id, &changes)? {
-            set_pointer(path, is_pointer);
-        }
-        Ok(paths)
-    }
-
-    /// Returns the pointers that `git add` with Git LFS would make of the files of the manifest `id`.
-    pub fn list_filtered_paths(&mut self, id: Id) -> Result<PointerPaths> {
-        let tree = self.history.load_tree(id)?;
-        let mut paths = PointerPaths::new();
-        for (path, file) in tree.iterate_files() {
-            if needs_lfs_pointer(self.history, &mut self.attributes, &tree, path, file)? {
-                paths.insert(path.to_vec());
-            }
-        }
-        Ok(paths)
-    }
-
-    /// Returns the pointers that the imported manifest `id` and its visible first parents have set.
-    pub fn list_imported_paths(&self, id: Id) -> Result<PointerPaths> {
-        let tree = self.history.load_tree(id)?;
-        let (mut paths, mut seen_paths) = (PointerPaths::new(), BTreeSet::new());
-        let mut next_id = Some(id);
-        while let Some(id) = next_id {
-            let manifest = self.history.read_manifest(id)?;
-            for (path, is_pointer) in read_lfs_changes(manifest.header()) {
-                if seen_paths.insert(path.clone())
-                    && is_pointer
-                    && let Some(file) = tree.find_file(&path)
-                    && self.history.load_tree(id)?.find_file(&path) == Some(file)
-                {
-                    paths.insert(path);
-                }
-            }
-            next_id = match list_git_parents(self.history, manifest.header()) {
-                Err(GitError::History(HistoryError::HistoryMissing { .. })) => None,
-                parents => parents?.first().copied(),
-            };
-        }
-        Ok(paths)
     }
 
     /// Returns the parent whose entries the commit of `tree` inherits, and the changes from it.
@@ -262,8 +189,8 @@ fn list_merged_commits(history: &History, id: Id, excluded_id: Id) -> Result<Has
 }
 
 /// Returns the paths at which git wrote a pointer in the commits `ids`.
-fn list_pointer_paths(history: &History, ids: HashSet<Id>) -> Result<PointerPaths> {
-    let mut paths = PointerPaths::new();
+fn list_pointer_paths(history: &History, ids: HashSet<Id>) -> Result<BTreeSet<Vec<u8>>> {
+    let mut paths = BTreeSet::new();
     for id in ids {
         let changes = read_lfs_changes(history.read_manifest(id)?.header()).into_iter();
         paths.extend(changes.filter_map(|(path, is_pointer)| is_pointer.then_some(path)));

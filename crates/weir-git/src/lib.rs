@@ -30,7 +30,6 @@ pub use self::error::{GitError, Result};
 pub use self::export::{ExportReport, ExportedRef};
 pub use self::import::{ImportOptions, ImportReport, ImportedBranch, ImportedTag};
 pub use self::lfs::{LfsStore, Pointer as LfsPointer};
-pub use self::lfs_rules::{LfsRules, PointerPaths};
 pub use self::mirror::{
     FetchRequest, ImportedPush, Mirror, PushRequest, PushedObjects, RefChange, RefOutcome,
     RefUpdate, Service,

@@ -3,16 +3,13 @@
 use std::collections::BTreeMap;
 
 use bstr::ByteSlice;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use gix_hash::ObjectId;
 use gix_object::Kind;
 use weir_format::{Id, Manifest};
-use weir_git::{
-    MANIFEST_HEADER, PointerPaths, encode_commit, list_git_parents, skip_ref_manifests,
-};
+use weir_git::{MANIFEST_HEADER, encode_commit, list_git_parents, skip_ref_manifests};
 use weir_history::History;
 
-use crate::lfs::{CommitTrees, PointerWriter};
 use crate::links::KnownAncestry;
 use crate::objects::{ObjectCache, hash_object};
 use crate::plan::{Plan, allow_missing_history, is_fork_point};
@@ -40,7 +37,6 @@ pub(crate) struct CommitWriter<'a, 'b> {
     pub target: &'a Target<'a>,
     pub objects: &'a mut ObjectCache<'b>,
     pub trees: &'a mut TreeBuilder<'b>,
-    pub pointers: PointerWriter<'b>,
     /// The commits that are present. New ones are appended.
     pub records: &'a mut Vec<CommitRecord>,
     /// The content of the new ones.
@@ -239,27 +235,22 @@ impl CommitWriter<'_, '_> {
             return Ok(record.git_id);
         }
         if parents.is_empty()
-            && let Some((object, trees)) = self.encode_original_commit(manifest)?
+            && let Some(object) = self.encode_original_commit(manifest)?
         {
-            return self.store_commit(&object, trees, manifest, parents, Ancestry::Shallow);
+            return self.store_commit(&object, manifest, parents, Ancestry::Shallow);
         }
         self.write_commit(manifest, parents, ancestry)
     }
 
     /// Returns the commit that `manifest` was imported from, if the leaf can reproduce it.
-    fn encode_original_commit(
-        &mut self,
-        manifest: &Manifest,
-    ) -> Result<Option<(Vec<u8>, CommitTrees)>> {
+    fn encode_original_commit(&mut self, manifest: &Manifest) -> Result<Option<Vec<u8>>> {
         let (history, header) = (self.target.history, manifest.header());
         let Some(original_id) = header.get_git_id() else {
             return Ok(None);
         };
-        let Some(parents) = allow_missing_history(list_git_parents(history, header))? else {
-            return Ok(None);
-        };
         let mut parent_ids = Vec::new();
-        for parent in parents {
+        for parent in allow_missing_history(list_git_parents(history, header))?.unwrap_or_default()
+        {
             parent_ids.extend(
                 history
                     .read_manifest(parent)?
@@ -268,39 +259,9 @@ impl CommitWriter<'_, '_> {
                     .map(str::to_owned),
             );
         }
-        // The id shows which choice of Git LFS pointers is right. The cheapest comes first.
-        for attempt_index in 0..3 {
-            let pointer_paths = match attempt_index {
-                0 => PointerPaths::new(),
-                1 => self.pointers.rules.list_filtered_paths(manifest.id())?,
-                _ => self.pointers.rules.list_imported_paths(manifest.id())?,
-            };
-            let (object, trees) = self.encode_commit(manifest, &parent_ids, pointer_paths)?;
-            let git_id = hash_object(Kind::Commit, &object)?.to_string();
-            if git_id == original_id {
-                return Ok(Some((object, trees)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns the Git LFS pointers of the commit of `id` with all its `parents`. It needs none if one of those has a
-    /// local id.
-    fn derive_pointer_paths(&mut self, id: Id, parents: &[ObjectId]) -> Result<PointerPaths> {
-        let mut local_ids = HashSet::default();
-        for record in &*self.records {
-            if matches!(record.ancestry, Ancestry::Abridged { .. })
-                || record.parents.iter().any(|id| local_ids.contains(id))
-            {
-                local_ids.insert(record.git_id);
-            }
-        }
-        if parents.iter().any(|id| local_ids.contains(id)) {
-            return Ok(PointerPaths::new());
-        }
-        let find_record = |&id: &ObjectId| self.records.iter().find(|record| record.git_id == id);
-        let parents = Vec::from_iter(parents.iter().filter_map(find_record));
-        self.pointers.derive_paths(id, &parents)
+        let object = self.encode_commit(manifest, &parent_ids)?;
+        let git_id = hash_object(Kind::Commit, &object)?.to_string();
+        Ok((git_id == original_id).then_some(object))
     }
 
     fn write_commit(
@@ -316,12 +277,10 @@ impl CommitWriter<'_, '_> {
         if let Some(record) = self.records.iter().find(is_same) {
             return Ok(record.git_id);
         }
-        let pointer_paths = match ancestry {
-            Ancestry::Complete => self.derive_pointer_paths(manifest.id(), &parents)?,
-            _ => PointerPaths::new(),
-        };
-        let parent_ids = Vec::from_iter(parents.iter().map(ToString::to_string));
-        let (mut object, trees) = self.encode_commit(manifest, &parent_ids, pointer_paths)?;
+        let mut object = self.encode_commit(
+            manifest,
+            &Vec::from_iter(parents.iter().map(ToString::to_string)),
+        )?;
         if ancestry != Ancestry::Complete {
             let end_index = object.find(b"\n\n").unwrap_or(object.len());
             object.splice(
@@ -329,26 +288,23 @@ impl CommitWriter<'_, '_> {
                 format!("\n{MANIFEST_HEADER} {}", manifest.id()).into_bytes(),
             );
         }
-        self.store_commit(&object, trees, manifest, parents, ancestry)
+        self.store_commit(&object, manifest, parents, ancestry)
     }
 
-    fn encode_commit(
-        &mut self,
-        manifest: &Manifest,
-        parent_ids: &[String],
-        pointer_paths: PointerPaths,
-    ) -> Result<(Vec<u8>, CommitTrees)> {
-        let trees =
-            self.pointers
-                .write_trees(manifest.id(), pointer_paths, self.trees, self.objects)?;
-        let object = encode_commit(manifest.header(), &trees.id.to_string(), parent_ids);
-        Ok((object, trees))
+    fn encode_commit(&mut self, manifest: &Manifest, parent_ids: &[String]) -> Result<Vec<u8>> {
+        let tree_id = self
+            .trees
+            .write_manifest_tree(manifest.id(), self.objects)?;
+        Ok(encode_commit(
+            manifest.header(),
+            &tree_id.to_string(),
+            parent_ids,
+        ))
     }
 
     fn store_commit(
         &mut self,
         object: &[u8],
-        trees: CommitTrees,
         manifest: &Manifest,
         parents: Vec<ObjectId>,
         ancestry: Ancestry,
@@ -364,9 +320,7 @@ impl CommitWriter<'_, '_> {
             hidden_parents: None,
             compared_ids: Vec::new(),
             uncompared_ids: Vec::new(),
-            content_tree: (trees.content_id != trees.id).then_some(trees.content_id),
         });
-        self.pointers.new_paths.insert(git_id, trees.pointer_paths);
         self.new_commits.insert(git_id, object.to_vec());
         Ok(git_id)
     }

@@ -23,16 +23,8 @@ pub(crate) struct CommitGraph<'a> {
 impl<'a> CommitGraph<'a> {
     pub(crate) fn open(files: &Files, record: &'a Record) -> io::Result<Self> {
         Ok(Self {
-            records: record.index_commits(),
-            ..Self::open_objects(files)?
-        })
-    }
-
-    /// Returns a graph that does not know which commits weir wrote.
-    pub(crate) fn open_objects(files: &Files) -> io::Result<Self> {
-        Ok(Self {
             database: gix_odb::at(files.join("objects"), HASH_KIND)?,
-            records: HashMap::default(),
+            records: record.index_commits(),
         })
     }
 
@@ -96,34 +88,8 @@ impl<'a> CommitGraph<'a> {
             .ok_or_else(|| io::Error::other(format!("the git object {id} is missing")))
     }
 
-    /// Returns the tree that git sees in the commit `id`.
+    /// Returns the tree of the commit `id`.
     pub(crate) fn find_tree(&self, id: ObjectId) -> io::Result<ObjectId> {
-        let content_tree = self.find_record(id).and_then(|record| record.content_tree);
-        content_tree.map_or_else(|| self.read_original_tree(id), Ok)
-    }
-
-    /// Returns the content and the Git LFS pointer at each path at which `commit` has one.
-    pub(crate) fn list_pointers(
-        &self,
-        commit: &CommitRecord,
-    ) -> io::Result<BTreeMap<Vec<u8>, [GitFile; 2]>> {
-        let mut pointers = BTreeMap::new();
-        if commit.content_tree.is_some() {
-            let trees = [
-                commit.content_tree,
-                Some(self.read_original_tree(commit.git_id)?),
-            ];
-            self.visit_changes(trees, |path, files| {
-                if let [Some(content), Some(pointer)] = files {
-                    pointers.insert(path.to_vec(), [content, pointer]);
-                }
-                true
-            })?;
-        }
-        Ok(pointers)
-    }
-
-    fn read_original_tree(&self, id: ObjectId) -> io::Result<ObjectId> {
         gix_object::CommitRefIter::from_bytes(&self.require_object(id)?, HASH_KIND)
             .tree_id()
             .map_err(convert_error)
@@ -285,9 +251,7 @@ impl<'a> CommitGraph<'a> {
                     let mut tokens = gix_object::CommitRefIter::from_bytes(object.data, HASH_KIND);
                     stack.push(tokens.tree_id().map_err(convert_error)?);
                     match self.records.get(&id) {
-                        Some(record) => {
-                            stack.extend(record.parents.iter().chain(&record.content_tree))
-                        }
+                        Some(record) => stack.extend(&record.parents),
                         None => stack.extend(tokens.parent_ids()),
                     }
                 }

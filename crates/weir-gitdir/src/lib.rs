@@ -16,7 +16,6 @@ mod files;
 mod graph;
 mod index;
 mod index_state;
-mod lfs;
 mod links;
 mod objects;
 mod pack;

@@ -372,8 +372,7 @@ fn walk_graph<'a>(start_ids: &[Id], get_edges: impl Fn(Id) -> &'a [Id]) -> HashS
     seen_ids
 }
 
-/// Writes the replacement of each commit with linked parents or Git LFS pointers, and returns its ref. `new_commits` are
-/// not readable yet.
+/// Writes the replacement of each commit with linked parents, and returns its ref. `new_commits` are not readable yet.
 pub(crate) fn write_replacements(
     records: &[CommitRecord],
     new_commits: &HashMap<ObjectId, Vec<u8>>,
@@ -382,9 +381,9 @@ pub(crate) fn write_replacements(
 ) -> io::Result<BTreeMap<String, ObjectId>> {
     let mut refs = BTreeMap::new();
     for record in records {
-        if record.linked_parents.is_none() && record.content_tree.is_none() {
+        let Some(parents) = &record.linked_parents else {
             continue;
-        }
+        };
         let original = match new_commits.get(&record.git_id) {
             Some(object) => object.clone(),
             None => graph.require_object(record.git_id)?,
@@ -393,10 +392,7 @@ pub(crate) fn write_replacements(
             original.split_at(original.find(b"\n\n").unwrap_or(original.len()));
         let mut lines = headers.split(|&byte| byte == b'\n');
         let mut object = lines.next().unwrap_or_default().to_vec();
-        if let Some(tree) = record.content_tree {
-            object = format!("tree {tree}").into_bytes();
-        }
-        for parent in record.get_visible_parents() {
+        for parent in parents {
             object.extend(format!("\nparent {parent}").as_bytes());
         }
         for line in lines.skip_while(|line| line.starts_with(b"parent ")) {

@@ -53,9 +53,6 @@ pub(crate) struct CommitRecord {
     /// Those visible parents of an abridged commit that are parents of its manifest, on its mainline.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub direct_parents: Vec<ObjectId>,
-    /// The tree of its replacement, if its own has Git LFS pointers.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub content_tree: Option<ObjectId>,
     /// The parents that git must not see while it is unknown whether a task in use is a nearer ancestor.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hidden_parents: Option<Vec<ObjectId>>,

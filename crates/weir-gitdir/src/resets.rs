@@ -176,22 +176,6 @@ pub(crate) fn list_reset_files(
             path: TreePath(path),
         });
     }
-    // A library that ignores replacements checks out the Git LFS pointers of a commit.
-    for base in graph.find_bases(record.head.commit.as_slice())? {
-        for (path, [content, pointer]) in graph.list_pointers(base)? {
-            if staged_files.get(&path) == Some(&pointer) {
-                reset_files.push(ResetFile {
-                    path: TreePath(path),
-                    ancestor: None,
-                    old: Some(pointer),
-                    current: Some(content),
-                    is_old_staged: false,
-                    is_stashed: false,
-                    is_merged: false,
-                });
-            }
-        }
-    }
     let stashed_files = record
         .index
         .reset_files

@@ -205,22 +205,6 @@ impl<'a> TreeBuilder<'a> {
         Ok(self.root.write_trees(objects)?)
     }
 
-    /// Returns the root tree in which each path of `files` has the second file in place of the first, its current one.
-    pub(crate) fn write_variant(
-        &mut self,
-        files: &[(&[u8], [GitFile; 2])],
-        objects: &mut ObjectCache<'_>,
-    ) -> io::Result<ObjectId> {
-        for &(path, [_, variant]) in files {
-            self.root.set_file(path, Some(variant));
-        }
-        let id = self.root.write_trees(objects);
-        for &(path, [current, _]) in files {
-            self.root.set_file(path, Some(current));
-        }
-        id
-    }
-
     /// Sets or removes `files`, and writes their blobs.
     pub(crate) fn set_files(
         &mut self,

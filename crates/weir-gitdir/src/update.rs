@@ -14,7 +14,6 @@ use crate::files::{Files, delete_file};
 use crate::graph::CommitGraph;
 use crate::index::build_index;
 use crate::index_state::SEQUENCE_DIRECTORIES;
-use crate::lfs::{PointerWriter, prune_lfs_objects};
 use crate::links::{is_own_replacement, write_replacements};
 use crate::objects::ObjectCache;
 use crate::pack::Pack;
@@ -80,7 +79,6 @@ pub(crate) fn prepare_update(
         target,
         objects: &mut objects,
         trees: &mut trees,
-        pointers: PointerWriter::open(files, target.history)?,
         records: &mut record.commits,
         new_commits: &mut new_commits,
     };
@@ -196,9 +194,6 @@ pub(crate) fn prepare_update(
             [&content.head, &packed_refs, &base_lines],
             &index,
         )?;
-        prune_lfs_objects(files, |id| {
-            !live_ids.contains(&id) && packs.iter().any(|pack| pack.index.lookup(id).is_some())
-        })?;
         packs = prune_packs(files, target.shared_pack_directory, packs, &live_ids)?;
         record
             .commits

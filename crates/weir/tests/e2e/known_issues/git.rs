@@ -2,20 +2,22 @@
 
 use crate::git_directory::ancestry::start_task_at_abridged_commit;
 use crate::git_directory::{GitUser, land_task, start_project, start_task};
-use crate::support::{Cluster, CommandExt};
+use crate::support::{Cluster, CommandExt, run_git};
 
 #[test]
-#[should_panic(expected = "known issue: without replacements, an LFS file is a staged change")]
-fn tool_that_ignores_replacements_sees_no_change_of_an_lfs_file() {
+#[should_panic(expected = "known issue: a commit with an LFS file has another id in a tree's .git")]
+fn a_commit_with_an_lfs_file_has_its_export_id_in_the_git_directory_of_a_tree() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file(".gitattributes", "*.bin filter=lfs\n");
     agent.write_file("model.bin", "content");
     agent.commit_and_push("Add a model");
+    agent.run_json(&["git", "export", "../exported"]);
+    let read_id = |name: &str| run_git(&cluster.get_root().join(name), &["rev-parse", "main"], b"");
     assert_eq!(
-        agent.run_git("--no-replace-objects status --short"),
-        "",
-        "known issue: without replacements, an LFS file is a staged change"
+        read_id("agent"),
+        read_id("exported"),
+        "known issue: a commit with an LFS file has another id in a tree's .git"
     );
 }
 
