@@ -22,9 +22,13 @@ leaf needs its token again.
 **Test.** The four tests with `clean` in their names in `crates/weir/tests/e2e/git_directory/deletion.rs`.
 
 **A repository that weir did not make** now gets the links in the user's state directory, with those of the tree's journal, since git's `HEAD` says nothing there
-(`weir-lib/src/leaf/link_location.rs`). The name is the root's inode and the birth time of `.git`, so a move keeps it and a new repository at the same path does not. Writing into that
-`.git` was rejected, since weir promises not to. **Open:** a hard link cannot cross file systems, and copying the store for each commit is too slow. The links of a deleted tree hold its disk space until another
-such tree commits a week later. Tests: `unpushed_commit_survives_a_clean_in_a_repository_that_weir_did_not_make`, and an expected failure in `known_issues/git.rs`.
+(`weir-lib/src/leaf/link_location.rs`). The name is the root's inode and the birth times of the root and of `.git`, so a move keeps it and a new repository at the same path does not. Writing into that
+`.git` was rejected, since weir promises not to. **Open:** a hard link cannot cross file systems, and copying the store for each commit is too slow.
+Tests: `unpushed_commit_survives_a_clean_in_a_repository_that_weir_did_not_make`, and an expected failure in `known_issues/git.rs`.
+
+**The links of deleted trees** at first stayed for a week, however many there were, and each held a whole store. Now each unpushed commit of such a tree deletes all but the
+last four. A moved tree is told from a deleted one by the link count of its store's files. One that was moved and then cleaned, with no weir command in between, cannot be, which is why four stay.
+Test: `links_of_deleted_trees_do_not_accumulate_and_those_of_a_moved_tree_stay`.
 
 **Commits from 0.4.0,** found by a tester (a model), had no links until the next command that writes. Opening a leaf now makes them.
 Test: `opening_a_leaf_links_the_unpushed_commits_of_an_earlier_release`.

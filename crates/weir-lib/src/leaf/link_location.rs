@@ -7,14 +7,19 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use weir_gitdir::GitDirectory;
+use weir_node::LEAF_STORE_DIRECTORY;
 use weir_os::files::allow_absence;
 
+use super::store_links::LINK_DIRECTORY;
 use crate::secrets::{IGNORE_FILE, exclude_from_commits};
 
 /// In an external location, a symlink to the root of its tree.
 const ROOT_LINK: &str = "root";
-/// How long an external location stays after its last use, if its tree has been deleted or moved.
+/// How long an external location stays after its last use, if its tree and its store are gone. The tree may only have
+/// been moved and cleaned.
 const ORPHAN_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
+/// How many such locations stay, since each can hold a whole store. Those that were used last are kept.
+const MAX_ORPHAN_COUNT: usize = 4;
 
 /// A directory for the links of one leaf. It need not exist if it `is_external`.
 pub(super) struct LinkLocation {
@@ -53,7 +58,7 @@ impl LinkLocation {
         })
     }
 
-    /// Creates the external location of `root`, and deletes the expired ones of other trees.
+    /// Creates the external location of `root`, and deletes the expired or excess ones of trees that are gone.
     pub(super) fn create_external(&self, root: &Path) -> io::Result<()> {
         DirBuilder::new()
             .recursive(true)
@@ -71,19 +76,40 @@ impl LinkLocation {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
             _ => {}
         }
+        let mut orphans = Vec::new();
         for entry in parent_directory.read_dir()? {
             let path = entry?.path();
-            let modified_time = path.metadata().and_then(|metadata| metadata.modified());
-            if modified_time
-                .is_ok_and(|time| time.elapsed().is_ok_and(|age| age > ORPHAN_RETENTION))
-                && let Ok(root) = path.join(ROOT_LINK).read_link()
+            if let Ok(root) = path.join(ROOT_LINK).read_link()
                 && Self::find(&root).is_none_or(|location| location.path != path)
+                && !has_live_store(&path)
+                && let Ok(time) = path.metadata().and_then(|metadata| metadata.modified())
             {
+                orphans.push((time.elapsed().unwrap_or_default(), path));
+            }
+        }
+        orphans.sort();
+        for (index, (age, path)) in orphans.into_iter().enumerate() {
+            if index >= MAX_ORPHAN_COUNT || age > ORPHAN_RETENTION {
                 allow_absence(fs::remove_dir_all(path))?;
             }
         }
         Ok(())
     }
+}
+
+/// Whether a store still has a file that the location at `path` links, as that of a moved tree does.
+fn has_live_store(path: &Path) -> bool {
+    let entries = path
+        .join(LINK_DIRECTORY)
+        .join(LEAF_STORE_DIRECTORY)
+        .read_dir();
+    entries.is_ok_and(|entries| {
+        entries.flatten().any(|entry| {
+            entry
+                .metadata()
+                .is_ok_and(|file| file.is_file() && file.nlink() > 1)
+        })
+    })
 }
 
 fn get_birth_nanoseconds(metadata: &Metadata) -> Option<u128> {

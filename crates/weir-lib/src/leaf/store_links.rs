@@ -23,7 +23,7 @@ use crate::secrets::exclude_from_commits;
 use crate::{ApiResult, PathContext};
 
 /// The links, in a [`LinkLocation`]. A lock on the location guards this and the next directory.
-const LINK_DIRECTORY: &str = "leaf";
+pub(super) const LINK_DIRECTORY: &str = "leaf";
 /// The root in which a `.weir` is built before it is moved into place.
 const STAGING_DIRECTORY: &str = "new-root";
 /// Has the working tree's journal. It is linked if git's `HEAD` does not show what is checked out.

@@ -231,6 +231,30 @@ fn links_in_a_state_directory_inside_the_tree_are_not_committed() {
     assert_eq!(bob.run_git("status --short state"), "");
 }
 
+#[test]
+fn links_of_deleted_trees_do_not_accumulate_and_those_of_a_moved_tree_stay() {
+    let (cluster, _alice) = start_project();
+    let state_directory = cluster.get_root().join("state");
+    let commit_in_new_tree = |name: &str| {
+        let agent = cluster.clone_agent(name, &["--no-git", "--no-daemon"]);
+        agent.run_git("init");
+        agent.write_file("library.txt", name);
+        run_with_state_directory(&agent, &state_directory, &["commit", "-m", name]);
+        agent.directory.clone()
+    };
+    let moved = Agent::new(cluster.get_root().join("moved"), "moved");
+    fs::rename(commit_in_new_tree("original"), &moved.directory).unwrap();
+    for index in 0..8 {
+        fs::remove_dir_all(commit_in_new_tree(&format!("deleted-{index}"))).unwrap();
+    }
+    commit_in_new_tree("last");
+    let entries = fs::read_dir(state_directory.join("weir/unpushed")).unwrap();
+    let locations = entries.filter(|entry| entry.as_ref().unwrap().path().is_dir());
+    assert_eq!(locations.count(), 6, "two live trees and four deleted ones");
+    moved.run_git("clean -ffdx");
+    run_with_state_directory(&moved, &state_directory, &["cat", "HEAD", "library.txt"]);
+}
+
 fn run_with_state_directory(agent: &Agent, state_directory: &Path, arguments: &[&str]) {
     let mut command = agent.build_command(arguments);
     command.env("XDG_STATE_HOME", state_directory);
