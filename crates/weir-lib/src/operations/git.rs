@@ -50,8 +50,6 @@ pub struct GitImportOptions {
     pub main_branch: Option<String>,
     /// Whether a Git LFS pointer whose object is absent is stored as the file.
     pub allow_lfs_pointers: bool,
-    /// Whether a push follows, which must then confirm the head of each branch.
-    pub is_pushed: bool,
 }
 
 /// Imports a git repository or a fast-import stream. Commits that are already here are skipped.
@@ -64,7 +62,6 @@ pub fn import_history(
     let source = &*options.source;
     refuse_url(source, "run `git clone --bare URL DIR`, and import DIR")?;
     let path = context.resolve_path(source);
-    let is_pushed = options.is_pushed;
     let options = ImportOptions {
         main_branch: options.main_branch.clone(),
         allow_lfs_pointers: options.allow_lfs_pointers,
@@ -78,15 +75,13 @@ pub fn import_history(
             bridge.import_stream(&mut input, &options, store.sink)
         };
         let report = result?;
-        if is_pushed {
-            // A head that was already here is not in the outbox, and hubs that were restored may lack it.
-            for head in &report.branches {
-                store
-                    .sink
-                    .write_manifest(&store.history.read_manifest(head.id)?)?;
-            }
-            store.sink.flush()?;
+        // A head that was already here is not in the outbox, and hubs that were restored may lack it.
+        for head in &report.branches {
+            store
+                .sink
+                .write_manifest(&store.history.read_manifest(head.id)?)?;
         }
+        store.sink.flush()?;
         Ok(report)
     })
 }

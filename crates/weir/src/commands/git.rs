@@ -94,7 +94,6 @@ fn run_import(arguments: ImportArguments, client: &LeafClient, context: &Context
         source: arguments.source.into(),
         main_branch: arguments.main_branch,
         allow_lfs_pointers: arguments.allow_lfs_pointers,
-        is_pushed: arguments.push,
     };
     let mut report = client.use_store(|store| import_history(&options, store, context))?;
     for request in split_tag_requests(std::mem::take(&mut report.new_tags)) {

@@ -216,6 +216,15 @@ fn tag_pushes_a_fetched_commit_that_the_hubs_have_lost() {
 
 #[test]
 fn import_pushes_the_commits_that_the_leaf_got_from_its_feed() {
+    assert_lost_import_is_pushed(&["git", "import", "../source", "--push"]);
+}
+
+#[test]
+fn push_after_an_import_sends_the_commits_that_the_leaf_got_from_its_feed() {
+    assert_lost_import_is_pushed(&["git", "import", "../source"]);
+}
+
+fn assert_lost_import_is_pushed(import_arguments: &[&str]) {
     let cluster = start_cluster();
     create_backup(&cluster);
     let source = cluster.get_root().join("source");
@@ -227,7 +236,10 @@ fn import_pushes_the_commits_that_the_leaf_got_from_its_feed() {
     let expected = collect_field(&importer.run_json(&arguments)["branches"], "id");
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
     restore_hubs(&cluster);
-    assert_eq!(agent.run_json(&arguments)["imported_count"], 0);
+    assert_eq!(agent.run_json(import_arguments)["imported_count"], 0);
+    if !import_arguments.contains(&"--push") {
+        agent.run_json(&["push"]);
+    }
     for hub in ["hub-1", "hub-2"] {
         wait_until("the hub has the imported head", || {
             list_open_heads(&agent, &["--hub", hub]).contains(&expected[0])
