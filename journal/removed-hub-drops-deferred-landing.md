@@ -27,3 +27,8 @@ The same tester found that a page with a parent but not its refused child landed
 
 Each finished manifest also rewrote the whole file, now on every hub, because the threshold compared manifests with entries. It is rewritten once half of its manifests, or 1,024, are finished, and a start
 applies the stored refusals to it (`one_refusal_among_many_deferred_writes_rewrites_no_entries_and_outlives_a_restart`).
+
+That left landed manifests in the file, and another tester (a model) had a restart land one again, on a new branch of the same name. A hub now appends an entry when its request has
+landed, which costs an fsync (`a_restart_does_not_land_a_deferred_write_again_on_a_new_branch_of_its_name`).
+
+**Left, from reading.** A hub that was down from before the landing until after the branch was replaced still requests it. So does one that missed over 4,096 refusals.

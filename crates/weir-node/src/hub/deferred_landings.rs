@@ -2,7 +2,7 @@
 //!
 //! Each id is in a file with the hash of the token that wrote it, so a restart forgets none. A further entry has
 //! the id of a child from the same write in place of that hash, or the id itself if it had none there.
-//! Landing is idempotent, so the file may keep ids that are done. Every hub has the entries, and requests the landing.
+//! The file may keep ids that are done, and marks those that have landed. Every hub has the entries, and requests the landing.
 
 mod replication;
 
@@ -29,6 +29,8 @@ const FILE_NAME: &str = "deferred-landings";
 const TEMPORARY_FILE_NAME: &str = "deferred-landings.new";
 const ID_BYTES: usize = size_of::<Id>();
 const ENTRY_BYTES: usize = 2 * ID_BYTES;
+/// The value of the entry for a manifest that has landed. A later branch of the same name must not get it again.
+const LANDED_MARKER: Id = Id([0xFF; ID_BYTES]);
 const LANDING_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const TIMELINE_PAGE_SIZE: usize = 4096;
@@ -289,6 +291,9 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
         let lookup = run_blocking(hub, move |landings| {
             let values = landings.state.lock().token_hashes.get(&source).cloned();
             let values = values.unwrap_or_default();
+            if values.contains(&LANDED_MARKER) {
+                return Ok(None);
+            }
             // Of one write, only the newest visible manifest of each line lands. A peer may have sent this one's
             // entries without its child's, so the store decides.
             if !values.contains(&source) {
@@ -333,6 +338,8 @@ async fn land_as_writers(
             request.requested_by = Some(token.name.clone());
             let outcome = hub.land(request.clone(), LANDING_TIMEOUT).await?;
             if matches!(outcome, LandingOutcome::Landed { .. }) {
+                let entries = vec![[request.source, LANDED_MARKER]];
+                run_blocking(hub, move |landings| landings.store_entries(entries)).await?;
                 return Ok(true);
             }
             let replication = &hub.deferred_landings.replication;

@@ -226,11 +226,6 @@ fn read_summary(directory: &Path) -> ApiResult<BackupSummary> {
     })
 }
 
-/// Whether 0.4.0 or an earlier release made the last successful update of the backup in `directory`.
-pub(super) fn is_from_earlier_release(directory: &Path) -> bool {
-    read_summary(directory).is_ok_and(|summary| summary.log_position == 0)
-}
-
 fn restore_backup(directory: &Path, hub: &HubArguments, context: &Context) -> ApiResult<()> {
     let config = hub.load_config(context)?;
     if !is_present(&directory.join(SUMMARY_FILE))? {

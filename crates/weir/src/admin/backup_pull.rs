@@ -21,7 +21,6 @@ use weir_sync::{
     list_stored_tags, load_membership, read_hidden_tags_record,
 };
 
-use super::backup::is_from_earlier_release;
 use super::directory::is_present;
 use super::membership::call_any_hub;
 use super::status::{PROBE_TIMEOUT, map_hubs};
@@ -34,9 +33,8 @@ const MAX_ROUND_COUNT: usize = 10;
 /// The backup's vector as of the last update from hubs that had given up some of its batches, as a rebuild does.
 const WAIVED_VECTOR_FILE: &str = "waived-vector";
 
-/// The tips, policies and ledgers of a store, the part of its vector that the hubs must have, and whether a rebuild
-/// may have given up some of that part without a record.
-type History = (Vec<BranchRecord>, VersionVector, bool);
+/// The tips, policies and ledgers of a store, and the part of its vector that the hubs must have.
+type History = (Vec<BranchRecord>, VersionVector);
 
 /// A backup that no leaf has open.
 pub(super) struct UpdatedBackup {
@@ -86,32 +84,25 @@ fn read_history(directory: &Path, config: &ClientConfig) -> ApiResult<History> {
     }
     let leaf = LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?;
     let waived = read_waived_vector(directory)?;
-    let vector = leaf
-        .store()
-        .get_vector()
-        .get_changes_since(&waived.clone().unwrap_or_default());
-    let may_lack_waiver = is_from_earlier_release(directory) || waived.is_none();
-    Ok((list_shown_records(leaf.store())?, vector, may_lack_waiver))
+    let vector = leaf.store().get_vector().get_changes_since(&waived);
+    Ok((list_shown_records(leaf.store())?, vector))
 }
 
-/// Returns `None` if the file is damaged.
-fn read_waived_vector(directory: &Path) -> ApiResult<Option<VersionVector>> {
+/// A file that is absent or damaged waives nothing.
+fn read_waived_vector(directory: &Path) -> ApiResult<VersionVector> {
     let path = directory.join(WAIVED_VECTOR_FILE);
     if !is_present(&path)? {
-        return Ok(Some(VersionVector::default()));
+        return Ok(VersionVector::default());
     }
     let content = std::fs::read(&path).with_operation(|| format!("read {}", path.display()))?;
     let mut reader = Reader::new(&content);
     let vector = VersionVector::read_from(&mut reader).ok();
-    Ok(vector.filter(|_| reader.is_empty()))
+    Ok(vector.filter(|_| reader.is_empty()).unwrap_or_default())
 }
 
 /// Makes later updates accept hubs that lack batches of `vector`.
 fn waive_batches(directory: &Path, vector: &VersionVector) -> ApiResult<()> {
-    let (mut waived, mut content) = (
-        read_waived_vector(directory)?.unwrap_or_default(),
-        Vec::new(),
-    );
+    let (mut waived, mut content) = (read_waived_vector(directory)?, Vec::new());
     if waived.merge(vector) {
         waived.write_to(&mut content);
         write_private_file(&directory.join(WAIVED_VECTOR_FILE), &content)?;
@@ -124,7 +115,7 @@ fn waive_batches(directory: &Path, vector: &VersionVector) -> ApiResult<()> {
 fn pull_from_serving_hubs(
     directory: &Path,
     config: &ClientConfig,
-    (records, vector, may_lack_waiver): &History,
+    (records, vector): &History,
     context: &Context,
 ) -> ApiResult<(Vec<String>, Vec<HubAddress>)> {
     let mut pending_hubs = find_serving_hubs(config, &config.hubs)?;
@@ -159,15 +150,10 @@ fn pull_from_serving_hubs(
         let hub = slice::from_ref(leaf_config.find_hub(&name)?);
         let timeout = context.get_timeout();
         let can_pull = if is_incomplete {
-            let has_batches = continues_records(&group, &merged_vector, records, vector);
-            let is_preserved = (has_batches || *may_lack_waiver)
+            continues_records(&group, &merged_vector, records, vector)
                 && call_any_hub(config, hub, timeout, async |client| {
                     preserves_records(client, &status, records).await
-                })?;
-            if is_preserved && !has_batches {
-                waive_batches(directory, vector)?;
-            }
-            is_preserved
+                })?
         } else {
             let hub_vector = call_any_hub(config, hub, timeout, WireClient::fetch_vector)?;
             merged_vector.merge(&hub_vector);

@@ -434,6 +434,11 @@ fn hubs_that_are_rolled_back_with_their_position_files_replace_no_policy_of_the_
         "invalid_state"
     );
     assert!(has_policy());
+
+    // This leaves the summary as 0.4.0 would have.
+    run_while_stopped(&cluster, "sed -i /log_position/d backup/backup.json");
+    create_backup(&cluster).expect_error(1, "invalid_state");
+    assert!(has_policy());
 }
 
 #[test]

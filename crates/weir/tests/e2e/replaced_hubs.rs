@@ -25,12 +25,10 @@ fn backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing() {
         create_backup(&cluster).expect_success();
     }
     std::fs::write(cluster.get_root().join("backup/waived-vector"), [0; 20]).unwrap();
-    create_backup(&cluster).expect_success();
-    // This leaves the backup as 0.4.0 would have.
-    run_while_stopped(
-        &cluster,
-        "rm backup/waived-vector && sed -i /log_position/d backup/backup.json",
-    );
+    create_backup(&cluster).expect_error(1, "invalid_state");
+    cluster
+        .run_cluster_command(&["rebuild", "--force"])
+        .expect_success();
     for _ in 0..2 {
         create_backup(&cluster).expect_success();
     }

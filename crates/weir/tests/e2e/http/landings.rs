@@ -559,3 +559,49 @@ fn one_refusal_among_many_deferred_writes_rewrites_no_entries_and_outlives_a_res
     wait_for_forks(2);
     assert_eq!(get_main(&Api::connect(&cluster, "hub-1"))["tip"], root);
 }
+
+#[test]
+fn a_restart_does_not_land_a_deferred_write_again_on_a_new_branch_of_its_name() {
+    let cluster = Cluster::start(2);
+    let [root, id] = write_deferred_commit(&cluster);
+    let api = Api::connect(&cluster, "hub-1");
+    // Two of these stay deferred until the restart, so no hub rewrites its file.
+    let [second_id, last_id, ..] = ["second", "last", "absent"].map(|text| {
+        let entries = json!([{"path": text, "mode": "file", "id": hash_blob(text)}]);
+        api.push_manifest(&build_manifest(&[&root], text, entries))
+    });
+    let has_landed = |api: &Api, id: &str| {
+        let reply = api.get(&format!("/v1/merge-base?a=main&b={id}"));
+        reply.status == 200 && reply.expect_json()["id"] == id
+    };
+    for (text, id) in [("late", &id), ("second", &second_id)] {
+        api.send("POST", "/v1/blobs", text.as_bytes()).expect_json();
+        wait_until("the write has landed", || has_landed(&api, id));
+    }
+    for name in cluster.list_hub_names() {
+        let path = cluster
+            .get_directory()
+            .join(format!("{name}.data/deferred-landings"));
+        wait_until("the hub has added an entry for each landing", || {
+            std::fs::metadata(&path).unwrap().len() == (4 * 2 + 2) * 64
+        });
+    }
+
+    let mut closing = build_manifest(&[&get_string(&get_main(&api), "tip")], "close", json!([]));
+    closing["closed"] = true.into();
+    let set_protection = |command| {
+        cluster
+            .run_admin_command(&["branch", command, "main"])
+            .expect_success();
+    };
+    set_protection("unprotect");
+    api.push_manifest(&closing);
+    api.push_manifest(&build_commit("main", &[&root], "new", "new"));
+    set_protection("protect");
+    cluster.stop();
+    cluster.restart();
+    let api = Api::connect(&cluster, "hub-1");
+    api.send("POST", "/v1/blobs", b"last").expect_json();
+    wait_until("the last write has landed", || has_landed(&api, &last_id));
+    assert!(!has_landed(&api, &id));
+}
