@@ -28,6 +28,7 @@ Tests: `unpushed_commit_survives_a_clean_in_a_repository_that_weir_did_not_make`
 
 **The links of deleted trees** at first stayed for a week, however many there were, and each held a whole store. Now each unpushed commit of such a tree deletes all but the
 last four. A moved tree is told from a deleted one by the link count of its store's files. One that was moved and then cleaned, with no weir command in between, cannot be, which is why four stay.
+A tester (a model) moved and cleaned six at once, and lost one. So all stay for a day, at the cost of that day's disk space.
 Test: `links_of_deleted_trees_do_not_accumulate_and_those_of_a_moved_tree_stay`.
 
 **Commits from 0.4.0,** found by a tester (a model), had no links until the next command that writes. Opening a leaf now makes them.

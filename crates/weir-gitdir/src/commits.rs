@@ -204,12 +204,7 @@ impl CommitWriter<'_, '_> {
             }
             // A reclone may have dropped it.
             if history.repository().get_graph_node(id)?.is_some()
-                && let earlier = history.read_manifest(id)?
-                && let earlier = earlier.header()
-                && earlier.branch == later.branch
-                && earlier.get_landing_term().is_some()
-                && earlier.get_landing_term() <= later.get_landing_term()
-                && earlier.time_microseconds < later.time_microseconds
+                && history.read_manifest(id)?.header().is_landed_before(later)
             {
                 return Ok(true);
             }

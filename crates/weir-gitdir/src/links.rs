@@ -130,20 +130,19 @@ impl KnownAncestry {
                 let manifest = target.history.read_manifest(id)?;
                 let header = manifest.header();
                 parents.extend(header.parents.iter().map(|&parent| (id, parent)));
-                if let Some(term) = header.get_landing_term() {
-                    landings.push((header.branch.clone(), header.time_microseconds, id, term));
+                if header.get_landing_term().is_some() {
+                    landings.push((header.clone(), id));
                 }
             }
         }
-        landings.sort();
-        for [earlier, later] in landings.array_windows() {
-            // If the terms contradict the times, a leader's clock was wrong.
-            if earlier.0 == later.0
-                && earlier.3 <= later.3
-                && earlier.1 < later.1
-                && !self.find_reachable(&[earlier.2]).contains(&later.2)
+        landings.sort_by_key(|(header, id)| (header.time_microseconds, *id));
+        for (index, (later, later_id)) in landings.iter().enumerate() {
+            if let Some(&(_, earlier_id)) = landings[..index]
+                .iter()
+                .rfind(|(earlier, _)| earlier.is_landed_before(later))
+                && !self.find_reachable(&[earlier_id]).contains(later_id)
             {
-                self.add_ancestor(later.2, earlier.2);
+                self.add_ancestor(*later_id, earlier_id);
             }
         }
         for (id, parent) in parents {

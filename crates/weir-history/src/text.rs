@@ -11,8 +11,6 @@ use crate::lines::{Hunk, LineComparer, Lines};
 
 /// A NUL byte this close to the start makes a file binary, as in git.
 const BINARY_PROBE_BYTES: usize = 8000;
-/// How many lines into two hunks a copy of the lines between them is searched for.
-const MAX_GAP_SHIFT: usize = 64;
 /// The length of git's conflict markers.
 const MIN_MARKER_LENGTH: usize = 7;
 /// The repeated character and the label of each marker of a conflict.
@@ -194,17 +192,14 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
     merged
 }
 
-/// Joins the hunks of `side` between which lie only lines that also occur at another index within them. A diff could
+/// Joins the hunks of `side` between which lie only copies of a line that one of them also has there. A diff could
 /// equally have kept other copies, so the other side's change among them has no certain position.
 fn join_hunks_across_runs(hunks: &mut Vec<Hunk>, base: &Lines<'_>, side: &Lines<'_>) {
     let is_movable = |lines: &Lines<'_>, first: &Range<usize>, second: &Range<usize>| {
         let kept = lines.get_text(first.end..second.start);
-        let length = second.start - first.end;
-        let lowest = first.start.max(first.end.saturating_sub(MAX_GAP_SHIFT));
-        let highest = first.end + second.len().min(MAX_GAP_SHIFT);
-        length > 1
-            && (lowest..=highest)
-                .any(|start| start != first.end && lines.get_text(start..start + length) == kept)
+        second.start - first.end > 1
+            && (!first.is_empty() && kept == lines.get_text(first.end - 1..second.start - 1)
+                || !second.is_empty() && kept == lines.get_text(first.end + 1..second.start + 1))
     };
     hunks.dedup_by(|second, first| {
         let is_joined =

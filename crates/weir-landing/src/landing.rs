@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_format::{Id, Manifest, ManifestHeader, escape_path};
+use weir_format::{
+    Id, LANDING_CLOCK_RESOLUTION_MICROSECONDS, Manifest, ManifestHeader, escape_path,
+};
 use weir_history::{Change, History, HistoryError, MergeCache, PathMerge, PathMergeRequest, Tree};
 use weir_protocol::{LandingKind, RefusalReason};
 
@@ -13,9 +15,6 @@ use crate::job::Context;
 use crate::mainline::{MainlineIndex, Relation};
 use crate::prepared::{PreparedMerge, SourceTree, list_explained_paths};
 use crate::view::ProposalView;
-
-/// How far the hub's clock, which it reads once a second in whole seconds, may be behind the true time.
-const CLOCK_RESOLUTION_MICROSECONDS: i64 = 2_000_000;
 
 /// Who asked for a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,7 +142,7 @@ impl Landing {
         let time_microseconds = parents
             .iter()
             .map(|parent| parent.header().time_microseconds)
-            .filter(|&time| time < clock_time + CLOCK_RESOLUTION_MICROSECONDS)
+            .filter(|&time| time < clock_time + LANDING_CLOCK_RESOLUTION_MICROSECONDS)
             .fold(clock_time, i64::max);
         let source_branch = &source.header().branch;
         let message = match &self.message {

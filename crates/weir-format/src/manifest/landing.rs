@@ -12,6 +12,9 @@ const MAINLINE_EXTENSION: &str = "mainline";
 const LANDING_EXTENSION: &str = "landing";
 /// Marks a closing manifest whose parent was landed. The value is empty.
 const LANDED_EXTENSION: &str = "landed";
+/// How far a leader's clock, which it reads once a second in whole seconds, may be behind the true time. A landing takes
+/// the time of a parent that is ahead of that clock by less.
+pub const LANDING_CLOCK_RESOLUTION_MICROSECONDS: i64 = 2_000_000;
 
 /// The leadership under which a landing manifest was proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +72,20 @@ impl ManifestHeader {
     pub fn is_proposal(&self, tip_epoch: u64) -> bool {
         self.get_landing_term()
             .is_some_and(|landing| landing.epoch >= tip_epoch)
+    }
+
+    /// Returns whether the headers of two committed landings show that this is an ancestor of `later`. Within one term,
+    /// times that are closer than [`LANDING_CLOCK_RESOLUTION_MICROSECONDS`] can be in either order.
+    pub fn is_landed_before(&self, later: &Self) -> bool {
+        let (Some(term), Some(later_term)) = (self.get_landing_term(), later.get_landing_term())
+        else {
+            return false;
+        };
+        let interval = later.time_microseconds - self.time_microseconds;
+        // If the terms contradict the times, a leader's clock was wrong.
+        self.branch == later.branch
+            && (term < later_term && interval > 0
+                || term == later_term && interval >= LANDING_CLOCK_RESOLUTION_MICROSECONDS)
     }
 
     /// Marks a closing manifest as that of a landed source.

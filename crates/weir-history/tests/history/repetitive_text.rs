@@ -162,8 +162,6 @@ fn changes_whose_order_a_diff_must_guess_are_a_conflict() {
         (["a r r r b", "a r x r r b", "a r r b"], true),
         // The old lines `r` may be the first two or the last two.
         (["a r r b", "a r x r b", "a y r r r z b"], true),
-        // Either `r s` may be the old one, in which `x` belongs.
-        (["a r s b", "a r x s b", "a y r s r s z b"], true),
         // Every position of the new `r` is after `x`.
         (["a r r b", "x r r b", "a r r r b"], false),
     ] {
@@ -180,7 +178,7 @@ fn changes_whose_order_a_diff_must_guess_are_a_conflict() {
 )]
 fn change_inside_a_block_that_the_other_side_repeated_is_a_conflict() {
     // Either `r s` of the last text may be the old one, in which `x` belongs.
-    let [base, ours, theirs] = ["a r s b", "a r x s b", "a y r s r s b"]
+    let [base, ours, theirs] = ["a r s b", "a r x s b", "a y r s r s z b"]
         .map(|text| [("file".to_owned(), text.replace(' ', "\n") + "\n")].into());
     let (_, conflicts) = merge_texts(&base, &ours, &theirs);
     assert!(

@@ -18,7 +18,9 @@ const ROOT_LINK: &str = "root";
 /// How long an external location stays after its last use, if its tree and its store are gone. The tree may only have
 /// been moved and cleaned.
 const ORPHAN_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
-/// How many such locations stay, since each can hold a whole store. Those that were used last are kept.
+/// How long every such location stays.
+const MIN_ORPHAN_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// How many stay for longer, since each can hold a whole store. Those that were used last are kept.
 const MAX_ORPHAN_COUNT: usize = 4;
 
 /// A directory for the links of one leaf. It need not exist if it `is_external`.
@@ -89,7 +91,7 @@ impl LinkLocation {
         }
         orphans.sort();
         for (index, (age, path)) in orphans.into_iter().enumerate() {
-            if index >= MAX_ORPHAN_COUNT || age > ORPHAN_RETENTION {
+            if index >= MAX_ORPHAN_COUNT && age > MIN_ORPHAN_RETENTION || age > ORPHAN_RETENTION {
                 allow_absence(fs::remove_dir_all(path))?;
             }
         }

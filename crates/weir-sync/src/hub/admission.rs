@@ -219,14 +219,16 @@ impl Hub {
         }
     }
 
-    /// Whether `push` is one manifest that this hub shows already. It stores nothing: a leaf sends it to learn which
-    /// hubs hold the manifest, and keeps it in its outbox until it is acknowledged.
+    /// Whether `push` has only manifests that this hub shows already. It stores nothing: a leaf sends it to learn which
+    /// hubs hold them, and keeps it in its outbox until it is acknowledged.
     fn is_visibility_query(&self, push: &PreparedPush) -> bool {
-        let ([id], [_]) = (&push.condition.visible[..], &push.condition.durable[..]) else {
-            return false;
-        };
-        push.new_records.records().is_empty()
-            && matches!(self.replica.store.is_visible(*id), Ok(true))
+        let ids = &push.condition.visible;
+        !ids.is_empty()
+            && ids.len() == push.condition.durable.len()
+            && push.new_records.records().is_empty()
+            && ids
+                .iter()
+                .all(|&id| matches!(self.replica.store.is_visible(id), Ok(true)))
     }
 
     pub(super) fn handle_local_push(

@@ -366,6 +366,10 @@ fn refused_landing_does_not_block_the_reclone_of_a_read_only_leaf() {
     reader.run_json(&["checkout", "task"]);
     reader.try_json(&["land"]).expect_error(1, "forbidden");
     reader.run_json(&["reclone"]);
+    reader.run_json(&["git", "export", "../export.git"]);
+    let report = reader.run_json(&["git", "import", "../export.git"]);
+    assert_eq!(report["imported_count"], 0);
+    reader.run_json(&["reclone"]);
 
     reader.write_file("file", "own");
     reader.run_json(&["commit", "-m", "Own"]);

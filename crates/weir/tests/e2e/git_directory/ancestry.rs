@@ -4,9 +4,11 @@ use std::fs;
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use serde_json::json;
 
 use super::cache::remove_record_version;
 use super::{GitUser, land_task, read_from_main, start_project, start_task};
+use crate::http::{Api, build_manifest};
 use crate::support::{Agent, Cluster, get_string};
 
 #[test]
@@ -565,4 +567,39 @@ fn merge_of_a_task_into_main_without_fast_forward_is_committed() {
     alice.run_git("merge --no-ff --no-edit task");
     alice.commit_and_push("Merge the task");
     assert_eq!(read_from_main(&alice, "task.txt"), "task");
+}
+
+#[test]
+fn landing_with_an_earlier_time_than_its_predecessor_stays_its_descendant() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.run_git("status");
+    let base_id = get_string(&bob.run_json(&["status"]), "id");
+    let api = Api::connect(&cluster, "hub-1");
+    let write_commit = |parent: &str, branch: &str, time: jiff::Timestamp| {
+        let entries = json!([{"path": branch, "mode": "file", "text": branch}]);
+        let mut manifest = build_manifest(&[parent], branch, entries);
+        (manifest["branch"], manifest["time"]) = (branch.into(), format!("{time:.6}").into());
+        api.push_manifest(&manifest)
+    };
+    let land_source = |source: &str| {
+        let request = json!({"source": source, "branch": "main"});
+        get_string(&api.post_json("/v1/landings", &request).expect_json(), "id")
+    };
+    let old_time = jiff::Timestamp::UNIX_EPOCH;
+    let second_source = write_commit(&base_id, "second", old_time);
+    // A landing takes the time of a parent that is slightly ahead of the leader's clock.
+    let future_time = jiff::Timestamp::now() + std::time::Duration::from_millis(500);
+    let first_id = land_source(&write_commit(&base_id, "first", future_time));
+    write_commit(&first_id, "main", old_time);
+    land_source(&second_source);
+
+    bob.run_json(&["pull"]);
+    bob.run_json(&["checkout", &first_id, "--new-branch", "task"]);
+    bob.write_file("task.txt", "");
+    bob.run_json(&["commit", "-m", "Task"]);
+    bob.run_git("branch earlier-task");
+    start_task(&bob, "later-task");
+    bob.run_git("merge --no-edit earlier-task");
+    assert_eq!(bob.run_git("diff --name-only refs/heads/main"), "task.txt");
 }

@@ -247,10 +247,25 @@ fn links_of_deleted_trees_do_not_accumulate_and_those_of_a_moved_tree_stay() {
     for index in 0..8 {
         fs::remove_dir_all(commit_in_new_tree(&format!("deleted-{index}"))).unwrap();
     }
+    let list_locations = || {
+        let entries = fs::read_dir(state_directory.join("weir/unpushed")).unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.is_dir()))
+    };
+    assert_eq!(list_locations().len(), 9, "each may be moved and cleaned");
+    let old_time = std::time::SystemTime::now() - std::time::Duration::from_secs(2 * 24 * 3600);
+    for path in list_locations() {
+        fs::File::open(path)
+            .unwrap()
+            .set_modified(old_time)
+            .unwrap();
+    }
     commit_in_new_tree("last");
-    let entries = fs::read_dir(state_directory.join("weir/unpushed")).unwrap();
-    let locations = entries.filter(|entry| entry.as_ref().unwrap().path().is_dir());
-    assert_eq!(locations.count(), 6, "two live trees and four deleted ones");
+    assert_eq!(
+        list_locations().len(),
+        6,
+        "two live trees and four deleted ones"
+    );
     moved.run_git("clean -ffdx");
     run_with_state_directory(&moved, &state_directory, &["cat", "HEAD", "library.txt"]);
 }
