@@ -174,7 +174,7 @@ impl CommitWriter<'_, '_> {
             if history.read_manifest(id)?.header().branch != manifest.header().branch {
                 continue;
             }
-            if self.is_known_ancestor(id, manifest)? {
+            if self.is_known_ancestor(id, manifest.id()) {
                 return Ok(Some(value));
             }
             match (self.target.find_merge_bases)([id, manifest.id()]) {
@@ -185,10 +185,9 @@ impl CommitWriter<'_, '_> {
         Ok(None)
     }
 
-    /// Whether the manifest `id`, or one whose commit has it as a parent, is `manifest` or an earlier landing on its
-    /// branch. Those form one chain, which may be too long to walk, or absent from a scoped leaf.
-    fn is_known_ancestor(&self, id: Id, manifest: &Manifest) -> Result<bool> {
-        let (history, later) = (self.target.history, manifest.header());
+    /// Whether the manifest `id` is a parent of a commit of `later_id`, or of the newest abridged commit with that parent,
+    /// if that is an ancestor of `later_id`. The history back to `id` may be much longer, or absent from a scoped leaf.
+    fn is_known_ancestor(&self, id: Id, later_id: Id) -> bool {
         let records = self.records.iter();
         let git_ids = Vec::from_iter(
             records
@@ -196,20 +195,15 @@ impl CommitWriter<'_, '_> {
                 .filter(|record| record.manifest_id == id)
                 .map(|record| record.git_id),
         );
-        let children =
+        let mut children =
             records.filter(|record| record.parents.iter().any(|id| git_ids.contains(id)));
-        for id in children.map(|record| record.manifest_id).chain([id]) {
-            if id == manifest.id() {
-                return Ok(true);
-            }
-            // A reclone may have dropped it.
-            if history.repository().get_graph_node(id)?.is_some()
-                && history.read_manifest(id)?.header().is_landed_before(later)
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        children.clone().any(|child| child.manifest_id == later_id)
+            || children
+                .rfind(|child| child.ancestry != Ancestry::Complete)
+                .is_some_and(|child| {
+                    (self.target.find_merge_bases)([child.manifest_id, later_id])
+                        == Some(vec![child.manifest_id])
+                })
     }
 
     /// Writes a commit whose real parents are left out. One that is present keeps its id, unless its nearest tag differs,

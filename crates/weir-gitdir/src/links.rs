@@ -121,7 +121,10 @@ impl KnownAncestry {
         }
     }
 
-    /// Adds what the headers show: their parents, and that the landings of a branch form one chain.
+    /// Adds the parents in the headers, and links each landing to the previous one of its branch if the history confirms
+    /// that. This takes one query for a new landing, where [`Self::add_merge_bases`] would take one for each earlier one.
+    ///
+    /// Terms and times prove nothing: a new protection, a rebuild or a change of leader can leave a landing behind.
     fn add_landings(&mut self, target: &Target<'_>, boundary_ids: &[Id]) -> Result<()> {
         let (mut landings, mut parents) = (Vec::new(), Vec::new());
         for &id in boundary_ids {
@@ -135,19 +138,21 @@ impl KnownAncestry {
                 }
             }
         }
+        for (id, parent) in parents {
+            self.add_ancestor(id, parent);
+            self.direct_links.insert((id, parent));
+        }
         landings.sort_by_key(|(header, id)| (header.time_microseconds, *id));
         for (index, (later, later_id)) in landings.iter().enumerate() {
             if let Some(&(_, earlier_id)) = landings[..index]
                 .iter()
-                .rfind(|(earlier, _)| earlier.is_landed_before(later))
+                .rfind(|(earlier, _)| earlier.branch == later.branch)
+                && !self.find_reachable(&[*later_id]).contains(&earlier_id)
                 && !self.find_reachable(&[earlier_id]).contains(later_id)
+                && (target.find_merge_bases)([earlier_id, *later_id]) == Some(vec![earlier_id])
             {
                 self.add_ancestor(*later_id, earlier_id);
             }
-        }
-        for (id, parent) in parents {
-            self.add_ancestor(id, parent);
-            self.direct_links.insert((id, parent));
         }
         Ok(())
     }

@@ -74,20 +74,6 @@ impl ManifestHeader {
             .is_some_and(|landing| landing.epoch >= tip_epoch)
     }
 
-    /// Returns whether the headers of two committed landings show that this is an ancestor of `later`. Within one term,
-    /// times that are closer than [`LANDING_CLOCK_RESOLUTION_MICROSECONDS`] can be in either order.
-    pub fn is_landed_before(&self, later: &Self) -> bool {
-        let (Some(term), Some(later_term)) = (self.get_landing_term(), later.get_landing_term())
-        else {
-            return false;
-        };
-        let interval = later.time_microseconds - self.time_microseconds;
-        // If the terms contradict the times, a leader's clock was wrong.
-        self.branch == later.branch
-            && (term < later_term && interval > 0
-                || term == later_term && interval >= LANDING_CLOCK_RESOLUTION_MICROSECONDS)
-    }
-
     /// Marks a closing manifest as that of a landed source.
     pub fn mark_source_landed(&mut self) {
         self.extensions

@@ -603,3 +603,69 @@ fn landing_with_an_earlier_time_than_its_predecessor_stays_its_descendant() {
     bob.run_git("merge --no-edit earlier-task");
     assert_eq!(bob.run_git("diff --name-only refs/heads/main"), "task.txt");
 }
+
+/// Returns alice, and a landing that set `library.txt` to `former`. `main` has since been protected again at a fork that
+/// conflicts with that landing, and has got another landing.
+fn protect_main_again_at_fork() -> (Cluster, Agent, String) {
+    let (cluster, alice) = start_project();
+    let base_id = get_string(&alice.run_json(&["status"]), "id");
+    land_task(&alice, "former", &["library.txt"]);
+    let former_id = get_string(&alice.run_json(&["status"]), "id");
+    let set_protection = |command| {
+        cluster
+            .run_admin_command(&["branch", command, "main"])
+            .expect_success()
+    };
+    set_protection("unprotect");
+    // The fork must be the newest head, and the next landing later by over the resolution of the leader's clock.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    alice.run_json(&["checkout", &base_id]);
+    alice.write_file("library.txt", "fork\n");
+    alice.commit_and_push("Fork");
+    set_protection("protect");
+    land_task(&alice, "later", &["later.txt"]);
+    assert_eq!(read_from_main(&alice, "library.txt"), "fork\n");
+    (cluster, alice, former_id)
+}
+
+#[test]
+fn landing_of_an_earlier_protection_is_no_ancestor_of_a_later_landing() {
+    let (cluster, alice, former_id) = protect_main_again_at_fork();
+    let assert_merge_conflicts = |agent: &Agent, name: &str| {
+        let outcome = agent.try_git(&format!("merge --no-edit {name}"));
+        assert_eq!(outcome.exit_status, Some(1), "{}", outcome.stderr);
+        assert_eq!(agent.run_git("show :1:library.txt"), "old");
+        assert_eq!(agent.run_git("show :3:library.txt"), "former");
+    };
+    let scopes = [&[][..], &["--branch", "main", "--depth", "1"]];
+    for (index, scope) in scopes.into_iter().enumerate() {
+        // A commit that is written first is linked by a replacement, and one that is written later by a parent.
+        for is_tip_written_first in [false, true] {
+            let bob = cluster.clone_agent(&format!("bob-{index}-{is_tip_written_first}"), scope);
+            if is_tip_written_first {
+                bob.run_git("status");
+            }
+            bob.run_json(&["checkout", &former_id]);
+            bob.run_git("branch former-tip");
+            start_task(&bob, "task");
+            assert_merge_conflicts(&bob, "former-tip");
+        }
+    }
+    alice.run_json(&["tag", "v1", &former_id]);
+    for (index, scope) in scopes.into_iter().enumerate() {
+        let carol = cluster.clone_agent(&format!("carol-{index}"), scope);
+        assert_eq!(carol.run_git("tag --merged HEAD"), "");
+    }
+}
+
+#[test]
+fn scoped_leaf_without_a_hub_does_not_order_landings_by_their_headers() {
+    let (cluster, _alice, former_id) = protect_main_again_at_fork();
+    let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1", "--no-daemon"]);
+    bob.run_json(&["wait", &former_id]);
+    bob.run_git("branch newest");
+    cluster.stop();
+    bob.run_json(&["--timeout", "2", "checkout", &former_id]);
+    let outcome = bob.try_git("merge-base --is-ancestor HEAD newest");
+    assert_eq!(outcome.exit_status, Some(1));
+}
