@@ -54,11 +54,24 @@ pub(crate) fn build_restoring_manifest(fork: &ManifestInfo) -> Result<Manifest, 
     build_empty_child(fork, format!("Restore the fork {:.12}", fork.id))
 }
 
+/// Builds the open head that represents `tip`, which has been closed, once its branch is unprotected.
+pub(crate) fn build_reopening_manifest(tip: &ManifestInfo) -> Result<Manifest, FormatError> {
+    build_empty_child(tip, format!("Reopen the tip {:.12}", tip.id))
+}
+
+/// Returns the parent of `id` if `id` is its restoring or reopening manifest, and so has its tree.
+pub(crate) fn find_restored_parent(context: &Context, id: Id) -> Result<Option<Id>, HistoryError> {
+    let [parent_id] = context.read_info(id)?.parents[..] else {
+        return Ok(None);
+    };
+    let parent = context.read_info(parent_id)?;
+    let is_restored = build_restoring_manifest(&parent)?.id() == id
+        || build_reopening_manifest(&parent)?.id() == id;
+    Ok(is_restored.then_some(parent_id))
+}
+
 /// Builds an open head with the tree of `parent`.
-pub(crate) fn build_empty_child(
-    parent: &ManifestInfo,
-    message: String,
-) -> Result<Manifest, FormatError> {
+fn build_empty_child(parent: &ManifestInfo, message: String) -> Result<Manifest, FormatError> {
     let header = ManifestHeader {
         parents: vec![parent.id],
         baseline: Some(parent.id),

@@ -1,10 +1,12 @@
 //! Applies a branch's policy to a landing. The sequencer does so for every source, whoever asked.
 
-use weir_protocol::{CheckState, Policy, RefusalReason};
-use weir_store::Store;
+use weir_format::Id;
+use weir_protocol::{CheckResult, CheckState, Policy, RefusalReason};
 
 use crate::LedgerHeads;
+use crate::closing::find_restored_parent;
 use crate::error::LandingError;
+use crate::job::Context;
 use crate::landing::Landing;
 
 /// Refuses `landing` unless `policy` allows its token, and each required check has passed on its source.
@@ -12,7 +14,7 @@ pub(crate) fn enforce_policy(
     policy: &Policy,
     branch: &str,
     landing: &Landing,
-    store: &Store,
+    context: &Context,
     ledgers: &LedgerHeads,
 ) -> Result<(), LandingError> {
     let source = landing.source;
@@ -28,7 +30,7 @@ pub(crate) fn enforce_policy(
     if policy.required_checks().is_empty() {
         return Ok(());
     }
-    let results = ledgers.list_check_results(store, source)?;
+    let results = list_applicable_results(policy, source, context, ledgers)?;
     let (mut failed_names, mut pending_names) = (Vec::new(), Vec::new());
     for name in policy.required_checks() {
         match results
@@ -57,4 +59,25 @@ pub(crate) fn enforce_policy(
         names.join(", ")
     );
     Err(LandingError::Refused(reason, message))
+}
+
+/// Returns the results on `source`, followed by those on the commit that it restores if `policy` needs them.
+fn list_applicable_results(
+    policy: &Policy,
+    mut source: Id,
+    context: &Context,
+    ledgers: &LedgerHeads,
+) -> Result<Vec<CheckResult>, LandingError> {
+    let mut results = Vec::new();
+    loop {
+        results.extend(ledgers.list_check_results(&context.store, source)?);
+        let has_result = |name: &String| results.iter().any(|result| result.name == *name);
+        if policy.required_checks().iter().all(has_result) {
+            return Ok(results);
+        }
+        match find_restored_parent(context, source)? {
+            Some(parent) => source = parent,
+            None => return Ok(results),
+        }
+    }
 }

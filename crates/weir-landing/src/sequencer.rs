@@ -10,7 +10,7 @@ use weir_protocol::{BranchRecord, BranchState, LandingKind, Policy, RefusalReaso
 use weir_store::ManifestInfo;
 
 use crate::batch::{Batch, Decision, Progress, Run, Step, Task};
-use crate::closing::{build_empty_child, build_restoring_manifest};
+use crate::closing::{build_reopening_manifest, build_restoring_manifest};
 use crate::error::LandingError;
 use crate::heads::{list_open_heads, resolve_branch, resolve_branch_before};
 use crate::job::Context;
@@ -162,10 +162,10 @@ impl Sequencer {
                 return Ok(());
             }
         }
-        let message = format!("Reopen the tip {id:.12}");
-        let manifest = build_empty_child(&tip, message).map_err(HistoryError::from)?;
+        let manifest = build_reopening_manifest(&tip).map_err(HistoryError::from)?;
+        let pusher = context.store.find_pusher(id)?.map(Arc::from);
         run.batch.steps.push(Step::AwaitManifest(manifest.id()));
-        run.batch.artifacts.manifests.push((manifest, None));
+        run.batch.artifacts.manifests.push((manifest, pusher));
         Ok(())
     }
 
@@ -288,7 +288,7 @@ impl Sequencer {
             &self.policy,
             &self.branch,
             landing,
-            &self.context.store,
+            &self.context,
             &run.ledgers,
         )?;
         let head = if !self.policy.is_empty() {

@@ -101,7 +101,7 @@ impl Tip {
             }),
             Some(Relation::Diverged(divergence)) => {
                 landing.refuse_abandoned_source(context)?;
-                enforce_policy(policy, branch, landing, &context.store, &run.ledgers)?;
+                enforce_policy(policy, branch, landing, context, &run.ledgers)?;
                 refuse_on_panic(|| self.land_divergence(context, branch, landing, divergence, run))?
             }
         };

@@ -188,7 +188,7 @@ fn an_uncommitted_landing_that_conflicts_in_a_repeated_adoption_becomes_no_fork(
 }
 
 /// Writes an empty child of `parent` whose time is later than that of `other`.
-fn write_child_newer_than(fixture: &mut Fixture, parent: Id, other: Id) -> Id {
+pub fn write_child_newer_than(fixture: &mut Fixture, parent: Id, other: Id) -> Id {
     let mut header = fixture.read_header(parent);
     (header.parents, header.baseline) = (vec![parent], Some(parent));
     header.time_microseconds = fixture.read_header(other).time_microseconds + 1;

@@ -1,8 +1,9 @@
 //! A branch's policy, on every way in which a commit can enter the branch.
 
-use weir_format::{Id, LandingTerm, Manifest, ManifestHeader};
+use weir_format::{Entry, Id, LandingTerm, Manifest, ManifestHeader};
 use weir_protocol::{BranchState, CheckState, LandingOutcome, RefusalReason};
 
+use crate::first_tip::write_child_newer_than;
 use crate::ledgers::make_check_task;
 use crate::support::Fixture;
 
@@ -109,4 +110,68 @@ fn a_pushed_copy_of_a_deposed_proposal_does_not_land_its_source() {
     fixture.run_until_idle();
     assert_eq!(fixture.get_tip("main"), root);
     assert!(fixture.host.warnings[0].contains("\"agent\" may not land"));
+}
+
+/// Protects `main` again, with the required check `unit`, beside a former tip that has the file `landed` and the result `state`.
+fn protect_beside_former_tip(state: CheckState, is_closed: bool) -> Fixture {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    fixture.token_name = Some("agent");
+    let task = fixture.commit("task", &[root], &[("landed", "landed")]);
+    let tip = fixture.land_cleanly(task);
+    fixture
+        .run_ledger_task(make_check_task(tip, "unit", state, 0))
+        .unwrap();
+    if is_closed {
+        fixture.close_head(tip);
+    }
+    fixture.set_protection("main", false);
+    let fork = fixture.commit("main", &[root], &[("fork", "fork")]);
+    write_child_newer_than(&mut fixture, fork, tip);
+    fixture.set_policy("main", &["agent"], &["unit"]);
+    fixture
+}
+
+#[test]
+fn a_former_tip_that_passes_a_new_policy_is_landed() {
+    for is_closed in [false, true] {
+        let fixture = protect_beside_former_tip(CheckState::Passed, is_closed);
+        assert_eq!(fixture.list_paths("main"), ["base", "fork", "landed"]);
+    }
+}
+
+#[test]
+fn a_failed_check_of_a_former_tip_applies_to_its_child_until_that_has_a_result() {
+    for is_closed in [false, true] {
+        let mut fixture = protect_beside_former_tip(CheckState::Failed, is_closed);
+        assert_eq!(fixture.list_paths("main"), ["base", "fork"]);
+        let child = fixture.list_open_heads()[1];
+        expect_refusal(&mut fixture, child, RefusalReason::Forbidden);
+        fixture
+            .run_ledger_task(make_check_task(child, "unit", CheckState::Passed, 1))
+            .unwrap();
+        fixture.land_cleanly(child);
+    }
+}
+
+#[test]
+fn a_change_with_the_header_of_a_restoring_manifest_needs_its_own_checks() {
+    let (mut fixture, root) = Fixture::with_root(&[("a", "a")]);
+    fixture.set_policy("main", &[], &["unit"]);
+    let fork = fixture.commit("main", &[root], &[("b", "b")]);
+    fixture
+        .run_ledger_task(make_check_task(fork, "unit", CheckState::Passed, 0))
+        .unwrap();
+    let header = ManifestHeader {
+        parents: vec![fork],
+        baseline: Some(fork),
+        author: "weir".to_owned(),
+        message: format!("Restore the fork {fork:.12}"),
+        ..fixture.read_header(fork)
+    };
+    let deletion = Entry {
+        path: b"a",
+        file: None,
+    };
+    let child = fixture.write_manifest(Vec::new(), Manifest::build(&header, [deletion]).unwrap());
+    expect_refusal(&mut fixture, child, RefusalReason::ChecksPending);
 }
