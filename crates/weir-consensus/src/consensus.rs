@@ -138,7 +138,7 @@ impl Consensus {
         match Message::decode(payload)? {
             Message::Probe(probe) => self.unanswered_probes.push((from.to_owned(), probe)),
             Message::Report(report) => {
-                self.reports.insert(from, report);
+                self.reports.insert(from, *report);
                 self.has_new_reports = true;
             }
             Message::Barrier { nonce, position } => {
@@ -457,7 +457,7 @@ impl Consensus {
                 ..self.make_report(host, has_consent)
             };
             self.outputs
-                .push(Message::Report(report).into_output(&sender));
+                .push(Message::Report(Box::new(report)).into_output(&sender));
             if let (Some(replica), ProbePurpose::ObtainBound { epoch }) =
                 (&mut self.replica, probe.purpose)
                 && epoch == replica.node.get_epoch()

@@ -28,6 +28,8 @@ pub(crate) struct GroupPlan {
     configuration: Configuration,
     /// The newest record of each branch, with the hub that holds it.
     records: BTreeMap<String, (BranchRecord, String)>,
+    /// The [`Consent::adopting_records`] of all members.
+    adopting_records: Vec<BranchRecord>,
     /// The highest epoch that any member knows.
     pub(crate) known_epoch: u64,
 }
@@ -40,17 +42,31 @@ pub(crate) fn make_consent(log: &Log) -> Consent {
         last_position: log.state.position,
         applied_index: log.state.position.index,
         unapplied_records: Vec::new(),
+        adopting_records: select_adopting_records(&log.state, &log.state.list_records()),
     };
+    let mut state = log.state.clone();
     for entry in log.list_entries_after(consent.applied_index) {
         consent.last_position = LogPosition {
             term: entry.term,
             index: entry.index,
         };
-        if let Command::SetBranches { records, .. } = Command::from_entry(entry) {
+        if let Command::SetBranches { records, .. } = state.apply_entry(entry) {
+            consent
+                .adopting_records
+                .extend(select_adopting_records(&state, &records));
             consent.unapplied_records.extend(records);
         }
     }
     consent
+}
+
+/// Returns those of `records` whose branches have an unfinished adoption in `state`.
+fn select_adopting_records(state: &ReplicatedState, records: &[BranchRecord]) -> Vec<BranchRecord> {
+    records
+        .iter()
+        .filter(|record| state.adopting_branches.contains(&record.branch))
+        .cloned()
+        .collect()
 }
 
 /// Returns the group that the coordinator `name`, whose state is `own_report`, may form.
@@ -80,6 +96,8 @@ pub(crate) fn plan_group(
             .insert(report.raft_id, member.clone());
         plan.known_epoch = plan.known_epoch.max(consent.abandoned_epoch);
         plan.add_records(&consent.records, member);
+        plan.adopting_records
+            .extend_from_slice(&consent.adopting_records);
         consents.push((consent, member));
     }
     let Configuration { voters, learners } = &mut plan.configuration;
@@ -175,10 +193,10 @@ impl GroupPlan {
             if record.position.index < FOUNDING_INDEX {
                 continue;
             }
-            let has_tip = record.get_tip().is_some();
+            let is_adopted = record.get_tip().is_some() && !self.adopting_records.contains(&record);
             state.set_record(BranchRecord { position, ..record });
-            // Lost tips and earlier forks stay forks.
-            if has_tip {
+            // Lost tips and earlier forks stay forks, unless a log shows that the adoption was unfinished at this tip.
+            if is_adopted {
                 state.adopting_branches.remove(&branch);
             }
         }

@@ -84,7 +84,7 @@ pub fn get_message_kind(payload: &[u8]) -> Result<MessageKind, FormatError> {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Message {
     Probe(Probe),
-    Report(Report),
+    Report(Box<Report>),
     /// The barrier for the probes with `nonce` has committed at `position`.
     Barrier {
         nonce: u64,
@@ -153,6 +153,8 @@ pub(crate) struct Consent {
     pub(crate) applied_index: u64,
     /// The records of the entries after `applied_index`, in order. A lost leader may have acknowledged them.
     pub(crate) unapplied_records: Vec<BranchRecord>,
+    /// The records of that log, applied or not, after which their branch's adoption was unfinished.
+    pub(crate) adopting_records: Vec<BranchRecord>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -210,7 +212,7 @@ impl Message {
         let reader = &mut Reader::new(payload);
         let message = match reader.read_byte("consensus message")? {
             0 => Self::Probe(Probe::read_from(reader)?),
-            1 => Self::Report(Report::read_from(reader)?),
+            1 => Self::Report(Box::new(Report::read_from(reader)?)),
             2 => Self::Barrier {
                 nonce: reader.read_varint("nonce")?,
                 position: LogPosition::read_from(reader)?,
@@ -277,6 +279,7 @@ impl Report {
             consent.last_position.write_to(output);
             write_varint(output, consent.applied_index);
             write_records(output, consent.unapplied_records.iter());
+            write_records(output, consent.adopting_records.iter());
         }
     }
 
@@ -310,6 +313,7 @@ impl Report {
                 last_position: LogPosition::read_from(reader)?,
                 applied_index: read_counter(reader, "applied index")?,
                 unapplied_records: read_records(reader)?,
+                adopting_records: read_records(reader)?,
             });
         }
         Ok(report)

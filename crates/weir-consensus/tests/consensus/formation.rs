@@ -130,6 +130,8 @@ fn test_hubs_with_empty_disks_form_no_second_group() {
 #[test]
 fn test_rebuild_after_a_lost_majority_keeps_the_newest_surviving_tip() {
     let mut cluster = Cluster::form_group("abc", 0);
+    commit_change_on_leader(&mut cluster, "main", true);
+    cluster.assert_progress("abc");
     let tip = cluster.get_tip('c').unwrap();
     let old_epoch = cluster.get_status('c').epoch;
     let image = cluster.copy_disk('b');
@@ -252,4 +254,50 @@ fn test_rebuild_prefers_a_stored_commit_to_a_longer_log_that_lacks_it() {
     cluster.rebuild_group();
     cluster.wait_for_leader("abc");
     assert_eq!(cluster.get_tip('a'), store.record.unwrap().get_tip());
+}
+
+/// Has `a` commit the tip of `main` for `branch`. `b` stores the entry, and does not learn of its commit.
+fn commit_change_on_leader(cluster: &mut Cluster, branch: &str, ends_adoption: bool) {
+    let change = BranchChange {
+        policy: Default::default(),
+        branch: branch.to_owned(),
+        state: BranchState::Tip(cluster.get_tip('a').unwrap()),
+        ends_adoption,
+    };
+    let consensus = &mut cluster.get_hub('a').consensus;
+    consensus
+        .propose(consensus.get_leadership().unwrap(), vec![change])
+        .unwrap();
+    cluster.poll_hub('a');
+    cluster.deliver_matching(|packet| packet.to == 'b');
+    cluster.deliver_matching(|packet| packet.to == 'a');
+    cluster.network.clear();
+}
+
+#[test]
+fn test_rebuild_keeps_only_the_unfinished_adoptions() {
+    for (branch, ends_adoption, expected) in [
+        ("stable", false, "release stable"),
+        ("release", false, "release"),
+        ("release", true, ""),
+    ] {
+        for is_applied in [false, true] {
+            let mut cluster = Cluster::form_group("ab", 0);
+            for (branch, ends_adoption) in [("main", true), ("release", false)] {
+                commit_change_on_leader(&mut cluster, branch, ends_adoption);
+                cluster.run_ticks("ab", 10);
+            }
+            commit_change_on_leader(&mut cluster, branch, ends_adoption);
+            if is_applied {
+                cluster.run_ticks("ab", 10);
+            }
+            for _ in 0..2 {
+                cluster.wipe_hub('a');
+                cluster.rebuild_group();
+                let leader = cluster.wait_for_leader("ab");
+                let branches = cluster.get_hub(leader).consensus.list_adopting_branches();
+                assert_eq!(branches.join(" "), expected, "{branch}, {is_applied}");
+            }
+        }
+    }
 }
