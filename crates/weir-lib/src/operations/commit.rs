@@ -207,7 +207,12 @@ fn describe_resolution(
 /// Returns the default message of the commit that concludes a merge or a revert.
 fn format_resolution_message(parents: &[Id]) -> String {
     match parents {
-        [first, second] => format!("Merge {first:.12} and {second:.12}"),
+        // A pending merge has its parents sorted, and its commit may have the mainline first.
+        [first, second] => format!(
+            "Merge {:.12} and {:.12}",
+            first.min(second),
+            first.max(second)
+        ),
         [_, _, ..] => format!("Merge {} heads", parents.len()),
         _ => "Resolve conflicts".to_owned(),
     }

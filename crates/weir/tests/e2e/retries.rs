@@ -530,3 +530,31 @@ fn a_refused_tag_leaves_no_attempt_to_finish() {
     agent.run_json(&["checkout", &tagged_id]);
     assert_eq!(agent.run_json(&["tag", "v1"])["already_tagged"], true);
 }
+
+#[test]
+fn commit_of_a_merge_with_reordered_parents_is_repeated() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let commit_file = |content: &str| {
+        agent.write_file("file", content);
+        agent.commit_and_push(content)
+    };
+    commit_file("base");
+    // The mainline must be the parent with the greater id.
+    let handoff_id = (0..)
+        .find_map(|round| {
+            let branch = format!("handoff-{round}");
+            agent.run_json(&["checkout", "--new-branch", &branch]);
+            let handoff_id = commit_file(&branch);
+            agent.run_json(&["checkout", "main"]);
+            (handoff_id < commit_file(&format!("main-{round}"))).then_some(handoff_id)
+        })
+        .unwrap();
+    agent.run_json(&["checkout", "--new-branch", "task"]);
+    agent
+        .try_json(&["merge", &handoff_id])
+        .expect_error(3, "merge_conflict");
+    agent.write_file("file", "resolved");
+    let [first, second] = [(); 2].map(|()| agent.run_json(&["commit", "--push"]));
+    assert_eq!(first["id"], second["id"]);
+}
