@@ -1,5 +1,6 @@
 //! The handle of a git directory that weir made.
 
+use std::collections::BTreeSet;
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -15,7 +16,7 @@ use crate::links::REPLACEMENT_PREFIX;
 use crate::pack::{PACK_DIRECTORY, Pack};
 use crate::record::{Ancestry, RECORD_FILE, RECORD_VERSION, Record};
 use crate::reflog::Reflog;
-use crate::refs::{GitHead, Refs};
+use crate::refs::{BRANCH_PREFIX, GitHead, Refs};
 use crate::resets::list_stashed_files;
 use crate::update::{build_head, prepare_update};
 use crate::{Error, HASH_KIND, IndexState, MAIN_BRANCH, Position, RefVersion, Result, Target};
@@ -272,6 +273,19 @@ impl GitDirectory {
             }
         }
         Ok(Some(HeadChange { position, head }))
+    }
+
+    /// Returns the ids of the private commits on the branch of `position`, if they descend from all of its parents. No
+    /// update may be pending.
+    pub fn find_private_merge(&self, position: &Position) -> Result<Option<BTreeSet<String>>> {
+        let packed_refs_path = self.files.join(GuardedFile::PackedRefs.get_name());
+        let targets = Refs::open(&self.files, &packed_refs_path)?.list_targets()?;
+        let commit = targets.get(&format!("{BRANCH_PREFIX}{}", position.branch));
+        let graph = CommitGraph::open(&self.files, &self.record)?;
+        let (bases, git_ids) = graph.walk_private_commits(commit.copied().as_slice())?;
+        let is_base = |&id| bases.iter().any(|base| base.manifest_id == id);
+        let is_merge = position.parents.iter().all(is_base);
+        Ok(is_merge.then(|| git_ids.iter().map(ToString::to_string).collect()))
     }
 
     /// Makes [`Self::get_index_state`] current. The result is kept on disk if `is_durable`, since a pending update

@@ -205,10 +205,16 @@ impl WorkingTree {
     }
 
     /// Durably makes `parents` those of the next commit, and the first of them the checked-out manifest. No file
-    /// changes: another program has already written them.
-    pub fn reset_state(&self, context: Context<'_>, parents: &[Id], branch: &str) -> Result<()> {
+    /// changes: another program has already written them. See [`crate::MergeRequest::landing_branch`].
+    pub fn reset_state(
+        &self,
+        context: Context<'_>,
+        parents: &[Id],
+        branch: &str,
+        landing_branch: Option<&str>,
+    ) -> Result<()> {
         self.run_command(context, |tree| {
-            commands::reset_state(tree, context, parents, branch)
+            commands::reset_state(tree, context, parents, branch, landing_branch)
         })
     }
 

@@ -20,6 +20,7 @@ use super::Session;
 use super::git_update::{build_position, convert_git_error, read_ref_version};
 use super::store_links::protect_unpushed_commits;
 use crate::operations::branch::check_branch_choice;
+use crate::operations::suspended_land::SuspendedLand;
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 
 /// What a command does to a working tree.
@@ -268,10 +269,8 @@ fn follow_git(
     let Some(mut change) = directory.find_head_change().map_err(convert_error)? else {
         return Ok(());
     };
-    let (old, new) = (
-        build_position(&tree.get_state(tree_context)?),
-        &change.position,
-    );
+    let state = tree.get_state(tree_context)?;
+    let (old, new) = (build_position(&state), &change.position);
     // A reclone may have dropped them.
     for &id in &new.parents {
         session.leaf.wait_until_visible(id, context)?;
@@ -289,8 +288,35 @@ fn follow_git(
             },
         )?;
     }
-    if new.parents != old.parents {
-        tree.reset_state(tree_context, &new.parents, &new.branch)?;
+    let find_private_merge = |position| {
+        directory
+            .find_private_merge(position)
+            .map_err(convert_error)
+    };
+    if *new != old
+        && is_writable
+        && state.merge.is_some()
+        && let Some(landing_branch) = state.landing_branch
+        && let Some(git_ids) = find_private_merge(&old)?
+    {
+        let land = SuspendedLand {
+            landing_branch,
+            merge_parents: old.parents.iter().copied().collect(),
+            git_ids,
+        };
+        land.save(&old.branch, session)?;
+    }
+    if *new != old
+        && let Some(land) = SuspendedLand::find(new, session)?
+        && find_private_merge(new)?.is_some_and(|git_ids| git_ids.is_superset(&land.git_ids))
+    {
+        let landing_branch = Some(&*land.landing_branch);
+        tree.reset_state(tree_context, &new.parents, &new.branch, landing_branch)?;
+        if is_writable {
+            SuspendedLand::remove(&new.branch, session)?;
+        }
+    } else if new.parents != old.parents {
+        tree.reset_state(tree_context, &new.parents, &new.branch, None)?;
     } else if new.branch != old.branch {
         tree.set_branch(tree_context, &new.branch)?;
     }

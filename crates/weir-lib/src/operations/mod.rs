@@ -42,6 +42,7 @@ mod staging;
 mod state_file;
 pub mod status;
 pub mod store;
+pub(crate) mod suspended_land;
 pub mod tag;
 mod unlanded;
 pub mod wait;

@@ -83,8 +83,10 @@ pub(crate) fn reset_state(
     context: Context<'_>,
     parents: &[Id],
     branch: &str,
+    landing_branch: Option<&str>,
 ) -> Result<()> {
     validate_branch(branch)?;
+    landing_branch.map(validate_branch).transpose()?;
     for &id in parents {
         context.history.read_manifest(id)?;
     }
@@ -100,6 +102,7 @@ pub(crate) fn reset_state(
 
     let parents = Vec::from_iter(BTreeSet::from_iter(parents.iter().copied()));
     if parents.len() > 1 {
+        state.landing_branch = landing_branch.map(str::to_owned);
         state.merge = Some(PendingMerge {
             parents,
             conflicts: Vec::new(),

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use super::{GitUser, land_task, list_changed_paths, start_project, start_task};
-use crate::support::get_string;
+use super::{GitUser, land_task, list_changed_paths, read_from_main, start_project, start_task};
+use crate::support::{Agent, Cluster, get_string};
 
 fn format_text(first_line: &str) -> String {
     let lines = String::from_iter((0..40).map(|number| format!("{number}\n")));
@@ -96,4 +96,45 @@ fn pull_as_the_first_command_of_a_process_keeps_the_conflicts_of_git() {
     assert_eq!(bob.run_git("status --short"), "UU library.txt");
     let outcome = bob.try_json(&["commit", "-m", "Markers"]);
     assert_eq!(outcome.exit_status, Some(3));
+}
+
+/// Returns an agent on `task` whose `land` conflicted, and who has resolved that in a private commit.
+fn resolve_land_in_git() -> (Cluster, Agent) {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    start_task(&bob, "task");
+    bob.write_file("library.txt", "task\n");
+    bob.commit_and_push("Task");
+    land_task(&alice, "other", &["library.txt"]);
+    bob.try_json(&["land"]).expect_error(3, "merge_conflict");
+    bob.write_file("library.txt", "resolved\n");
+    bob.run_git("commit --all -m Resolved");
+    (cluster, bob)
+}
+
+#[test]
+fn resolution_of_a_land_still_lands_after_git_has_left_its_branch_and_returned() {
+    for command in ["switch main", "switch --detach main", "switch -c trial"] {
+        let (_cluster, bob) = resolve_land_in_git();
+        for _ in 0..2 {
+            bob.try_git("branch -D trial");
+            bob.run_git(command);
+            bob.run_json(&["status"]);
+            bob.run_git("switch task");
+            bob.run_json(&["status"]);
+        }
+        let commit = bob.run_json(&["commit", "--push"]);
+        assert_eq!(commit["landed"], true, "{command}");
+        assert_eq!(read_from_main(&bob, "library.txt"), "resolved\n");
+    }
+}
+
+#[test]
+fn new_git_merge_with_the_parents_of_a_discarded_resolution_does_not_land() {
+    let (_cluster, bob) = resolve_land_in_git();
+    bob.run_git("switch main");
+    bob.run_json(&["status"]);
+    bob.run_git("switch -C task task~1");
+    bob.run_git("merge --no-edit --strategy-option=ours main");
+    assert_eq!(bob.run_json(&["commit", "--push"]).get("landed"), None);
 }
