@@ -17,7 +17,7 @@ unchanged, so recorded merges replay as before.
 | **Instead, join hunks across a run** | 0 | 1,180 |
 
 git has 1,963. The rules were derived from these three cases, so the 0 is no independent measurement. **On 86,400 further merges, 15 were still wrong** (git: 20), so the fault stays open. Those 15 were
-not examined, and the old rule was not run on them. `change_inside_a_block_that_the_other_side_repeated_is_a_conflict` is an expected failure with one constructed case.
+not examined, and the old rule was not run on them. Two constructed cases, `change_inside_a_block_*`, are expected failures.
 
 **Undone** (30d887b7): joining hunks if the lines between them occur again within 64 lines inside them. It settled one constructed case. On 96,000 generated merges it changed nothing: 4 were wrong and
 1,881 conflicted, with it and without. A tester (a model) then found that it added 3 false conflicts to 4,000 merges of real files.

@@ -43,6 +43,11 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | The history checker accepts a pull whose `hub` is `null`, only on a relay's client | The old check was wrong: that leaf kept its feed when all hubs were paused, and had no hub by the end of the pull. The old check failed on reading the result, and had no hub to compare with | Kept |
 | 8a8cff98: a test [waits for a deferred landing](deferred-chain-test-precedes-landing.md) | The old test was wrong: a deferred write lands after it becomes visible. Its assertion stayed | Kept |
 | The test of a lost batch took the hub's first stream | Once leaders wrote empty batches, that was another stream, and the test compared nothing. The planted bug `never-replace-lost-batch` showed it | It finds the stream of its pushes |
+| The planted bug `read-uncommitted-ledger-page` | About one seed in 500 caught it, and after a change of the landing code none of 2,000 did | A directed test reads two forked chains, and always catches it |
+| The simulator's check of a refusal as reverted work compares files by their bytes, not their references | The old check was wrong. In seed 930173782 a landing filled a file that was a chunk list of three empty blobs, and a later tip made it the empty blob | Kept |
+| ed17292e: a rebuilt cluster no longer updates a backup of 0.4.0 | The old test required an unsafe waiver | Kept |
+| 52669bc3: the link of a moved tree stays for a day | The old bound on the number of links lost commits | Kept |
+| 52669bc3: a merge rule was undone, and its case replaced an expected failure | Weaker, since one wrong merge was left without a test | Both are expected failures |
 | Assertions that build directories are bind mounts | The mounts are gone, and every assertion on behaviour stayed | Kept |
 | Aborts, retried reverts, a repeated `branch protect`, absent LFS objects, streams without their last line, unidentified file systems, backups | The old tests asserted the bugs, or relied on them. The new ones assert the right results | Kept |
 

@@ -117,6 +117,17 @@ impl Model {
         &self.trees[&id]
     }
 
+    /// Returns the bytes of `path` in the tree of the manifest `id`.
+    pub(crate) fn read_file(&self, id: Id, path: &str) -> Option<Vec<u8>> {
+        Some(match self.get_artifact(*self.get_tree(id).get(path)?) {
+            Artifact::ChunkList(list) => list
+                .chunk_ids()
+                .flat_map(|id| self.get_artifact(Reference::blob(id)).content().to_vec())
+                .collect(),
+            blob => blob.content().to_vec(),
+        })
+    }
+
     pub(crate) fn list_artifacts(&self) -> &[Reference] {
         &self.creation_order
     }

@@ -10,6 +10,7 @@ mod healing;
 mod known_issues;
 mod landing;
 mod leaf_damage;
+mod ledger_pages;
 mod lost_batches;
 mod measurements;
 mod rebuild;

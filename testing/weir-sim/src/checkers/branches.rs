@@ -325,10 +325,10 @@ fn continues_undone_landing(model: &Model, source: Id, tip: Id) -> bool {
                             && theirs[index] != old[index]
                     });
                 }
-                let old = old_tree.get(path);
-                new_tree.get(path) != old
-                    && model.get_tree(tip).get(path) == old
-                    && model.get_tree(source).get(path) != old
+                // A blob and a chunk list can have the same bytes.
+                let [old, new, ours, theirs] = [parent, Some(landing), Some(tip), Some(source)]
+                    .map(|id| model.read_file(id?, path));
+                new != old && ours == old && theirs != old
             });
             let earlier_ids = parent
                 .map(|id| model.list_ancestors(id))
