@@ -148,6 +148,11 @@ pub(super) fn plan_voter_removal(
         return Ok(VoterRemoval::Revoke);
     }
     if has_majority(cluster, context)? {
+        // If the majority includes a draining hub, the second acknowledgement may need a replacement that waits for this revocation.
+        if membership.is_draining(name) && is_voter_removed(&ClusterStatus::collect(cluster)?, name)
+        {
+            return Ok(VoterRemoval::Revoke);
+        }
         return Ok(VoterRemoval::Commit);
     }
     let status = ClusterStatus::collect(cluster)?;
@@ -189,13 +194,7 @@ pub(super) fn wait_until_voter_removed(
     force: bool,
     context: &Context,
 ) -> ApiResult<()> {
-    let is_removed = |status: &ClusterStatus| {
-        let mut voters = status
-            .list_groups()
-            .filter(|group| !matches!(group.role, Role::Joining | Role::Learner));
-        status.list_groups().next().is_some()
-            && voters.all(|group| !is_required_reporter(group, name))
-    };
+    let is_removed = |status: &ClusterStatus| is_voter_removed(status, name);
     let timeout = if force {
         SETTLING_TIMEOUT.min(context.get_timeout() / 2)
     } else {
@@ -215,6 +214,14 @@ pub(super) fn wait_until_voter_removed(
     Err(ApiError::new(ErrorCode::Timeout, message).with_hint(
         "`weir cluster status` gives the cause; then run the same command again, or add `--force`",
     ))
+}
+
+/// Whether no voter in `status` would wait for the hub `name` after a restart.
+fn is_voter_removed(status: &ClusterStatus, name: &str) -> bool {
+    let mut voters = status
+        .list_groups()
+        .filter(|group| !matches!(group.role, Role::Joining | Role::Learner));
+    status.list_groups().next().is_some() && voters.all(|group| !is_required_reporter(group, name))
 }
 
 fn is_required_reporter(group: &ConsensusStatus, name: &str) -> bool {

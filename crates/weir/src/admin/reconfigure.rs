@@ -147,7 +147,16 @@ impl Reconfiguration {
         }
         // A draining hub stays listed, so that `cluster status` shows it and a repeated command finds it.
         let listed_hubs: Vec<_> = draining.iter().chain(&members).cloned().collect();
-        validate_hubs(&listed_hubs)?;
+        let mut other_draining_hubs = cluster.get_hubs().to_vec();
+        other_draining_hubs.retain(|hub| {
+            view.membership.is_draining(&hub.name)
+                && Some(&hub.name) != self.removed_name.as_ref()
+                && listed_hubs
+                    .iter()
+                    .all(|listed| listed.address != hub.address)
+        });
+        let saved_hubs = [&other_draining_hubs[..], &listed_hubs].concat();
+        validate_hubs(&saved_hubs)?;
 
         if let Some(hub) = added.as_ref().filter(|hub| !has_config(cluster, hub)) {
             cluster.write_hub_config(&hub.name, &members)?;
@@ -155,7 +164,7 @@ impl Reconfiguration {
         if draining.is_none() {
             stop_hubs(cluster, removed.as_slice())?;
         }
-        cluster.save_listed_hubs(listed_hubs.clone())?;
+        cluster.save_listed_hubs(saved_hubs)?;
         // The new hub starts first, because it may be the second hub that the acknowledgement needs.
         let local_hub =
             added.filter(|_| self.added.as_ref().is_some_and(|hub| hub.address.is_none()));
@@ -188,7 +197,7 @@ impl Reconfiguration {
         }
         stop_hubs(cluster, draining.as_slice())?;
         wait_until_serving(cluster, local_hub.as_slice(), spawned_hubs, context)?;
-        cluster.save_listed_hubs(members)
+        cluster.save_listed_hubs([other_draining_hubs, members].concat())
     }
 
     fn resolve_added_hub(
@@ -304,6 +313,17 @@ impl Reconfiguration {
                 format!("start {name}; if it is lost permanently, add `--force`")
             };
             return Err(ApiError::new(ErrorCode::Recovering, message).with_hint(hint));
+        }
+        let (running_names, absent_names): (Vec<_>, Vec<_>) = remaining_hubs
+            .iter()
+            .map(|hub| hub.name.as_str())
+            .partition(|name| view.states.contains_key(*name));
+        if is_live && running_names.len() < MIN_HUB_COUNT && !self.force {
+            let message = format!(
+                "without {name}, fewer than {MIN_HUB_COUNT} running hubs could acknowledge a push"
+            );
+            let hint = format!("start or replace {} first", absent_names.join(" and "));
+            return Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(hint));
         }
         let names = members
             .iter()

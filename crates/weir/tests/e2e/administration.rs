@@ -438,6 +438,40 @@ fn dead_hub_is_not_removed_while_another_is_down() {
 }
 
 #[test]
+fn one_of_two_running_hubs_is_not_removed_without_force() {
+    let cluster = Cluster::start(3);
+    cluster.kill_hub("hub-3");
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1", "--timeout", "5"])
+        .expect_error(4, "unavailable");
+    cluster.push_check_in("hub-1", "after the refusal");
+}
+
+#[test]
+fn dead_hub_is_replaced_beside_a_draining_one() {
+    let cluster = Cluster::start(3);
+    let check_in = cluster.push_check_in("hub-1", "before");
+    cluster.kill_hub("hub-3");
+    cluster.run_cluster_command(&["remove-hub", "hub-1", "--force", "--timeout", "2"]);
+    cluster.wait_for_state("hub-1", weir_sync::NodeState::Draining);
+    // No second member can acknowledge the first step of this removal.
+    cluster.run_cluster_command(&["replace-hub", "hub-3", "hub-4", "--timeout", "6"]);
+    cluster
+        .run_cluster_command(&["replace-hub", "hub-3", "hub-4"])
+        .expect_success();
+    let admin = weir_node::AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
+    admin.client.find_hub("hub-1").unwrap();
+    let status = cluster
+        .run_cluster_command(&["remove-hub", "hub-1"])
+        .expect_json();
+    assert_eq!(get_hub_states(&status), ["hub-2 serving", "hub-4 serving"]);
+    check_in
+        .check_served_by(&cluster.connect_http("hub-4").unwrap())
+        .unwrap();
+    cluster.push_check_in("hub-4", "after");
+}
+
+#[test]
 fn online_backup_restores_a_cluster_that_lost_every_disk() {
     let cluster = Cluster::start(3);
     let root = cluster.get_root();
