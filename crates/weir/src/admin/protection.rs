@@ -77,7 +77,12 @@ pub(crate) fn set_protection(
     };
     // Only one hub gets the request: a delayed copy could undo a later command.
     let status = ClusterStatus::collect(&cluster)?;
-    let hub = cluster.admin.client.find_hub(status.choose_hub()?)?;
+    let peers = status.hubs.iter().flat_map(|hub| &hub.peers);
+    let hubs: BTreeMap<_, _> = peers
+        .chain(cluster.get_hubs())
+        .map(|hub| (&hub.name, hub))
+        .collect();
+    let hub = hubs[status.choose_hub()?];
     let records = match ask_leader(
         &cluster,
         std::slice::from_ref(hub),
@@ -107,11 +112,6 @@ pub(crate) fn set_protection(
     let policy = record.map(|record| record.policy).unwrap_or_default();
     let (allowed_tokens, required_checks) = (policy.allowed_tokens(), policy.required_checks());
     // Each hub decides by its own record whether a write requests a landing.
-    let peers = status.hubs.iter().flat_map(|hub| &hub.peers);
-    let hubs: BTreeMap<_, _> = peers
-        .chain(cluster.get_hubs())
-        .map(|hub| (&hub.name, hub))
-        .collect();
     let hubs = Vec::from_iter(hubs.into_values().cloned());
     let pending_hubs = list_pending_hubs(&cluster, &hubs, |client| {
         let branches = client.list_branches()?.branches;

@@ -224,6 +224,23 @@ fn old_copy_of_the_directory_waits_for_added_hubs_and_not_for_removed_ones() {
 }
 
 #[test]
+fn old_copy_of_the_directory_protects_a_branch_through_an_added_leader() {
+    let cluster = Cluster::start(3);
+    let status = cluster.run_cluster_command(&["wait"]).expect_json();
+    let leader = get_string(&status["consensus"], "leader");
+    let mut admin =
+        weir_node::AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
+    admin.client.hubs.retain(|hub| hub.name != leader);
+    let copy = cluster.get_root().join("copy");
+    fs::create_dir(&copy).unwrap();
+    admin.save(&copy.join("admin.toml")).unwrap();
+    build_command(["--json", "branch", "protect", "release", "--directory"])
+        .arg(copy)
+        .run()
+        .expect_success();
+}
+
+#[test]
 fn wait_lasts_until_the_pushes_of_a_removed_hub_have_a_second_copy() {
     let cluster = Cluster::start(3);
     let network = Network::interpose(&cluster);
