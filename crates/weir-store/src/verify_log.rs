@@ -7,7 +7,7 @@ use foldhash::{HashMap, HashSet};
 use weir_format::{Artifact, Id, Kind, Origin, Reference};
 
 use crate::chain::reconstruct_artifact;
-use crate::checkpoint::VisibleTotals;
+use crate::checkpoint::{Checkpoint, VisibleTotals};
 use crate::damage_report::{DamagedFrame, write_report};
 use crate::disk::Disk;
 use crate::format_file::require_store;
@@ -48,6 +48,10 @@ impl VerifyReport {
 /// store is open. It needs about 170 bytes of memory for each artifact.
 pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
     require_store(disk)?;
+    // It is read first, so that a running node cannot move it past the end of the scan.
+    let checkpoint_cursor = Checkpoint::read(disk).map_or(LogCursor::START, |checkpoint| {
+        checkpoint.checkpoint_state.cursor
+    });
     let segments = Segments::new(disk);
     let mut verifier = LogVerifier::default();
     let mut scanner = LogScanner::new(&segments, LogCursor::START);
@@ -84,6 +88,9 @@ pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
                 Entry::Scope(_) | Entry::Metadata { .. } => {}
             }
         }
+    }
+    if checkpoint_cursor.position > scanner.cursor.position {
+        verifier.gaps.push(scanner.cursor..checkpoint_cursor);
     }
     verifier.finish(&segments, scanner.cursor.position)
 }

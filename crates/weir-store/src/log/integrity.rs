@@ -6,9 +6,11 @@
 use std::io::{self, BufRead};
 use std::ops::Range;
 
-use super::Part;
 use super::frame::{FrameHeader, HEADER_BYTES};
-use crate::LogPosition;
+use super::{LogCursor, LogScanner, Part, Segments};
+use crate::checkpoint::{CHECKPOINT_NAME, Checkpoint};
+use crate::disk::Disk;
+use crate::{LogPosition, StoreError};
 
 /// The frames of a log file that holds nothing else but zeros.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -69,6 +71,44 @@ impl IntactFrames {
             .is_some_and(|log| log.positions.start == 0 && log.byte_count >= min_bytes)
     }
 
+    /// Removes the checkpoint and the last summaries on `disk` if they extend past the whole log `files`, as in a copy
+    /// that overlapped a write. The next start rebuilds them. The caller syncs the directory.
+    pub fn remove_newer_index(disk: &dyn Disk, files: &[Option<Self>]) -> Result<(), StoreError> {
+        let make_error =
+            |error| StoreError::from_io("remove an index that is newer than its log", &error);
+        let mut names = disk.list().map_err(make_error)?;
+        names.sort();
+        let (last_segment, positions) = names
+            .iter()
+            .filter_map(|name| parse_log_name(name))
+            .zip(files.iter().flatten())
+            .filter(|(_, frames)| frames.byte_count > 0)
+            .last()
+            .map_or((LogCursor::START.segment, 0..0), |(segment, frames)| {
+                (segment, frames.positions.clone())
+            });
+        let segments = Segments::new(disk);
+        let start = LogCursor::at_segment_start(last_segment, positions.start);
+        let mut scanner = LogScanner::new(&segments, start);
+        while scanner.read_next()?.is_some() {}
+        let has_newer_summary = scanner.cursor.position > positions.end;
+        let has_newer_checkpoint = Checkpoint::read(disk)
+            .is_some_and(|checkpoint| checkpoint.checkpoint_state.cursor.position > positions.end);
+        if !has_newer_summary && !has_newer_checkpoint {
+            return Ok(());
+        }
+        names.retain(|name| {
+            name == CHECKPOINT_NAME
+                || Part::parse_segment(name).is_some_and(|segment| {
+                    segment >= last_segment && Part::Summary.format_name(segment) == *name
+                })
+        });
+        names
+            .iter()
+            .try_for_each(|name| disk.remove(name))
+            .map_err(make_error)
+    }
+
     /// Returns `None` if there is a gap before `next`.
     fn join(&self, next: &Self) -> Option<Self> {
         match (self.byte_count, next.byte_count) {
@@ -113,7 +153,7 @@ mod tests {
     use weir_format::{Kind, Origin, Record};
 
     use super::*;
-    use crate::disk::{Disk, MemoryDisk};
+    use crate::disk::MemoryDisk;
     use crate::{Arrival, StoreOptions, StoreWriter};
 
     #[test]

@@ -348,3 +348,46 @@ fn another_format_version_is_refused() {
     assert_eq!(try_open(&disk).unwrap_err().to_string(), expected);
     assert_eq!(verify_log(&disk).unwrap_err().to_string(), expected);
 }
+
+#[test]
+fn verification_reports_a_log_that_ends_before_its_checkpoint() {
+    let disk = MemoryDisk::new(0);
+    let mut writer = open(&disk);
+    let record = Record::from_content(weir_format::Kind::Blob, "content").unwrap();
+    append(&mut writer, Origin::LOCAL, &[record]).unwrap();
+    writer.flush().unwrap();
+    writer.request_checkpoint();
+    writer.run_jobs().unwrap();
+    drop(writer);
+    assert_eq!(verify_log(&disk).unwrap().violations, [""; 0]);
+    remove_segments(&disk);
+    let report = verify_log(&disk).unwrap();
+    assert_eq!(report.violations, ["log entries 1 to 1 are lost"]);
+    report.request_repair(&disk).unwrap();
+    assert_eq!(try_open(&disk).unwrap().1.lost_entry_count, 1);
+    assert_eq!(verify_log(&disk).unwrap().violations, [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing in a store records a segment after its checkpoint")]
+fn verification_reports_an_absent_segment_that_is_newer_than_the_checkpoint() {
+    let disk = MemoryDisk::new(0);
+    let mut writer = open(&disk);
+    let record = Record::from_content(weir_format::Kind::Blob, "content").unwrap();
+    append(&mut writer, Origin::LOCAL, &[record]).unwrap();
+    writer.flush().unwrap();
+    drop(writer);
+    remove_segments(&disk);
+    assert!(
+        !verify_log(&disk).unwrap().violations.is_empty(),
+        "known issue: nothing in a store records a segment after its checkpoint"
+    );
+}
+
+fn remove_segments(disk: &MemoryDisk) {
+    for name in disk.list().unwrap() {
+        if name.ends_with(".log") || name.ends_with(".summary") {
+            disk.remove(&name).unwrap();
+        }
+    }
+}

@@ -245,7 +245,9 @@ fn restore_backup(directory: &Path, hub: &HubArguments, context: &Context) -> Ap
         .with_operation(|| format!("change the owner of {}", destination.display()))?;
     let copy = StoreCopy::begin(&directory.join(LEAF_STORE_DIRECTORY), destination)?;
     let log_files = copy.copy_files(create_restore_reporter(context))?;
-    if !IntactFrames::is_whole_log(log_files, summary.log_bytes) {
+    if IntactFrames::is_whole_log(log_files.clone(), summary.log_bytes) {
+        IntactFrames::remove_newer_index(copy.get_disk(), &log_files)?;
+    } else {
         let report = verify_log(copy.get_disk())?;
         if let Err(error) = check_report(&report, &summary) {
             copy.discard()?;

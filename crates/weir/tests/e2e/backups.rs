@@ -96,6 +96,36 @@ fn backup_without_its_last_frames_is_not_restored_although_it_has_every_manifest
 }
 
 #[test]
+fn copy_of_a_backup_with_the_index_of_its_next_update_restores_its_log() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let commit_file = |name| {
+        agent.write_file(name, name);
+        agent.run_json(&["commit", "-m", name, "--push"])["id"].clone()
+    };
+    let expected_tip = commit_file("first");
+    create_backup(&cluster).expect_success();
+    let backup = cluster.get_root().join("backup");
+    let earlier_files: Vec<_> = fs::read_dir(backup.join("store"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.extension().is_some_and(|extension| extension == "log"))
+        .chain([backup.join("backup.json")])
+        .map(|path| (fs::read(&path).unwrap(), path))
+        .collect();
+    commit_file("second");
+    agent.run_json(&["daemon", "stop"]);
+    create_backup(&cluster).expect_success();
+    for (content, path) in earlier_files {
+        fs::write(path, content).unwrap();
+    }
+    restore_cluster(&cluster);
+    let reader = cluster.clone_agent("reader", &[]);
+    assert_eq!(reader.run_json(&["pull"])["tips_confirmed"], true);
+    assert_eq!(reader.run_json(&["status"])["id"], expected_tip);
+}
+
+#[test]
 fn backup_fails_while_both_holders_of_a_push_are_down() {
     let cluster = Cluster::start(4);
     let [holders, others] = [["hub-1", "hub-2"], ["hub-3", "hub-4"]];
