@@ -16,7 +16,7 @@ waiting handler every 100 ms. The handler is then dropped, which also cancels a 
 length of a request would break large uploads, and only shorten the window.
 
 **What remains, by nature.** A request that the hub had already passed to the leader when it applied the revocation is concurrent with it. It may take
-effect, although its client gets 401.
+effect, although its client gets 401. The leader now [checks it again](revoked-token-lands-forwarded-request.md).
 
 **Cost.** One hash and one lookup for each poll, and one timer for each request. It was not measured.
 

@@ -1,6 +1,7 @@
 //! The requests that this hub serves while it is the leader.
 
 mod fences;
+mod revocations;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -16,6 +17,7 @@ use weir_protocol::{
 };
 
 use self::fences::Fences;
+use self::revocations::RevokedNames;
 use super::catch_up::{CatchUp, FinishedRound};
 use super::landing_host::LandingHost;
 use super::mesh::Mesh;
@@ -99,6 +101,7 @@ pub(super) struct Leading {
     /// The protected branches that are to get their first tips from their heads.
     held_adoptions: Vec<String>,
     fences: Fences,
+    revoked_names: RevokedNames,
     /// The requests that must be sent again.
     fence_answers: Vec<(Origin, Fence)>,
     /// The changes of protection that have arrived since the last poll.
@@ -148,6 +151,7 @@ impl Leading {
             held_tasks: BTreeMap::new(),
             held_adoptions,
             fences: Fences::new(leadership),
+            revoked_names: RevokedNames::default(),
             fence_answers: Vec::new(),
             new_protections: Vec::new(),
             landings: BTreeMap::new(),
@@ -290,11 +294,11 @@ impl Leading {
                 Ok(Continuation::Land(request)) if request.kind == LandingKind::Delayed => {
                     self.partial_catch_up.add_ticket(ticket)
                 }
-                Ok(Continuation::Land(request)) => self.leader.land(ticket, request),
+                Ok(Continuation::Land(request)) => self.start_landing(replica, ticket, request),
                 Ok(Continuation::Record(task @ LedgerTask::CreateTag(_))) => {
                     self.hold_task(ticket, HeldTask::CreateTag(task))
                 }
-                Ok(Continuation::Record(task)) => self.leader.add_ledger_task(ticket, task),
+                Ok(Continuation::Record(task)) => self.start_ledger_task(replica, ticket, task),
                 Ok(Continuation::Answer(outcome)) => {
                     self.answers.push((ticket, Ok(Answer::Landing(outcome))))
                 }
@@ -397,14 +401,14 @@ impl Leading {
             match (self.held_tasks.remove(&ticket), &round.result) {
                 (None, Ok(())) => {
                     let request = self.landings[&ticket].request.clone();
-                    self.leader.land(ticket, request.expect("it is a landing"));
+                    self.start_landing(replica, ticket, request.expect("it is a landing"));
                 }
                 (Some(HeldTask::SetProtection(branch, policy)), Ok(())) => {
                     self.leader.set_protection(ticket, &branch, policy)
                 }
                 // A branch that only unreachable hubs hold counts as pushed after the tag.
                 (Some(HeldTask::CreateTag(task)), _) if round.has_reachable_pushes => {
-                    self.leader.add_ledger_task(ticket, task)
+                    self.start_ledger_task(replica, ticket, task)
                 }
                 (Some(HeldTask::Adopt), Ok(())) => {
                     for branch in self.held_adoptions.drain(..) {
@@ -421,6 +425,31 @@ impl Leading {
                     self.answers.push((ticket, Err(error)));
                 }
             }
+        }
+    }
+
+    /// Queues `request`, unless its token has been revoked since its hub authorized it.
+    fn start_landing(&mut self, replica: &Replica, ticket: u64, request: LandingRequest) {
+        match self
+            .revoked_names
+            .check_name(replica, request.requested_by.as_ref())
+        {
+            Ok(()) => self.leader.land(ticket, request),
+            Err(error) => self.answers.push((ticket, Err(error))),
+        }
+    }
+
+    /// As [`Self::start_landing`], for a tag or a check result.
+    fn start_ledger_task(&mut self, replica: &Replica, ticket: u64, task: LedgerTask) {
+        let token_name = match &task {
+            LedgerTask::CreateTag(tag) => Some(&tag.created_by),
+            LedgerTask::CreateTags(tags) => tags.first().map(|tag| &tag.created_by),
+            LedgerTask::SetCheck(_, result) => Some(&result.set_by),
+            LedgerTask::ListChecks(_) | LedgerTask::Lock(_) => None,
+        };
+        match self.revoked_names.check_name(replica, token_name) {
+            Ok(()) => self.leader.add_ledger_task(ticket, task),
+            Err(error) => self.answers.push((ticket, Err(error))),
         }
     }
 
@@ -445,7 +474,7 @@ impl Leading {
     ) {
         let ticket = self.add_ticket(replica, origin);
         if ids.is_empty() {
-            self.leader.add_ledger_task(ticket, task);
+            self.start_ledger_task(replica, ticket, task);
         } else {
             self.quorum
                 .add_request(replica.now, ticket, &ids, Continuation::Record(task));

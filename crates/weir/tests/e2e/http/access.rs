@@ -10,6 +10,7 @@ use ureq::SendBody;
 use super::client::Reply;
 use super::events::EventStream;
 use super::{Api, build_manifest, hash_blob};
+use crate::support::proxy::{BLOCKED, Network};
 use crate::support::{Cluster, CommandExt, build_command, get_string, wait_until};
 
 fn run_token_command(cluster: &Cluster, arguments: &[&str]) -> serde_json::Value {
@@ -112,6 +113,57 @@ fn a_write_that_was_opened_before_a_revocation_has_no_effect() {
         }
     }
     assert_eq!(api.get("/v1/timeline").expect_json(), timeline);
+}
+
+#[test]
+fn a_request_that_reaches_the_leader_after_a_revocation_has_no_effect() {
+    let cluster = Cluster::start(3);
+    let network = Network::interpose(&cluster);
+    let status = cluster.run_cluster_command(&["wait"]).expect_json();
+    let leader = get_string(&status["consensus"], "leader");
+    let follower = if leader == "hub-3" { "hub-2" } else { "hub-3" };
+    let api = Api::connect(&cluster, follower);
+    let leaked = connect_with_new_token(&cluster, &api);
+    let root = api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    let build_requests = |name: &str| {
+        let entries = json!([{"path": name, "mode": "file", "text": name}]);
+        let mut task = build_manifest(&[&root], name, entries);
+        task["branch"] = format!("task/{name}").into();
+        let id = api.push_manifest(&task);
+        [
+            ("/v1/landings", json!({"source": id, "branch": "main"})),
+            ("/v1/tags", json!({"name": name, "id": id})),
+        ]
+    };
+    let requests = build_requests("leaked");
+    network.set_rates(BLOCKED, |sender, receiver| {
+        sender == follower && receiver == leader
+    });
+    thread::scope(|scope| {
+        for (target, document) in &requests {
+            scope.spawn(|| leaked.post_json(target, document));
+        }
+        thread::sleep(std::time::Duration::from_millis(100));
+        run_token_command(&cluster, &["revoke", "leaked"]);
+    });
+    let list_effects = |api: &Api| {
+        let tip = get_string(&api.get("/v1/revision?name=main").expect_json(), "id");
+        [&format!("/v1/manifests/{tip}/files"), "/v1/tags"]
+            .map(|target| api.get(target).expect_json().to_string().contains("leaked"))
+    };
+    let expected_effects = list_effects(&Api::connect(&cluster, &leader));
+    network.heal();
+    let send_requests = |api: &Api, name: &str| {
+        for (target, document) in build_requests(name) {
+            wait_until("the leader has answered", || {
+                api.post_json(target, &document).status == 200
+            });
+        }
+    };
+    // These follow the delayed requests on their connection.
+    send_requests(&api, "later");
+    assert_eq!(list_effects(&api), expected_effects);
+    send_requests(&connect_with_new_token(&cluster, &api), "rotated");
 }
 
 #[test]
