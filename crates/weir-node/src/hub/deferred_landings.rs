@@ -4,6 +4,7 @@
 //! the id of a child from the same write in place of that hash, or the id itself if it had none there.
 //! The file may keep ids that are done, and marks those that have landed. Every hub has the entries, and requests the landing.
 
+mod refusals;
 mod replication;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -20,6 +21,7 @@ use weir_protocol::{ErrorCode, LandingKind, LandingOutcome, LandingRequest, Node
 use weir_store::disk::{Disk, FileDisk};
 use weir_store::{ManifestInfo, Store};
 
+use self::refusals::Refusals;
 use self::replication::Replication;
 use super::HubHandle;
 use crate::error::{IoContext, NodeError};
@@ -35,13 +37,14 @@ const LANDING_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const TIMELINE_PAGE_SIZE: usize = 4096;
 /// The most finished manifests in the file. Their refusals must still be known at the next start.
-const MAX_FINISHED_COUNT: usize = replication::MAX_REFUSAL_COUNT / 4;
+const MAX_FINISHED_COUNT: usize = refusals::RETAINED_REFUSAL_COUNT / 4;
 
 /// The manifests that wait to be landed. Its synchronous methods block on the disk.
 pub struct DeferredLandings {
     disk: FileDisk,
     state: Mutex<State>,
     addition: Notify,
+    refusals: Mutex<Refusals>,
     replication: Replication,
 }
 
@@ -78,9 +81,10 @@ impl DeferredLandings {
                 disk: FileDisk::open(directory)?,
                 state: Mutex::new(state),
                 addition: Notify::new(),
-                replication: Replication::open(directory)?,
+                refusals: Mutex::new(Refusals::open(directory)?),
+                replication: Replication::default(),
             };
-            landings.remove_tokens(landings.replication.list_refusals());
+            landings.remove_tokens(landings.list_refusals());
             io::Result::Ok(landings)
         };
         open().with_operation(|| format!("read {FILE_NAME}"))
@@ -198,21 +202,42 @@ impl DeferredLandings {
         }
         state.finished_count += manifests.len();
         if state.finished_count > state.token_hashes.len().min(MAX_FINISHED_COUNT) {
-            let mut entries = Vec::new();
-            for (&id, token_hashes) in &state.token_hashes {
-                entries.extend(token_hashes.iter().map(|&hash| [id, hash]));
-            }
-            let replace = || {
-                let file = self.disk.create(TEMPORARY_FILE_NAME)?;
-                file.write_all_at(&encode_entries(entries.iter().copied()), 0)?;
-                file.sync_data()?;
-                self.disk.rename(TEMPORARY_FILE_NAME, FILE_NAME)
-            };
-            replace().with_operation(|| format!("write {FILE_NAME}"))?;
-            state.stored_count = entries.len();
-            state.finished_count = 0;
+            self.rewrite_file(&mut state)?;
         }
         Ok(())
+    }
+
+    fn rewrite_file(&self, state: &mut State) -> Result<(), NodeError> {
+        let mut entries = Vec::new();
+        for (&id, token_hashes) in &state.token_hashes {
+            entries.extend(token_hashes.iter().map(|&hash| [id, hash]));
+        }
+        let replace = || {
+            let file = self.disk.create(TEMPORARY_FILE_NAME)?;
+            file.write_all_at(&encode_entries(entries.iter().copied()), 0)?;
+            file.sync_data()?;
+            self.disk.rename(TEMPORARY_FILE_NAME, FILE_NAME)
+        };
+        replace().with_operation(|| format!("write {FILE_NAME}"))?;
+        state.stored_count = entries.len();
+        state.finished_count = 0;
+        Ok(())
+    }
+
+    fn list_refusals(&self) -> Vec<[Id; 2]> {
+        self.refusals.lock().get_entries().to_vec()
+    }
+
+    /// Forgets the oldest `refusal_count` refusals, once the file has none of their entries.
+    fn drop_refusals(&self, refusal_count: usize) -> Result<(), NodeError> {
+        let mut entries = self.list_refusals();
+        entries.truncate(refusal_count);
+        self.remove_tokens(entries);
+        self.rewrite_file(&mut self.state.lock())?;
+        self.disk
+            .sync_directory()
+            .with_operation(|| format!("write {FILE_NAME}"))?;
+        self.refusals.lock().remove_oldest(refusal_count)
     }
 }
 

@@ -1,9 +1,7 @@
 //! Gives every hub the entries of the deferred landings, so that none depends on the hub that took its write.
 
-use std::collections::{HashMap, HashSet, VecDeque};
-use std::io;
+use std::collections::{HashMap, HashSet};
 use std::ops::Bound;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,40 +11,35 @@ use weir_format::Id;
 use weir_protocol::{DeferredLandingMessage as Message, ErrorCode, SyncError};
 use weir_sync::{DeferredLandingEvent as Event, Request, Response};
 
-use super::{encode_entries, read_entries, run_blocking};
+use super::refusals::RETAINED_REFUSAL_COUNT;
+use super::run_blocking;
 use crate::error::NodeError;
 use crate::hub::HubHandle;
 
 /// How many manifests a newly connected peer gets in one message.
 const PAGE_MANIFEST_COUNT: usize = 2048;
-/// How many of its latest refusals a hub remembers.
-pub(super) const MAX_REFUSAL_COUNT: usize = 4096;
+/// How many refusals it gets in one message.
+const PAGE_REFUSAL_COUNT: usize = 65_536;
 const RESEND_INTERVAL: Duration = Duration::from_secs(2);
 
-const REFUSALS_FILE_NAME: &str = "refused-landings";
-
+#[derive(Default)]
 pub(super) struct Replication {
-    /// Its lock orders the writes of the file.
-    refusals_path: Mutex<PathBuf>,
     /// The writes that wait for a second copy, by nonce.
     waiters: Mutex<HashMap<u64, oneshot::Sender<()>>>,
-    /// A peer that was absent must not request these landings again: the policy may have changed since.
-    refusals: Mutex<VecDeque<[Id; 2]>>,
+}
+
+/// An empty [`Message::Store`]. A peer that answers it has stored the refusals that preceded it on its connection.
+struct RefusalBarrier {
+    nonce: u64,
+    /// How many of its oldest refusals this hub drops once every peer has answered.
+    refusal_count: usize,
+    answered_peers: HashSet<String>,
 }
 
 /// For each peer that is being sent all entries, the nonce and the last manifest of the unanswered page.
 type Transfers = HashMap<String, (u64, Id)>;
 
 impl Replication {
-    pub(super) fn open(directory: &Path) -> io::Result<Self> {
-        let refusals_path = directory.join(REFUSALS_FILE_NAME);
-        Ok(Self {
-            waiters: Mutex::default(),
-            refusals: Mutex::new(read_entries(&refusals_path)?.into()),
-            refusals_path: Mutex::new(refusals_path),
-        })
-    }
-
     /// Sends `entries` to the connected peers, and returns once a member has stored them.
     pub(super) async fn replicate_entries(
         &self,
@@ -78,43 +71,28 @@ impl Replication {
         entry: [Id; 2],
     ) -> Result<(), NodeError> {
         run_blocking(hub, move |landings| {
-            landings.replication.record_refusals(&[entry]);
+            landings
+                .refusals
+                .lock()
+                .add_entries(&landings.disk, &[entry]);
             Ok(())
         })
         .await?;
         send_message(hub, None, Message::Refused(vec![entry])).await
     }
 
-    pub(super) fn list_refusals(&self) -> Vec<[Id; 2]> {
-        self.refusals.lock().clone().into()
-    }
-
-    /// Blocks on the disk.
-    fn record_refusals(&self, entries: &[[Id; 2]]) {
-        if entries.is_empty() {
-            return;
-        }
-        let path = self.refusals_path.lock();
-        let mut refusals = self.refusals.lock();
-        refusals.extend(entries);
-        let excess_count = refusals.len().saturating_sub(MAX_REFUSAL_COUNT);
-        refusals.drain(..excess_count);
-        let content = encode_entries(refusals.iter().copied());
-        drop(refusals);
-        if let Err(error) = crate::write_private_file(&path, &content) {
-            tracing::warn!(%error, "the refusal of a deferred landing was not stored");
-        }
-    }
-
     /// Handles the connections and messages of the peers, until `hub` stops.
     pub(super) async fn serve_peers(&self, hub: &HubHandle) {
-        let mut transfers = Transfers::new();
+        let (mut transfers, mut barrier) = (Transfers::new(), None);
         let receive_events = || {
             hub.driver
                 .run_request(Request::ReceiveDeferredLandings, Duration::MAX)
         };
         while let Ok(Response::DeferredLandings(events)) = receive_events().await {
-            if let Err(error) = self.handle_events(hub, events, &mut transfers).await {
+            if let Err(error) = self
+                .handle_events(hub, events, &mut transfers, &mut barrier)
+                .await
+            {
                 tracing::warn!(%error, "the deferred landings of a peer were not stored");
             }
         }
@@ -125,6 +103,7 @@ impl Replication {
         hub: &HubHandle,
         events: Vec<(String, Event)>,
         transfers: &mut Transfers,
+        barrier: &mut Option<RefusalBarrier>,
     ) -> Result<(), NodeError> {
         // These share one fsync.
         let (mut new_entries, mut requests) = (Vec::new(), Vec::new());
@@ -132,9 +111,11 @@ impl Replication {
         for (peer, event) in events {
             match event {
                 Event::Connected => {
-                    let entries = self.list_refusals();
-                    if !entries.is_empty() {
-                        send_message(hub, Some(&peer), Message::Refused(entries)).await?;
+                    *barrier = None;
+                    let entries =
+                        run_blocking(hub, |landings| Ok(landings.list_refusals())).await?;
+                    for page in entries.chunks(PAGE_REFUSAL_COUNT) {
+                        send_message(hub, Some(&peer), Message::Refused(page.to_vec())).await?;
                     }
                     send_page(hub, peer, Bound::Unbounded, transfers).await?;
                 }
@@ -147,6 +128,10 @@ impl Replication {
                         && page_nonce == nonce
                     {
                         send_page(hub, peer, Bound::Excluded(last_id), transfers).await?;
+                    } else if let Some(barrier) = barrier
+                        && barrier.nonce == nonce
+                    {
+                        barrier.answered_peers.insert(peer);
                     } else if hub.shared().get_membership().is_member(&peer)
                         && let Some(sender) = self.waiters.lock().remove(&nonce)
                     {
@@ -157,21 +142,53 @@ impl Replication {
                 Event::Received(Message::Refused(entries)) => refusals.extend(entries),
             }
         }
-        run_blocking(hub, move |landings| {
-            let replication = &landings.replication;
-            let mut refused_entries = HashSet::<[Id; 2]>::from_iter(refusals.iter().copied());
-            refused_entries.extend(replication.refusals.lock().iter());
-            replication.record_refusals(&landings.remove_tokens(refusals));
+        let refusal_count = run_blocking(hub, move |landings| {
+            // The landing loop must not wait for the fsync to skip these.
+            landings.remove_tokens(refusals.clone());
+            let mut known_refusals = landings.refusals.lock();
+            known_refusals.add_entries(&landings.disk, &refusals);
             // A peer that was absent sends entries that have been refused since.
-            new_entries.retain(|entry| !refused_entries.contains(entry));
-            landings.store_entries(new_entries)
+            new_entries.retain(|entry| !known_refusals.contains(entry));
+            let refusal_count = known_refusals.get_entries().len();
+            drop(known_refusals);
+            landings.store_entries(new_entries).map(|()| refusal_count)
         })
         .await?;
         for (peer, nonce) in requests {
             send_message(hub, Some(&peer), Message::Stored { nonce }).await?;
         }
-        Ok(())
+        advance_barrier(hub, barrier, refusal_count).await
     }
+}
+
+/// Sends a barrier once `refusal_count` is twice the retained number, and drops the excess once every peer has answered.
+async fn advance_barrier(
+    hub: &HubHandle,
+    barrier: &mut Option<RefusalBarrier>,
+    mut refusal_count: usize,
+) -> Result<(), NodeError> {
+    let membership = hub.shared().get_membership();
+    let is_answered = |barrier: &mut RefusalBarrier| {
+        let mut peers = membership.list_peers();
+        peers.all(|peer| peer.name == hub.name() || barrier.answered_peers.contains(&peer.name))
+    };
+    if let Some(answered) = barrier.take_if(is_answered) {
+        refusal_count -= answered.refusal_count;
+        run_blocking(hub, move |landings| {
+            landings.drop_refusals(answered.refusal_count)
+        })
+        .await?;
+    }
+    if barrier.is_none() && refusal_count >= 2 * RETAINED_REFUSAL_COUNT {
+        let (nonce, entries) = (rand::random(), Vec::new());
+        *barrier = Some(RefusalBarrier {
+            nonce,
+            refusal_count: refusal_count - RETAINED_REFUSAL_COUNT,
+            answered_peers: HashSet::new(),
+        });
+        send_message(hub, None, Message::Store { nonce, entries }).await?;
+    }
+    Ok(())
 }
 
 async fn send_page(

@@ -478,6 +478,74 @@ fn a_hub_that_was_down_does_not_land_a_deferred_write_that_was_refused() {
     assert_eq!(get_main(&api)["tip"], root);
 }
 
+/// Has a policy refuse `write_count` deferred writes while hub-3 is down, and removes it. Returns the tip of `main`.
+fn refuse_writes_without_third_hub(cluster: &Cluster, write_count: usize) -> String {
+    let api = Api::connect(cluster, "hub-1");
+    let root = api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    let allow_token = |pattern| {
+        cluster
+            .run_admin_command(&["branch", "protect", "main", "--allow-token", pattern])
+            .expect_success();
+    };
+    allow_token("nobody");
+    // Each blob makes a group of writes visible, so that each wait is short.
+    const GROUP_SIZE: usize = 500;
+    let manifests = Value::from_iter((0..write_count).map(|index| {
+        let blob_id = hash_blob((index / GROUP_SIZE).to_string());
+        let entries = json!([{"path": "file", "mode": "file", "id": blob_id}]);
+        build_manifest(&[&root], &index.to_string(), entries)
+    }));
+    api.post_json("/v1/push", &json!({"manifests": manifests}))
+        .expect_json();
+    wait_until("hub-3 has the entries", || {
+        count_entries(cluster, "hub-3.data/deferred-landings") == 2 * write_count
+    });
+    cluster.kill_hub("hub-3");
+    for group_index in 0..write_count.div_ceil(GROUP_SIZE) {
+        api.send("POST", "/v1/blobs", group_index.to_string().as_bytes())
+            .expect_json();
+        for name in ["hub-1", "hub-2"] {
+            wait_until("the hub has left the group as forks", || {
+                let log =
+                    std::fs::read_to_string(cluster.get_directory().join(format!("{name}.log")));
+                log.unwrap().matches("stays a fork").count()
+                    >= write_count.min((group_index + 1) * GROUP_SIZE)
+            });
+        }
+    }
+    allow_token("*");
+    root
+}
+
+fn count_entries(cluster: &Cluster, path: &str) -> usize {
+    std::fs::metadata(cluster.get_directory().join(path))
+        .map_or(0, |metadata| metadata.len() as usize / 64)
+}
+
+/// Starts the stopped hubs, and returns the tip of `main` once no hub has a landing to request.
+fn finish_deferred_landings(cluster: &Cluster) -> Value {
+    cluster.restart();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    for name in cluster.list_hub_names() {
+        wait_until("the hub has no entry", || {
+            count_entries(cluster, &format!("{name}.data/deferred-landings")) == 0
+        });
+    }
+    get_main(&Api::connect(cluster, "hub-1"))["tip"].clone()
+}
+
+#[test]
+fn refusals_are_kept_until_a_hub_that_was_down_has_them() {
+    let cluster = Cluster::start(3);
+    let root = refuse_writes_without_third_hub(&cluster, 8200);
+    assert_eq!(finish_deferred_landings(&cluster), root);
+    for name in cluster.list_hub_names() {
+        wait_until("the hub has dropped the older refusals", || {
+            count_entries(&cluster, &format!("{name}.data/refused-landings")) < 8192
+        });
+    }
+}
+
 #[test]
 fn a_hub_that_was_down_lands_no_part_of_a_refused_deferred_push() {
     const LINE_COUNT: usize = 30;
