@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use weir_format::Id;
-use weir_history::HistoryError;
+use weir_history::{HistoryError, Tree};
 use weir_protocol::{BranchRecord, BranchState, LandingKind, Policy, RefusalReason};
 use weir_store::ManifestInfo;
 
@@ -14,7 +14,7 @@ use crate::closing::{build_reopening_manifest, build_restoring_manifest};
 use crate::error::LandingError;
 use crate::heads::{list_open_heads, resolve_branch, resolve_branch_before};
 use crate::job::Context;
-use crate::landing::{Landing, Requester};
+use crate::landing::{Landing, Requester, validate_new_files};
 use crate::policy::enforce_policy;
 use crate::tip::Tip;
 use crate::view::ProposalView;
@@ -276,6 +276,12 @@ impl Sequencer {
         Ok(info)
     }
 
+    /// Refuses the commit `id` if it has a file that no working tree can use.
+    fn validate_tree(&self, id: Id) -> Result<(), LandingError> {
+        let history = &self.context.history;
+        validate_new_files(history, &Tree::default().diff(&history.load_tree(id)?))
+    }
+
     fn set_first_tip(
         &mut self,
         landing: &Landing,
@@ -291,14 +297,25 @@ impl Sequencer {
             &self.context,
             &run.ledgers,
         )?;
-        let head = if !self.policy.is_empty() {
+        let own_head = (source.branch == self.branch).then_some(source.id);
+        let mut head = if !self.policy.is_empty() {
             // The branch was empty when it got its policy, which no other head has passed.
-            (source.branch == self.branch).then_some(source.id)
+            own_head
         } else if source.branch == self.branch {
             Some(resolve_branch_before(&self.context, &source)?)
         } else {
             resolve_branch(&self.context, &self.branch)?
         };
+        // An unprotected branch keeps its head as it is, so that a landing can remove an invalid file from it.
+        if self.state == BranchState::AwaitingFirstTip {
+            self.validate_tree(source.id)?;
+            if let Some(other_head) = head.filter(|&head| head != source.id) {
+                match self.validate_tree(other_head) {
+                    Err(LandingError::Refused(..)) => head = own_head,
+                    result => result?,
+                }
+            }
+        }
         let id = match head {
             Some(head) if head != source.id => {
                 // The refusal must come before the branch is protected.

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use weir_format::limits::MAX_IGNORE_FILE_BYTES;
 
 use super::{Api, build_manifest, hash_blob};
-use crate::support::{Cluster, get_string, wait_until};
+use crate::support::{Cluster, CommandExt, build_command, get_string, wait_until};
 
 fn build_task(parent: &str, branch: &str, entries: Value) -> Value {
     let mut manifest = build_manifest(&[parent], "Task", entries);
@@ -85,4 +85,51 @@ fn an_oversized_ignore_file_does_not_land_and_a_tree_can_leave_it() {
     );
     agent.run_json(&["checkout", &root]);
     assert_eq!(agent.read_file(".gitignore"), "target\n");
+}
+
+/// Writes a root commit on `branch` whose symlink has an invalid target, which arrives after it.
+fn push_invalid_root(api: &Api, branch: &str) -> String {
+    let target = format!("{branch}\0");
+    let entries = json!([{"path": "link", "mode": "symlink", "id": hash_blob(&target)}]);
+    let mut manifest = build_manifest(&[], "Invalid", entries);
+    manifest["branch"] = branch.into();
+    let id = api.push_manifest(&manifest);
+    api.send("POST", "/v1/blobs", target.as_bytes())
+        .expect_json();
+    id
+}
+
+#[test]
+fn no_landing_makes_an_invalid_symlink_the_first_tip() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    for branch in ["task", "main"] {
+        let source = push_invalid_root(&api, branch);
+        api.post_json("/v1/landings", &json!({"source": source, "branch": "main"}))
+            .expect_error(409, "invalid_state");
+    }
+    let root = api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    let agent = cluster.clone_agent("agent", &[]);
+    assert_eq!(agent.run_json(&["status"])["id"], root);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a branch without a tip means a head that no tree can use")]
+fn a_branch_without_a_tip_is_cloned_beside_a_head_with_an_invalid_symlink() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let id = push_invalid_root(&api, "main");
+    for name in cluster.list_hub_names() {
+        Api::connect(&cluster, &name)
+            .get(&format!("/v1/manifests/{id}?wait_seconds=30"))
+            .expect_json();
+    }
+    let outcome = build_command(["clone", "cluster/client.toml", "agent", "--no-daemon"])
+        .current_dir(cluster.get_root())
+        .run();
+    assert_eq!(
+        outcome.exit_status,
+        Some(0),
+        "known issue: a branch without a tip means a head that no tree can use"
+    );
 }
