@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gix_index::entry::{Flags, Stage, Stat};
+use gix_index::entry::{Flags, Mode, Stage, Stat};
 use weir_format::{FileState, Id, Record};
 use weir_history::{HistoryError, MergeRequest, PickDirection, RecordSink, Rename, Tree};
 
@@ -11,6 +11,8 @@ use crate::tree::GitFile;
 use crate::{Result, Target};
 
 const STAGES: [Stage; 3] = [Stage::Base, Stage::Ours, Stage::Theirs];
+/// The content of a stage whose version is unknown. Its markers keep it from being committed.
+const UNKNOWN_SIDE_CONTENT: &[u8] = b"<<<<<<< unknown\nweir cannot tell this side's version of the file.\n=======\n>>>>>>> unknown\n";
 
 struct DiscardingSink;
 
@@ -39,25 +41,25 @@ pub(crate) fn add_conflicts(
     let renames = std::cell::LazyCell::new(|| list_renames(target));
     let merged_files = BTreeMap::from_iter(target.merged_files.iter().copied());
     for &path in &target.conflicted_paths {
-        let mut files = trees.each_ref().map(|tree| {
+        let files = trees.each_ref().map(|tree| {
             tree.find_file(path)
                 .or_else(|| find_renamed_file(tree, path, &renames))
         });
-        // The side that brought this file is unknown, or is a third parent.
-        if let Some(&Some(merged)) = merged_files.get(path)
-            && !files[1..].contains(&Some(merged))
-        {
-            for file in &mut files[1..] {
-                file.get_or_insert(merged);
-            }
-        }
         objects.write_blobs(
             target.history,
             files.iter().flatten().map(|file| file.content),
         )?;
-        for (stage, file) in STAGES.into_iter().zip(files) {
-            if let Some(GitFile { id, mode }) = file.map(|file| GitFile::from_state(file, objects))
-            {
+        let mut git_files = files.map(|file| Some(GitFile::from_state(file?, objects)));
+        // The side that brought this file is unknown, or is a third parent.
+        if let Some(&Some(merged)) = merged_files.get(path)
+            && !files[1..].contains(&Some(merged))
+        {
+            for file in git_files[1..].iter_mut().filter(|file| file.is_none()) {
+                *file = Some(write_merged_file(merged, target, objects)?);
+            }
+        }
+        for (stage, file) in STAGES.into_iter().zip(git_files) {
+            if let Some(GitFile { id, mode }) = file {
                 let flags = Flags::from_stage(stage);
                 state.dangerously_push_entry(Stat::default(), id, flags, mode, path.into());
             }
@@ -65,6 +67,22 @@ pub(crate) fn add_conflicts(
     }
     state.sort_entries();
     Ok(())
+}
+
+/// Writes `merged`, or [`UNKNOWN_SIDE_CONTENT`] if the store lacks it, as it does most files with conflict markers.
+fn write_merged_file(
+    merged: FileState,
+    target: &Target<'_>,
+    objects: &mut ObjectCache<'_>,
+) -> Result<GitFile> {
+    if let Err(HistoryError::Missing(_)) = target.history.compute_content_length(merged.content) {
+        return Ok(GitFile {
+            mode: Mode::FILE,
+            id: objects.write_object(gix_object::Kind::Blob, UNKNOWN_SIDE_CONTENT)?,
+        });
+    }
+    objects.write_blobs(target.history, [merged.content].into_iter())?;
+    Ok(GitFile::from_state(merged, objects))
 }
 
 fn find_renamed_file(tree: &Tree, path: &[u8], renames: &[Rename]) -> Option<FileState> {

@@ -127,8 +127,9 @@ pub(super) fn run_synchronized<T>(
         Err(error) if access == TreeAccess::Read => session.report_git_error(&error, context),
         result => result?,
     }
-    let mut git = None;
+    let (mut git, mut had_merge) = (None, false);
     if let Some(directory) = &*guard {
+        had_merge = access == TreeAccess::Write && tree.get_last_state().merge.is_some();
         git = Some(build_git_state(
             directory,
             access,
@@ -147,6 +148,8 @@ pub(super) fn run_synchronized<T>(
         && let position = build_position(&tree.get_last_state())
         && (access == TreeAccess::Overwrite
             || directory.get_position() != Some(&position)
+            // 0.4.0 recorded the same position with and without a pending revert or cherry-pick.
+            || had_merge && position.parents.len() == 1
             || directory.has_moved())
         && let Err(error) = directory
             .mark_moved(&position)

@@ -138,3 +138,71 @@ fn new_git_merge_with_the_parents_of_a_discarded_resolution_does_not_land() {
     bob.run_git("merge --no-edit --strategy-option=ours main");
     assert_eq!(bob.run_json(&["commit", "--push"]).get("landed"), None);
 }
+
+/// Returns an agent with a conflicted revert as 0.4.0 left it: without its target, and with one parent in `.git`.
+fn start_revert_of_earlier_release() -> (Cluster, Agent) {
+    let (cluster, alice) = start_project();
+    land_task(&alice, "first", &["library.txt"]);
+    land_task(&alice, "second", &["library.txt"]);
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    bob.try_json(&["revert", "main~1"])
+        .expect_error(3, "merge_conflict");
+    for path in [".weir/pick-description", ".git/MERGE_HEAD"] {
+        fs::remove_file(bob.directory.join(path)).unwrap();
+    }
+    let path = ".git/weir/record.json";
+    let mut record: serde_json::Value = serde_json::from_str(&bob.read_file(path)).unwrap();
+    record["position"]["parents"].as_array_mut().unwrap().pop();
+    record["head"]["merge_commits"] = serde_json::json!([]);
+    bob.write_file(path, record.to_string());
+    super::cache::remove_record_version(&bob);
+    (cluster, bob)
+}
+
+#[test]
+fn git_works_during_a_conflicted_revert_of_an_earlier_release() {
+    let (_cluster, bob) = start_revert_of_earlier_release();
+    bob.run_json(&["status"]);
+    assert_eq!(
+        bob.run_git("diff --name-only --diff-filter=U"),
+        "library.txt"
+    );
+    bob.run_git("checkout --theirs library.txt");
+    bob.run_git("add library.txt");
+    assert_eq!(bob.try_json(&["commit"]).exit_status, Some(3));
+    bob.write_file("library.txt", "resolved\n");
+    bob.commit_and_push("Resolved");
+    assert_eq!(read_from_main(&bob, "library.txt"), "resolved\n");
+}
+
+#[test]
+fn abort_of_a_conflicted_revert_of_an_earlier_release_replaces_the_index() {
+    let (_cluster, bob) = start_revert_of_earlier_release();
+    bob.run_json(&["merge", "--abort"]);
+    assert_eq!(bob.run_git("status --short"), "");
+}
+
+#[test]
+fn git_works_during_a_conflict_between_the_first_and_the_third_parent() {
+    let (_cluster, alice) = start_project();
+    let commit_task = |branch: &str, path| {
+        start_task(&alice, branch);
+        alice.write_file(path, format!("{branch}\n"));
+        alice.commit_and_push(branch)
+    };
+    // weir sorts the merged parents by id.
+    let [second_id, third_id] = (0..)
+        .map(|round| {
+            ["other.txt", "added.txt"].map(|path| commit_task(&format!("{path}-{round}"), path))
+        })
+        .find(|ids| ids.is_sorted())
+        .unwrap();
+    commit_task("task", "added.txt");
+    alice
+        .try_json(&["merge", &second_id, &third_id])
+        .expect_error(3, "merge_conflict");
+    assert_eq!(
+        alice.run_git("diff --name-only --diff-filter=U"),
+        "added.txt"
+    );
+}
