@@ -195,8 +195,12 @@ impl CommitWriter<'_, '_> {
                 .filter(|record| record.manifest_id == id)
                 .map(|record| record.git_id),
         );
-        let mut children =
-            records.filter(|record| record.parents.iter().any(|id| git_ids.contains(id)));
+        let mut children = records.filter(|record| {
+            record
+                .get_verified_parents()
+                .iter()
+                .any(|id| git_ids.contains(id))
+        });
         children.clone().any(|child| child.manifest_id == later_id)
             || children
                 .rfind(|child| child.ancestry != Ancestry::Complete)
@@ -303,6 +307,7 @@ impl CommitWriter<'_, '_> {
             git_id,
             manifest_id: manifest.id(),
             parents,
+            has_unverified_parents: false,
             ancestry,
             linked_parents: None,
             direct_parents: Vec::new(),

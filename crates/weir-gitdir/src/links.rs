@@ -69,7 +69,7 @@ impl KnownAncestry {
         let mut boundary_ids = Vec::new();
         for record in records {
             let parents = record
-                .parents
+                .get_verified_parents()
                 .iter()
                 .chain(record.linked_parents.iter().flatten())
                 .chain(record.hidden_parents.iter().flatten());
@@ -336,7 +336,13 @@ impl KnownAncestry {
                             .iter()
                             .filter_map(|parent| manifest_ids.get(parent)),
                     );
-                    if !real_ids.contains(&&id)
+                    if record.has_unverified_parents {
+                        let reachable_ids = self.find_reachable(&[id]);
+                        record.has_unverified_parents =
+                            !real_ids.iter().all(|id| reachable_ids.contains(id));
+                    }
+                    if !record.has_unverified_parents
+                        && !real_ids.contains(&&id)
                         && nearest_ids.iter().all(|id| real_ids.contains(&id))
                     {
                         record.parents.clone()

@@ -46,6 +46,9 @@ pub(crate) struct CommitRecord {
     pub manifest_id: Id,
     /// The parents in the commit, apart from those that `shallow` hides.
     pub parents: Vec<ObjectId>,
+    /// Whether 0.4.0 chose `parents` by their times, and the history has not confirmed all of them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unverified_parents: bool,
     pub ancestry: Ancestry,
     /// The parents of its replacement, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -65,6 +68,15 @@ pub(crate) struct CommitRecord {
 }
 
 impl CommitRecord {
+    /// Returns `parents`, if they are known to be ancestors.
+    pub(crate) fn get_verified_parents(&self) -> &[ObjectId] {
+        if self.has_unverified_parents {
+            &[]
+        } else {
+            &self.parents
+        }
+    }
+
     /// Returns the parents that git sees.
     pub(crate) fn get_visible_parents(&self) -> &[ObjectId] {
         self.linked_parents.as_ref().unwrap_or(&self.parents)

@@ -71,6 +71,11 @@ pub(crate) fn prepare_update(
     );
     let mut used_ids = Vec::from_iter(private_bases.iter().map(|&(id, _)| id));
     drop(graph);
+    if record.version == 0 {
+        for commit in &mut record.commits {
+            commit.has_unverified_parents = matches!(commit.ancestry, Ancestry::Abridged { .. });
+        }
+    }
 
     let mut objects = ObjectCache::open(files, target.shared_pack_directory)?;
     let mut trees = TreeBuilder::new(target.history);

@@ -669,3 +669,35 @@ fn scoped_leaf_without_a_hub_does_not_order_landings_by_their_headers() {
     let outcome = bob.try_git("merge-base --is-ancestor HEAD newest");
     assert_eq!(outcome.exit_status, Some(1));
 }
+
+#[test]
+fn false_parent_from_an_earlier_release_is_replaced() {
+    let (cluster, _alice, former_id) = protect_main_again_at_fork();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    let tip_id = get_string(&bob.run_json(&["status"]), "id");
+    let tree_id = bob.run_git("rev-parse HEAD^{tree}");
+    bob.run_json(&["checkout", &former_id]);
+    let parent_id = bob.run_git("rev-parse HEAD");
+    let git_id = bob.run_git(&format!("commit-tree {tree_id} -p HEAD -m Tip"));
+    bob.run_git(&format!("branch newest {git_id}"));
+    let encode_id = |text: &str| {
+        let parse_byte = |index| u8::from_str_radix(&text[index..index + 2], 16).unwrap();
+        json!({"Sha1": Vec::from_iter((0..40).step_by(2).map(parse_byte))})
+    };
+    let path = ".git/weir/record.json";
+    let mut record: serde_json::Value = serde_json::from_str(&bob.read_file(path)).unwrap();
+    record["commits"].as_array_mut().unwrap().push(json!({
+        "git_id": encode_id(&git_id),
+        "manifest_id": tip_id,
+        "parents": [encode_id(&parent_id)],
+        "ancestry": {"Abridged": {"tagged_id": null}},
+    }));
+    bob.write_file(path, record.to_string());
+    remove_record_version(&bob);
+    for command in [&["pull"][..], &["checkout", "main"]] {
+        bob.run_json(command);
+        let base_id = bob.run_git(&format!("merge-base newest {parent_id}"));
+        assert_eq!(bob.run_git(&format!("show {base_id}:library.txt")), "old");
+    }
+    bob.run_git("fsck --strict");
+}
