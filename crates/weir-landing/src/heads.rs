@@ -80,7 +80,7 @@ pub fn is_abandoned(store: &Store, id: Id, tip: Option<Id>) -> Result<bool, Hist
     let is_in_heads = |closed| {
         // Closing a merge gives up the merge, and says nothing of the forks that it joined.
         let is_boundary = |child: &ManifestInfo| {
-            Ok((closed && child.parents.len() > 1) || is_made_by_leader(child)?)
+            Ok((closed && !child.closed && child.parents.len() > 1) || is_made_by_leader(child)?)
         };
         let ids = heads
             .iter()

@@ -193,3 +193,18 @@ fn source_that_landed_in_an_earlier_epoch_is_closed() {
     fixture.run_until_idle();
     assert_eq!(fixture.list_open_heads(), [tip]);
 }
+
+#[test]
+fn a_closing_manifest_abandons_each_of_its_parents() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let forks = ["a", "b"].map(|name| fixture.commit("main", &[root], &[(name, name)]));
+    let mut header = fixture.read_header(forks[0]);
+    (header.parents, header.baseline, header.closed) = (forks.to_vec(), Some(forks[0]), true);
+    fixture.write_manifest(
+        Vec::new(),
+        weir_format::Manifest::build(&header, []).unwrap(),
+    );
+    for fork in forks {
+        assert!(weir_landing::is_abandoned(&fixture.store, fork, Some(root)).unwrap());
+    }
+}
