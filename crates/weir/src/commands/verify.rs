@@ -1,6 +1,8 @@
 //! `verify` and `scrub`.
 
+use std::fs::File;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
@@ -21,7 +23,15 @@ pub(crate) fn run_verify(data_directory: Option<&Path>, context: &Context) -> Ap
     let store_directory = &find_store_directory(data_directory, context)?;
     let disk = FileDisk::open_read_only(store_directory).with_path(store_directory)?;
     weir_store::check_restore_finished(&disk)?;
-    let report = weir_store::verify_log(&disk)?;
+    // `weir reclone` exchanges the directory, after which a scan mixes the files of two stores.
+    let report = loop {
+        let directory = File::open(store_directory).with_path(store_directory)?;
+        let result = weir_store::verify_log(&disk);
+        let scanned_inode = directory.metadata().with_path(store_directory)?.ino();
+        if scanned_inode == store_directory.metadata().with_path(store_directory)?.ino() {
+            break result?;
+        }
+    };
     if !report.violations.is_empty() {
         let request_repair =
             || ApiResult::Ok(report.request_repair(&FileDisk::open(store_directory)?)?);

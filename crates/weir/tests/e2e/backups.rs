@@ -619,3 +619,47 @@ fn scoped_leaves_list_the_heads_that_return_just_after_a_restore() {
         }
     }
 }
+
+#[test]
+fn verification_finds_no_damage_while_its_store_is_exchanged_as_by_a_reclone() {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+
+    let cluster = Cluster::start(2);
+    for index in 0..20 {
+        cluster.push_check_in("hub-1", &index.to_string());
+    }
+    create_backup(&cluster).expect_success();
+    cluster.stop();
+    let root = cluster.get_root();
+    let sources = [
+        root.join("backup/store"),
+        cluster.get_hub("hub-1").data_directory,
+    ];
+    let copies = Vec::from_iter((0..500).map(|index| {
+        let copy = root.join(format!("copy-{index}"));
+        fs::create_dir(&copy).unwrap();
+        for entry in fs::read_dir(&sources[index % 2])
+            .unwrap()
+            .map(Result::unwrap)
+        {
+            if entry.path().is_file() {
+                fs::hard_link(entry.path(), copy.join(entry.file_name())).unwrap();
+            }
+        }
+        copy
+    }));
+    std::thread::scope(|scope| {
+        let exchanges = scope.spawn(|| {
+            for copy in &copies[1..] {
+                renameat_with(CWD, copy, CWD, &copies[0], RenameFlags::EXCHANGE).unwrap();
+                std::thread::sleep(std::time::Duration::from_micros(200));
+            }
+        });
+        while !exchanges.is_finished() {
+            build_command(["verify", "--data-directory"])
+                .arg(&copies[0])
+                .run()
+                .expect_success();
+        }
+    });
+}
