@@ -48,6 +48,9 @@ pub struct Status {
     /// Batches that a hub holds, and that no serving peer has reported.
     #[serde(default)]
     pub sole_copy_batch_count: u64,
+    /// Batches of a hub that may have been acknowledged, and that no other member has ever reported.
+    #[serde(default)]
+    pub last_copy_batch_count: u64,
     /// The progress of a recovering hub that is far behind.
     pub catch_up: Option<crate::TransferProgress>,
     /// Whether another node has the same vector and a different visible set. A reconciliation is then running.

@@ -590,6 +590,7 @@ impl StateMachine for Hub {
             consensus: Some(self.branches.get_status()),
             backlog_batch_count: peers.count_backlog(replica),
             sole_copy_batch_count: peers.count_sole_copies(replica),
+            last_copy_batch_count: peers.count_last_copies(replica),
             catch_up: self.rebuild.get_progress(),
             ..replica.get_status(now)
         };

@@ -435,6 +435,25 @@ impl Peers {
         replica.storage.durable.count_batches_ahead_of(&held)
     }
 
+    /// Returns how many batches may have been acknowledged with a second copy on no present member.
+    pub(crate) fn count_last_copies(&self, replica: &Replica) -> u64 {
+        let mut held = VersionVector::default();
+        for peer in self.list_members() {
+            held.merge(&peer.get_announced());
+        }
+        let mut batch_count = 0;
+        for (origin, mut sequence) in replica.storage.durable.iter() {
+            if replica.get_origins().contains(&origin) {
+                // No peer has reported the later ones.
+                sequence = sequence.min(replica.feed.limit().get(origin));
+            }
+            if !self.list_members().any(|peer| peer.is_writer_of(origin)) {
+                batch_count += sequence.saturating_sub(held.get(origin));
+            }
+        }
+        batch_count
+    }
+
     pub(crate) fn list_statuses(&self, replica: &Replica, now: Time) -> Vec<PeerStatus> {
         let get_status = |peer: &Peer| PeerStatus {
             name: peer.address.name.clone(),

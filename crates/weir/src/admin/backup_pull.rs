@@ -22,7 +22,7 @@ use weir_sync::{
 };
 
 use super::directory::is_present;
-use super::membership::call_any_hub;
+use super::membership::{call_any_hub, may_hold_last_copy};
 use super::status::{PROBE_TIMEOUT, map_hubs};
 use super::store_copy::list_files;
 use crate::context::Context;
@@ -54,7 +54,7 @@ pub(super) fn update_backup(
     for _ in 0..MAX_ROUND_COUNT {
         let (hub_names, known_hubs) = pull_from_serving_hubs(directory, config, &history, context)?;
         let mut leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
-        let round_result = check_absent_hubs(leaf.store(), &known_hubs, &hub_names);
+        let round_result = check_absent_hubs(leaf.store(), config, &known_hubs, &hub_names);
         let targets = list_absent_tag_targets(leaf.store())?;
         // A commit that is absent after a whole round is absent on the hubs too.
         let has_targets =
@@ -242,15 +242,29 @@ async fn preserves_records(
     Ok(true)
 }
 
-/// Fails if two of `known_hubs`, without those that `store` has as removed, are not among `pulled_names`.
+/// Fails if two of `known_hubs`, without those that `store` has as removed, are not among `pulled_names`, or
+/// one that is isolated or draining and may have shared a push only with a removed hub.
 fn check_absent_hubs(
     store: &Store,
+    config: &ClientConfig,
     known_hubs: &[HubAddress],
     pulled_names: &[String],
 ) -> ApiResult<()> {
     let membership = load_membership(store, known_hubs);
     let mut names: Vec<_> = membership.list_peers().map(|hub| hub.name).collect();
     names.retain(|name| !pulled_names.contains(name));
+    let peers = Vec::from_iter(membership.list_peers());
+    if let [name] = &names[..]
+        && let Some(hub) = known_hubs.iter().find(|hub| hub.name == *name)
+        && let Ok(client) = HubClient::connect_to_address(config, hub.clone(), PROBE_TIMEOUT)
+        && let Ok(status) = client.get_status()
+        && matches!(status.node.state, NodeState::Isolated | NodeState::Draining)
+        && may_hold_last_copy(&status.node, &peers)
+    {
+        let message = format!("{name} does not serve, and may hold the only copy of a push");
+        return Err(ApiError::new(ErrorCode::Unavailable, message)
+            .with_hint("reconnect it to its peers, then run the same command again"));
+    }
     if names.len() < 2 {
         return Ok(());
     }

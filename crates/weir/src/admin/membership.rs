@@ -10,7 +10,7 @@ use weir_lib::HubClient;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::ADMIN_TOKEN_NAME;
 use weir_node::{ClientConfig, IoContext, NodeError, WireClient};
-use weir_sync::{AdminChange, AdminKey, HubAddress, Membership, NodeState, Removal};
+use weir_sync::{AdminChange, AdminKey, HubAddress, Membership, NodeState, Removal, Status};
 
 use super::directory::ClusterDirectory;
 use super::process::POLL_INTERVAL;
@@ -173,6 +173,14 @@ pub(super) fn list_pending_hubs(
         .filter(|(_, is_applied)| *is_applied != Ok(true))
         .map(|(hub, _)| hub.name.clone())
         .collect()
+}
+
+/// Whether the hub with `status` may hold an acknowledged push that no other of `members` has. If it has missed a
+/// removal, its count takes the removed hub for a holder.
+pub(super) fn may_hold_last_copy(status: &Status, members: &[HubAddress]) -> bool {
+    let mut peers = status.peers.iter();
+    status.last_copy_batch_count > 0
+        || peers.any(|peer| members.iter().all(|member| member.name != peer.name))
 }
 
 /// Returns `membership` as it is after `changes`.

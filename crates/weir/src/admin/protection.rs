@@ -115,7 +115,11 @@ pub(crate) fn set_protection(
     let hubs = Vec::from_iter(hubs.into_values().cloned());
     let pending_hubs = list_pending_hubs(&cluster, &hubs, |client| {
         let branches = client.list_branches()?.branches;
-        Ok(branches.iter().any(|branch| branch.name == name) == is_protected)
+        let branch = branches.iter().find(|branch| branch.name == name);
+        Ok(
+            branch.map(|branch| (&branch.allowed_tokens[..], &branch.required_checks[..]))
+                == is_protected.then_some((allowed_tokens, required_checks)),
+        )
     });
     report_pending_hubs(&pending_hubs, context);
     let mut document = json!({ "name": name, "protected": is_protected, "tip": tip, "pending_hubs": pending_hubs });

@@ -18,7 +18,9 @@ use super::consensus::{
     wait_until_voter_removed,
 };
 use super::directory::{ClusterDirectory, check_file_name};
-use super::membership::{ClusterView, apply_changes, connect_as_admin, publish_changes};
+use super::membership::{
+    ClusterView, apply_changes, connect_as_admin, may_hold_last_copy, publish_changes,
+};
 use super::process::{POLL_INTERVAL, find_free_addresses};
 use super::status::ClusterStatus;
 use crate::context::Context;
@@ -184,7 +186,7 @@ impl Reconfiguration {
         publish_changes(cluster, &listed_hubs, &changes, context)?;
         cluster.update_configs(&members)?;
         if let Some(hub) = &draining {
-            wait_until_drained(cluster, hub, &members, context)?;
+            wait_until_drained(cluster, hub, &members, self.force, context)?;
         }
         if let (Some(name), VoterRemoval::Commit) = (&self.removed_name, voter_removal) {
             wait_until_voter_removed(cluster, name, &members, self.force, context)?;
@@ -343,15 +345,39 @@ impl Reconfiguration {
                 )),
             );
         }
+        let get_state = |hub: &HubAddress| view.states.get(&hub.name).copied();
+        let working_hubs = members.iter().filter(|hub| {
+            matches!(
+                get_state(hub),
+                Some(NodeState::Serving | NodeState::Isolated)
+            )
+        });
+        // A sole survivor is isolated too, and a replacement gets its data.
+        if !is_live
+            && !self.force
+            && working_hubs.count() > 1
+            && let Some(isolated) = members
+                .iter()
+                .find(|hub| get_state(hub) == Some(NodeState::Isolated))
+        {
+            let message = format!(
+                "{name} is down and {} is isolated, and they may hold the only copies of a push",
+                isolated.name
+            );
+            let hint = format!("reconnect {} first, or add `--force`", isolated.name);
+            return Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(hint));
+        }
         Ok(hub)
     }
 }
 
-/// Returns once stopping the removed `hub` leaves two copies of every acknowledged push.
+/// Returns once stopping the removed `hub` leaves two copies of every acknowledged push. `force` gives up what
+/// only `hub` holds, if it is cut off.
 fn wait_until_drained(
     cluster: &ClusterDirectory,
     hub: &HubAddress,
     members: &[HubAddress],
+    force: bool,
     context: &Context,
 ) -> ApiResult<()> {
     let fetch_status = |hub: &HubAddress| {
@@ -372,10 +398,19 @@ fn wait_until_drained(
     };
     let deadline = Instant::now() + context.get_timeout();
     let mut unreplicated_members = members.to_vec();
+    let mut has_last_copy = false;
     loop {
-        match fetch_status(hub).map(|status| status.node) {
+        let status = fetch_status(hub).map(|status| status.node);
+        let is_connected = status
+            .iter()
+            .flat_map(|status| &status.peers)
+            .any(|peer| peer.connected);
+        if let Some(status) = &status {
+            has_last_copy = !force && !is_connected && may_hold_last_copy(status, members);
+        }
+        match status {
             Some(status) if status.state == NodeState::Removed => return Ok(()),
-            Some(status) if status.peers.iter().any(|peer| peer.connected) => {}
+            _ if is_connected || has_last_copy => {}
             // It is down or cut off. Each push that it confirmed is on a member too, so it is
             // enough that every member's log is on another.
             _ => unreplicated_members.retain(|member| !is_replicated(member)),
@@ -384,6 +419,15 @@ fn wait_until_drained(
             return Ok(());
         }
         if Instant::now() >= deadline {
+            if has_last_copy {
+                let message = format!(
+                    "{} reaches no peer, and may hold the only copy of an acknowledged push",
+                    hub.name
+                );
+                return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(
+                    "reconnect it and run the same command again; to give up its data, add `--force`",
+                ));
+            }
             let message = format!(
                 "timed out while {} is copying its data to two other hubs",
                 hub.name

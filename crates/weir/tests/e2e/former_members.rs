@@ -8,7 +8,7 @@ use weir_sync::NodeState;
 
 use crate::backups::{create_backup, run_backup};
 use crate::support::hubs::{CheckIn, block_on, generate_bytes, push_records};
-use crate::support::proxy::Network;
+use crate::support::proxy::{BLOCKED, Network};
 use crate::support::{
     Cluster, CommandExt, Outcome, TEST_TIMEOUT, build_command, collect_field, get_string,
     wait_until,
@@ -260,6 +260,98 @@ fn wait_lasts_until_the_pushes_of_a_removed_hub_have_a_second_copy() {
     });
     network.heal();
     cluster.run_cluster_command(&["wait"]).expect_success();
+}
+
+/// Returns a cluster in which only the dead hub-1 and the isolated hub-2 hold the returned push.
+fn isolate_last_holder() -> (Cluster, Network, CheckIn) {
+    let cluster = Cluster::start(5);
+    let network = Network::interpose(&cluster);
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    network.set_rates(BLOCKED, |sender, receiver| {
+        FIRST_HUBS.contains(&sender) != FIRST_HUBS.contains(&receiver)
+    });
+    let check_in = cluster.push_check_in("hub-2", "on hub-1 and hub-2");
+    wait_until("hub-1 has reported the push", || {
+        let status = cluster.connect_http("hub-2").unwrap().get_status().unwrap();
+        status.node.sole_copy_batch_count == 0
+    });
+    cluster.kill_hub("hub-1");
+    cluster.wait_for_state("hub-2", NodeState::Isolated);
+    wait_until("the other hubs have a leader", || {
+        let status = cluster.connect_http("hub-3").unwrap().get_status().unwrap();
+        let leader = status.node.consensus.unwrap().leader;
+        leader.is_some_and(|name| !FIRST_HUBS.contains(&name.as_str()))
+    });
+    (cluster, network, check_in)
+}
+
+#[test]
+fn dead_hub_is_not_removed_while_another_is_cut_off() {
+    let (cluster, _network, _) = isolate_last_holder();
+    let error = cluster
+        .run_cluster_command(&["remove-hub", "hub-1"])
+        .expect_error(4, "unavailable");
+    assert!(error.to_string().contains("hub-2 is isolated"), "{error}");
+}
+
+#[test]
+fn isolated_hub_with_the_last_copy_of_a_push_is_not_removed() {
+    let (cluster, network, check_in) = isolate_last_holder();
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1", "--force"])
+        .expect_success();
+    for _ in 0..2 {
+        let outcome = cluster.run_cluster_command(&["remove-hub", "hub-2", "--timeout", "5"]);
+        assert_eq!(outcome.exit_status, Some(4));
+    }
+    network.heal();
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-2"])
+        .expect_success();
+    check_in
+        .check_served_by(&cluster.connect_http("hub-3").unwrap())
+        .unwrap();
+}
+
+#[test]
+fn backup_fails_while_an_isolated_hub_has_the_last_copy_of_a_push() {
+    let (cluster, network, _) = isolate_last_holder();
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1", "--force"])
+        .expect_success();
+    create_backup(&cluster).expect_error(4, "unavailable");
+    network.heal();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    network.isolate_hub("hub-2");
+    cluster.wait_for_state("hub-2", NodeState::Isolated);
+    assert_eq!(create_backup(&cluster).expect_json()["visible_count"], 1);
+}
+
+#[test]
+fn isolated_hub_is_pending_after_a_change_of_policy() {
+    let cluster = Cluster::start(3);
+    let network = Network::interpose(&cluster);
+    let status = cluster.run_cluster_command(&["wait"]).expect_json();
+    let name = if status["consensus"]["leader"] == "hub-3" {
+        "hub-2"
+    } else {
+        "hub-3"
+    };
+    wait_until("the hub shows that main is protected", || {
+        let list = cluster.connect_http(name).unwrap().list_branches().unwrap();
+        !list.branches.is_empty()
+    });
+    network.isolate_hub(name);
+    let result = cluster
+        .run_admin_command(&["branch", "protect", "main", "--require-check", "unit"])
+        .expect_json();
+    assert!(
+        result["pending_hubs"]
+            .as_array()
+            .unwrap()
+            .contains(&json!(name)),
+        "{result}"
+    );
 }
 
 #[test]
