@@ -41,13 +41,18 @@ impl<'a> UndoneQuery<'a> {
     fn get_tree(&self) -> &'a Tree {
         self.recent_trees.last().expect("recent_trees is not empty")
     }
+
+    fn has_other_tree_file(&self, path: &[u8], file: Option<FileState>) -> bool {
+        let has_file = |other: &Tree| other.find_file(path) == file;
+        file.is_some() && self.other_trees.iter().any(has_file)
+    }
 }
 
 /// What a later version of a file has done to the parts of a change. It has the other parts intact.
 #[derive(Default)]
 struct LaterParts {
     undone: BTreeSet<ChangePart>,
-    /// The hunks that it has replaced with other lines.
+    /// The parts that it has replaced with other content.
     edited: BTreeSet<ChangePart>,
 }
 
@@ -78,8 +83,7 @@ impl History {
         for change in &changes {
             // This settles nearly every change without reading content.
             let file = tree.find_file(&change.path);
-            let has_same_file = |other: &Tree| other.find_file(&change.path) == file;
-            if file == change.new || file.is_some() && other_trees.iter().any(has_same_file) {
+            if file == change.new || query.has_other_tree_file(&change.path, file) {
                 continue;
             }
             let mut parts = BTreeSet::new();
@@ -98,7 +102,7 @@ impl History {
                         .unwrap_or(path);
                 }
                 let LaterParts { undone, edited } =
-                    self.compare_parts(change, later.tree.find_file(path))?;
+                    self.compare_parts(change, None, later.tree.find_file(path))?;
                 parts = match index {
                     0 => &undone | &self.find_hidden_reverts(change, edited, path, query)?,
                     _ => &parts - &undone,
@@ -138,7 +142,7 @@ impl History {
         })))
     }
 
-    /// Returns those of the `edited` hunks that an earlier version of `path` had undone, and no later one restored.
+    /// Returns those of the `edited` parts that an earlier version of `path` had undone, and no later one restored.
     fn find_hidden_reverts(
         &self,
         change: &Change,
@@ -152,10 +156,15 @@ impl History {
         }
         let path_changes = self.iterate_path_changes(path, query)?;
         for trees in path_changes.take(MAX_SEARCHED_VERSION_COUNT) {
-            let parts = self.compare_parts(change, trees?[1].find_file(path))?;
+            let [previous, file] = trees?.map(|tree| tree.find_file(path));
+            if query.has_other_tree_file(path, file) {
+                break;
+            }
+            let parts = self.compare_parts(change, previous, file)?;
             undone.extend(&edited & &parts.undone);
             edited = &edited & &parts.edited;
-            if edited.is_empty() {
+            // Before a rename, `path` named another file.
+            if edited.is_empty() || previous.is_none() && path != change.path {
                 break;
             }
         }
@@ -224,12 +233,20 @@ impl History {
         Ok(true)
     }
 
-    fn compare_parts(&self, change: &Change, current: Option<FileState>) -> Result<LaterParts> {
+    /// `previous` is the version before `current`. It tells a revert beside another edit from an edit of the hunk.
+    fn compare_parts(
+        &self,
+        change: &Change,
+        previous: Option<FileState>,
+        current: Option<FileState>,
+    ) -> Result<LaterParts> {
         let mut parts = LaterParts::default();
         let (Some(old), Some(new), Some(current)) = (change.old, change.new, current) else {
-            parts
-                .undone
-                .extend((current == change.old).then_some(ChangePart::File));
+            if current == change.old {
+                parts.undone.insert(ChangePart::File);
+            } else if current.is_some() && current != change.new {
+                parts.edited.insert(ChangePart::File);
+            }
             return Ok(parts);
         };
         if old.mode != new.mode && current.mode == old.mode {
@@ -243,9 +260,11 @@ impl History {
             Ok(content.filter(|content| !is_binary(content)))
         };
         let (Some(old_text), Some(new_text)) = (read_text(old)?, read_text(new)?) else {
-            parts
-                .undone
-                .extend((current.content == old.content).then_some(ChangePart::File));
+            if current.content == old.content {
+                parts.undone.insert(ChangePart::File);
+            } else {
+                parts.edited.insert(ChangePart::File);
+            }
             return Ok(parts);
         };
         let Some(current_text) = read_text(current)? else {
@@ -254,6 +273,10 @@ impl History {
         let mut comparer = LineComparer::new(&new_text);
         let (old_lines, inverse_hunks) = comparer.compare_text(&old_text);
         let (current_lines, later_hunks) = comparer.compare_text(&current_text);
+        let previous_text = previous.map(read_text).transpose()?.flatten();
+        let last_step = previous_text
+            .as_ref()
+            .map(|text| LineComparer::new(&current_text).compare_text(text));
         for (index, inverse) in inverse_hunks.into_iter().enumerate() {
             // A hunk that deleted lines has none in `new`, so any hunk at that position has changed it.
             let margin = usize::from(inverse.old.is_empty());
@@ -265,11 +288,25 @@ impl History {
             else {
                 continue;
             };
-            let is_undone = later.old == inverse.old
-                && current_lines.get_text(later.new.clone()) == old_lines.get_text(inverse.new);
-            if is_undone {
+            let removed_text = old_lines.get_text(inverse.new);
+            let added_text = comparer.base.get_text(inverse.old.clone());
+            // Whether the step from `previous` made that replacement within `later`.
+            let is_replaced = |before: &[u8], after: &[u8]| {
+                last_step.as_ref().is_some_and(|(previous_lines, hunks)| {
+                    hunks[hunks.partition_point(|hunk| hunk.old.start < later.new.start)..]
+                        .iter()
+                        .take_while(|hunk| hunk.old.end <= later.new.end)
+                        .any(|hunk| {
+                            previous_lines.get_text(hunk.new.clone()) == before
+                                && current_lines.get_text(hunk.old.clone()) == after
+                        })
+                })
+            };
+            let is_inverse = later.old == inverse.old
+                && current_lines.get_text(later.new.clone()) == removed_text;
+            if is_inverse || is_replaced(added_text, removed_text) {
                 parts.undone.insert(ChangePart::Hunk(index));
-            } else {
+            } else if !is_replaced(removed_text, added_text) {
                 parts.edited.insert(ChangePart::Hunk(index));
             }
         }

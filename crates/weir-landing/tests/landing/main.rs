@@ -2,6 +2,7 @@
 
 mod closing;
 mod first_tip;
+mod hidden_reverts;
 mod ledgers;
 mod outcomes;
 mod pipeline;

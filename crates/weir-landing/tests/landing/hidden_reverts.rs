@@ -1,0 +1,93 @@
+//! Reverts of a task that the tip's content alone does not show.
+
+use weir_protocol::{LandingOutcome, RefusalReason};
+
+use crate::support::Fixture;
+
+/// A task on `branch` changes a file from `versions[0]` to `versions[1]`, and others land each later version.
+/// An empty version is an absent file. Returns whether the task's next commit is refused.
+fn is_continuation_refused(branch: &str, versions: &[&str]) -> bool {
+    let root_files = [("base", "base"), ("file", versions[0])];
+    let (mut fixture, root) =
+        Fixture::with_root(&root_files[..1 + usize::from(!versions[0].is_empty())]);
+    let task = fixture.commit(branch, &[root], &[("file", versions[1])]);
+    let mut tip = fixture.land_cleanly(task);
+    for (index, version) in versions[2..].iter().enumerate() {
+        let commit = fixture.commit(&format!("step-{index}"), &[tip], &[("file", version)]);
+        tip = fixture.land_cleanly(commit);
+    }
+    let fix = fixture.commit(branch, &[task], &[("fix", "fix")]);
+    let ticket = fixture.land(fix, "main");
+    match fixture.get_outcome(ticket) {
+        LandingOutcome::Refused {
+            reason: RefusalReason::RevertedWork,
+            ..
+        } => true,
+        LandingOutcome::Landed { .. } => false,
+        outcome => panic!("{versions:?}: {outcome:?}"),
+    }
+}
+
+#[test]
+fn edit_beside_a_hunk_does_not_hide_its_later_revert() {
+    for versions in [
+        ["a\n", "a\ntask\n", "a\ntask\nother\n", "a\nother\n"],
+        ["a\nb\n", "a\ntask\nb\n", "other\ntask\nb\n", "other\nb\n"],
+        ["a\nb\n", "task\nb\n", "task\nother\n", "a\nother\n"],
+        ["a\nb\n", "a\n", "a\nother\n", "a\nb\nother\n"],
+    ] {
+        assert!(
+            !is_continuation_refused("task", &versions[..3]),
+            "{versions:?}"
+        );
+        assert!(is_continuation_refused("task", &versions), "{versions:?}");
+        let restored = [&versions[..], &[versions[2]]].concat();
+        assert!(!is_continuation_refused("task", &restored), "{restored:?}");
+    }
+}
+
+#[test]
+fn later_edit_does_not_hide_the_revert_of_a_whole_file() {
+    for [old, new, edit] in [
+        ["old", "", "edit"],
+        ["", "new", "edit"],
+        ["\0old", "\0new", "\0edit"],
+    ] {
+        for (versions, is_refused) in [
+            (&[old, new, old, edit][..], true),
+            (&[old, new, edit], false),
+            (&[old, new, old, new, edit], false),
+        ] {
+            assert_eq!(
+                is_continuation_refused("task", versions),
+                is_refused,
+                "{versions:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn task_that_was_restored_with_an_edit_continues_after_a_later_edit() {
+    let (mut fixture, root) = Fixture::with_root(&[("file", "old\n")]);
+    let task = fixture.commit("task", &[root], &[("file", "new\n")]);
+    let tip = fixture.land_cleanly(task);
+    let revert = fixture.commit("revert", &[tip], &[("file", "old\n")]);
+    let tip = fixture.land_cleanly(revert);
+    let fix = fixture.commit("task", &[task], &[("file", "fixed\n")]);
+    let restoration = fixture.commit("restoration", &[tip, fix], &[("file", "fixed\n")]);
+    let tip = fixture.land_cleanly(restoration);
+    let edit = fixture.commit("edit", &[tip], &[("file", "edited\n")]);
+    fixture.land_cleanly(edit);
+    let continuation = fixture.commit("task", &[fix], &[("other", "other")]);
+    fixture.land_cleanly(continuation);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a child of a reverted fast-forward lands")]
+fn child_of_a_reverted_fast_forward_is_refused() {
+    assert!(
+        is_continuation_refused("main", &["old", "new", "old"]),
+        "known issue: a child of a reverted fast-forward lands"
+    );
+}
