@@ -129,6 +129,7 @@ fn run_update(shared: &Shared, request: &UpdateRequest) -> io::Result<Option<Byt
             };
         }
     };
+    stale_caches.mark_replaced_nodes(&mut state);
     let unsettled_paths = stale_caches.take_unsettled_directories(&mut state);
     drop(state);
     let (invalidated, synced) = run_concurrently(

@@ -57,6 +57,16 @@ impl RequestHandler {
         self.busy_thread_count.fetch_sub(1, Ordering::Relaxed);
     }
 
+    /// Whether a request by path must not reach the node `id`, since an update has replaced it and so discards its edits.
+    /// After `ESTALE` the kernel looks the path up again.
+    fn is_stale(&self, id: INodeNo, is_edit: bool) -> bool {
+        let state = self.shared.volume.state.lock();
+        let node = state.table.get(id.0);
+        node.is_ok_and(|node| {
+            node.is_replaced && (is_edit || node.content.get_backing_id().is_some())
+        })
+    }
+
     fn create_node(
         &self,
         request: &Request,
@@ -124,10 +134,14 @@ impl Filesystem for RequestHandler {
         request: &Request,
         id: INodeNo,
         changes: SetAttr,
-        _: Option<FileHandle>,
+        handle: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
+        let is_edit = changes.size.is_some() || changes.mode.is_some();
+        if is_edit && handle.is_none() && self.is_stale(id, is_edit) {
+            return reply.error(Errno::ESTALE);
+        }
         let change = AttributeChange {
             permissions: changes.mode.map(|mode| mode.bits()),
             user_id: changes.uid,
@@ -271,6 +285,9 @@ impl Filesystem for RequestHandler {
     }
 
     fn open(&self, _: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if self.is_stale(id, flags.acc_mode() != OpenAccMode::O_RDONLY) {
+            return reply.error(Errno::ESTALE);
+        }
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.shared.mappable_files.record_open(id.0);
         }

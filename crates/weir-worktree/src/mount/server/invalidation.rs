@@ -51,6 +51,8 @@ impl UnsettledDirectories {
 pub(super) struct StaleCaches {
     entries: Vec<(NodeId, Box<[u8]>)>,
     inodes: BTreeSet<NodeId>,
+    /// The nodes that have lost an entry.
+    unlinked_ids: Vec<NodeId>,
 }
 
 impl StaleCaches {
@@ -65,12 +67,14 @@ impl StaleCaches {
         let mut caches = Self {
             entries: Vec::new(),
             inodes: BTreeSet::new(),
+            unlinked_ids: Vec::new(),
         };
         for inverse in transaction.inverses() {
             if let Operation::SetEntry { parent, name, node } = inverse
                 && let Some(directory) = find_cached_node(*parent)
             {
                 caches.inodes.insert(*parent);
+                caches.unlinked_ids.extend(node);
                 // A file's other names show its link count.
                 caches.inodes.extend(
                     node.filter(|&id| find_cached_node(id).is_some_and(|node| node.link_count > 0)),
@@ -83,6 +87,15 @@ impl StaleCaches {
             }
         }
         caches
+    }
+
+    /// Marks the nodes that only the kernel's stale entries still name.
+    pub(super) fn mark_replaced_nodes(&self, state: &mut State) {
+        for &id in &self.unlinked_ids {
+            if let Ok(node) = state.table.get_mut(id) {
+                node.is_replaced = node.link_count == 0;
+            }
+        }
     }
 
     /// Returns the paths of the stale directories that are unsettled. [`Self::invalidate`] settles them.

@@ -84,6 +84,8 @@ pub(super) struct Node {
     /// Whether the kernel may have cached that a name is absent in this directory.
     pub has_cached_absence: bool,
     pub was_listed: bool,
+    /// Whether an update has removed its last entry.
+    pub is_replaced: bool,
     /// By offset in a listing, which is a hash of the name and so survives other entries' removal.
     entries: BTreeMap<(u64, Box<[u8]>), NodeId>,
 }
@@ -206,7 +208,7 @@ impl NodeTable {
                     version: 0,
                     has_cached_absence: false,
                     was_listed: false,
-
+                    is_replaced: false,
                     entries: BTreeMap::new(),
                 };
                 self.nodes.insert(id, Box::new(node));

@@ -1,10 +1,13 @@
 //! A checkout that runs while the kernel has yet to cache an answer from before it.
 
 use std::fs;
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::fs::{AtFlags, StatxFlags, statx};
 
 use super::run_mounted;
 use crate::tests::fixture::{Fixture, make_files};
@@ -73,5 +76,57 @@ fn answer_that_a_checkout_overtakes_is_not_cached() {
                 "{name}, is_listing: {is_listing}"
             );
         }
+    });
+}
+
+#[test]
+fn edit_by_a_path_that_a_checkout_has_yet_to_invalidate_is_kept() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("other", "")]);
+        let [old_id, id] = ["old", "new"].map(|text| {
+            let paths = ["d/delayed", "d/probe", "d/appended", "d/script"];
+            fixture.store_files(None, &make_files(&paths.map(|path| (path, text))))
+        });
+        fixture.checkout(old_id).unwrap();
+        let path = fixture.get_path("d");
+        let probe = fs::File::open(path.join("probe")).unwrap();
+        assert!(path.join("appended").exists() && path.join("script").exists());
+        let ((start_sender, start_receiver), (end_sender, end_receiver)) = (channel(), channel());
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                REPLY_DELAYS.lock().push(ReplyDelay {
+                    thread_id: rustix::thread::gettid().as_raw_pid() as u32,
+                    start_sender,
+                    end_receiver,
+                });
+                drop(path.join("delayed").metadata());
+            });
+            let timeout = Duration::from_secs(60);
+            start_receiver.recv_timeout(timeout).unwrap();
+            let (deadline, path) = (Instant::now() + timeout, &path);
+            scope.spawn(move || {
+                let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+                while statx(&probe, "", flags, StatxFlags::NLINK)
+                    .unwrap()
+                    .stx_nlink
+                    > 0
+                {
+                    assert!(Instant::now() < deadline, "the checkout replaced no file");
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+                let file = fs::File::options().append(true).open(path.join("appended"));
+                file.unwrap().write_all(b" edit").unwrap();
+                fs::set_permissions(path.join("script"), fs::Permissions::from_mode(0o755))
+                    .unwrap();
+                drop(end_sender);
+            });
+            fixture.checkout(id).unwrap();
+        });
+        assert_eq!(
+            fs::read_to_string(path.join("appended")).unwrap(),
+            "new edit"
+        );
+        let permissions = path.join("script").metadata().unwrap().permissions();
+        assert_eq!(permissions.mode() & 0o777, 0o755);
     });
 }
