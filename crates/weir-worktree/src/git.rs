@@ -42,6 +42,11 @@ pub(crate) fn read_local_excludes(directory: &Path) -> Result<Vec<u8>> {
     Ok(read_optional_file(&path)?.unwrap_or_default())
 }
 
+/// Whether the git working tree at `directory` has a stash.
+pub(crate) fn has_stash(directory: &Path) -> bool {
+    find_common_directory(directory).is_ok_and(|path| path.join("logs/refs/stash").exists())
+}
+
 /// Keeps `git clean -fdx` and `git stash --all` from deleting `.weir`, which holds unpushed commits.
 ///
 /// They skip a directory that has a repository of its own. If `.weir/.git` is a symlink to the enclosing repository's

@@ -1,5 +1,6 @@
 //! Selects the paths that a commit may take: the result of a scan, and the exceptions to the ignore rules.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use weir_format::path::{is_reserved, iterate_ancestors, split_path, to_prefix};
@@ -7,6 +8,7 @@ use weir_format::validate_path;
 
 use super::git_checks::{list_forced_files, remove_hidden_files};
 use crate::disk::list_subtree;
+use crate::git::has_stash;
 use crate::open_tree::OpenTree;
 use crate::scan::{
     Candidate, Exception, IgnoredMoves, Scanner, Scope, find_ignored_moves, list_masked_paths,
@@ -151,7 +153,7 @@ fn list_written_files(tree: &OpenTree, scope: &Scope) -> Result<Vec<Candidate>> 
     let mut cursor = tree.disk.create_cursor();
     let merged_paths = tree.state().merge.iter().flat_map(|merge| &merge.paths);
     let mut files = Vec::new();
-    for path in merged_paths.chain(tree.exceptions.iterate_included_paths()) {
+    for path in merged_paths.chain(tree.exceptions.iterate_paths(Exception::Included)) {
         if scope.contains(path) && tree.cache.index().get(path).is_none() {
             files.extend(Candidate::find_file(&mut cursor, path)?);
         }
@@ -208,6 +210,14 @@ fn apply_exceptions(
         context.warn(WarningKind::PreviouslyIgnored, path);
     }
     if scope.is_all() {
+        let has_stash = LazyCell::new(|| has_stash(&tree.disk.root_path));
+        let is_absent = |path: &[u8]| matches!(tree.disk.create_cursor().stat(path), Ok(None));
+        // `git stash pop` may bring an absent file back.
+        for path in tree.exceptions.iterate_paths(Exception::Excluded) {
+            if !used_paths.contains(path) && *has_stash && is_absent(path) {
+                used_paths.insert(path.clone());
+            }
+        }
         tree.exceptions
             .retain_paths(|path| used_paths.contains(path))?;
     }

@@ -46,11 +46,11 @@ impl IgnoreExceptions {
         })
     }
 
-    pub(crate) fn iterate_included_paths(&self) -> impl Iterator<Item = &Vec<u8>> {
+    pub(crate) fn iterate_paths(&self, kind: Exception) -> impl Iterator<Item = &Vec<u8>> {
         let entries = self
             .by_path
             .iter()
-            .filter(|&(_, &exception)| exception == Exception::Included);
+            .filter(move |&(_, &exception)| exception == kind);
         entries.map(|(path, _)| path)
     }
 

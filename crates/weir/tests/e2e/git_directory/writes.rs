@@ -210,3 +210,17 @@ fn unrelated_head_is_not_committed() {
     assert_eq!(alice.run_git("status --short --branch"), "## main");
     assert_eq!(alice.read_file("library.txt"), "fix\n");
 }
+
+#[test]
+fn previously_ignored_file_stays_out_of_commits_after_a_stash() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.write_file("secret.log", "secret");
+    land_task(&alice, "rules", &[".gitignore"]);
+    start_task(&bob, "task");
+    bob.run_git("stash --include-untracked");
+    bob.run_json(&["status"]);
+    bob.run_git("stash pop");
+    assert_eq!(bob.read_file("secret.log"), "secret");
+    assert_eq!(list_changed_paths(&bob), [""; 0]);
+}
