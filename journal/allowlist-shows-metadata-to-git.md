@@ -1,0 +1,11 @@
+# An allowlist in `.gitignore` breaks `git add --all`
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With the rule `!*/`, `git status` lists `.weir/`, and `git add --all` fails on it. weir's commits are not affected.
+
+**Cause.** `.weir` is excluded in `info/exclude`, which `.gitignore` overrides. git then finds [the guard](git-clean-deletes-commits.md), a repository without a commit.
+
+**Open.** No rule inside `.git` outranks `.gitignore`. Two changes were considered, and not built. Without the guard, `git stash --all` copies the store and the token. With a commit in it, `git add` stages `.weir` as a submodule.
+
+**Test,** expected to fail: `git_adds_all_files_under_an_allowlist` in `crates/weir/tests/e2e/known_issues/git.rs`.
