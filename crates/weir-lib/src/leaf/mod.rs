@@ -1,6 +1,7 @@
 //! An open leaf: its node, its caches and its working trees. Commands use it alike in the daemon and in a
 //! process of their own.
 
+pub(crate) mod commit_marker;
 mod git_directories;
 mod git_sync;
 mod git_update;

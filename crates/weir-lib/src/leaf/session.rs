@@ -12,6 +12,7 @@ use weir_format::{Id, escape_path, validate_path};
 use weir_history::RecordSink;
 use weir_worktree::{REPAIR_REPORT_PATH, StageTimings, TreeState, Warning, WorkingTree};
 
+use super::commit_marker::CommitMarker;
 use super::git_sync::{TreeAccess, run_synchronized};
 use super::{Leaf, OutboxSink};
 use crate::context::Context;
@@ -120,12 +121,13 @@ impl<'a> Session<'a> {
                 new_warnings.lock().push(warning);
             }
         };
+        let sink = CommitMarker(self);
         let tree_context = weir_worktree::Context {
             caller: Some(&context.environment.tree_caller),
             warnings: Some(&record_warning),
             progress: Some(&update_progress),
             timings: Some(&self.tree_timings),
-            ..weir_worktree::Context::new(self.leaf.queries.history(), &self.sink)
+            ..weir_worktree::Context::new(self.leaf.queries.history(), &sink)
         };
         let result = run_synchronized(
             self,

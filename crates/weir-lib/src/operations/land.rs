@@ -282,7 +282,8 @@ pub(super) fn land_or_merge(
             );
             return Err(
                 ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
-                    "run `weir checkout {source:.12}`, then `weir land`"
+                    "run `weir checkout {source:.12}`, then `weir land --into {}`",
+                    request.branch
                 )),
             );
         }
@@ -347,7 +348,7 @@ fn describe_unknown_outcome(error: ApiError) -> ApiError {
 
 fn add_retry_hint(error: ApiError) -> ApiError {
     if error.retryable {
-        error.with_hint("run `weir land` again")
+        error.with_hint("run the same command again")
     } else {
         error
     }
@@ -362,7 +363,7 @@ pub fn build_refusal_error(reason: RefusalReason, message: String) -> ApiError {
         RefusalReason::UnrelatedHistories => ApiError::new(ErrorCode::InvalidState, message).with_hint("if joining them is intended, run `weir merge BRANCH` first"),
         RefusalReason::ClosingManifest => ApiError::new(ErrorCode::InvalidState, message).with_hint("to land the closed work, run `weir checkout HEAD~1` first"),
         RefusalReason::RevertedWork => ApiError::new(ErrorCode::InvalidState, message).with_hint("to land without the reverted work instead, run `weir merge BRANCH` first"),
-        RefusalReason::NotProtected | RefusalReason::Abandoned => ApiError::new(ErrorCode::InvalidState, message).with_hint("`weir land` lands the commit all the same"),
+        RefusalReason::NotProtected | RefusalReason::Abandoned => ApiError::new(ErrorCode::InvalidState, message).with_hint("`weir land --into BRANCH` lands the commit all the same"),
         RefusalReason::InvalidResult => ApiError::new(ErrorCode::InvalidState, message).with_hint("run `weir merge BRANCH`, check the result, and land that"),
     }
 }

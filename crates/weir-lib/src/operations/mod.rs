@@ -60,6 +60,7 @@ pub use self::record::{OperationRecord, get_time_microseconds};
 pub use self::registry::{OPERATION_NAMES, OperationVisitor, visit_operation};
 pub use self::unlanded::UnlandedCommit;
 pub(crate) use self::unlanded::migrate_unlanded_commits;
+use crate::leaf::commit_marker::CommitMarker;
 use crate::{ApiError, ApiResult, Context, ErrorCode, LocalPath, Session};
 
 /// The branch that is protected from the start, and that `clone` and `worktree add` check out.
@@ -110,6 +111,11 @@ pub fn run_operation<R: Operation>(
     context: &Context,
 ) -> ApiResult<R::Output> {
     let result = run_with_repairs(request, session, context);
+    if let Some(id) = session.sink.get_last_manifest_id()
+        && let Err(error) = CommitMarker(session).remove_marker(id)
+    {
+        tracing::warn!(%error, "cannot delete the marker of a finished commit");
+    }
     crate::leaf::finish_command(session, request.get_access() != Access::Query, context);
     result
 }
@@ -128,6 +134,9 @@ fn run_with_repairs<R: Operation>(
     if request.get_access() != Access::Query {
         session.leaf.write_access.clone()?;
         session.leaf.wait_for_disk_space(context);
+    }
+    if let Err(error) = outcome::record_interrupted_commit(session, context) {
+        context.report_notice(&format!("an interrupted commit may be unlanded: {error}"));
     }
     let deadline = Instant::now() + context.get_timeout();
     loop {

@@ -12,6 +12,7 @@ use super::status::ConflictRecord;
 use super::unlanded::{UnlandedCommit, UnlandedSet};
 use crate::context::Context;
 use crate::leaf::Session;
+use crate::leaf::commit_marker::CommitMarker;
 use crate::records::to_microseconds;
 use crate::text::escape_text;
 use crate::{ApiError, ApiResult, ErrorCode, Timings};
@@ -168,6 +169,27 @@ impl LandingTarget {
             }
         }
     }
+}
+
+/// Records the commit of a killed command as that command would have, if the tree's recovery has kept it.
+pub(super) fn record_interrupted_commit(session: &Session, context: &Context) -> ApiResult<()> {
+    let marker = CommitMarker(session);
+    if session.leaf.write_access.is_ok()
+        && let Some(id) = marker.find_interrupted_commit()
+    {
+        if session.get_current_id(context)? == Some(id) {
+            let manifest = session.leaf.queries.history().read_manifest(id)?;
+            record_unlanded(
+                &manifest,
+                &UnlandedSet::of_tree(session),
+                false,
+                session,
+                context,
+            )?;
+        }
+        marker.remove_marker(id)?;
+    }
+    Ok(())
 }
 
 /// Lets `manifest` replace its parents in `unlanded`, and returns where pushing it lands it.

@@ -40,7 +40,7 @@ fn format_landing(landing: &LandingRecord) -> String {
         (Some(id), _) if id == *source => format!("Landed on {branch}."),
         (Some(id), _) => format!("Landed on {branch} as {id:.12}."),
         (None, Some(_)) => format!(
-            "NOT landed: {source:.12} stays a fork of {branch}, because {reason}. Check it out, and run `weir land`."
+            "NOT landed: {source:.12} stays a fork of {branch}, because {reason}. Check it out, and run `weir land --into {branch}`."
         ),
         (None, None) => format!(
             "It is unknown whether {source:.12} has landed on {branch}: {reason}. Run `weir push` to try again."

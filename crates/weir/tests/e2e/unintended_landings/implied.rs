@@ -4,7 +4,7 @@ use serde_json::json;
 
 use super::commit_file;
 use crate::landing::{commit_task, list_main_files, start_repository};
-use crate::support::{Agent, Cluster, Signal, collect_field, get_string};
+use crate::support::{Agent, Cluster, Signal, collect_field, get_string, wait_until};
 
 const SCOPE: [&str; 4] = ["--branch", "main", "--depth", "1"];
 
@@ -267,4 +267,50 @@ fn status_of_a_scoped_leaf_shares_its_timeout_among_silent_hubs() {
     );
     // One second for each commit and hub would be twelve.
     assert!(duration.as_secs() < 10, "{duration:?}");
+}
+
+#[test]
+fn commit_that_survives_a_kill_of_the_daemon_is_unlanded() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    // The delay converges on the moment at which the commit is stored.
+    let mut delay = std::time::Duration::from_millis(5);
+    for round in 0..60 {
+        let previous_id = agent.run_json(&["status"])["id"].take();
+        agent.write_file("file", round.to_string());
+        std::thread::scope(|scope| {
+            scope.spawn(|| agent.run(&["commit", "-m", &round.to_string()]));
+            std::thread::sleep(delay);
+            agent.kill_daemon();
+        });
+        agent.run_json(&["daemon", "start"]);
+        let id = get_string(&agent.run_json(&["status"]), "id");
+        if previous_id == id {
+            assert_eq!(list_unlanded_ids(&agent), [""; 0]);
+            delay = delay.mul_f64(1.2).min(std::time::Duration::from_secs(1));
+        } else {
+            assert_eq!(list_unlanded_ids(&agent), [id]);
+            wait_until("the commit has landed", || {
+                agent.run_json(&["push"])["landed"] == true
+            });
+            delay = delay.div_f64(1.2);
+        }
+    }
+}
+
+#[test]
+fn advice_after_a_conflicting_push_lands_on_the_branch_of_the_commit() {
+    let cluster = Cluster::start(2);
+    let founder = start_repository(&cluster);
+    commit_task(&founder, "release", "notes", "notes");
+    set_protection(&cluster, "protect", "release");
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.run_json(&["checkout", "release"]);
+    founder.write_file("notes", "founder");
+    founder.commit_and_push("Founder");
+    agent.write_file("notes", "agent");
+    let output = agent
+        .run(&["commit", "-m", "Agent", "--push"])
+        .expect_success();
+    assert!(output.contains("`weir land --into release`"), "{output}");
 }
