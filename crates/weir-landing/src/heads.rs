@@ -19,6 +19,15 @@ pub(crate) fn list_open_heads(context: &Context, branch: &str) -> Result<Vec<Id>
     Ok(heads.into_iter().map(|head| head.id).collect())
 }
 
+/// Whether `branch` has a head, open or closed.
+pub(crate) fn has_commits(context: &Context, branch: &str) -> Result<bool, HistoryError> {
+    let query = HeadQuery {
+        branch: Some(branch),
+        ..HeadQuery::default()
+    };
+    Ok(!context.store.list_heads(query, 1)?.is_empty())
+}
+
 /// Returns `ids` and their ancestors, down to `min_generation`, without the ancestry of those that `is_boundary`.
 fn collect_ancestors(
     store: &Store,

@@ -12,7 +12,7 @@ use weir_store::ManifestInfo;
 use crate::batch::{Batch, Decision, Progress, Run, Step, Task};
 use crate::closing::{build_reopening_manifest, build_restoring_manifest};
 use crate::error::LandingError;
-use crate::heads::{list_open_heads, resolve_branch, resolve_branch_before};
+use crate::heads::{has_commits, list_open_heads, resolve_branch, resolve_branch_before};
 use crate::job::Context;
 use crate::landing::{Landing, Requester, validate_new_files};
 use crate::policy::enforce_policy;
@@ -307,7 +307,7 @@ impl Sequencer {
             resolve_branch(&self.context, &self.branch)?
         };
         // An unprotected branch keeps its head as it is, so that a landing can remove an invalid file from it.
-        if self.state == BranchState::AwaitingFirstTip {
+        if self.state == BranchState::AwaitingFirstTip && head.is_some() {
             self.validate_tree(source.id)?;
             if let Some(other_head) = head.filter(|&head| head != source.id) {
                 match self.validate_tree(other_head) {
@@ -336,12 +336,15 @@ impl Sequencer {
                 self.restore_former_tips(head, run)?;
                 head
             }
-            None if self.state == BranchState::Unprotected => {
+            None if self.state == BranchState::Unprotected
+                && !has_commits(&self.context, &self.branch)? =>
+            {
                 let message = format!("the branch {} does not exist", self.branch);
                 return Err(LandingError::Refused(RefusalReason::UnknownBranch, message));
             }
             // A tip must be on its branch, so the source gets a landing manifest without a previous tip.
             None => {
+                self.validate_tree(source.id)?;
                 let tree = self.context.history.load_tree(source.id)?;
                 let header = landing.make_header(
                     &self.context,

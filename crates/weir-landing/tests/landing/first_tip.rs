@@ -207,3 +207,15 @@ fn a_closed_tip_stays_in_its_branch_when_that_is_protected_again() {
     fixture.land_cleanly(task);
     assert_eq!(fixture.list_paths("main"), ["base", "closed", "task"]);
 }
+
+#[test]
+fn a_branch_whose_heads_are_closed_is_not_reported_as_unknown() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let release = fixture.commit("release", &[root], &[("version", "1")]);
+    fixture.close_head(release);
+    let fix = fixture.commit("fix", &[release], &[("fix", "fix")]);
+    let ticket = fixture.land(fix, "release");
+    let (tip, _) = fixture.get_landing(ticket);
+    assert_eq!(fixture.read_header(tip).parents, [fix]);
+    assert_eq!(fixture.list_paths("release"), ["base", "fix", "version"]);
+}
