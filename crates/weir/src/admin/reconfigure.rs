@@ -345,6 +345,14 @@ impl Reconfiguration {
                 )),
             );
         }
+        // Only a hub that was live at its removal stays listed.
+        if is_draining && !self.force && cluster.get_hubs().iter().any(|hub| hub.name == name) {
+            let message = format!(
+                "{name} stopped while it was draining, and may hold the only copy of a push"
+            );
+            let hint = format!("start {name}; if it is lost permanently, add `--force`");
+            return Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(hint));
+        }
         let get_state = |hub: &HubAddress| view.states.get(&hub.name).copied();
         let working_hubs = members.iter().filter(|hub| {
             matches!(
@@ -372,7 +380,7 @@ impl Reconfiguration {
 }
 
 /// Returns once stopping the removed `hub` leaves two copies of every acknowledged push. `force` gives up what
-/// only `hub` holds, if it is cut off.
+/// only `hub` holds, if it is down or cut off.
 fn wait_until_drained(
     cluster: &ClusterDirectory,
     hub: &HubAddress,
@@ -398,7 +406,8 @@ fn wait_until_drained(
     };
     let deadline = Instant::now() + context.get_timeout();
     let mut unreplicated_members = members.to_vec();
-    let mut has_last_copy = false;
+    // It keeps its value while the hub does not answer.
+    let mut has_last_copy = !force;
     loop {
         let status = fetch_status(hub).map(|status| status.node);
         let is_connected = status
@@ -406,12 +415,12 @@ fn wait_until_drained(
             .flat_map(|status| &status.peers)
             .any(|peer| peer.connected);
         if let Some(status) = &status {
-            has_last_copy = !force && !is_connected && may_hold_last_copy(status, members);
+            has_last_copy = !force && may_hold_last_copy(status, members);
         }
         match status {
             Some(status) if status.state == NodeState::Removed => return Ok(()),
             _ if is_connected || has_last_copy => {}
-            // It is down or cut off. Each push that it confirmed is on a member too, so it is
+            // It is down or cut off, without a last copy. Each push that it confirmed is on a member too, so it is
             // enough that every member's log is on another.
             _ => unreplicated_members.retain(|member| !is_replicated(member)),
         }
@@ -419,13 +428,13 @@ fn wait_until_drained(
             return Ok(());
         }
         if Instant::now() >= deadline {
-            if has_last_copy {
+            if has_last_copy && !is_connected {
                 let message = format!(
                     "{} reaches no peer, and may hold the only copy of an acknowledged push",
                     hub.name
                 );
                 return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(
-                    "reconnect it and run the same command again; to give up its data, add `--force`",
+                    "start or reconnect it, and run the same command again; to give up its data, add `--force`",
                 ));
             }
             let message = format!(

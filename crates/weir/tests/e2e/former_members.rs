@@ -314,6 +314,40 @@ fn isolated_hub_with_the_last_copy_of_a_push_is_not_removed() {
 }
 
 #[test]
+fn hub_that_stops_while_it_drains_the_last_copy_of_a_push_is_not_removed() {
+    let cluster = Cluster::start(5);
+    let network = Network::interpose(&cluster);
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    network.set_rates(20_000, |sender, receiver| {
+        FIRST_HUBS.contains(&sender) && !FIRST_HUBS.contains(&receiver)
+    });
+    let agent = cluster.clone_agent("agent", &["--hub", "hub-1"]);
+    agent.write_file("large", generate_bytes("large", 3 << 20));
+    let commit = agent.run_json(&["commit", "-m", "Add a file", "--branch", "task", "--push"]);
+    agent.run_json(&["daemon", "stop"]);
+    cluster.kill_hub("hub-1");
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1"])
+        .expect_success();
+    let remove_hub = || cluster.run_cluster_command(&["remove-hub", "hub-2", "--timeout", "8"]);
+    std::thread::scope(|scope| {
+        let removal = scope.spawn(remove_hub);
+        cluster.wait_for_state("hub-2", NodeState::Draining);
+        cluster.kill_hub("hub-2");
+        assert_eq!(removal.join().unwrap().exit_status, Some(4));
+    });
+    remove_hub().expect_error(4, "unavailable");
+    network.heal();
+    cluster.restart();
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-2"])
+        .expect_success();
+    cluster
+        .clone_agent("reader", &[])
+        .run_json(&["wait", &get_string(&commit, "id")]);
+}
+
+#[test]
 fn backup_fails_while_an_isolated_hub_has_the_last_copy_of_a_push() {
     let (cluster, network, _) = isolate_last_holder();
     cluster
