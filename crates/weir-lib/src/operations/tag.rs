@@ -1,5 +1,7 @@
 //! `tag` and `tag --list`.
 
+use std::time::{Duration, Instant};
+
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_node::Connectivity;
@@ -7,6 +9,7 @@ use weir_protocol::{BranchRequest, BranchResponse, Tag, TagOutcome};
 
 use super::branch::{check_name_has_no_credential, refresh_branch};
 use super::hub_queries::{HUB_TIMEOUT, ask_hubs};
+use super::reclone::list_unpushed_manifests;
 use super::record::OperationRecord;
 use super::repeat::run_with_first_target;
 use super::revision::{CURRENT_REVISION, wait_for_revision};
@@ -89,6 +92,10 @@ impl CreateTagRequest {
     }
 }
 
+/// How long a hub must lack a commit before a tag pushes it again. The hub may only be lagging, and hubs order the pushes
+/// of a commit by a clock that they read once a second, so a quicker push could replace its `pushed_by`.
+const REPEATED_PUSH_DELAY: Duration = Duration::from_secs(3);
+
 /// Returns whether a hub says that it lacks `id`, and that the token may write. With a read-only token, a write would
 /// never leave the outbox.
 fn needs_new_push(id: Id, session: &Session, context: &Context) -> bool {
@@ -97,7 +104,16 @@ fn needs_new_push(id: Id, session: &Session, context: &Context) -> bool {
         Err(_) => hub.get_membership().map(|_| true),
         Ok(_) => Ok(false),
     };
-    ask_hubs(session, context, HUB_TIMEOUT, query).unwrap_or(false)
+    let deadline = Instant::now() + REPEATED_PUSH_DELAY.min(context.get_timeout());
+    while ask_hubs(session, context, HUB_TIMEOUT, query).unwrap_or(false) {
+        if Instant::now() >= deadline
+            || list_unpushed_manifests(session.leaf).is_ok_and(|ids| ids.contains(&id))
+        {
+            return true;
+        }
+        std::thread::sleep(REPEATED_PUSH_DELAY / 30);
+    }
+    false
 }
 
 impl CreateTagResult {

@@ -129,3 +129,32 @@ fn hubs_agree_on_the_first_pusher_of_a_commit_that_both_sides_of_a_partition_too
     assert_eq!(list_pushers(&ids[0]), ["alice"; 2]);
     assert_eq!(list_pushers(&ids[1]), ["bob"; 2]);
 }
+
+#[test]
+fn tag_through_a_lagging_hub_keeps_the_pusher() {
+    let cluster = Cluster::start(3);
+    // Within one second the least name counts, which is that of the tagging agent's token.
+    let token = cluster.run_admin_command(&["token", "create", "writer"]);
+    let authorization = format!("Bearer {}", get_string(&token.expect_json(), "token"));
+    let network = Network::interpose(&cluster);
+    let api = Api::connect(&cluster, "hub-1").with_authorization(&authorization);
+    let agent = cluster.clone_agent("agent", &["--hub", "hub-3"]);
+    for round in 0..6 {
+        network.set_rates(BLOCKED, |sender, receiver| {
+            sender.starts_with("hub-") && receiver == "hub-3"
+        });
+        let name = format!("v{round}");
+        let mut manifest = build_manifest(&[], &name, json!([]));
+        manifest["branch"] = "task".into();
+        let id = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(Duration::from_millis(400));
+                network.heal();
+            });
+            let id = api.push_manifest(&manifest);
+            agent.run_json(&["tag", &name, &id]);
+            id
+        });
+        assert_eq!(wait_for_pusher(&agent, &id, &["--hub", "hub-3"]), "writer");
+    }
+}
