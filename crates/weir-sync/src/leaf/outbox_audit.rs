@@ -1,12 +1,12 @@
 //! Finds the acknowledged writes that the hubs no longer hold, as after their restore from a backup.
 //!
-//! Hubs can lose a write only while the leaf is disconnected. So on each connection the leaf asks for the last artifact
+//! Hubs can lose a write only while the leaf is disconnected. So on each connection the leaf asks for the artifacts
 //! of its latest writes, and goes on backwards until a whole page is present and the hub's vector covers the rest.
 //! If that does not happen, it ends with the commits that the leaf made before `weir reclone` replaced its store.
 
 use std::collections::BTreeSet;
 
-use weir_format::{Id, Origin, Reference};
+use weir_format::{Id, Kind, Origin, Reference};
 use weir_store::{Store, StoreError};
 
 use super::own_commits::list_inherited_commits;
@@ -60,7 +60,7 @@ pub(crate) struct AuditPage {
     request_id: u64,
     /// The earliest write that it covers.
     first_sequence: u64,
-    /// The last artifact of each write, or `None` after a read error that may pass. Damaged writes are left out.
+    /// The manifests of each write and the artifacts after them, or `None` after a read error that may pass. Damaged writes are left out.
     writes: Vec<(u64, Option<Reference>)>,
     /// On a page of inherited commits, those that the leaf shows.
     inherited_ids: Option<Vec<Id>>,
@@ -165,6 +165,7 @@ impl OutboxAudit {
             Stage::Asking { page, .. } if page.request_id == request_id => page,
             _ => return None,
         };
+        let absent = BTreeSet::from_iter(absent.iter().copied());
         let first_absent_write = page
             .writes
             .iter()
@@ -229,8 +230,15 @@ fn read_page(store: &Store, request_id: u64, sequences: Vec<u64>) -> AuditPage {
             Ok(Some(batch)) => {
                 read_bytes += batch.body.len();
                 let records = batch.parse_records().unwrap_or_default();
-                page.writes
-                    .push((sequence, records.last().map(|record| record.reference())));
+                // A visible manifest implies the content that precedes it.
+                let mut precedes_manifest = false;
+                for record in records.iter().rev() {
+                    let is_manifest = record.kind == Kind::Manifest;
+                    if is_manifest || !precedes_manifest {
+                        page.writes.push((sequence, Some(record.reference())));
+                    }
+                    precedes_manifest |= is_manifest;
+                }
             }
             Ok(None) | Err(StoreError::Damaged(_) | StoreError::UnreadableBatch { .. }) => {}
             Err(_) => page.writes.push((sequence, None)),

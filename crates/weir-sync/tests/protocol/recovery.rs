@@ -407,3 +407,32 @@ fn a_peer_does_not_confirm_a_reused_sequence_number_that_was_sent_into_a_dead_co
     cluster.start_hub("hub-a");
     cluster.wait_until_visible("hub-a", id);
 }
+
+#[test]
+fn a_push_repeats_a_write_of_which_the_hubs_have_only_the_last_artifact() {
+    let blobs = [1, 2].map(|seed| make_blob(seed, 100));
+    let manifests = ["first", "second"].map(|branch| make_manifest(branch, &[], None, &[]));
+    for records in [blobs, manifests] {
+        let mut cluster = Cluster::start(2);
+        cluster.start_leaf("writer", "hub-a");
+        cluster.write("writer", &records);
+        cluster.push("writer");
+        cluster
+            .request("writer", weir_sync::Request::Flush)
+            .unwrap();
+        cluster.network.kill("writer");
+        for hub in ["hub-a", "hub-b"] {
+            cluster.restart_with_empty_disk(hub);
+        }
+        for hub in ["hub-a", "hub-b"] {
+            cluster.wait_for_state(hub, NodeState::Serving);
+        }
+        cluster.push_to_hub("hub-a", &records[1..]).unwrap();
+        cluster.start_leaf("writer", "hub-a");
+        cluster.push("writer");
+        let presence = cluster
+            .get_store("hub-a")
+            .get_presence(records[0].reference());
+        assert_eq!(presence, Ok(weir_store::Presence::Durable));
+    }
+}

@@ -1,0 +1,15 @@
+# After a restore, `push` succeeded without sending a lost blob
+
+**Found by** an independent tester (a model), on the real programs.
+
+**How it showed.** `weir blob put new README` came after a backup that had only `README`. After the restore `weir push` succeeded, and every hub answered 404 for `new`.
+
+**Cause.** A leaf asked the hub only for the last artifact of each acknowledged write. A blob implies no other, and a manifest not its siblings.
+
+**Fix.** It asks for every manifest of a write, and for every artifact after the last one.
+
+**Cost.** A large commit's blobs are in writes of their own, so an audit that covers them now sends 33 bytes and costs the hub one lookup for each. It was not measured.
+
+**Left, from reading.** A blob that precedes a manifest in one write, and that no manifest references, is still taken as present.
+
+**Test:** `recovery::a_push_repeats_a_write_of_which_the_hubs_have_only_the_last_artifact` in weir-sync.
