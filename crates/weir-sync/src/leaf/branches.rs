@@ -157,7 +157,9 @@ impl BranchClient {
     /// Whether another hub may reach a majority that the current one does not.
     pub(super) fn is_hub_suspect(&self, now: Time) -> bool {
         let is_overdue = |request: &HubRequest| matches!(request.delivery, Delivery::Sent { deadline, .. } if deadline <= now);
-        now < self.hub_search_end_time || self.requests.values().any(is_overdue)
+        now < self.hub_search_end_time
+            || self.requests.values().any(is_overdue)
+            || self.tag_pages.is_overdue()
     }
 
     /// `is_followed` says whether a branch is in the leaf's scope.

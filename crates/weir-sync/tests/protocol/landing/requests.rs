@@ -173,3 +173,39 @@ fn minority_learns_within_a_second_that_it_cannot_confirm_and_still_acknowledges
         assert!(!cluster.land(&minority[1], source).1);
     }
 }
+
+#[test]
+fn a_scoped_leaf_leaves_a_hub_that_cannot_read_its_tags() {
+    use weir_store::disk::Disk;
+
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let tag = weir_protocol::Tag {
+        name: "v1".to_owned(),
+        target: root,
+        annotation: Vec::new(),
+        created_by: "writer".to_owned(),
+        time: 0,
+    };
+    cluster
+        .request("hub-a", Request::Branch(BranchRequest::CreateTag(tag)))
+        .unwrap();
+    cluster.run_for(seconds(1.0));
+    let disk = &cluster.network.get_node("hub-c").disk;
+    for name in disk.list().unwrap() {
+        disk.make_unreadable(&name, 0..usize::MAX).unwrap();
+    }
+    cluster.start_leaf_with("scoped", "hub-c", |options| {
+        // A listing of `main` would fail too, and move the leaf.
+        options.scope = Some(weir_sync::Scope {
+            branches: vec!["absent".to_owned()],
+            ..Default::default()
+        })
+    });
+    cluster.run_for(seconds(5.0));
+    assert_eq!(
+        weir_sync::list_tags(&cluster.get_store("scoped"))
+            .unwrap()
+            .len(),
+        1
+    );
+}
