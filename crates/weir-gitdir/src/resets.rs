@@ -24,7 +24,7 @@ use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::index_state::TreePath;
 use crate::objects::hash_object;
-use crate::record::Record;
+use crate::record::{Ancestry, CommitRecord, Record};
 use crate::reflog::{Reflog, parse_reflog_entry};
 use crate::reverts::list_reverted_paths;
 use crate::tree::GitFile;
@@ -130,7 +130,66 @@ pub(crate) fn list_resets(
             }
         }
     }
+    // `git rebase UPSTREAM BRANCH` does not log its old side, and `unrelated_rebases` ends when weir moves the tree.
+    for [original, base] in
+        list_replayed_commits(reflog, record, graph, |id| private_ids.contains(&id))?
+    {
+        if contained_commits.contains_key(&base.git_id) {
+            let base_commits = graph.find_reachable_commits(&[base]);
+            let may_have_landed = original.ancestry != Ancestry::Complete
+                || base_commits
+                    .values()
+                    .any(|commit| commit.hidden_parents.is_some());
+            if original.manifest_id != base.manifest_id
+                && (base_commits.contains_key(&original.git_id)
+                    || may_have_landed && graph.find_common_ancestor(&[original], base).is_none())
+            {
+                let old_tree = graph.find_tree(original.git_id)?;
+                resets.push(Reset {
+                    ancestor_tree: old_tree,
+                    old_tree,
+                    new_tree: graph.find_tree(base.git_id)?,
+                });
+            }
+        }
+    }
     Ok(resets)
+}
+
+/// Returns each of weir's commits that a rebase has copied, with the base of the copy. A copy counts if it is newer
+/// than the index, or `is_in_head`.
+fn list_replayed_commits<'a>(
+    reflog: &Reflog,
+    record: &'a Record,
+    graph: &CommitGraph<'a>,
+    is_in_head: impl Fn(ObjectId) -> bool,
+) -> io::Result<Vec<[&'a CommitRecord; 2]>> {
+    // A copy keeps the author, the author's time and the subject.
+    let read_identity = |id| -> io::Result<Option<Vec<u8>>> {
+        let object = graph.read_object(id)?.unwrap_or_default();
+        let mut lines = object.lines();
+        let author = lines.find(|line| line.starts_with(b"author "));
+        let subject = lines.skip_while(|line| !line.is_empty()).nth(1);
+        Ok(author.map(|author| [author, subject.unwrap_or_default()].concat()))
+    };
+    let mut copy_ids = BTreeMap::<_, BTreeSet<ObjectId>>::new();
+    for (index, entry) in reflog.entries.iter().enumerate() {
+        if entry.message.starts_with("rebase")
+            && (index >= reflog.first_new_index || is_in_head(entry.new_id))
+            && graph.find_record(entry.new_id).is_none()
+            && let Some(identity) = read_identity(entry.new_id)?
+        {
+            copy_ids.entry(identity).or_default().insert(entry.new_id);
+        }
+    }
+    let mut commits = Vec::new();
+    for original in record.commits.iter().filter(|_| !copy_ids.is_empty()) {
+        if let Some(ids) = read_identity(original.git_id)?.and_then(|key| copy_ids.get(&key)) {
+            let bases = graph.find_bases(&Vec::from_iter(ids.iter().copied()))?;
+            commits.extend(bases.into_iter().map(|base| [original, base]));
+        }
+    }
+    Ok(commits)
 }
 
 /// Returns the paths at risk from `resets`, and from git's reverts.

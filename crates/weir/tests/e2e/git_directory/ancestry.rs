@@ -701,3 +701,52 @@ fn false_parent_from_an_earlier_release_is_replaced() {
     }
     bob.run_git("fsck --strict");
 }
+
+#[test]
+fn offline_rebase_of_a_named_branch_brings_no_deleted_file_back() {
+    let (cluster, alice) = start_project();
+    land_task(&alice, "addition", &["obsolete.txt"]);
+    let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1", "--no-daemon"]);
+    bob.write_file("task.txt", "task");
+    for command_line in [
+        "switch -c private",
+        "add --all",
+        "commit -m Task",
+        "switch main",
+    ] {
+        bob.run_git(command_line);
+    }
+    fs::remove_file(alice.directory.join("obsolete.txt")).unwrap();
+    let deletion_id = alice.commit_and_push("Deletion");
+    // A pull fetches the tip's chain of baselines, until a random draw collapses that.
+    let paths = Vec::from_iter((0..50).map(|index| format!("many/{index}")));
+    let paths = Vec::from_iter(paths.iter().map(String::as_str));
+    for round in 0.. {
+        let name = format!("after-{round}");
+        land_task(&alice, &name, &paths);
+        let options = ["--branch", "main", "--depth", "1", "--no-daemon"];
+        if round >= 80 {
+            let log = cluster
+                .clone_agent(&name, &options)
+                .run_json(&["log", "--all"]);
+            if !crate::support::collect_field(&log["manifests"], "id").contains(&deletion_id) {
+                break;
+            }
+        }
+    }
+    bob.run_json(&["pull"]);
+    cluster.stop();
+    bob.run_json(&["--timeout", "2", "checkout", "main"]);
+    bob.run_git("rebase main private");
+    assert_commit_is_refused(&bob, "obsolete.txt");
+
+    // The refusal outlasts the hubs' answer, and a move of the tree.
+    cluster.restart();
+    bob.run_git("switch main");
+    start_task(&bob, "other");
+    bob.run_git("switch private");
+    assert_commit_is_refused(&bob, "obsolete.txt");
+    bob.run_git("rm obsolete.txt");
+    bob.commit_and_push("Task");
+    assert_eq!(bob.run_git("diff --name-only main"), "task.txt");
+}
