@@ -124,7 +124,7 @@ impl GitDirectory {
         // needs the working tree, the next command does it.
         if Barrier::exists(&directory.files)?
             || should_lease
-                && directory.needs_rebuild()?
+                && (directory.needs_rebuild()? || directory.record.awaits_verification())
                 && matches!(directory.find_head_change(), Ok(None))
                 && directory.read_index(true).is_ok()
         {

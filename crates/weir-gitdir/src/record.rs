@@ -107,6 +107,15 @@ impl Record {
         files.replace_file(RECORD_FILE, &serde_json::to_vec(self)?)
     }
 
+    /// Whether the last update may have hidden a parent from 0.4.0 only because no hub answered.
+    pub(crate) fn awaits_verification(&self) -> bool {
+        self.lacks_history
+            && self
+                .commits
+                .iter()
+                .any(|commit| commit.has_unverified_parents)
+    }
+
     pub(crate) fn index_commits(&self) -> foldhash::HashMap<ObjectId, &CommitRecord> {
         self.commits
             .iter()

@@ -702,8 +702,8 @@ fn false_parent_from_an_earlier_release_is_replaced() {
     bob.run_git("fsck --strict");
 }
 
-#[test]
-fn offline_rebase_of_a_named_branch_brings_no_deleted_file_back() {
+/// Returns a scoped leaf with the git branch `private`. It has pulled a tip without `obsolete.txt`, but not its history.
+fn pull_past_deletion() -> (Cluster, Agent) {
     let (cluster, alice) = start_project();
     land_task(&alice, "addition", &["obsolete.txt"]);
     let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1", "--no-daemon"]);
@@ -735,6 +735,22 @@ fn offline_rebase_of_a_named_branch_brings_no_deleted_file_back() {
         }
     }
     bob.run_json(&["pull"]);
+    (cluster, bob)
+}
+
+#[test]
+fn starting_daemon_verifies_the_parents_that_an_offline_command_could_not() {
+    let (_cluster, bob) = pull_past_deletion();
+    bob.run_json(&["checkout", "main"]);
+    remove_record_version(&bob);
+    bob.run_json(&["status"]);
+    bob.run_json(&["daemon", "start"]);
+    bob.run_git("merge-base --is-ancestor private~1 main");
+}
+
+#[test]
+fn offline_rebase_of_a_named_branch_brings_no_deleted_file_back() {
+    let (cluster, bob) = pull_past_deletion();
     cluster.stop();
     bob.run_json(&["--timeout", "2", "checkout", "main"]);
     bob.run_git("rebase main private");
