@@ -129,7 +129,7 @@ fn run_update(shared: &Shared, request: &UpdateRequest) -> io::Result<Option<Byt
             };
         }
     };
-    stale_caches.mark_replaced_nodes(&mut state);
+    stale_caches.mark_replaced_nodes(&mut state, true);
     let unsettled_paths = stale_caches.take_unsettled_directories(&mut state);
     drop(state);
     let (invalidated, synced) = run_concurrently(
@@ -140,6 +140,8 @@ fn run_update(shared: &Shared, request: &UpdateRequest) -> io::Result<Option<Byt
         // Only a new mount is certain to show nothing stale.
         tracing::error!(%error, "cannot invalidate the kernel's caches");
         shared.request_stop();
+    } else {
+        stale_caches.mark_replaced_nodes(&mut volume.state.lock(), false);
     }
     invalidated.and(synced).map(|()| None)
 }

@@ -89,11 +89,11 @@ impl StaleCaches {
         caches
     }
 
-    /// Marks the nodes that only the kernel's stale entries still name.
-    pub(super) fn mark_replaced_nodes(&self, state: &mut State) {
+    /// Marks, or unmarks, the nodes that only the kernel's stale entries still name.
+    pub(super) fn mark_replaced_nodes(&self, state: &mut State, is_marked: bool) {
         for &id in &self.unlinked_ids {
             if let Ok(node) = state.table.get_mut(id) {
-                node.is_replaced = node.link_count == 0;
+                node.is_replaced = is_marked && node.link_count == 0;
             }
         }
     }

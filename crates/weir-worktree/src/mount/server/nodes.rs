@@ -84,7 +84,7 @@ pub(super) struct Node {
     /// Whether the kernel may have cached that a name is absent in this directory.
     pub has_cached_absence: bool,
     pub was_listed: bool,
-    /// Whether an update has removed its last entry.
+    /// Whether the running update has removed its last entry.
     pub is_replaced: bool,
     /// By offset in a listing, which is a hash of the name and so survives other entries' removal.
     entries: BTreeMap<(u64, Box<[u8]>), NodeId>,

@@ -252,3 +252,21 @@ fn a_mount_does_not_change_a_copy_made_with_hard_links() {
         assert_eq!(read_directory(&copy), before);
     });
 }
+
+#[test]
+fn a_replaced_file_is_changed_and_reopened_through_its_descriptor() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("open", "old")]);
+        let file = File::open(fixture.get_path("open")).unwrap();
+        let id = fixture.store_files(None, &make_files(&[("open", "new")]));
+        fixture.checkout(id).unwrap();
+        file.set_permissions(file.metadata().unwrap().permissions())
+            .unwrap();
+        let path = format!(
+            "/proc/thread-self/fd/{}",
+            std::os::fd::AsRawFd::as_raw_fd(&file)
+        );
+        fs::write(&path, "edit").unwrap();
+        assert_eq!(fs::read_to_string(path).unwrap(), "edit");
+    });
+}
