@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use weir_format::{Id, Reference, escape_path};
 use weir_protocol::{
-    BranchRecord, BranchState, LandingKind, LandingOutcome, LandingRequest, Policy, SyncError,
-    TipPosition,
+    BranchRecord, BranchState, LandingKind, LandingOutcome, LandingRequest, Policy, RefusalReason,
+    SyncError, TipPosition,
 };
 use weir_store::{Presence, StoreError};
 
@@ -362,7 +362,17 @@ impl Queue {
             )),
         };
         let is_idle = task_count == 1 && self.slow_job_count == 0 && self.count_steps() == 0;
-        let tasks = self.tasks.drain(..task_count).collect();
+        let mut tasks: Vec<Task> = self.tasks.drain(..task_count).collect();
+        for task in &mut tasks {
+            if let Task::Land(landing) = task
+                && matches!(landing.requester, Requester::Client(_))
+                && let Some(name) = &landing.token_name
+                && host.is_name_revoked(name)
+            {
+                let message = format!("the token {name:?} is revoked");
+                landing.failure = Some(LandingError::Refused(RefusalReason::Forbidden, message));
+            }
+        }
         let unix_time = host.get_unix_time();
         let view = self.view.clone();
         host.run_job(Job::for_queue(&self.branch, move || {

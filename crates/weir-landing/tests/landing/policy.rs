@@ -175,3 +175,21 @@ fn a_change_with_the_header_of_a_restoring_manifest_needs_its_own_checks() {
     let child = fixture.write_manifest(Vec::new(), Manifest::build(&header, [deletion]).unwrap());
     expect_refusal(&mut fixture, child, RefusalReason::ChecksPending);
 }
+
+#[test]
+fn a_revocation_applies_to_a_landing_whose_merge_began_before_it() {
+    let (mut fixture, root) = Fixture::with_root(&[("a", "a")]);
+    fixture.token_name = Some("agent");
+    // Concurrent landings are merged in jobs of their own.
+    let tickets = ["b", "c"].map(|name| {
+        let source = fixture.commit(name, &[root], &[(name, name)]);
+        fixture.submit(source, "main")
+    });
+    fixture.poll();
+    fixture.host.are_tokens_revoked = true;
+    fixture.run_until_idle();
+    for ticket in tickets {
+        assert_eq!(get_refusal(&fixture, ticket), RefusalReason::Forbidden);
+    }
+    assert_eq!(fixture.get_tip("main"), root);
+}

@@ -28,6 +28,7 @@ pub struct TestHost {
     pub answers: BTreeMap<u64, Result<Answer, SyncError>>,
     pub warnings: Vec<String>,
     pub is_disk_full: bool,
+    pub are_tokens_revoked: bool,
     last_index: u64,
 }
 
@@ -42,6 +43,10 @@ impl Host for TestHost {
 
     fn is_token_revoked(&self, name: &str) -> bool {
         name == REVOKED_TOKEN_NAME
+    }
+
+    fn is_name_revoked(&mut self, _name: &str) -> bool {
+        self.are_tokens_revoked
     }
 
     fn run_job(&mut self, job: Job) {
@@ -147,6 +152,7 @@ impl Fixture {
                 answers: BTreeMap::new(),
                 warnings: Vec::new(),
                 is_disk_full: false,
+                are_tokens_revoked: false,
                 last_index: 0,
             },
             leader: Leader::new(

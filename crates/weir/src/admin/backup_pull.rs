@@ -17,8 +17,8 @@ use weir_node::{
 use weir_protocol::{BranchRecord, BranchState};
 use weir_store::{Store, StoreStatus};
 use weir_sync::{
-    HubAddress, NodeState, PeerStatus, Request, Status, continues_records, list_shown_records,
-    list_stored_tags, load_membership, read_hidden_tags_record,
+    AdminChange, HubAddress, NodeState, PeerStatus, Request, Status, continues_records,
+    list_shown_records, list_stored_tags, load_membership, read_hidden_tags_record,
 };
 
 use super::directory::is_present;
@@ -243,7 +243,7 @@ async fn preserves_records(
 }
 
 /// Fails if two of `known_hubs`, without those that `store` has as removed, are not among `pulled_names`, or
-/// one that is isolated or draining and may have shared a push only with a removed hub.
+/// one that is not serving and may have shared a push only with a removed hub.
 fn check_absent_hubs(
     store: &Store,
     config: &ClientConfig,
@@ -254,11 +254,21 @@ fn check_absent_hubs(
     let mut names: Vec<_> = membership.list_peers().map(|hub| hub.name).collect();
     names.retain(|name| !pulled_names.contains(name));
     let peers = Vec::from_iter(membership.list_peers());
+    // A restarted hub overestimates its last copies, which only a removal can cause.
+    let has_removal = membership
+        .list_hub_changes()
+        .iter()
+        .any(|change| matches!(change, AdminChange::RemoveHub { .. }));
+    let is_withholding = |status: &Status| match status.state {
+        NodeState::Isolated | NodeState::Draining => true,
+        NodeState::Recovering | NodeState::DiskFull => has_removal,
+        _ => false,
+    };
     if let [name] = &names[..]
         && let Some(hub) = known_hubs.iter().find(|hub| hub.name == *name)
         && let Ok(client) = HubClient::connect_to_address(config, hub.clone(), PROBE_TIMEOUT)
         && let Ok(status) = client.get_status()
-        && matches!(status.node.state, NodeState::Isolated | NodeState::Draining)
+        && is_withholding(&status.node)
         && may_hold_last_copy(&status.node, &peers)
     {
         let message = format!("{name} does not serve, and may hold the only copy of a push");

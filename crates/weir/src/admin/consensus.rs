@@ -9,12 +9,12 @@ use weir_consensus::{ConsensusStatus, MIN_VOTER_COUNT, Role};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::NodeError;
 use weir_protocol::{BranchRequest, BranchResponse};
-use weir_sync::{AdminChange, HubAddress, Membership};
+use weir_sync::{AdminChange, HubAddress, Membership, NodeState};
 
 use super::cluster::CONTINUE_HINT;
 use super::directory::ClusterDirectory;
 use super::membership::{ClusterView, call_any_hub, publish_changes};
-use super::status::ClusterStatus;
+use super::status::{ClusterStatus, HubReport, HubState};
 use crate::context::Context;
 
 /// How long a command that has done its work waits for the group to settle.
@@ -218,8 +218,17 @@ pub(super) fn wait_until_voter_removed(
 
 /// Whether no voter in `status` would wait for the hub `name` after a restart.
 fn is_voter_removed(status: &ClusterStatus, name: &str) -> bool {
+    // A voter that is cut off from a leader counts as a dead one does.
+    let is_cut_off = |hub: &HubReport| {
+        status.consensus.leader.is_some()
+            && hub.state == HubState::Reported(NodeState::Isolated)
+            && hub.consensus.iter().all(|group| group.leader.is_none())
+    };
     let mut voters = status
-        .list_groups()
+        .hubs
+        .iter()
+        .filter(|hub| !is_cut_off(hub))
+        .filter_map(|hub| hub.consensus.as_ref())
         .filter(|group| !matches!(group.role, Role::Joining | Role::Learner));
     status.list_groups().next().is_some() && voters.all(|group| !is_required_reporter(group, name))
 }

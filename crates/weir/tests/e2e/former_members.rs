@@ -354,11 +354,27 @@ fn backup_fails_while_an_isolated_hub_has_the_last_copy_of_a_push() {
         .run_cluster_command(&["remove-hub", "hub-1", "--force"])
         .expect_success();
     create_backup(&cluster).expect_error(4, "unavailable");
+    cluster.kill_hub("hub-2");
+    let _hub = cluster.spawn_hub("hub-2");
+    cluster.wait_for_state("hub-2", NodeState::Recovering);
+    create_backup(&cluster).expect_error(4, "unavailable");
     network.heal();
     cluster.run_cluster_command(&["wait"]).expect_success();
     network.isolate_hub("hub-2");
     cluster.wait_for_state("hub-2", NodeState::Isolated);
     assert_eq!(create_backup(&cluster).expect_json()["visible_count"], 1);
+}
+
+#[test]
+fn live_hub_is_removed_beside_an_isolated_voter() {
+    let cluster = Cluster::start(5);
+    let network = Network::interpose(&cluster);
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    network.isolate_hub("hub-5");
+    cluster.wait_for_state("hub-5", NodeState::Isolated);
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1"])
+        .expect_success();
 }
 
 #[test]

@@ -9,6 +9,7 @@ use weir_protocol::{LandingOutcome, TipPosition};
 use weir_store::VerifiedRecords;
 
 use super::BranchJobOutput;
+use super::leading::RevokedNames;
 use super::sources::{Continuation, SourceQuorum};
 use crate::job::Output;
 use crate::replica::Replica;
@@ -20,6 +21,7 @@ pub(super) struct LandingHost<'a> {
     pub(super) leadership: Leadership,
     pub(super) number: u64,
     pub(super) quorum: &'a mut SourceQuorum,
+    pub(super) revoked_names: &'a mut RevokedNames,
     pub(super) answers: &'a mut Vec<(u64, Result<Answer, SyncError>)>,
 }
 
@@ -38,6 +40,12 @@ impl weir_landing::Host for LandingHost<'_> {
         let membership = self.replica.shared.get_membership();
         let mut tokens = membership.list_tokens();
         tokens.any(|(token, is_revoked)| is_revoked && token.name == name)
+    }
+
+    fn is_name_revoked(&mut self, name: &str) -> bool {
+        self.revoked_names
+            .check_name(self.replica, Some(name))
+            .is_err()
     }
 
     fn run_job(&mut self, job: weir_landing::Job) {

@@ -17,7 +17,7 @@ use weir_protocol::{
 };
 
 use self::fences::Fences;
-use self::revocations::RevokedNames;
+pub(super) use self::revocations::RevokedNames;
 use super::catch_up::{CatchUp, FinishedRound};
 use super::landing_host::LandingHost;
 use super::mesh::Mesh;
@@ -432,7 +432,7 @@ impl Leading {
     fn start_landing(&mut self, replica: &Replica, ticket: u64, request: LandingRequest) {
         match self
             .revoked_names
-            .check_name(replica, request.requested_by.as_ref())
+            .check_name(replica, request.requested_by.as_deref())
         {
             Ok(()) => self.leader.land(ticket, request),
             Err(error) => self.answers.push((ticket, Err(error))),
@@ -447,7 +447,10 @@ impl Leading {
             LedgerTask::SetCheck(_, result) => Some(&result.set_by),
             LedgerTask::ListChecks(_) | LedgerTask::Lock(_) => None,
         };
-        match self.revoked_names.check_name(replica, token_name) {
+        match self
+            .revoked_names
+            .check_name(replica, token_name.map(String::as_str))
+        {
             Ok(()) => self.leader.add_ledger_task(ticket, task),
             Err(error) => self.answers.push((ticket, Err(error))),
         }
@@ -602,6 +605,7 @@ impl Leading {
             leadership: self.leadership,
             answers: &mut self.answers,
             quorum: &mut self.quorum,
+            revoked_names: &mut self.revoked_names,
         };
         (&mut self.leader, host)
     }

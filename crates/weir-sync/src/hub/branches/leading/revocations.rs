@@ -8,7 +8,7 @@ use crate::{ErrorCode, Membership, SyncError};
 
 /// The names that have a revoked token and no valid one.
 #[derive(Default)]
-pub(super) struct RevokedNames {
+pub(in crate::hub::branches) struct RevokedNames {
     names: BTreeSet<String>,
     /// The membership from which `names` was computed.
     membership: Arc<Membership>,
@@ -16,10 +16,10 @@ pub(super) struct RevokedNames {
 
 impl RevokedNames {
     /// Fails if `token_name` is revoked. The error is retryable, since this hub may lack a new token of that name.
-    pub(super) fn check_name(
+    pub(in crate::hub::branches) fn check_name(
         &mut self,
         replica: &Replica,
-        token_name: Option<&String>,
+        token_name: Option<&str>,
     ) -> Result<(), SyncError> {
         let membership = replica.shared.get_membership();
         if !Arc::ptr_eq(&membership, &self.membership) {
