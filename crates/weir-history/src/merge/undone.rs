@@ -56,6 +56,18 @@ struct LaterParts {
     edited: BTreeSet<ChangePart>,
 }
 
+/// Compares `current` with a change of content that has no hunks. It reads no content.
+fn compare_whole_file(change: &Change, current: Option<FileState>) -> LaterParts {
+    let [old, new, current] = [change.old, change.new, current].map(|file| Some(file?.content));
+    let mut parts = LaterParts::default();
+    if current == old {
+        parts.undone.insert(ChangePart::File);
+    } else if current.is_some() && current != new {
+        parts.edited.insert(ChangePart::File);
+    }
+    parts
+}
+
 /// A tree that descends from the changed one.
 struct LaterTree<'a> {
     tree: &'a Tree,
@@ -155,12 +167,22 @@ impl History {
             return Ok(undone);
         }
         let path_changes = self.iterate_path_changes(path, query)?;
+        let mut later_files = Vec::new();
         for trees in path_changes.take(MAX_SEARCHED_VERSION_COUNT) {
             let [previous, file] = trees?.map(|tree| tree.find_file(path));
             if query.has_other_tree_file(path, file) {
                 break;
             }
-            let parts = self.compare_parts(change, previous, file)?;
+            // This step was itself reverted.
+            if previous.is_some() && later_files.contains(&previous) {
+                continue;
+            }
+            later_files.push(file);
+            let parts = if edited.contains(&ChangePart::File) {
+                compare_whole_file(change, file)
+            } else {
+                self.compare_parts(change, previous, file)?
+            };
             undone.extend(&edited & &parts.undone);
             edited = &edited & &parts.edited;
             // Before a rename, `path` named another file.
@@ -242,12 +264,7 @@ impl History {
     ) -> Result<LaterParts> {
         let mut parts = LaterParts::default();
         let (Some(old), Some(new), Some(current)) = (change.old, change.new, current) else {
-            if current == change.old {
-                parts.undone.insert(ChangePart::File);
-            } else if current.is_some() && current != change.new {
-                parts.edited.insert(ChangePart::File);
-            }
-            return Ok(parts);
+            return Ok(compare_whole_file(change, current));
         };
         if old.mode != new.mode && current.mode == old.mode {
             parts.undone.insert(ChangePart::Mode);
@@ -260,12 +277,9 @@ impl History {
             Ok(content.filter(|content| !is_binary(content)))
         };
         let (Some(old_text), Some(new_text)) = (read_text(old)?, read_text(new)?) else {
-            if current.content == old.content {
-                parts.undone.insert(ChangePart::File);
-            } else {
-                parts.edited.insert(ChangePart::File);
-            }
-            return Ok(parts);
+            let mut file_parts = compare_whole_file(change, Some(current));
+            file_parts.undone.extend(parts.undone);
+            return Ok(file_parts);
         };
         let Some(current_text) = read_text(current)? else {
             return Ok(parts);
@@ -296,6 +310,13 @@ impl History {
                     hunks[hunks.partition_point(|hunk| hunk.old.start < later.new.start)..]
                         .iter()
                         .take_while(|hunk| hunk.old.end <= later.new.end)
+                        // An insertion among others' lines, or of blank lines and brackets, is a coincidence.
+                        .filter(|hunk| {
+                            let is_at_edge =
+                                hunk.old.start == later.new.start || hunk.old.end == later.new.end;
+                            !before.is_empty()
+                                || is_at_edge && after.iter().any(u8::is_ascii_alphanumeric)
+                        })
                         .any(|hunk| {
                             previous_lines.get_text(hunk.new.clone()) == before
                                 && current_lines.get_text(hunk.old.clone()) == after

@@ -47,6 +47,16 @@ fn edit_beside_a_hunk_does_not_hide_its_later_revert() {
 }
 
 #[test]
+fn line_that_equals_a_deleted_one_is_not_taken_for_a_revert() {
+    for versions in [
+        ["a\n\n", "a\n", "a\nx\ny\n", "a\n\nx\ny\n"],
+        ["a\npass\n", "a\n", "a\nx\ny\n", "a\nx\npass\ny\n"],
+    ] {
+        assert!(!is_continuation_refused("task", &versions), "{versions:?}");
+    }
+}
+
+#[test]
 fn later_edit_does_not_hide_the_revert_of_a_whole_file() {
     for [old, new, edit] in [
         ["old", "", "edit"],
@@ -57,6 +67,8 @@ fn later_edit_does_not_hide_the_revert_of_a_whole_file() {
             (&[old, new, old, edit][..], true),
             (&[old, new, edit], false),
             (&[old, new, old, new, edit], false),
+            (&[old, new, edit, old, edit], false),
+            (&[old, new, old, edit, old, edit], true),
         ] {
             assert_eq!(
                 is_continuation_refused("task", versions),
