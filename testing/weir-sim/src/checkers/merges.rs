@@ -19,16 +19,21 @@ fn select_random_files(model: &Model, id: Id) -> Tree {
     tree
 }
 
-/// Whether the only parent of `id` is on its branch, and is the source of a landing manifest there.
+/// Whether the only parent of `id` is on its branch, and is the source of a landing manifest there, or of a
+/// fast-forward that one follows.
 fn is_restored_fork(model: &Model, id: Id) -> bool {
     let header = model.get_manifest(id).header();
     let [fork] = header.parents[..] else {
         return false;
     };
-    model.get_manifest(fork).header().branch == header.branch
+    let fork_header = model.get_manifest(fork).header();
+    let first_index = usize::from(fork_header.get_landing_term().is_some());
+    fork_header.branch == header.branch
         && model.list_leader_manifests().iter().any(|&other| {
             let other = model.get_manifest(other).header();
-            other.branch == header.branch && other.parents.get(1) == Some(&fork)
+            other.branch == header.branch
+                && other.parents.len() == 2
+                && other.parents[first_index..].contains(&fork)
         })
 }
 
