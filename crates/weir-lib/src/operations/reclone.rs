@@ -3,6 +3,7 @@
 //! The new store is downloaded as a leaf of its own, while the old one stays in use. One atomic
 //! exchange of their directories then replaces it, so a crash leaves one or the other, whole.
 
+mod lost_manifests;
 mod own_commits;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ use weir_sync::{
 use weir_worktree::TreeRegistry;
 use weir_worktree::mount::is_mounted_tree;
 
+use self::lost_manifests::{create_lag_error, push_lost_manifests};
 use self::own_commits::OwnCommits;
 use super::history::fetch_merge_history;
 use super::unlanded::UnlandedSet;
@@ -330,6 +332,14 @@ fn pull_until_current(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> Ap
     // Hubs that were restored from a backup get the later manifests back, but in other batches.
     let mut is_current = store.get_vector().includes(&old_vector)
         || has_every_manifest(store, old_leaf.node.store(), old_visible_count)?;
+    if !is_current && !store.is_scoped() {
+        push_lost_manifests(new_leaf, old_leaf.node.store(), old_visible_count, context)?;
+        is_current = has_every_manifest(store, old_leaf.node.store(), old_visible_count)?;
+    }
+    // An interrupted reclone may have copied manifests, and not pushed them.
+    if new_leaf.node.get_status()?.unacknowledged_count > 0 {
+        new_leaf.push(context)?;
+    }
     for old in old_records {
         if new_leaf.is_followed(&old.branch)? {
             // Restored hubs have no record of a protection that they lost, and the leaf has ended it by itself.
@@ -342,8 +352,7 @@ fn pull_until_current(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> Ap
     if is_current {
         return Ok(());
     }
-    let message = "the hub is behind this leaf, so the old store is kept";
-    Err(ApiError::new(ErrorCode::Unavailable, message).with_hint("run the command again"))
+    Err(create_lag_error().with_hint("run the command again"))
 }
 
 /// What the new store must hold, whatever its scope.

@@ -94,7 +94,7 @@ impl CreateTagRequest {
 
 /// How long a hub must lack a commit before a tag pushes it again. The hub may only be lagging, and hubs order the pushes
 /// of a commit by a clock that they read once a second, so a quicker push could replace its `pushed_by`.
-const REPEATED_PUSH_DELAY: Duration = Duration::from_secs(3);
+pub(super) const REPEATED_PUSH_DELAY: Duration = Duration::from_secs(3);
 
 /// Returns whether a hub says that it lacks `id`, and that the token may write. With a read-only token, a write would
 /// never leave the outbox.

@@ -1,6 +1,7 @@
 //! Leaves that outlive a restore of every hub from a backup.
 
 use std::fs;
+use std::time::Duration;
 
 use super::{SCOPE, commit_file};
 use crate::support::{
@@ -88,6 +89,69 @@ fn full_leaf_is_recloned_once_the_hubs_have_its_manifests_again() {
     agent.run_json(&["pull"]);
     agent.run_json(&["reclone"]);
     assert_eq!(agent.run(&["cat", &id, "task"]).expect_success(), "task");
+}
+
+#[test]
+fn reclone_without_a_daemon_pushes_the_lost_commits_of_other_agents() {
+    assert_reclone_pushes_lost_commits(&["--no-daemon"]);
+}
+
+#[test]
+fn reclone_during_pushes_pushes_the_lost_commits_of_other_agents() {
+    assert_reclone_pushes_lost_commits(&[]);
+}
+
+fn assert_reclone_pushes_lost_commits(clone_options: &[&str]) {
+    let cluster = start_cluster();
+    create_backup(&cluster);
+    let author = cluster.clone_agent("author", &SCOPE);
+    push_task(&author, "landed");
+    author.run_json(&["land"]);
+    push_task(&author, "task");
+    let content: String = (0..500_000).map(|line| format!("{line}\n")).collect();
+    author.write_file("directory/large", &content);
+    let id = author.commit_and_push("Continue");
+    author.run_json(&["daemon", "stop"]);
+    let agent = cluster.clone_agent("agent", clone_options);
+    restore_hubs(&cluster);
+
+    // Continuous pushes keep the hubs from reconciling their visible set with the leaf's.
+    let writer = cluster.clone_agent("writer", &SCOPE);
+    push_task(&writer, "load");
+    std::thread::scope(|scope| {
+        let reclone = scope.spawn(|| {
+            agent.run_json(&["pull"]);
+            agent.run_json(&["reclone"]);
+        });
+        for index in (0..).take_while(|_| !reclone.is_finished()) {
+            writer.write_file("load", format!("{index}"));
+            writer.commit_and_push("Continue");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    });
+    for options in [&[][..], &["--hub", "hub-1"], &["--hub", "hub-2"]] {
+        let outcome = agent.run(&[&["cat", &id, "directory/large"], options].concat());
+        assert!(outcome.expect_success() == content, "{options:?}");
+    }
+    assert_eq!(agent.run_json(&["status"])["unacknowledged_count"], 0);
+}
+
+#[test]
+fn read_only_leaf_keeps_its_store_until_the_hubs_have_its_manifests_again() {
+    let cluster = start_cluster();
+    let reader = cluster.clone_with_token("reader", &["--read-only"]);
+    create_backup(&cluster);
+    let author = cluster.clone_agent("author", &SCOPE);
+    let id = push_task(&author, "task");
+    author.run_json(&["daemon", "stop"]);
+    reader.run_json(&["wait", &id]);
+    restore_hubs(&cluster);
+    reader.run_json(&["pull"]);
+    let error = reader.try_json(&["reclone"]).expect_error(4, "unavailable");
+    assert!(error.to_string().contains("write token"), "{error}");
+    author.run_json(&["push"]);
+    reader.run_json(&["reclone"]);
+    assert_eq!(reader.run(&["cat", &id, "task"]).expect_success(), "task");
 }
 
 #[test]
@@ -245,4 +309,30 @@ fn assert_lost_import_is_pushed(import_arguments: &[&str]) {
             list_open_heads(&agent, &["--hub", hub]).contains(&expected[0])
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: status omits a commit whose landing a restore has undone")]
+fn status_lists_a_commit_whose_landing_the_hubs_have_lost() {
+    let cluster = start_cluster();
+    create_backup(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("work", "content");
+    let id = agent.commit_and_push("Work");
+    agent.run(&["cat", "main", "work"]).expect_success();
+    restore_hubs(&cluster);
+    agent.run_json(&["pull"]);
+    let unlanded_ids = collect_field(&agent.run_json(&["status"])["unlanded"], "id");
+    assert_eq!(agent.run(&["cat", "main", "work"]).exit_status, Some(1));
+
+    // The README's remedy.
+    agent.run_json(&["push"]);
+    assert!(list_open_heads(&agent, &["--branch", "main"]).contains(&id));
+    agent.run_json(&["land"]);
+    agent.run(&["cat", "main", "work"]).expect_success();
+    assert_eq!(
+        unlanded_ids,
+        [id],
+        "known issue: status omits a commit whose landing a restore has undone"
+    );
 }
