@@ -8,7 +8,7 @@
 
 **Fix.** It asks for every manifest of a write, and for every artifact after the last one.
 
-**Cost.** A large commit's blobs are in writes of their own, so an audit that covers them now sends 33 bytes and costs the hub one lookup for each. It was not measured.
+**Cost.** A large commit's blobs are in writes of their own, so an audit that covers them now sends 33 bytes and costs the hub one lookup for each. A tester measured it once, on a shared machine, with the other fixes of that day: after a commit of 60,000 files, a push without a daemon took 165 ms instead of 70.
 
 **Left, from reading.** A blob that precedes a manifest in one write, and that no manifest references, is still taken as present.
 

@@ -6,7 +6,8 @@
 
 **Cause.** `weir tag` pushes a commit again if its hub lacks it, as after a restore. Hubs [order two pushes](replicas-disagree-on-pusher.md) by whole seconds, and then by name.
 
-**Fix.** Unless the commit is the leaf's own and unpushed, the hub must lack it for 3 s first, or for the command's timeout if that is shorter.
+**Fix.** Unless the commit is the leaf's own and unpushed, the hub must lack it for 3 s first, or for half the command's timeout if that is shorter.
+The first fix could take the whole timeout, so `--timeout 3` never pushed. Another tester found that, and `tag_with_a_short_timeout_keeps_time_to_push_a_lost_commit` shows it.
 
 **Cost.** That wait, for the tag of a commit that the hubs have lost. Two real pushes of one commit within a second, as by `weir land` of another agent's new commit, are still ordered by name.
 

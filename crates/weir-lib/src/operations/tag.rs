@@ -104,7 +104,7 @@ fn needs_new_push(id: Id, session: &Session, context: &Context) -> bool {
         Err(_) => hub.get_membership().map(|_| true),
         Ok(_) => Ok(false),
     };
-    let deadline = Instant::now() + REPEATED_PUSH_DELAY.min(context.get_timeout());
+    let deadline = Instant::now() + REPEATED_PUSH_DELAY.min(context.get_timeout() / 2);
     while ask_hubs(session, context, HUB_TIMEOUT, query).unwrap_or(false) {
         if Instant::now() >= deadline
             || list_unpushed_manifests(session.leaf).is_ok_and(|ids| ids.contains(&id))

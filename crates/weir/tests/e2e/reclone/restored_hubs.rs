@@ -279,6 +279,17 @@ fn tag_pushes_a_fetched_commit_that_the_hubs_have_lost() {
 }
 
 #[test]
+fn tag_with_a_short_timeout_keeps_time_to_push_a_lost_commit() {
+    let cluster = start_cluster();
+    create_backup(&cluster);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    push_task(&agent, "task");
+    restore_hubs(&cluster);
+    // A loaded machine may need several attempts. If the wait takes the whole timeout, none succeeds.
+    assert!((0..8).any(|_| agent.run(&["tag", "v1", "--timeout", "3"]).exit_status == Some(0)));
+}
+
+#[test]
 fn import_pushes_the_commits_that_the_leaf_got_from_its_feed() {
     assert_lost_import_is_pushed(&["git", "import", "../source", "--push"]);
 }
