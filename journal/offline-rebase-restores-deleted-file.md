@@ -10,6 +10,6 @@ The same followed an upgrade, if `weir status` ran before the daemon and so coul
 **Fix.** A rebase's copy of one of weir's commits is recognized by its author, time and subject. If the original is an ancestor of the new base, or may be one, its outdated files are refused.
 A starting daemon checks the parents that such a command could not.
 
-**Cost.** After a rebase, reading git's index also reads each commit that weir wrote. The rebase itself still succeeds, or stops at false conflicts.
+**Cost.** After a rebase, reading git's index also reads each commit that weir wrote. A rebase without a merge base still succeeds, or stops at false conflicts. [A later fix](offline-cherry-pick-restores-deleted-file.md) gives it one in this case.
 
 **Tests.** `offline_rebase_of_a_named_branch_brings_no_deleted_file_back` and `starting_daemon_verifies_the_parents_that_an_offline_command_could_not` in `crates/weir/tests/e2e/git_directory/ancestry.rs`.

@@ -10,7 +10,7 @@ use weir_format::{Id, Manifest};
 use weir_git::{MANIFEST_HEADER, encode_commit, list_git_parents, skip_ref_manifests};
 use weir_history::History;
 
-use crate::links::KnownAncestry;
+use crate::links::{KnownAncestry, is_recorded_ancestor};
 use crate::objects::{ObjectCache, hash_object};
 use crate::plan::{Plan, allow_missing_history, is_fork_point};
 use crate::record::{Ancestry, CommitRecord};
@@ -185,7 +185,7 @@ impl CommitWriter<'_, '_> {
         Ok(None)
     }
 
-    /// Whether the manifest `id` is a parent of a commit of `later_id`, or of the newest abridged commit with that parent,
+    /// Whether the manifest `id` is a recorded ancestor of `later_id`, or a parent of the newest abridged commit with that parent,
     /// if that is an ancestor of `later_id`. The history back to `id` may be much longer, or absent from a scoped leaf.
     fn is_known_ancestor(&self, id: Id, later_id: Id) -> bool {
         let records = self.records.iter();
@@ -201,7 +201,7 @@ impl CommitWriter<'_, '_> {
                 .iter()
                 .any(|id| git_ids.contains(id))
         });
-        children.clone().any(|child| child.manifest_id == later_id)
+        is_recorded_ancestor(self.records, id, later_id)
             || children
                 .rfind(|child| child.ancestry != Ancestry::Complete)
                 .is_some_and(|child| {
@@ -310,6 +310,7 @@ impl CommitWriter<'_, '_> {
             has_unverified_parents: false,
             ancestry,
             linked_parents: None,
+            assumed_parents: Vec::new(),
             direct_parents: Vec::new(),
             hidden_parents: None,
             compared_ids: Vec::new(),

@@ -17,7 +17,7 @@ use crate::pack::{PACK_DIRECTORY, Pack};
 use crate::record::{Ancestry, RECORD_FILE, RECORD_VERSION, Record};
 use crate::reflog::Reflog;
 use crate::refs::{BRANCH_PREFIX, GitHead, Refs};
-use crate::resets::list_stashed_files;
+use crate::resets::{list_stashed_files, list_untracked_stashed_paths};
 use crate::update::{build_head, prepare_update};
 use crate::{Error, HASH_KIND, IndexState, MAIN_BRANCH, Position, RefVersion, Result, Target};
 
@@ -346,6 +346,11 @@ impl GitDirectory {
         paths.sort_unstable();
         paths.dedup();
         Ok(paths)
+    }
+
+    /// Returns the paths of the untracked and ignored files that `git stash pop` can restore.
+    pub fn list_stashed_paths(&self) -> Result<BTreeSet<Vec<u8>>> {
+        Ok(list_untracked_stashed_paths(&self.files, &self.record)?)
     }
 
     /// Reduces the state of the index to what survives a move of the working tree: the entries of the sorted

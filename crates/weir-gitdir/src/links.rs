@@ -10,7 +10,7 @@ use bstr::ByteSlice;
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_object::Kind;
-use weir_format::Id;
+use weir_format::{Id, LANDING_CLOCK_RESOLUTION_MICROSECONDS, ManifestHeader};
 
 use crate::graph::CommitGraph;
 use crate::objects::ObjectCache;
@@ -27,6 +27,8 @@ pub(crate) struct KnownAncestry {
     ancestors: BTreeMap<Id, Vec<Id>>,
     /// Each boundary with each parent in its header.
     direct_links: HashSet<(Id, Id)>,
+    /// The links in `ancestors` that only the order of two landings' headers supports.
+    assumed_links: HashSet<(Id, Id)>,
     fork_point_ids: HashSet<Id>,
     /// For each boundary, the manifests whose merge bases with it are known.
     compared_ids: HashMap<Id, Vec<Id>>,
@@ -54,6 +56,7 @@ impl KnownAncestry {
                 .map(|record| (record.manifest_id, Vec::new()))
                 .collect(),
             direct_links: HashSet::default(),
+            assumed_links: HashSet::default(),
             fork_point_ids: HashSet::default(),
             compared_ids: HashMap::default(),
             uncertain_ids: HashMap::default(),
@@ -68,11 +71,7 @@ impl KnownAncestry {
         );
         let mut boundary_ids = Vec::new();
         for record in records {
-            let parents = record
-                .get_verified_parents()
-                .iter()
-                .chain(record.linked_parents.iter().flatten())
-                .chain(record.hidden_parents.iter().flatten());
+            let parents = record.iterate_known_ancestors();
             for &id in &record.compared_ids {
                 known.add_compared_id(record.manifest_id, id);
             }
@@ -124,7 +123,8 @@ impl KnownAncestry {
     /// Adds the parents in the headers, and links each landing to the previous one of its branch if the history confirms
     /// that. This takes one query for a new landing, where [`Self::add_merge_bases`] would take one for each earlier one.
     ///
-    /// Terms and times prove nothing: a new protection, a rebuild or a change of leader can leave a landing behind.
+    /// Terms and times prove nothing: a new protection, a rebuild or a change of leader can leave a landing behind. They
+    /// decide only until the history answers, since git would otherwise replay an old landing as a root commit.
     fn add_landings(&mut self, target: &Target<'_>, boundary_ids: &[Id]) -> Result<()> {
         let (mut landings, mut parents) = (Vec::new(), Vec::new());
         for &id in boundary_ids {
@@ -144,14 +144,32 @@ impl KnownAncestry {
         }
         landings.sort_by_key(|(header, id)| (header.time_microseconds, *id));
         for (index, (later, later_id)) in landings.iter().enumerate() {
-            if let Some(&(_, earlier_id)) = landings[..index]
-                .iter()
-                .rfind(|(earlier, _)| earlier.branch == later.branch)
-                && !self.find_reachable(&[*later_id]).contains(&earlier_id)
-                && !self.find_reachable(&[earlier_id]).contains(later_id)
-                && (target.find_merge_bases)([earlier_id, *later_id]) == Some(vec![earlier_id])
+            let earlier_landings = landings[..index].iter().rev();
+            for (earlier, earlier_id) in
+                earlier_landings.filter(|(earlier, _)| earlier.branch == later.branch)
             {
-                self.add_ancestor(*later_id, earlier_id);
+                if self.find_reachable(&[*later_id]).contains(earlier_id)
+                    || self.find_reachable(&[*earlier_id]).contains(later_id)
+                {
+                    break;
+                }
+                match (target.find_merge_bases)([*earlier_id, *later_id]) {
+                    Some(bases) if bases == [*earlier_id] => {
+                        self.add_ancestor(*later_id, *earlier_id)
+                    }
+                    Some(_) => {}
+                    None if is_probable_ancestor(earlier, later)
+                        && !self
+                            .find_excluded_ids(&self.find_descendants(*later_id))
+                            .contains(earlier_id) =>
+                    {
+                        self.add_ancestor(*later_id, *earlier_id);
+                        self.assumed_links.insert((*later_id, *earlier_id));
+                        self.lacks_history = true;
+                    }
+                    None => continue,
+                }
+                break;
             }
         }
         Ok(())
@@ -303,6 +321,15 @@ impl KnownAncestry {
                 .iter()
                 .map(|record| (record.git_id, record.manifest_id)),
         );
+        let mut verified_ancestors = self.ancestors.clone();
+        for (&id, ancestors) in &mut verified_ancestors {
+            ancestors.retain(|&ancestor| !self.assumed_links.contains(&(id, ancestor)));
+        }
+        let find_verified_ids = |id| {
+            walk_graph(&[id], |id| {
+                verified_ancestors.get(&id).map_or(&[], Vec::as_slice)
+            })
+        };
         for record in records {
             let id = record.manifest_id;
             let compared_ids = self.compared_ids.get(&id).cloned().unwrap_or_default();
@@ -328,8 +355,26 @@ impl KnownAncestry {
                     let mut mainline_ids = ancestor_ids.clone();
                     mainline_ids.retain(|id| self.fork_point_ids.contains(id));
                     let mut nearest_ids = self.remove_ancestors(mainline_ids);
-                    let other_ids = self.remove_ancestors(ancestor_ids).into_iter();
+                    let other_ids = self.remove_ancestors(ancestor_ids.clone()).into_iter();
                     nearest_ids.extend(other_ids.filter(|id| !self.fork_point_ids.contains(id)));
+                    // A verified ancestor must stay recorded even if an assumed link implies it.
+                    if !self.assumed_links.is_empty() {
+                        let verified_ids = find_verified_ids(id);
+                        let mut implied_ids = HashSet::from_iter(
+                            nearest_ids
+                                .iter()
+                                .filter(|id| verified_ids.contains(id))
+                                .flat_map(|&id| find_verified_ids(id)),
+                        );
+                        for ancestor_id in ancestor_ids {
+                            if verified_ids.contains(&ancestor_id)
+                                && !implied_ids.contains(&ancestor_id)
+                            {
+                                nearest_ids.push(ancestor_id);
+                                implied_ids.extend(find_verified_ids(ancestor_id));
+                            }
+                        }
+                    }
                     let real_ids = Vec::from_iter(
                         record
                             .parents
@@ -337,7 +382,7 @@ impl KnownAncestry {
                             .filter_map(|parent| manifest_ids.get(parent)),
                     );
                     if record.has_unverified_parents {
-                        let reachable_ids = self.find_reachable(&[id]);
+                        let reachable_ids = find_verified_ids(id);
                         record.has_unverified_parents =
                             !real_ids.iter().all(|id| reachable_ids.contains(id));
                     }
@@ -351,6 +396,17 @@ impl KnownAncestry {
                     }
                 }
             };
+            record.assumed_parents.clear();
+            if !self.assumed_links.is_empty() && record.ancestry != Ancestry::Complete {
+                let verified_ids = find_verified_ids(id);
+                record
+                    .assumed_parents
+                    .extend(parents.iter().filter(|&parent| {
+                        manifest_ids
+                            .get(parent)
+                            .is_some_and(|id| !verified_ids.contains(id))
+                    }));
+            }
             record.uncompared_ids = self.uncertain_ids.get(&id).cloned().unwrap_or_default();
             let is_uncertain = !record.uncompared_ids.is_empty()
                 && main_ids[&id] == record.git_id
@@ -370,6 +426,35 @@ impl KnownAncestry {
             record.linked_parents = (parents != record.parents).then_some(parents);
         }
     }
+}
+
+/// Whether the headers of two landings of one branch put `earlier` before `later`. Within one
+/// term, times that are closer than [`LANDING_CLOCK_RESOLUTION_MICROSECONDS`] can be in either order.
+fn is_probable_ancestor(earlier: &ManifestHeader, later: &ManifestHeader) -> bool {
+    let (term, later_term) = (earlier.get_landing_term(), later.get_landing_term());
+    let interval = later.time_microseconds - earlier.time_microseconds;
+    term < later_term && interval > 0
+        || term == later_term && interval >= LANDING_CLOCK_RESOLUTION_MICROSECONDS
+}
+
+/// Whether the verified links among `records` lead from the manifest `later_id` to the manifest `id`.
+pub(crate) fn is_recorded_ancestor(records: &[CommitRecord], id: Id, later_id: Id) -> bool {
+    let manifest_ids = HashMap::from_iter(
+        records
+            .iter()
+            .map(|record| (record.git_id, record.manifest_id)),
+    );
+    let mut ancestors: HashMap<Id, Vec<Id>> = HashMap::default();
+    for record in records {
+        let ids = record
+            .iterate_known_ancestors()
+            .filter_map(|git_id| manifest_ids.get(git_id));
+        ancestors.entry(record.manifest_id).or_default().extend(ids);
+    }
+    walk_graph(&[later_id], |id| {
+        ancestors.get(&id).map_or(&[], Vec::as_slice)
+    })
+    .contains(&id)
 }
 
 fn walk_graph<'a>(start_ids: &[Id], get_edges: impl Fn(Id) -> &'a [Id]) -> HashSet<Id> {

@@ -53,6 +53,9 @@ pub(crate) struct CommitRecord {
     /// The parents of its replacement, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub linked_parents: Option<Vec<ObjectId>>,
+    /// The linked or hidden parents that depend on the order of landings' headers, since the history gave no answer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub assumed_parents: Vec<ObjectId>,
     /// Those visible parents of an abridged commit that are parents of its manifest, on its mainline.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub direct_parents: Vec<ObjectId>,
@@ -75,6 +78,15 @@ impl CommitRecord {
         } else {
             &self.parents
         }
+    }
+
+    /// Returns the real, linked and hidden parents that are known to be ancestors.
+    pub(crate) fn iterate_known_ancestors(&self) -> impl Iterator<Item = &ObjectId> {
+        let links = self.linked_parents.iter().chain(&self.hidden_parents);
+        let links = links
+            .flatten()
+            .filter(|id| !self.assumed_parents.contains(id));
+        self.get_verified_parents().iter().chain(links)
     }
 
     /// Returns the parents that git sees.
@@ -107,13 +119,13 @@ impl Record {
         files.replace_file(RECORD_FILE, &serde_json::to_vec(self)?)
     }
 
-    /// Whether the last update may have hidden a parent from 0.4.0 only because no hub answered.
+    /// Whether the last update may have hidden a parent from 0.4.0, or assumed a parent, only because no hub answered.
     pub(crate) fn awaits_verification(&self) -> bool {
         self.lacks_history
             && self
                 .commits
                 .iter()
-                .any(|commit| commit.has_unverified_parents)
+                .any(|commit| commit.has_unverified_parents || !commit.assumed_parents.is_empty())
     }
 
     pub(crate) fn index_commits(&self) -> foldhash::HashMap<ObjectId, &CommitRecord> {

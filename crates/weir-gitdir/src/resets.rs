@@ -14,7 +14,7 @@ use std::path::Path;
 use bstr::ByteSlice;
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
-use gix_object::Kind;
+use gix_object::{CommitRefIter, Kind};
 use serde::{Deserialize, Serialize};
 use weir_os::files::allow_absence;
 
@@ -156,8 +156,8 @@ pub(crate) fn list_resets(
     Ok(resets)
 }
 
-/// Returns each of weir's commits that a rebase has copied, with the base of the copy. A copy counts if it is newer
-/// than the index, or `is_in_head`.
+/// Returns each of weir's commits that git has copied, with the base of the copy. A copy counts if it is newer than the
+/// index, or `is_in_head`. Outside a rebase only that of a root counts, since a cherry-pick may reapply a reverted commit.
 fn list_replayed_commits<'a>(
     reflog: &Reflog,
     record: &'a Record,
@@ -172,20 +172,29 @@ fn list_replayed_commits<'a>(
         let subject = lines.skip_while(|line| !line.is_empty()).nth(1);
         Ok(author.map(|author| [author, subject.unwrap_or_default()].concat()))
     };
-    let mut copy_ids = BTreeMap::<_, BTreeSet<ObjectId>>::new();
+    let mut copy_ids = BTreeMap::<_, BTreeSet<(ObjectId, bool)>>::new();
+    let mut has_rebase = false;
     for (index, entry) in reflog.entries.iter().enumerate() {
-        if entry.message.starts_with("rebase")
-            && (index >= reflog.first_new_index || is_in_head(entry.new_id))
+        let is_rebase = entry.message.starts_with("rebase");
+        if (index >= reflog.first_new_index || is_in_head(entry.new_id))
             && graph.find_record(entry.new_id).is_none()
             && let Some(identity) = read_identity(entry.new_id)?
         {
-            copy_ids.entry(identity).or_default().insert(entry.new_id);
+            copy_ids
+                .entry(identity)
+                .or_default()
+                .insert((entry.new_id, is_rebase));
+            has_rebase |= is_rebase;
         }
     }
     let mut commits = Vec::new();
     for original in record.commits.iter().filter(|_| !copy_ids.is_empty()) {
-        if let Some(ids) = read_identity(original.git_id)?.and_then(|key| copy_ids.get(&key)) {
-            let bases = graph.find_bases(&Vec::from_iter(ids.iter().copied()))?;
+        let is_root = original.get_visible_parents().is_empty();
+        if (is_root || has_rebase)
+            && let Some(ids) = read_identity(original.git_id)?.and_then(|key| copy_ids.get(&key))
+        {
+            let ids = ids.iter().filter(|&&(_, is_rebase)| is_rebase || is_root);
+            let bases = graph.find_bases(&Vec::from_iter(ids.map(|&(id, _)| id)))?;
             commits.extend(bases.into_iter().map(|base| [original, base]));
         }
     }
@@ -269,6 +278,32 @@ pub(crate) fn list_stashed_files(files: &Files, record: &Record) -> io::Result<V
     stashed_files.sort_by(|left, right| left.path.cmp(&right.path));
     stashed_files.dedup();
     Ok(stashed_files)
+}
+
+/// Returns the untracked and ignored files of all stashes, which are in each stash's third parent.
+pub(crate) fn list_untracked_stashed_paths(
+    files: &Files,
+    record: &Record,
+) -> io::Result<BTreeSet<Vec<u8>>> {
+    let mut paths = BTreeSet::new();
+    let Some(reflog) = files.read_file("logs/refs/stash")? else {
+        return Ok(paths);
+    };
+    let graph = CommitGraph::open(files, record)?;
+    for entry in reflog.to_str_lossy().lines().filter_map(parse_reflog_entry) {
+        let object = graph.require_object(entry.new_id)?;
+        if let Some(id) = CommitRefIter::from_bytes(&object, HASH_KIND)
+            .parent_ids()
+            .nth(2)
+        {
+            paths.extend(
+                graph
+                    .list_files(Some(graph.find_tree(id)?), b"")?
+                    .into_keys(),
+            );
+        }
+    }
+    Ok(paths)
 }
 
 impl ResetFile {

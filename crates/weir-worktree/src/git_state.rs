@@ -1,6 +1,6 @@
 //! What git's index and its unfinished commands mean for the commands of a tree (docs/git-directory.md).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::Id;
 use weir_history::Conflict;
@@ -25,7 +25,11 @@ pub struct GitState<'a> {
     /// The files that git left at an older version when it moved `HEAD`, each with whether the newer version is that of
     /// a merged manifest.
     pub stale_paths: Vec<(&'a [u8], bool)>,
+    /// Lists the untracked and ignored files in git's stashes.
+    pub list_stashed_paths: Option<PathLister<'a>>,
 }
+
+type PathLister<'a> = Box<dyn Fn() -> BTreeSet<Vec<u8>> + Sync + 'a>;
 
 /// Why git does not compare a file with its index.
 #[derive(Clone, Copy, PartialEq, Eq)]

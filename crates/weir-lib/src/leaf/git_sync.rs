@@ -174,6 +174,13 @@ fn build_git_state<'a>(
         removed_paths: index.removed_paths.iter().map(|path| &*path.0).collect(),
         conflicted_paths: index.conflicted_paths.iter().map(|path| &*path.0).collect(),
         unfinished_command: index.unfinished_command.as_deref(),
+        // A damaged stash must not block every checkout.
+        list_stashed_paths: Some(Box::new(|| {
+            directory
+                .list_stashed_paths()
+                .inspect_err(|error| tracing::warn!(%error, "cannot read git's stashes"))
+                .unwrap_or_default()
+        })),
         ..GitState::default()
     };
     if access == TreeAccess::Write {

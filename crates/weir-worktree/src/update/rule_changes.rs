@@ -80,6 +80,18 @@ pub(crate) fn list_exposed_paths(
         }
         exposed_paths.push(entry.path);
     }
+    // `git stash --all` has removed ignored files, which `git stash pop` restores under the new rules.
+    if let Some(list_paths) = context.git.and_then(|git| git.list_stashed_paths.as_ref()) {
+        let mut old_matcher = scanner.create_matcher();
+        for path in list_paths() {
+            if scope.contains(&path)
+                && old_matcher.is_ignored(&path, false)?
+                && !new_matcher.is_ignored(&path, false)?
+            {
+                exposed_paths.push(path);
+            }
+        }
+    }
     exposed_paths.retain(|path| plan.find_action(path).is_none());
     Ok(exposed_paths)
 }

@@ -224,3 +224,19 @@ fn previously_ignored_file_stays_out_of_commits_after_a_stash() {
     assert_eq!(bob.read_file("secret.log"), "secret");
     assert_eq!(list_changed_paths(&bob), [""; 0]);
 }
+
+#[test]
+fn ignored_file_stays_out_of_commits_if_its_rule_is_removed_while_it_is_stashed() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    for path in ["secret.log", "logs/secret.log", "new.txt"] {
+        bob.write_file(path, "secret");
+    }
+    bob.run_git("stash --all");
+    land_task(&alice, "rules", &[".gitignore"]);
+    start_task(&bob, "task");
+    bob.run_json(&["status"]);
+    bob.run_git("stash pop");
+    assert_eq!(bob.read_file("logs/secret.log"), "secret");
+    assert_eq!(list_changed_paths(&bob), ["new.txt"]);
+}
