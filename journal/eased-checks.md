@@ -45,7 +45,9 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | The test of a lost batch took the hub's first stream | Once leaders wrote empty batches, that was another stream, and the test compared nothing. The planted bug `never-replace-lost-batch` showed it | It finds the stream of its pushes |
 | The planted bug `read-uncommitted-ledger-page` | About one seed in 500 caught it, and after a change of the landing code none of 2,000 did | A directed test reads two forked chains, and always catches it |
 | The simulator's check of a refusal as reverted work compares files by their bytes, not their references | The old check was wrong. In seed 930173782 a landing filled a file that was a chunk list of three empty blobs, and a later tip made it the empty blob | Kept |
-| The simulator accepts a restored fork that is a proposal's first parent | The old check was wrong: the source of an uncommitted fast-forward is hidden by the next proposal, and must be restored too (seed 2513002366, and 2511100378 of `landing`). A first parent that is a landing manifest is still a violation | Kept |
+| The simulator accepts a restored fork that is a proposal's first parent | The old check was wrong: the source of an uncommitted fast-forward is hidden by the next proposal, and must be restored too (seed 2513002366, and 2511100378 of `landing`). A first parent that is a landing manifest is still a violation, but a committed fast-forward is not | Kept, and too wide by that case |
+| 0251f8d0: the test of an offline rebase hides a link from git | Weaker: weir itself no longer sees unlinked landings | A second test leaves them unlinked, unless the machine is slow |
+| 0251f8d0: the test that an offline leaf does not order landings by their headers | It was right. That part of the fix was undone, since it caused a likelier loss | An expected failure |
 | ed17292e: a rebuilt cluster no longer updates a backup of 0.4.0 | The old test required an unsafe waiver | Kept |
 | 52669bc3: the link of a moved tree stays for a day | The old bound on the number of links lost commits | Kept |
 | 52669bc3: a merge rule was undone, and its case replaced an expected failure | Weaker, since one wrong merge was left without a test | Both are expected failures |

@@ -14,3 +14,7 @@ count as pushed by this leaf's token. With a read-only token the error remains, 
 
 **Tests.** In `reclone::restored_hubs`: `reclone_without_a_daemon_pushes_the_lost_commits_of_other_agents`, `reclone_during_pushes_pushes_the_lost_commits_of_other_agents` and
 `read_only_leaf_keeps_its_store_until_the_hubs_have_its_manifests_again`.
+
+**A fault of this fix,** which another tester (a model) found. It pushed any outbox of the new store, which also holds the contents that mounted trees have restored, so a read-only leaf could
+not reclone. It now pushes only one that has a manifest. **Open:** those contents stay in the outbox, as they did before, so that leaf's next `reclone` fails. No fix was tried; they would have to be
+fetched instead of written. The expected failure `read_only_leaf_reclones_beside_a_mounted_tree_with_a_restored_file` requires the first `reclone` to succeed.

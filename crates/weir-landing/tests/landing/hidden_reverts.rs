@@ -103,3 +103,13 @@ fn child_of_a_reverted_fast_forward_is_refused() {
         "known issue: a child of a reverted fast-forward lands"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a deleted line returns unnoticed")]
+fn deleted_line_that_returns_between_two_edits_is_a_revert() {
+    let versions = ["a\nb\nc\n", "a\nc\n", "x\ny\n", "x\nb\ny\n"];
+    assert!(
+        is_continuation_refused("task", &versions),
+        "known issue: a deleted line returns unnoticed"
+    );
+}

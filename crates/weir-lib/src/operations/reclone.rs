@@ -337,7 +337,7 @@ fn pull_until_current(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> Ap
         is_current = has_every_manifest(store, old_leaf.node.store(), old_visible_count)?;
     }
     // An interrupted reclone may have copied manifests, and not pushed them.
-    if new_leaf.node.get_status()?.unacknowledged_count > 0 {
+    if !list_unpushed_manifests(new_leaf)?.is_empty() {
         new_leaf.push(context)?;
     }
     for old in old_records {

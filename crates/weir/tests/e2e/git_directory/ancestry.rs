@@ -728,6 +728,11 @@ fn false_parent_from_an_earlier_release_is_replaced() {
 
 /// Returns a scoped leaf with the git branch `private`. It has pulled a tip without `obsolete.txt`, but not its history.
 fn pull_past_deletion() -> (Cluster, Agent) {
+    // The next landings must be later by over the resolution of the leader's clock.
+    pull_past_deletion_after_delay(std::time::Duration::from_secs(4))
+}
+
+fn pull_past_deletion_after_delay(delay: std::time::Duration) -> (Cluster, Agent) {
     let (cluster, alice) = start_project();
     land_task(&alice, "addition", &["obsolete.txt"]);
     let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1", "--no-daemon"]);
@@ -742,8 +747,7 @@ fn pull_past_deletion() -> (Cluster, Agent) {
     }
     fs::remove_file(alice.directory.join("obsolete.txt")).unwrap();
     let deletion_id = alice.commit_and_push("Deletion");
-    // The next landings must be later by over the resolution of the leader's clock.
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    std::thread::sleep(delay);
     // A pull fetches the tip's chain of baselines, until a random draw collapses that.
     let paths = Vec::from_iter((0..50).map(|index| format!("many/{index}")));
     let paths = Vec::from_iter(paths.iter().map(String::as_str));
@@ -816,6 +820,54 @@ fn cherry_pick_without_a_merge_base_brings_no_deleted_file_back() {
     bob.run_git("switch -c updated");
     bob.run_git("--no-replace-objects cherry-pick main..private");
     assert_commit_is_refused(&bob, "obsolete.txt");
+}
+
+#[test]
+fn offline_rebase_across_close_landings_brings_no_deleted_file_back() {
+    let (cluster, bob) = pull_past_deletion_after_delay(std::time::Duration::ZERO);
+    cluster.stop();
+    bob.run_json(&["--timeout", "2", "checkout", "main"]);
+    bob.run_git("rebase main private");
+    // On a slow machine the headers order the landings, and the rebase is right.
+    if bob.run_git("diff --name-only main") != "task.txt" {
+        assert_commit_is_refused(&bob, "obsolete.txt");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deleted file is committed again")]
+fn uncommitted_cherry_pick_without_a_merge_base_brings_no_deleted_file_back() {
+    let (cluster, bob) = pull_past_deletion();
+    cluster.stop();
+    bob.run_json(&["--timeout", "2", "checkout", "main"]);
+    bob.run_git("switch -c updated");
+    bob.run_git("--no-replace-objects cherry-pick --no-commit main..private");
+    let is_committed = bob.run(&["commit", "-m", "Task"]).exit_status == Some(0)
+        && bob.run(&["cat", "HEAD", "obsolete.txt"]).exit_status == Some(0);
+    assert!(
+        !is_committed,
+        "known issue: a deleted file is committed again"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy of the root commit is refused")]
+fn cherry_pick_of_the_root_commit_is_committed() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("feature", "feature");
+    agent.commit_and_push("Root");
+    let root_id = agent.run_git("rev-parse HEAD");
+    agent.write_file("other", "other");
+    fs::remove_file(agent.directory.join("feature")).unwrap();
+    agent.commit_and_push("Deletion");
+    agent.run_git(&format!("cherry-pick {root_id}"));
+    let outcome = agent.run(&["commit", "-m", "Again"]);
+    assert!(
+        !outcome.stderr.contains("would undo"),
+        "known issue: a copy of the root commit is refused"
+    );
+    outcome.expect_success();
 }
 
 #[test]

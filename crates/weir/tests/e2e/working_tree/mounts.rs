@@ -233,6 +233,42 @@ fn an_added_mounted_tree_keeps_restored_files_through_a_reclone_and_is_removed()
 }
 
 #[test]
+#[should_panic(expected = "known issue: a second reclone needs a write token")]
+fn read_only_leaf_reclones_beside_a_mounted_tree_with_a_restored_file() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    let ids = Vec::from_iter((0..100).map(|version| {
+        author.write_file("file", version.to_string());
+        author.commit_and_push("Rewrite the file")
+    }));
+    let token = cluster
+        .run_admin_command(&["token", "create", "reader", "--read-only"])
+        .expect_json();
+    let config_path = cluster.get_client_config();
+    let mut config: toml::Table = std::fs::read_to_string(&config_path)
+        .unwrap()
+        .parse()
+        .unwrap();
+    config["token"] = token["token"].as_str().unwrap().into();
+    std::fs::write(&config_path, config.to_string()).unwrap();
+    let leaf = cluster.clone_agent("leaf", &["--branch", "main", "--depth", "1"]);
+    let agent = Agent::new(cluster.get_root().join("agent"), "agent");
+    leaf.run_json(&["worktree", "add", "--mount", "../agent"]);
+    agent.run_json(&["restore", "file", "--from", &ids[1]]);
+    leaf.run_json(&["reclone"]);
+    assert_eq!(agent.read_file("file"), "1");
+    let outcome = leaf.run(&["reclone"]);
+    assert!(
+        !outcome.stderr.contains("the token is read-only"),
+        "known issue: a second reclone needs a write token"
+    );
+    outcome.expect_success();
+}
+
+#[test]
 fn a_process_that_may_not_mount_is_told_so_and_leaves_nothing() {
     let cluster = Cluster::start(2);
     let mut command = Command::new("setpriv");
