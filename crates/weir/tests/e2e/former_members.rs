@@ -366,6 +366,40 @@ fn backup_fails_while_an_isolated_hub_has_the_last_copy_of_a_push() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a recovering hub without unique data stops backups")]
+fn backup_succeeds_beside_a_recovering_hub_after_a_clean_removal() {
+    // A round misses the fault if hub-3 writes its position file between the push and the kill.
+    for _ in 0..10 {
+        let cluster = Cluster::start(4);
+        let network = Network::interpose(&cluster);
+        // `remove-hub` rewrites this file, which has the addresses of the proxies.
+        let config_path = cluster.get_hub_config("hub-3");
+        let config = std::fs::read(&config_path).unwrap();
+        for arguments in [&["wait"][..], &["remove-hub", "hub-4"], &["wait"]] {
+            cluster.run_cluster_command(arguments).expect_success();
+        }
+        std::fs::write(config_path, config).unwrap();
+        let [writer, reader] = ["hub-2", "hub-3"].map(|hub| {
+            cluster.clone_agent(&format!("agent-{hub}"), &["--no-daemon", "--hub", hub])
+        });
+        writer.write_file("file", "content");
+        writer.commit_and_push("Start");
+        reader.run_json(&["pull"]);
+        cluster.kill_hub("hub-3");
+        network.isolate_hub("hub-3");
+        let _hub = cluster.spawn_hub("hub-3");
+        cluster.wait_for_state("hub-3", NodeState::Recovering);
+        let outcome = create_backup(&cluster);
+        assert!(
+            !String::from_utf8_lossy(&outcome.stdout)
+                .contains("hub-3 does not serve, and may hold the only copy"),
+            "known issue: a recovering hub without unique data stops backups"
+        );
+        assert_eq!(outcome.expect_json()["visible_count"], 1);
+    }
+}
+
+#[test]
 fn live_hub_is_removed_beside_an_isolated_voter() {
     let cluster = Cluster::start(5);
     let network = Network::interpose(&cluster);
