@@ -21,6 +21,8 @@ use crate::{ConnectionId, Message, NodeState, Time};
 const PROBE_INTERVAL: Duration = Duration::from_millis(350);
 /// A probe that takes this long is late.
 const LATE_PROBE_AGE: Duration = Duration::from_millis(700);
+/// A hub whose probes take this long limits its own pushes.
+const FAR_BEHIND_PROBE_AGE: Duration = Duration::from_secs(5);
 /// What a peer has only staged may be lost with it, so a probe of this age is abandoned.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(22_400);
 /// How long a hub reaches no majority of the voters before it tells its leaves.
@@ -35,8 +37,8 @@ pub(super) struct LagMonitor {
 #[derive(Default)]
 struct PeerLag {
     probe: Option<Probe>,
-    /// Whether the latest probe took too long.
-    is_late: bool,
+    /// How long the latest finished probe took, or the age of the running one if that is more.
+    delay: Duration,
 }
 
 struct Probe {
@@ -90,6 +92,18 @@ impl LagMonitor {
         }
     }
 
+    /// Whether the hub is so far behind a peer that it should leave pushes to the hubs that are doing better.
+    pub(crate) fn is_far_behind(&self, replica: &Replica, peers: &Peers) -> bool {
+        replica.get_lag() == Lag::BehindPeers
+            && replica.get_state() == NodeState::Serving
+            && self.by_peer.iter().any(|(name, lag)| {
+                lag.delay >= FAR_BEHIND_PROBE_AGE
+                    && peers
+                        .get(name)
+                        .is_some_and(|peer| peer.is_responsive(replica))
+            })
+    }
+
     /// Notes whether the hub reaches a majority of `voters`, of which there are none until the group has formed.
     pub(crate) fn check_voters(&mut self, replica: &Replica, peers: &Peers, voters: &[String]) {
         let is_reachable = |name: &&String| {
@@ -116,26 +130,26 @@ impl LagMonitor {
                 continue;
             }
             let lag = self.by_peer.entry(name.clone()).or_default();
-            let is_late = lag
+            let age = lag
                 .probe
                 .as_ref()
-                .is_some_and(|probe| replica.get_age(probe.start_time) >= LATE_PROBE_AGE);
+                .map_or(Duration::ZERO, |probe| replica.get_age(probe.start_time));
             if lag
                 .probe
                 .as_ref()
                 .is_none_or(|probe| probe.is_finished(replica))
             {
-                lag.is_late = is_late;
+                lag.delay = age;
                 lag.probe = Some(Probe {
                     start_time: replica.now,
                     vector: None,
                 });
                 replica.send(id, &Message::ProbeLag);
             } else {
-                lag.is_late |= is_late;
+                lag.delay = lag.delay.max(age);
             }
             peer_count += 1;
-            late_count += usize::from(lag.is_late);
+            late_count += usize::from(lag.delay >= LATE_PROBE_AGE);
             has_better_peer |= peer.state == Some(NodeState::Serving) && !peer.is_lagging;
         }
         let is_in_minority = self

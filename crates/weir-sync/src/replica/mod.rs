@@ -16,6 +16,7 @@ mod messaging;
 mod preload;
 mod publisher;
 mod storage;
+mod stream_costs;
 mod visibility_waiters;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -38,6 +39,7 @@ pub(crate) use self::closure_lookups::ClosureLookups;
 pub(crate) use self::connection::{Connection, Role};
 pub(crate) use self::fetch::{FetchPurpose, FetchReply, FetchRequest};
 pub(crate) use self::preload::preload_message;
+pub(crate) use self::stream_costs::compute_cost;
 use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
 use crate::token_activity::TokenCounters;
@@ -116,6 +118,7 @@ pub(crate) struct Replica {
     pub feed: publisher::Publisher,
     pub bulk_sender: BulkSender,
     pub batch_hashes: batch_hashes::BatchHashes,
+    pub stream_costs: stream_costs::StreamCosts,
     cache: batches::BatchCache,
     actions: Vec<Action>,
     state: NodeState,
@@ -160,6 +163,7 @@ impl Replica {
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),
             bulk_sender: BulkSender::for_leaf(now, &tuning),
             batch_hashes: batch_hashes::BatchHashes::default(),
+            stream_costs: stream_costs::StreamCosts::default(),
             cache: batches::BatchCache::default(),
             tuning,
             actions: Vec::new(),
@@ -430,6 +434,7 @@ impl Replica {
             .is_hub()
             .then(|| BatchHash::from_records(records.records()));
         let body = records.body().clone();
+        let cost = compute_cost(&records);
         let arrival = Arrival {
             time_seconds: self.unix_time,
             sender,
@@ -442,7 +447,10 @@ impl Replica {
         }
         self.mesh.raise_limit(origin, sequence);
         match hash {
-            Some(hash) => self.batch_hashes.insert(origin, sequence, hash),
+            Some(hash) => {
+                self.batch_hashes.insert(origin, sequence, hash);
+                self.stream_costs.add_batch(origin, sequence, cost);
+            }
             // Everything in a leaf's streams came from a feed, so it is durable on two hubs.
             None => self.feed.raise_limit(origin, sequence),
         }

@@ -2,6 +2,7 @@
 //! the machine. The crate weir-sim tests the same state machines under random faults.
 
 mod administration;
+mod backpressure;
 mod bulk;
 mod codec;
 mod failover;

@@ -1,8 +1,11 @@
 //! The pushes that a hub has admitted: those of one poll are appended as one batch, and then confirmed.
 
+mod backlog;
 mod conditions;
 mod confirmation;
 mod limits;
+mod rate_limiter;
+mod throttle;
 mod unresolvable;
 
 use std::collections::VecDeque;
@@ -16,6 +19,7 @@ use weir_store::{StoreError, VerifiedRecords};
 use self::confirmation::Confirmations;
 pub(crate) use self::limits::AdmittedPush;
 pub(super) use self::limits::{Caller, PushLimits};
+use self::throttle::{PushQueue, Throttle, extract_queued_pushes};
 use super::HubOutput;
 use super::peers::Peers;
 use super::quotas::get_token_name;
@@ -37,13 +41,16 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_LAGGING_PUSH_COUNT: usize = 64;
 /// How long admin records may wait for an acknowledgement at a hub that rejects other pushes.
 const ADMIN_PUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// The wait for the small lane's rate limit after which a push is rejected. The bulk lane's minimum rate bounds its wait.
+const THROTTLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Pushes {
     pub limits: PushLimits,
     awaiting_base: Vec<PushAwaitingBase>,
-    /// The pushes that are not in a batch yet.
-    queues: PerLane<VecDeque<(AdmittedPush, PreparedPush)>>,
+    throttles: PerLane<Throttle>,
+    /// The pushes that have passed the throttle, and are not in a batch yet.
+    queues: PerLane<PushQueue>,
     pub confirmations: Confirmations,
 }
 
@@ -119,12 +126,23 @@ fn append_records(
 impl Pushes {
     pub(crate) fn count_pending(&self) -> usize {
         self.awaiting_base.len()
+            + self
+                .throttles
+                .iter()
+                .map(Throttle::count_pushes)
+                .sum::<usize>()
             + self.queues.iter().map(VecDeque::len).sum::<usize>()
             + self.confirmations.count_pending()
     }
 
     pub(crate) fn queue_push(&mut self, admitted: AdmittedPush, prepared: PreparedPush) {
-        self.queues[admitted.lane].push_back((admitted, prepared));
+        let lane = admitted.lane;
+        if admitted.is_administrative || prepared.new_records.records().is_empty() {
+            self.queues[lane].push_back((admitted, prepared));
+        } else {
+            self.throttles[lane].add_push(admitted, prepared);
+            self.throttles[lane].release_pushes(&mut self.queues[lane]);
+        }
     }
 
     /// Keeps a push until the delta base `base` arrives, and then verifies it again.
@@ -167,6 +185,7 @@ impl Pushes {
             });
         }
         for lane in Lane::ALL {
+            self.throttles[lane].release_pushes(&mut self.queues[lane]);
             while !self.queues[lane].is_empty() && replica.can_append(lane) {
                 self.append_batch(replica, lane);
             }
@@ -203,14 +222,9 @@ impl Pushes {
             .awaiting_base
             .extract_if(.., |waiting| predicate(&waiting.admitted));
         let mut extracted: Vec<_> = waiting.map(|waiting| waiting.admitted).collect();
-        for queue in &mut self.queues {
-            for (admitted, push) in std::mem::take(queue) {
-                if predicate(&admitted) {
-                    extracted.push(admitted);
-                } else {
-                    queue.push_back((admitted, push));
-                }
-            }
+        for lane in Lane::ALL {
+            extracted.extend(self.throttles[lane].extract_pushes(&predicate));
+            extracted.extend(extract_queued_pushes(&mut self.queues[lane], &predicate));
         }
         extracted.extend(self.confirmations.extract_pushes(predicate));
         extracted
@@ -245,6 +259,34 @@ impl Pushes {
     pub(super) fn tick(&mut self, replica: &mut Replica, peers: &Peers) {
         self.request_bases(replica);
         self.confirmations.tick(replica, peers);
+    }
+
+    /// Updates the rate limits, and rejects the pushes that have waited too long for them.
+    pub(super) fn update_throttles(
+        &mut self,
+        replica: &mut Replica,
+        peers: &Peers,
+        is_far_behind: bool,
+    ) {
+        for lane in Lane::ALL {
+            self.throttles[lane]
+                .limiter
+                .tick(replica, peers, lane, is_far_behind);
+            self.throttles[lane].release_pushes(&mut self.queues[lane]);
+        }
+        let throttle = &mut self.throttles[Lane::Small];
+        let Some(name) = throttle.limiter.get_awaited_hub().cloned() else {
+            return;
+        };
+        for admitted in throttle
+            .extract_pushes(|admitted| replica.get_age(admitted.start_time) >= THROTTLE_TIMEOUT)
+        {
+            let message = format!(
+                "{} limits the rate of pushes until {name} has caught up",
+                replica.name
+            );
+            admitted.reject(replica, SyncError::new(ErrorCode::Overloaded, message));
+        }
     }
 
     /// Asks senders for the delta bases that no stream has brought, and rejects the pushes that still lack one.

@@ -1,0 +1,77 @@
+//! The pushes of one lane that wait for its [`RateLimiter`]. Their senders take turns.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use super::AdmittedPush;
+use super::rate_limiter::RateLimiter;
+use crate::inbound::PreparedPush;
+use crate::replica::compute_cost;
+
+pub(super) type PushQueue = VecDeque<(AdmittedPush, PreparedPush)>;
+
+#[derive(Default)]
+pub(super) struct Throttle {
+    pub(super) limiter: RateLimiter,
+    /// No queue is empty.
+    by_sender: BTreeMap<Arc<str>, PushQueue>,
+    last_sender: Arc<str>,
+}
+
+impl Throttle {
+    pub(super) fn count_pushes(&self) -> usize {
+        self.by_sender.values().map(VecDeque::len).sum()
+    }
+
+    pub(super) fn add_push(&mut self, admitted: AdmittedPush, push: PreparedPush) {
+        let queue = self.by_sender.entry(admitted.sender.clone()).or_default();
+        queue.push_back((admitted, push));
+    }
+
+    /// Moves as many pushes to `output` as the limiter allows.
+    pub(super) fn release_pushes(&mut self, output: &mut PushQueue) {
+        while self.limiter.get_awaited_hub().is_none() {
+            let later = (Bound::Excluded(&*self.last_sender), Bound::Unbounded);
+            let mut senders = self.by_sender.range::<str, _>(later).chain(&self.by_sender);
+            let Some((sender, _)) = senders.next() else {
+                return;
+            };
+            self.last_sender = sender.clone();
+            let queue = self
+                .by_sender
+                .get_mut(&self.last_sender)
+                .expect("the sender was just found");
+            let (admitted, push) = queue.pop_front().expect("no queue is empty");
+            if queue.is_empty() {
+                self.by_sender.remove(&self.last_sender);
+            }
+            self.limiter.charge_push(compute_cost(&push.new_records));
+            output.push_back((admitted, push));
+        }
+    }
+
+    pub(super) fn extract_pushes(
+        &mut self,
+        predicate: impl Fn(&AdmittedPush) -> bool,
+    ) -> Vec<AdmittedPush> {
+        let mut extracted = Vec::new();
+        self.by_sender.retain(|_, queue| {
+            extracted.extend(extract_queued_pushes(queue, &predicate));
+            !queue.is_empty()
+        });
+        extracted
+    }
+}
+
+/// Removes the pushes that match `predicate` from `queue`.
+pub(super) fn extract_queued_pushes(
+    queue: &mut PushQueue,
+    predicate: impl Fn(&AdmittedPush) -> bool,
+) -> Vec<AdmittedPush> {
+    let mut pushes = Vec::from(std::mem::take(queue));
+    let matches = pushes.extract_if(.., |(admitted, _)| predicate(admitted));
+    let extracted = matches.map(|(admitted, _)| admitted).collect();
+    *queue = pushes.into();
+    extracted
+}

@@ -1,0 +1,227 @@
+//! Pushes slow down for a hub that does not keep up with them, and for no other.
+//!
+//! Work takes no virtual time, so a slow hub runs once a second, and a small window limits what it handles then.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_format::Id;
+use weir_sync::{ErrorCode, JobKind, NodeState, Tuning};
+
+use crate::support::*;
+
+const SLOW_HUB: &str = "hub-c";
+const PUSH_BYTES: usize = 250_000;
+/// The pushes a second that each writer offers. It has one in flight.
+const OFFERED_RATE: usize = 10;
+
+struct Workload {
+    cluster: Cluster,
+    is_hub_slow: bool,
+    /// The unanswered push on each hub.
+    pending: BTreeMap<&'static str, (u64, Id)>,
+    acknowledged_ids: Vec<Id>,
+}
+
+impl Workload {
+    fn start(hub_count: u8, is_hub_slow: bool) -> Self {
+        Self::start_with(hub_count, is_hub_slow, Tuning::default())
+    }
+
+    fn start_with(hub_count: u8, is_hub_slow: bool, tuning: Tuning) -> Self {
+        let window_bytes = [256 << 10; 2];
+        Self {
+            cluster: Cluster::start_with(
+                hub_count,
+                Tuning {
+                    window_bytes,
+                    ..tuning
+                },
+            ),
+            is_hub_slow,
+            pending: BTreeMap::new(),
+            acknowledged_ids: Vec::new(),
+        }
+    }
+
+    fn begin_push(&mut self, hub: &str) -> (u64, Id) {
+        let blob = make_blob(self.cluster.network.allocate_number(), PUSH_BYTES);
+        let manifest = make_manifest("task", &[], None, &[blob.reference()]);
+        let id = manifest.id;
+        (self.cluster.begin_hub_push(hub, &[blob, manifest]), id)
+    }
+
+    /// Runs a writer on each of `hubs`, and returns the number of acknowledgements. No push may fail.
+    fn run_writers(&mut self, hubs: &[&'static str], second_count: usize) -> usize {
+        let initial_count = self.acknowledged_ids.len();
+        for step in 0..second_count * OFFERED_RATE {
+            if self.is_hub_slow && step % OFFERED_RATE == 0 {
+                self.cluster.network.get_node(SLOW_HUB).is_paused = false;
+                self.cluster.run_for(seconds(0.001));
+                self.cluster.network.get_node(SLOW_HUB).is_paused = true;
+            }
+            for hub in hubs {
+                if !self.pending.contains_key(hub) {
+                    let push = self.begin_push(hub);
+                    self.pending.insert(hub, push);
+                }
+            }
+            self.cluster
+                .run_for(Duration::from_secs(1) / OFFERED_RATE as u32);
+            self.pending.retain(|&hub, (request_id, id)| {
+                let reply = self.cluster.network.nodes[hub].replies.get(request_id);
+                if let Some(result) = reply {
+                    result.as_ref().unwrap();
+                    self.acknowledged_ids.push(*id);
+                }
+                reply.is_none()
+            });
+        }
+        self.acknowledged_ids.len() - initial_count
+    }
+
+    fn count_missing(&self) -> usize {
+        let ids = self.acknowledged_ids.iter();
+        ids.filter(|&&id| !self.cluster.is_visible(SLOW_HUB, id))
+            .count()
+    }
+
+    /// Makes `push_count` pushes, and checks that the slow hub shows them all 60 s later.
+    #[track_caller]
+    fn assert_convergence(&mut self, hubs: &[&'static str], push_count: usize) {
+        while self.acknowledged_ids.len() < push_count {
+            assert!(self.run_writers(hubs, 3) > 0, "the pushes have stopped");
+        }
+        assert!(self.count_missing() > 0);
+        self.run_writers(&[], 60);
+        assert_eq!(self.count_missing(), 0);
+    }
+}
+
+#[test]
+fn a_hub_that_is_short_of_cpu_converges_within_a_minute() {
+    Workload::start(3, true).assert_convergence(&["hub-a"], 250);
+}
+
+#[test]
+fn a_slow_hub_converges_after_pushes_to_several_hubs() {
+    Workload::start(4, true).assert_convergence(&["hub-a", "hub-b", "hub-d"], 750);
+}
+
+#[test]
+fn a_slow_hub_converges_after_bulk_pushes() {
+    let tuning = Tuning {
+        bulk_threshold_bytes: PUSH_BYTES / 2,
+        min_bulk_rate: PUSH_BYTES as f64,
+        ..Tuning::default()
+    };
+    Workload::start_with(3, true, tuning).assert_convergence(&["hub-a"], 250);
+}
+
+/// The faults after which a hub stores nothing.
+const FAULTS: [fn(&mut Cluster); 5] = [
+    |cluster| cluster.network.kill(SLOW_HUB),
+    |cluster| cluster.network.get_node(SLOW_HUB).is_paused = true,
+    |cluster| cluster.partition(SLOW_HUB, &["hub-a", "hub-b"]),
+    |cluster| cluster.network.get_node(SLOW_HUB).hung_job_kind = Some(JobKind::StoreFlush),
+    |cluster| {
+        cluster
+            .network
+            .get_node(SLOW_HUB)
+            .disk
+            .set_capacity(Some(0))
+    },
+];
+
+#[test]
+fn a_hub_that_stores_nothing_delays_no_push() {
+    for (index, begin_fault) in FAULTS.into_iter().enumerate() {
+        let mut workload = Workload::start(3, false);
+        workload.run_writers(&["hub-a"], 3);
+        begin_fault(&mut workload.cluster);
+        assert_eq!(
+            workload.run_writers(&["hub-a"], 12),
+            12 * OFFERED_RATE,
+            "fault {index}"
+        );
+    }
+}
+
+#[test]
+fn the_limit_ends_when_the_slow_hub_stores_nothing() {
+    for (index, begin_fault) in FAULTS.into_iter().enumerate() {
+        let mut workload = Workload::start(3, true);
+        assert!(workload.run_writers(&["hub-a"], 15) < 10 * OFFERED_RATE);
+        workload.is_hub_slow = false;
+        workload.cluster.network.get_node(SLOW_HUB).is_paused = false;
+        begin_fault(&mut workload.cluster);
+        workload.run_writers(&["hub-a"], 6);
+        assert_eq!(
+            workload.run_writers(&["hub-a"], 3),
+            3 * OFFERED_RATE,
+            "fault {index}"
+        );
+    }
+}
+
+#[test]
+fn a_hub_that_catches_up_after_a_pause_delays_no_push() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(0.04);
+    for (is_paused, second_count) in [(false, 2), (true, 4), (false, 4), (true, 20), (false, 15)] {
+        workload.cluster.network.get_node(SLOW_HUB).is_paused = is_paused;
+        assert_eq!(
+            workload.run_writers(&["hub-a"], second_count),
+            second_count * OFFERED_RATE
+        );
+    }
+    assert_eq!(workload.count_missing(), 0);
+}
+
+#[test]
+fn a_slow_hub_that_starts_empty_delays_no_push() {
+    let mut workload = Workload::start(3, false);
+    workload.run_writers(&["hub-a"], 15);
+    workload.cluster.restart_with_empty_disk(SLOW_HUB);
+    workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(0.5);
+    assert_eq!(workload.run_writers(&["hub-a"], 15), 15 * OFFERED_RATE);
+    assert!(workload.count_missing() < workload.acknowledged_ids.len());
+    assert_eq!(
+        workload.cluster.get_status(SLOW_HUB).state,
+        NodeState::Recovering
+    );
+}
+
+#[test]
+fn a_flood_gets_retryable_errors_and_does_not_hold_up_a_leaf() {
+    let mut workload = Workload::start(3, true);
+    workload.cluster.start_leaf("leaf", "hub-a");
+    workload.cluster.partition("leaf", &["hub-b", SLOW_HUB]);
+    workload.run_writers(&["hub-a"], 10);
+    let flood = [(); 30].map(|()| workload.begin_push("hub-a").0);
+    let id = workload.cluster.commit("leaf", "other", &[]);
+    let request_id = workload
+        .cluster
+        .begin_request("leaf", weir_sync::Request::WaitUntilAcknowledged);
+    workload.run_writers(&[], 3);
+    assert!(workload.cluster.network.nodes["leaf"].replies[&request_id].is_ok());
+    assert!(workload.cluster.is_visible("hub-b", id));
+    workload.run_writers(&[], 3);
+    let error = workload.cluster.network.nodes["hub-a"].replies[&flood[29]]
+        .clone()
+        .unwrap_err();
+    assert_eq!(error.code, ErrorCode::Overloaded);
+    assert!(error.message.contains(SLOW_HUB), "{error}");
+}
+
+#[test]
+fn a_hub_that_is_far_behind_limits_its_own_pushes() {
+    let mut workload = Workload::start(3, true);
+    workload.run_writers(&["hub-a", "hub-b"], 20);
+    let ids = [(); 10].map(|()| workload.begin_push(SLOW_HUB).1);
+    workload.run_writers(&[], 4);
+    let visible_ids = ids
+        .iter()
+        .filter(|&&id| workload.cluster.is_visible(SLOW_HUB, id));
+    assert!((1..=6).contains(&visible_ids.count()));
+}
