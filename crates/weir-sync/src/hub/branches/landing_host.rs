@@ -9,6 +9,7 @@ use weir_protocol::{LandingOutcome, TipPosition};
 use weir_store::VerifiedRecords;
 
 use super::BranchJobOutput;
+use super::job_timer::RunningJobs;
 use super::leading::RevokedNames;
 use super::sources::{Continuation, SourceQuorum};
 use crate::job::Output;
@@ -19,7 +20,7 @@ pub(super) struct LandingHost<'a> {
     pub(super) replica: &'a mut Replica,
     pub(super) consensus: &'a mut Consensus,
     pub(super) leadership: Leadership,
-    pub(super) number: u64,
+    pub(super) running_jobs: &'a mut RunningJobs,
     pub(super) quorum: &'a mut SourceQuorum,
     pub(super) revoked_names: &'a mut RevokedNames,
     pub(super) answers: &'a mut Vec<(u64, Result<Answer, SyncError>)>,
@@ -49,7 +50,8 @@ impl weir_landing::Host for LandingHost<'_> {
     }
 
     fn run_job(&mut self, job: weir_landing::Job) {
-        let number = self.number;
+        let number = self.replica.allocate_number();
+        self.running_jobs.insert(number, self.replica.now);
         self.replica
             .spawn_job(move |_| Output::Branch(BranchJobOutput::Landing(number, job.run())));
     }

@@ -19,6 +19,7 @@ use weir_protocol::{
 use self::fences::Fences;
 pub(super) use self::revocations::RevokedNames;
 use super::catch_up::{CatchUp, FinishedRound};
+use super::job_timer::RunningJobs;
 use super::landing_host::LandingHost;
 use super::mesh::Mesh;
 use super::sources::{Continuation, SourceQuorum};
@@ -88,8 +89,7 @@ struct PendingRead {
 }
 
 pub(super) struct Leading {
-    /// Tells this leadership's jobs from those of an earlier one.
-    number: u64,
+    running_jobs: RunningJobs,
     leadership: Leadership,
     leader: Leader,
     quorum: SourceQuorum,
@@ -136,7 +136,7 @@ impl Leading {
                     .is_none()
             });
         let mut leading = Self {
-            number: replica.allocate_number(),
+            running_jobs: RunningJobs::new(),
             leadership,
             leader: Leader::new(
                 replica.store.clone(),
@@ -243,7 +243,7 @@ impl Leading {
         number: u64,
         output: weir_landing::JobOutput,
     ) {
-        if number == self.number {
+        if self.running_jobs.remove(&number).is_some() {
             let (leader, mut host) = self.borrow_leader(replica, consensus);
             leader.finish_job(output, &mut host);
         }
@@ -362,6 +362,10 @@ impl Leading {
             };
             origin.answer(replica, mesh, Ok(response));
         }
+    }
+
+    pub(super) fn running_jobs(&self) -> &RunningJobs {
+        &self.running_jobs
     }
 
     pub(super) fn get_leadership(&self) -> Leadership {
@@ -601,7 +605,7 @@ impl Leading {
         let host = LandingHost {
             replica,
             consensus,
-            number: self.number,
+            running_jobs: &mut self.running_jobs,
             leadership: self.leadership,
             answers: &mut self.answers,
             quorum: &mut self.quorum,

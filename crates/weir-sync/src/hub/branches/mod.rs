@@ -7,6 +7,7 @@ mod catch_up;
 mod deferred_landings;
 mod feed;
 mod forwarder;
+mod job_timer;
 mod landing_host;
 mod leading;
 mod lineage;
@@ -30,6 +31,7 @@ use weir_store::disk::Disk;
 
 use self::feed::RecordFeed;
 use self::forwarder::Forwarder;
+use self::job_timer::JobTimer;
 use self::leading::{Leading, Origin};
 pub use self::lineage::continues_records;
 use self::lineage::{LaterGroup, Lineage};
@@ -48,7 +50,7 @@ use crate::{
 #[derive(Debug)]
 pub(crate) enum BranchJobOutput {
     LogFlushed(FlushResult),
-    /// A job of the [`Leading`] with this number.
+    /// A job of a [`Leading`], with the job's number.
     Landing(u64, weir_landing::JobOutput),
 }
 
@@ -73,6 +75,7 @@ pub(super) struct Branches {
     /// The leadership that is being handed over. If that fails, it resumes: only a later term could close the
     /// manifests that it has written and not proposed.
     suspended: Option<Leading>,
+    job_timer: JobTimer,
     feed: RecordFeed,
     deferred_landings: deferred_landings::EventQueue,
     /// Whether this hub leads and commits nothing, as with full disks on most voters. It then only confirms tips.
@@ -108,6 +111,7 @@ impl Branches {
             watches: SourceWatches::default(),
             leading: None,
             suspended: None,
+            job_timer: JobTimer::default(),
             feed: RecordFeed::default(),
             deferred_landings: deferred_landings::EventQueue::default(),
             is_commit_overdue: false,
@@ -306,8 +310,11 @@ impl Branches {
             NodeState::Serving | NodeState::Isolated
         );
         let can_read = replica.shared.get_read_fault().is_none();
+        let leading = self.leading.as_ref().or(self.suspended.as_ref());
+        let has_overdue_job = leading
+            .is_some_and(|leading| self.job_timer.check_jobs(replica, leading.running_jobs()));
         self.consensus
-            .set_serving(is_serving && !is_stopping && can_read);
+            .set_serving(is_serving && !is_stopping && can_read && !has_overdue_job);
         self.consensus
             .set_store_flush_start_time(replica.now, replica.storage.get_flush_start_time());
         self.consensus

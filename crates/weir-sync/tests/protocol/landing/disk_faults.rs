@@ -246,7 +246,6 @@ fn landing_succeeds_while_flushes_exceed_the_stall_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a hung read blocks its landing")]
 fn landing_succeeds_although_one_of_its_reads_never_returns() {
     let (mut cluster, root) = Cluster::start_with_root(3);
     let (leader, followers) = cluster.find_roles("hub-a");
@@ -257,8 +256,5 @@ fn landing_succeeds_although_one_of_its_reads_never_returns() {
     let node = cluster.network.get_node(&leader);
     assert_eq!(node.drop_jobs(JobKind::Background), 1);
     node.hung_job_kind = None;
-    assert!(
-        cluster.try_landing_during_pushes(&followers[0], source, 120.0),
-        "known issue: a hung read blocks its landing"
-    );
+    cluster.land_during_pushes(&followers[0], source, 120.0);
 }
