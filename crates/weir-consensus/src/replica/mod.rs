@@ -24,7 +24,7 @@ use self::leader::Leader;
 pub(crate) use self::node::BoundState;
 use self::node::Node;
 pub(crate) use self::two_voters::replace_other_voter;
-use crate::flush_timer::{FlushTimer, STALL_TIMEOUT, is_far_slower};
+use crate::flush_timer::{FlushTimer, is_far_slower};
 use crate::formation::FOUNDING_INDEX;
 use crate::log::{Log, LogChange, LogWriter};
 use crate::message::{Message, RaftEnvelope, read_snapshot};
@@ -94,7 +94,7 @@ impl Environment {
 
     /// A stalled hub can store no entry, so it must count towards no majority.
     fn is_stalled(&self) -> bool {
-        self.get_flush_age() >= STALL_TIMEOUT
+        self.store_flushes.is_hung(self.now) || self.log_flushes.is_hung(self.now)
     }
 
     /// Whether the store's flush is overdue even for this disk. No landing would finish (I10).
@@ -258,7 +258,11 @@ impl Replica {
             self.node.step_down();
         }
         if self.flushes.has_flushed() {
-            self.node.advance_timers(environment.can_lead());
+            let flush_duration = environment.log_flushes.get_usual_duration();
+            let flush_tick_count =
+                flush_duration.div_duration_f64(environment.options.tuning.tick_interval);
+            self.node
+                .advance_timers(environment.can_lead(), flush_tick_count as usize);
         }
         self.update_leader(environment.now, outputs);
         let Some(leader) = &mut self.leader else {

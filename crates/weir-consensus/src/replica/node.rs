@@ -22,6 +22,9 @@ const ELECTION_TICK_COUNTS: Range<usize> = 12..18;
 /// The election timeout doubles with each term that elects no leader, this many times at most. An election takes two
 /// fsyncs in sequence, so on a slow disk none would finish within the first timeout.
 const MAX_BACKOFF_EXPONENT: u64 = 4;
+/// A term without a leader lasts at least this many flushes of the log: two for an election, and a random rest, so that
+/// the next candidates start more than a flush apart.
+const ELECTION_FLUSH_COUNTS: Range<usize> = 3..9;
 const MAX_APPEND_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -273,7 +276,7 @@ impl Node {
     }
 
     /// Advances the timers. A node that should not lead waits longer, so that it is elected only if no other can be.
-    pub(super) fn advance_timers(&mut self, can_lead: bool) {
+    pub(super) fn advance_timers(&mut self, can_lead: bool, flush_tick_count: usize) {
         let raft = &mut self.raw.raft;
         if raft.leader_id != INVALID_ID {
             self.last_leader_term = raft.term;
@@ -286,8 +289,14 @@ impl Node {
             self.election_tick_count = self.random.random_range(start << exponent..end << exponent);
         }
         if self.bound == BoundState::Reached {
+            let mut tick_count = self.election_tick_count;
+            if raft.term > self.last_leader_term {
+                let flush_count =
+                    ELECTION_FLUSH_COUNTS.start + tick_count % ELECTION_FLUSH_COUNTS.len();
+                tick_count = tick_count.max(flush_count * flush_tick_count);
+            }
             // The library draws its own timeout from the thread's generator, which no seed controls.
-            raft.set_randomized_election_timeout(self.election_tick_count);
+            raft.set_randomized_election_timeout(tick_count);
             raft.tick();
             // A voter that is being added or removed may alone hold the entries up to the others' bounds.
             if !raft.promotable() && raft.pass_election_timeout() && self.is_required_reporter() {

@@ -232,17 +232,22 @@ fn landing_fails_and_tips_are_confirmed_while_a_majority_of_disks_is_full() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: nothing lands while every flush takes 6 s")]
 fn landing_succeeds_while_flushes_exceed_the_stall_timeout() {
-    let (mut cluster, root) = Cluster::start_with_root(3);
-    let source = cluster.push_task("hub-a", root);
-    for node in cluster.network.nodes.values_mut() {
-        node.flush_time = seconds(6.0);
+    for (hub_count, flush_seconds) in [(3, 5.0), (3, 6.0), (5, 6.0), (3, 15.0)] {
+        let (mut cluster, root) = Cluster::start_with_root(hub_count);
+        let sources = [(); 3].map(|()| cluster.push_task("hub-a", root));
+        for node in cluster.network.nodes.values_mut() {
+            node.flush_time = seconds(flush_seconds);
+        }
+        cluster.land_during_pushes("hub-b", sources[0], 30.0 * flush_seconds);
+        let term = cluster.get_term("hub-b");
+        cluster.run_for(seconds(10.0 * flush_seconds));
+        cluster.land_during_pushes("hub-b", sources[1], 15.0 * flush_seconds);
+        assert_eq!(cluster.get_term("hub-b"), term, "{flush_seconds} s");
+        let (leader, followers) = cluster.find_roles("hub-b");
+        cluster.network.kill(&leader);
+        cluster.land_during_pushes(&followers[0], sources[2], 30.0 * flush_seconds);
     }
-    assert!(
-        cluster.try_landing_during_pushes("hub-b", source, 180.0),
-        "known issue: nothing lands while every flush takes 6 s"
-    );
 }
 
 #[test]
