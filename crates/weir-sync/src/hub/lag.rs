@@ -31,6 +31,7 @@ const MINORITY_TIMEOUT: Duration = Duration::from_millis(350);
 #[derive(Default)]
 pub(super) struct LagMonitor {
     minority_start_time: Option<Time>,
+    is_far_behind: bool,
     by_peer: BTreeMap<Arc<str>, PeerLag>,
 }
 
@@ -92,16 +93,9 @@ impl LagMonitor {
         }
     }
 
-    /// Whether the hub is so far behind a peer that it should leave pushes to the hubs that are doing better.
-    pub(crate) fn is_far_behind(&self, replica: &Replica, peers: &Peers) -> bool {
-        replica.get_lag() == Lag::BehindPeers
-            && replica.get_state() == NodeState::Serving
-            && self.by_peer.iter().any(|(name, lag)| {
-                lag.delay >= FAR_BEHIND_PROBE_AGE
-                    && peers
-                        .get(name)
-                        .is_some_and(|peer| peer.is_responsive(replica))
-            })
+    /// Whether the hub is so far behind most peers that it should leave pushes to those that are doing better.
+    pub(crate) fn is_far_behind(&self) -> bool {
+        self.is_far_behind
     }
 
     /// Notes whether the hub reaches a majority of `voters`, of which there are none until the group has formed.
@@ -122,6 +116,7 @@ impl LagMonitor {
     pub(crate) fn tick(&mut self, replica: &mut Replica, peers: &Peers) {
         self.by_peer.retain(|name, _| peers.get(name).is_some());
         let (mut peer_count, mut late_count, mut has_better_peer) = (0, 0, false);
+        let mut far_behind_count = 0;
         for (name, peer) in peers.iter() {
             let Some(id) = peer.get_connection(replica, Lane::Small) else {
                 continue;
@@ -150,8 +145,10 @@ impl LagMonitor {
             }
             peer_count += 1;
             late_count += usize::from(lag.delay >= LATE_PROBE_AGE);
+            far_behind_count += usize::from(lag.delay >= FAR_BEHIND_PROBE_AGE);
             has_better_peer |= peer.state == Some(NodeState::Serving) && !peer.is_lagging;
         }
+        self.is_far_behind = has_better_peer && 2 * far_behind_count > peer_count;
         let is_in_minority = self
             .minority_start_time
             .is_some_and(|time| replica.get_age(time) >= MINORITY_TIMEOUT);

@@ -520,7 +520,7 @@ impl Hub {
         let voters = self.branches.get_status().voters;
         self.lag_monitor.check_voters(replica, peers, &voters);
         self.lag_monitor.tick(replica, peers);
-        let is_far_behind = self.lag_monitor.is_far_behind(replica, peers);
+        let is_far_behind = self.lag_monitor.is_far_behind();
         self.pushes.update_throttles(replica, peers, is_far_behind);
         self.read_probe.tick(replica);
         self.recovery.tick(replica, peers, &mut self.lost_batches);

@@ -73,13 +73,13 @@ impl RateLimiter {
             Lane::Small => MIN_SMALL_RATE,
             Lane::Bulk => replica.tuning.min_bulk_rate,
         });
-        self.credit = (self.credit + rate * elapsed_seconds).min(rate);
-        if replica.now >= self.next_warning_time {
+        if self.credit < 0.0 && replica.now >= self.next_warning_time {
             self.next_warning_time = replica.now + WARNING_INTERVAL;
             replica.log_warning(format!(
                 "limiting pushes to about {rate:.0} bytes a second, because {name} does not keep up with them"
             ));
         }
+        self.credit = (self.credit + rate * elapsed_seconds).min(rate);
         self.slowest_hub = Some(name);
     }
 
