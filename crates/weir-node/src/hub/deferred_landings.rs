@@ -309,9 +309,14 @@ async fn run_landing_loop(hub: &HubHandle) {
 /// Returns whether any manifest is still deferred.
 async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
     let store = hub.store().clone();
-    let (visible, has_deferred) =
+    let (mut visible, has_deferred) =
         run_blocking(hub, move |landings| landings.find_visible(&store)).await?;
+    // The first error of each branch. Its later manifests wait, so that they land in order.
+    let mut errors = BTreeMap::new();
     for request in visible.chunks(1).flat_map(select_landing_sources) {
+        if errors.contains_key(&request.branch) {
+            continue;
+        }
         let (source, branch, store) = (request.source, request.branch.clone(), hub.store().clone());
         let lookup = run_blocking(hub, move |landings| {
             let values = landings.state.lock().token_hashes.get(&source).cloned();
@@ -336,12 +341,19 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
         let Some(token_hashes) = lookup.await? else {
             continue;
         };
-        if !land_as_writers(hub, request, token_hashes).await? {
-            tracing::info!("manifest {source} is visible now, and stays a fork: it cannot land");
+        match land_as_writers(hub, request.clone(), token_hashes).await {
+            Ok(true) => {}
+            Ok(false) => {
+                tracing::info!("manifest {source} is visible now, and stays a fork: it cannot land")
+            }
+            Err(error) => {
+                errors.insert(request.branch, error);
+            }
         }
     }
+    visible.retain(|info| !errors.contains_key(&info.branch));
     run_blocking(hub, move |landings| landings.remove_manifests(&visible)).await?;
-    Ok(has_deferred)
+    errors.into_values().next().map_or(Ok(has_deferred), Err)
 }
 
 /// Requests a landing for each token that wrote its source and is still valid. Returns whether one succeeded,

@@ -281,9 +281,7 @@ impl Leading {
         }
         for (ticket, result) in self.quorum.poll(replica, consensus, mesh) {
             match result {
-                Ok(Continuation::Land(request))
-                    if self.is_decided_by_heads(consensus, &request.branch) =>
-                {
+                Ok(Continuation::Land(request)) if self.may_choose_head(consensus, &request) => {
                     let landing = self
                         .landings
                         .get_mut(&ticket)
@@ -393,6 +391,14 @@ impl Leading {
             .get_record(branch)
             .is_some_and(BranchRecord::is_protected)
             || self.held_adoptions.iter().any(|other| other == branch)
+    }
+
+    /// Whether `request` may make one of its branch's heads the tip. A delayed landing protects no branch.
+    fn may_choose_head(&self, consensus: &Consensus, request: &LandingRequest) -> bool {
+        match request.kind {
+            LandingKind::Delayed => self.held_adoptions.contains(&request.branch),
+            _ => self.is_decided_by_heads(consensus, &request.branch),
+        }
     }
 
     fn hold_task(&mut self, ticket: u64, task: HeldTask) {

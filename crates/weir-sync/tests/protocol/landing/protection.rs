@@ -255,3 +255,23 @@ fn delayed_landing_does_not_wait_for_a_bulk_push() {
     }
     assert!(is_delayed_landing_prompt(&mut cluster, &leader, root));
 }
+
+#[test]
+fn delayed_landing_into_an_unprotected_branch_is_refused_while_two_hubs_are_down() {
+    let (mut cluster, root) = Cluster::start_with_root(5);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let request = BranchRequest::Land(LandingRequest {
+        source: cluster.push_task(&leader, root),
+        branch: "release".to_owned(),
+        message: None,
+        requested_by: None,
+        kind: LandingKind::Delayed,
+    });
+    for hub in &followers[..2] {
+        cluster.network.kill(hub);
+    }
+    match cluster.request(&leader, Request::Branch(request)) {
+        Ok(Response::Branch(BranchResponse::Landing(outcome))) => assert!(outcome.is_unneeded()),
+        result => panic!("the landing ended with {result:?}"),
+    }
+}

@@ -673,3 +673,28 @@ fn a_restart_does_not_land_a_deferred_write_again_on_a_new_branch_of_its_name() 
     wait_until("the last write has landed", || has_landed(&api, &last_id));
     assert!(!has_landed(&api, &id));
 }
+
+#[test]
+fn a_deferred_write_to_an_unprotected_branch_blocks_no_other_while_two_hubs_are_down() {
+    let cluster = Cluster::start(5);
+    let [root, id] = write_deferred_commit(&cluster);
+    let api = Api::connect(&cluster, "hub-1");
+    let set_protection = |command| {
+        cluster
+            .run_admin_command(&["branch", command, "release"])
+            .expect_success();
+    };
+    let release = api.push_manifest(&build_commit("release", &[&root], "file", "release"));
+    set_protection("protect");
+    let entries = json!([{"path": "file", "mode": "file", "id": hash_blob("first")}]);
+    let mut manifest = build_manifest(&[&release], "Deferred", entries);
+    manifest["branch"] = "release".into();
+    api.push_manifest(&manifest);
+    set_protection("unprotect");
+    cluster.kill_hub("hub-4");
+    cluster.kill_hub("hub-5");
+    for text in ["first", "late"] {
+        api.send("POST", "/v1/blobs", text.as_bytes()).expect_json();
+    }
+    wait_until("the write has landed", || get_main(&api)["tip"] == id);
+}
