@@ -60,7 +60,7 @@ pub(crate) struct AuditPage {
     request_id: u64,
     /// The earliest write that it covers.
     first_sequence: u64,
-    /// The manifests of each write and the artifacts after them, or `None` after a read error that may pass. Damaged writes are left out.
+    /// The artifacts of each write, or `None` after a read error that may pass. Damaged writes are left out.
     writes: Vec<(u64, Option<Reference>)>,
     /// On a page of inherited commits, those that the leaf shows.
     inherited_ids: Option<Vec<Id>>,
@@ -230,15 +230,9 @@ fn read_page(store: &Store, request_id: u64, sequences: Vec<u64>) -> AuditPage {
             Ok(Some(batch)) => {
                 read_bytes += batch.body.len();
                 let records = batch.parse_records().unwrap_or_default();
-                // A visible manifest implies the content that precedes it.
-                let mut precedes_manifest = false;
-                for record in records.iter().rev() {
-                    let is_manifest = record.kind == Kind::Manifest;
-                    if is_manifest || !precedes_manifest {
-                        page.writes.push((sequence, Some(record.reference())));
-                    }
-                    precedes_manifest |= is_manifest;
-                }
+                let references = records.iter().rev().map(|record| record.reference());
+                page.writes
+                    .extend(references.map(|reference| (sequence, Some(reference))));
             }
             Ok(None) | Err(StoreError::Damaged(_) | StoreError::UnreadableBatch { .. }) => {}
             Err(_) => page.writes.push((sequence, None)),

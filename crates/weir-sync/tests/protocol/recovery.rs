@@ -412,7 +412,8 @@ fn a_peer_does_not_confirm_a_reused_sequence_number_that_was_sent_into_a_dead_co
 fn a_push_repeats_a_write_of_which_the_hubs_have_only_the_last_artifact() {
     let blobs = [1, 2].map(|seed| make_blob(seed, 100));
     let manifests = ["first", "second"].map(|branch| make_manifest(branch, &[], None, &[]));
-    for records in [blobs, manifests] {
+    let unrelated_records = [blobs[0].clone(), manifests[0].clone()];
+    for records in [blobs, manifests, unrelated_records] {
         let mut cluster = Cluster::start(2);
         cluster.start_leaf("writer", "hub-a");
         cluster.write("writer", &records);
