@@ -10,6 +10,6 @@
 
 **Cost.** A large commit's blobs are in writes of their own, so an audit that covers them now sends 33 bytes and costs the hub one lookup for each. A tester measured it once, on a shared machine, with the other fixes of that day: after a commit of 60,000 files, a push without a daemon took 165 ms instead of 70.
 
-**Left, from reading.** A blob that precedes a manifest in one write, and that no manifest references, is still taken as present.
+**A second case, found by reading.** A blob that preceded a manifest in one write, and that no manifest referenced, was still taken as present. The leaf now asks for every artifact, which costs the same for each blob of a small commit. The test has that case, and failed without the change.
 
 **Test:** `recovery::a_push_repeats_a_write_of_which_the_hubs_have_only_the_last_artifact` in weir-sync.

@@ -80,6 +80,10 @@ which also delays one that needs no merge. `landing_at_the_end_of_a_backlog_is_m
 The rate still falls, mostly because the share of conflicts rises from 12 to 29% as tasks wait. A short queue would avoid that, but would also refuse a burst from 3,000 agents, so it was not built.
 `overload_does_not_lower_the_rate_of_landings` is expected to fail.
 
+**Newest first was built later, and dropped.** While over 32 merges waited, a new request went before those that had not started. That test then landed 1,171 tasks under overload against 1,209 at capacity, so it passed.
+But it passes by leaving the oldest requests unanswered for as long as the overload lasts, which the test does not see. Refusing them instead gains nothing: an agent repeats the same source, which is no younger.
+Each conflict is a right answer, and in order of arrival every agent gets one.
+
 ## Runs of a minute
 
 Runs of 8 s hid the tail, because a chain's largest collapses come only after tens of thousands of landings. In the first run of 60 s, at 2,000 offered,

@@ -40,6 +40,13 @@ If all of C's links are reset, C alone knows that it did not exit. We tried on p
 is run 2 again: B and C commit, B is rolled back, and A and B then see exactly run 1 with an exit, go on, and lose the landing. A lease would tell the runs apart only if clocks were trusted and B's restart were short.
 So `a_voter_whose_connections_were_reset_votes_when_another_dies` is expected to fail.
 
+A later model went through both arguments again, and found no gap. Two ideas help only if B stops cleanly, and neither was built:
+
+| Idea | Fault |
+|---|---|
+| B has the silent C demoted before it exits | If C's partition then heals while B stays down, A and C have no leader. It moves the wait to another run |
+| B gives A its last term and entry, and A returns them to B's next process as a bound | It is sound only if no other process of B has run since, and a memory snapshot of A or B breaks that. It would risk P6 for availability |
+
 **Cost.** A hub that is down for over a second is demoted and promoted again. While three of five hubs have exited, a landing has two copies and not three. Speed was not measured.
 
 **Tests.** In `crates/weir-consensus/tests/consensus`: `test_no_restart_waits_for_a_voter_that_has_exited`, `test_one_lost_log_needs_no_rebuild_after_an_exit_has_left_two_voters`,

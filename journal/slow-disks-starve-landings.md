@@ -13,9 +13,9 @@ A longer fixed timeout was rejected: it delays the transfer from a hung disk, an
 
 The tester's five landings then took 32 s, with no change of leader (one run of a development build on a loaded machine).
 
-**Cost.** One more field in each Raft message. Where the other voters have lately had slow flushes, a hung leader is replaced after up to 5 s and an election instead of 0.7 s. Disks whose flushes all take 5 s still land nothing.
+**Cost.** One more field in each Raft message. Where the other voters have lately had slow flushes, a hung leader is replaced after up to 5 s and an election instead of 0.7 s.
 
 **Tests.** In `crates/weir-sync/tests/protocol/landing/disk_faults.rs`: `hubs_on_equally_slow_disks_keep_their_leader` and `leader_is_replaced_if_its_disk_hangs_while_all_are_slow`.
 `leader_hands_over_if_its_disk_alone_is_slow` guards what was right before.
 
-`landing_succeeds_while_flushes_exceed_the_stall_timeout` is expected to fail. The same 5 s decide health checks, isolation and leadership, so a limit that adapts would change how every hung disk is noticed. It was not tried.
+Flushes of over 5 s were [fixed later](slow-flushes-stop-landings.md).

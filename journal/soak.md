@@ -81,8 +81,8 @@ Once one batch waited for a delta base, those behind it lacked their bases on ar
 On the overloaded machine the follower still falls behind. It gets 0.7 cores there and needs at least 1. Its profile is flat: 22% verification, 22% the state machine, 8% index maintenance, and 6% searches for what deferred manifests lack.
 [ageing.md](../docs/performance/ageing.md#the-soak) has the three runs after the fixes. The third repeated the failed second when the machine's load had fallen, to get the model's check; it does not cancel that failure.
 
-**This stays open.** Any rate of catch-up has a backlog that takes over 60 s. Only slowing every hub to the slowest bounds it, and that lets one bad machine stop the cluster, so it was not built.
-Which request of the task stayed unanswered for 60 s was not traced. `a_hub_that_is_short_of_cpu_converges_within_a_minute` is expected to fail.
+Any rate of catch-up has a backlog that takes over 60 s. Only slowing every hub to the slowest bounds it, and that lets one bad machine stop the cluster, so it was not built then.
+Which request of the task stayed unanswered for 60 s was not traced. [Backpressure with a minimum rate](slow-hub-falls-behind-without-limit.md) came later.
 
 ## Faults of the generator
 

@@ -15,10 +15,8 @@ is offered none, and `/healthz`, `weir_stalled` and `cluster wait` report it.
 | A transfer after any read error | One damaged artifact would do that too, and a peer repairs it anyway |
 | Probing the log or the tip log | The probe evicts up to 2 MiB that reads and appends need. Nothing reads the checkpoint after the start |
 
-**What remains.** The probe tests the device, not each sector. A read that never returns while the probe succeeds blocks its landing. A bad sector that returns an error is repaired from a peer.
+**What remains.** The probe tests the device, not each sector. A read that never returns while the probe succeeds was [fixed later](hung-read-blocks-landings.md). A bad sector that returns an error is repaired from a peer.
 
 **Cost.** One uncached read a second on each hub, also an idle one. A hub with an unreadable disk refuses HTTP writes, as any stalled hub does. Speed was not measured.
 
 **Tests.** `leader_hands_over_if_its_reads_hang_or_fail` in `crates/weir-sync/tests/protocol/landing/disk_faults.rs`, and `external_tools_show_that_a_hub_whose_reads_fail_is_unhealthy` in `crates/weir/tests/e2e/stalls.rs`.
-
-`landing_succeeds_although_one_of_its_reads_never_returns` shows what remains, and is expected to fail.

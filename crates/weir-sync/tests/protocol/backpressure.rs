@@ -118,6 +118,22 @@ fn a_slow_hub_converges_after_bulk_pushes() {
     Workload::start_with(3, true, tuning).assert_convergence(&["hub-a"], 250);
 }
 
+#[test]
+#[should_panic(expected = "known issue: a hub that is slower than the minimum rate falls behind")]
+fn a_hub_that_is_slower_than_the_minimum_rate_converges() {
+    let tuning = Tuning {
+        bulk_threshold_bytes: PUSH_BYTES / 2,
+        ..Tuning::default()
+    };
+    let mut workload = Workload::start_with(3, true, tuning);
+    workload.run_writers(&["hub-a"], 25);
+    workload.run_writers(&[], 60);
+    assert!(
+        workload.count_missing() == 0,
+        "known issue: a hub that is slower than the minimum rate falls behind"
+    );
+}
+
 /// The faults after which a hub stores nothing.
 const FAULTS: [fn(&mut Cluster); 5] = [
     |cluster| cluster.network.kill(SLOW_HUB),
