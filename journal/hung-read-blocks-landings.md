@@ -7,9 +7,9 @@
 **Fix.** A leader with a job that has run for 60 s transfers its leadership, and the requests go to the next leader, which reads another disk. A time limit had been rejected, because a large merge would depose each
 leader in turn. So a hub doubles its limit each time, and any job that ends at all ends on some leader. Running the job again on the same hub would read the same sector.
 
-**Safety.** This uses the transfer that an unreadable disk causes. The output of a job from an ended leadership is dropped as before: job numbers are unique in a process, and a leadership takes only its own. SIM_RESULT
+**Safety.** This uses the transfer that an unreadable disk causes. The output of a job from an ended leadership is dropped as before: job numbers are unique in a process, and a leadership takes only its own.
 
-**Result.** REAL_HANG
+**Result.** On three real hubs, one `pread` of the leader never returned. The repeated landing had not succeeded after 160 s. It now did after 60.2 s (one run each).
 
 **Cost.** A merge of over 60 s is repeated, on each voter at worst. While no other voter can lead, the leader refuses all requests until its job ends. The hung thread stays.
 

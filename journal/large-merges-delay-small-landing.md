@@ -1,6 +1,6 @@
 # A backlog of large merges delays other landings (open)
 
-**Found by** a tester (a model), as a lead: 400 large merges delayed another landing by 15 to 22 s. REAL_FLOOD
+**Found by** a tester (a model), as a lead: 400 large merges delayed another landing by 15 to 22 s.
 
 **Cause.** A landing [counts 20 ms](fairness.md) against its client's allowance, whatever its merge costs. On the leader, each landing into a busy branch needs one of 32 jobs, which start in order of arrival.
 

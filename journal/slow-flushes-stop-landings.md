@@ -9,9 +9,9 @@ an election takes two flushes in sequence, and its timeout stopped doubling at 5
 That uses the shorter of the last two flushes, so a single hang does not prolong the election after it. Health checks and isolation keep their fixed 5 s, so the operator is still told.
 
 **Safety.** Only two timers change: when a hub stops sending Raft messages, and when it campaigns. Messages that attest stored state still wait for their flush, reads are confirmed by a majority and use no lease,
-and the lower bound after a restart uses no timer. Raft is safe under any timing, and the models have no timers. SIM_RESULT
+and the lower bound after a restart uses no timer. Raft is safe under any timing, and the models have no timers.
 
-**Result.** REAL_SLOW
+**Result.** On three real hubs whose fsyncs each slept for 6 s, a repeated landing had not succeeded after 200 s. It now did after 67 s, and `weir land` did 43 s after the leader was killed (one run each).
 
 **Cost.** A disk that hangs right after a slow flush counts as dead later, after 120 s at most. Requests still fail retryably meanwhile, and a leader still transfers to a far faster voter. The first slow flush of each file
 still counts as a hang, and may cost an election.

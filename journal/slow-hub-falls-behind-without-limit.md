@@ -24,7 +24,7 @@ Their quotient is the time that the peer would need if the pushes stopped. At 5 
 
 ## Result
 
-SOAK_RESULT
+[ageing.md](../docs/performance/ageing.md#a-slow-hub) has the runs on real hubs.
 
 ## Cost
 

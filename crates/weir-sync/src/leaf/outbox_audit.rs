@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_format::{Id, Kind, Origin, Reference};
+use weir_format::{Id, Origin, Reference};
 use weir_store::{Store, StoreError};
 
 use super::own_commits::list_inherited_commits;
