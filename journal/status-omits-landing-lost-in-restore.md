@@ -1,16 +1,18 @@
-# `status` omits a commit whose landing a restore has undone (open)
+# `status` omitted a commit whose landing a restore had undone
 
 **Found by** an independent tester (a model).
 
-**How it shows.** An agent runs `commit --push` on `main`, and the hubs are then restored from an earlier backup. `weir push` sends the commit again and lands nothing.
-`weir heads` lists it as a fork, but `status` in the tree that made it does not.
+**How it showed.** An agent ran `commit --push` on `main`, and the hubs were then restored from an earlier backup. `weir push` sent the commit again and landed nothing.
+`weir heads` listed it as a fork, but `status` in the tree that made it did not.
 
 **Cause.** The tree's `UnlandedSet` forgets a commit once it has landed.
 
-**Not fixed.** Two fixes were considered, and neither was built:
+**Fix.** The tree appends each such landing, with its epoch, to a log (`weir-lib/src/operations/landing_log.rs`). In a later epoch, `status` lists the commits that the tip lacks, and `push` returns
+them to the set. A commit below a lost landing is no head and cannot be closed, so closing the fork that contains that landing abandons it.
 
-- List the checked-out commit if it is a fork. That also names other agents' forks, which `push` must not land, and misses a tree that has moved on.
-- Keep each landed commit with its epoch, and return it to the set in a new one. That needs a new record in each tree, which grows with every landing. Any later `push`
-  would then land old work again, even if its revert was lost too, so `status` needs a list that `push` does not act on.
+**Rejected.** Listing the checked-out commit if it is a fork: that also names other agents' forks, which `push` must not land, and misses a tree that has moved on.
 
-**Test** (expected to fail). `reclone::restored_hubs::status_lists_a_commit_whose_landing_the_hubs_have_lost`. It also checks the README's remedy.
+**Cost.** About 150 bytes for each landing, which are not synced. If a commit's revert was lost too, `main` has the commit until the revert's author pushes or lands again.
+Landings from before the upgrade are not in the log.
+
+**Tests.** `crates/weir/tests/e2e/reclone/lost_landings.rs`.

@@ -15,7 +15,7 @@ use crate::index_state::{IndexVersion, find_unfinished_command};
 use crate::links::REPLACEMENT_PREFIX;
 use crate::pack::{PACK_DIRECTORY, Pack};
 use crate::record::{Ancestry, RECORD_FILE, RECORD_VERSION, Record};
-use crate::reflog::Reflog;
+use crate::reflog::{Reflog, list_branch_targets};
 use crate::refs::{BRANCH_PREFIX, GitHead, Refs};
 use crate::resets::{list_stashed_files, list_untracked_stashed_paths};
 use crate::update::{build_head, prepare_update};
@@ -273,6 +273,18 @@ impl GitDirectory {
             }
         }
         Ok(Some(HeadChange { position, head }))
+    }
+
+    /// Whether git shows `position` because it moved that branch there, as a fast-forward does.
+    pub fn has_git_moved_branch(&self, position: &Position) -> Result<bool> {
+        let head = &self.record.head;
+        if self.get_position() != Some(position) || head.branch.as_ref() != Some(&position.branch) {
+            return Ok(false);
+        }
+        let target_ids = list_branch_targets(&self.files, &position.branch)?;
+        let graph = CommitGraph::open(&self.files, &self.record)?;
+        let bases = graph.find_bases(head.commit.as_slice())?;
+        Ok(matches!(bases[..], [base] if target_ids.contains(&base.git_id)))
     }
 
     /// Returns the ids of the private commits on the branch of `position`, if they descend from all of its parents. No

@@ -7,6 +7,7 @@ use gix_hash::ObjectId;
 
 use crate::files::Files;
 use crate::record::Record;
+use crate::refs::BRANCH_PREFIX;
 
 const REFLOG_FILE: &str = "logs/HEAD";
 
@@ -56,6 +57,16 @@ pub(crate) fn read_last_reflog_entry(files: &Files) -> io::Result<Option<String>
     let reflog = files.read_file(REFLOG_FILE)?.unwrap_or_default();
     let line = reflog.lines().next_back();
     Ok(line.map(|line| line.to_str_lossy().into()))
+}
+
+/// Lists the commits to which git has moved the existing `branch`.
+pub(crate) fn list_branch_targets(files: &Files, branch: &str) -> io::Result<Vec<ObjectId>> {
+    let reflog = files.read_file(&format!("logs/{BRANCH_PREFIX}{branch}"))?;
+    let reflog = reflog.unwrap_or_default();
+    let text = reflog.to_str_lossy();
+    let entries = text.lines().filter_map(parse_reflog_entry);
+    let moves = entries.filter(|entry| !entry.old_id.is_null() && entry.old_id != entry.new_id);
+    Ok(moves.map(|entry| entry.new_id).collect())
 }
 
 pub(crate) fn parse_reflog_entry(line: &str) -> Option<ReflogEntry> {

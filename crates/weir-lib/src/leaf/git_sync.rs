@@ -19,6 +19,7 @@ use weir_worktree::{ChangeKind, GitState, HiddenKind, WorkingTree, protect_metad
 use super::Session;
 use super::git_update::{build_position, convert_git_error, read_ref_version};
 use super::store_links::protect_unpushed_commits;
+use crate::operations::UnlandedCommit;
 use crate::operations::branch::check_branch_choice;
 use crate::operations::suspended_land::SuspendedLand;
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
@@ -335,6 +336,40 @@ fn follow_git(
     directory
         .confirm_head_change(change, is_writable)
         .map_err(convert_error)
+}
+
+/// Returns the checked-out commit, if it is from another branch and git has moved a protected branch to it.
+pub(crate) fn find_git_fast_forward(
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<UnlandedCommit>> {
+    // Until git has moved a branch, `push` neither opens the tree nor waits for it.
+    let reflog_paths = [".git/logs/refs/heads", ".weir/git/logs/refs/heads"];
+    if !reflog_paths
+        .iter()
+        .any(|path| session.tree_root.join(path).exists())
+    {
+        return Ok(None);
+    }
+    let leaf = session.leaf;
+    let position = build_position(&session.get_tree_state(context)?);
+    let [id] = position.parents[..] else {
+        return Ok(None);
+    };
+    if leaf.queries.history().read_manifest(id)?.header().branch == position.branch
+        || !leaf.is_protected(&position.branch, context)?
+    {
+        return Ok(None);
+    }
+    let entry = leaf.git_directories.get_entry(session.tree_root);
+    let is_moved = match &*entry.directory.lock() {
+        Some(directory) => directory
+            .has_git_moved_branch(&position)
+            .map_err(|error| convert_git_error(error, session.tree_root))?,
+        None => false,
+    };
+    let branch = position.branch;
+    Ok(is_moved.then_some(UnlandedCommit { branch, id }))
 }
 
 /// Fails if deleting the session's tree would lose a private commit, or an edit that git hides.

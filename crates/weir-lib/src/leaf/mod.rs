@@ -25,7 +25,8 @@ use weir_sync::{NodeState, Request};
 
 use self::git_directories::GitDirectories;
 pub(crate) use self::git_sync::{
-    TreeAccess, create_git_directory, finish_command, require_no_private_commits,
+    TreeAccess, create_git_directory, find_git_fast_forward, finish_command,
+    require_no_private_commits,
 };
 pub use self::session::Session;
 use self::sink::OutboxSink;

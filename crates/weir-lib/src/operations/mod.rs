@@ -19,6 +19,7 @@ mod history;
 mod hub_queries;
 pub mod imported_tags;
 pub mod land;
+mod landing_log;
 mod landing_message;
 pub mod log;
 pub mod merge;

@@ -5,9 +5,10 @@ use weir_format::{Id, escape_path};
 use weir_protocol::{LandingKind, LandingOutcome, LandingRequest};
 
 use super::imported_tags::create_queued_tags;
+use super::landing_log::{log_landing, queue_lost_landings};
 use super::landing_message::find_landing_message;
 use super::record::OperationRecord;
-use super::unlanded::{UnlandedCommit, UnlandedSet};
+use super::unlanded::{UnlandedCommit, UnlandedSet, queue_git_fast_forward};
 use super::{Access, Operation};
 use crate::leaf::WithoutMajority;
 use crate::text::{escape_text, format_count};
@@ -67,6 +68,8 @@ impl Operation for PushRequest {
         let sets = UnlandedSet::list_sets(session);
         let records = OperationRecord::list_awaiting_push(session.tree_root)?;
         let was_dropped = push_dropped_commit(session, context)?;
+        // A tree that cannot be opened must not keep its commits from the hubs.
+        let queue_result = queue_git_fast_forward(session, context);
         let result = push_and_land(&sets, session, context)?;
         // Another tree's push may have got the report meanwhile.
         if !was_dropped {
@@ -75,7 +78,7 @@ impl Operation for PushRequest {
         for record in records {
             record.remove_attempt()?;
         }
-        Ok(result)
+        queue_result.map(|()| result)
     }
 }
 
@@ -103,6 +106,14 @@ pub(super) fn push_and_land(
         commits.extend(set.list()?.into_iter().map(|commit| (set, commit)));
     }
     let acknowledged_by = session.leaf.push(context)?;
+    if let Some(set) = sets
+        .iter()
+        .find(|&set| *set == UnlandedSet::of_tree(session))
+    {
+        let lost_commits = queue_lost_landings(set, session, context)?;
+        commits.retain(|(_, commit)| !lost_commits.contains(commit));
+        commits.splice(..0, lost_commits.into_iter().map(|commit| (set, commit)));
+    }
     let unresolvable_ids = session.leaf.list_unresolvable_commits()?;
     let mut landings = Vec::new();
     for (set, commit) in commits {
@@ -158,6 +169,11 @@ pub(super) fn land_pushed_commit(
     {
         set.remove(source)?;
         return Ok(None);
+    }
+    if let Ok(outcome) = &result
+        && let Err(error) = log_landing(source, outcome, session)
+    {
+        tracing::warn!(%error, %source, "cannot log a landing");
     }
     let record = LandingRecord::from_result(source, branch, result);
     if record.landed == Some(true) {

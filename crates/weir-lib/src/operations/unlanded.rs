@@ -18,6 +18,8 @@ use weir_sync::{NodeState, is_abandoned, read_branch_record};
 
 use super::DEFAULT_BRANCH;
 use super::hub_queries::ask_hubs;
+use super::landing_log::{is_in_closed_landing, list_lost_landings};
+use crate::leaf::find_git_fast_forward;
 use crate::{ApiResult, Context, HubClient, LandingStatus, PathContext, Session};
 
 /// The directory of the commits that a `push` in any of the leaf's trees lands.
@@ -47,21 +49,31 @@ impl UnlandedCommit {
 
     fn is_abandoned(&self, session: &Session) -> ApiResult<bool> {
         let queries = &session.leaf.queries;
-        Ok(is_abandoned(
-            queries.store(),
-            self.id,
-            queries.find_tip(&self.branch)?,
-        )?)
+        Ok(
+            is_abandoned(queries.store(), self.id, queries.find_tip(&self.branch)?)?
+                || is_in_closed_landing(self, session)?
+                    && queries.get_landing_status(self.id, &self.branch)? != LandingStatus::Landed,
+        )
     }
 
     /// Returns whether the commit is not known to be landed or closed. A child retires it as a head, be that another
     /// fork or a deposed leader's proposal. A scoped leaf follows no closed heads, so it then asks a hub.
     fn is_pending(&self, session: &Session, context: &Context) -> ApiResult<bool> {
-        let queries = &session.leaf.queries;
-        let store = queries.store();
+        let store = session.leaf.queries.store();
         if !store.is_visible(self.id)? || store.is_head(self.id)? {
             return self.is_fork(session);
         }
+        Ok(self.get_landing_status(session, context)? == LandingStatus::Unlanded)
+    }
+
+    /// The commit must be visible. A scoped leaf asks a hub unless its own history has the answer.
+    pub(super) fn get_landing_status(
+        &self,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<LandingStatus> {
+        let queries = &session.leaf.queries;
+        let store = queries.store();
         let mut status = queries.get_landing_status(self.id, &self.branch)?;
         if status == LandingStatus::Unlanded
             && store.is_scoped()
@@ -71,7 +83,10 @@ impl UnlandedCommit {
             let query = |hub: &HubClient| hub.get_landing_status(self.id, &self.branch);
             status = ask_hubs(session, context, Duration::ZERO, query).unwrap_or(status);
         }
-        Ok(status == LandingStatus::Unlanded)
+        if status == LandingStatus::Unlanded && is_in_closed_landing(self, session)? {
+            status = LandingStatus::Closed;
+        }
+        Ok(status)
     }
 }
 
@@ -82,12 +97,7 @@ pub(super) fn list_unlanded_commits(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Vec<UnlandedCommit>> {
-    let timeout = context.get_timeout().min(STATUS_HUB_TIMEOUT);
-    let hub_context = Context::new(
-        context.environment.clone(),
-        Some(timeout),
-        context.get_caller().clone(),
-    );
+    let hub_context = build_hub_context(context);
     let mut commits = Vec::new();
     for set in UnlandedSet::list_sets(session) {
         for commit in set.list()? {
@@ -100,11 +110,43 @@ pub(super) fn list_unlanded_commits(
             }
         }
     }
+    let mut other_commits = list_lost_landings(session, &hub_context)?;
+    if let Some(commit) = find_git_fast_forward(session, context)?
+        && commit.get_landing_status(session, &hub_context)? == LandingStatus::Unlanded
+    {
+        other_commits.push(commit);
+    }
+    for commit in other_commits {
+        if only_id.is_none_or(|id| id == commit.id) && !commits.contains(&commit) {
+            commits.push(commit);
+        }
+    }
     Ok(commits)
+}
+
+/// Adds the commit of [`find_git_fast_forward`] to the tree's set, unless it has landed.
+pub(super) fn queue_git_fast_forward(session: &Session, context: &Context) -> ApiResult<()> {
+    let set = UnlandedSet::of_tree(session);
+    if let Some(commit) = find_git_fast_forward(session, context)?
+        && commit.get_landing_status(session, &build_hub_context(context))? != LandingStatus::Landed
+    {
+        set.insert(commit.id, &commit.branch)?;
+    }
+    Ok(())
+}
+
+/// Returns `context` with a timeout of at most [`STATUS_HUB_TIMEOUT`].
+pub(super) fn build_hub_context(context: &Context) -> Context {
+    Context::new(
+        context.environment.clone(),
+        Some(context.get_timeout().min(STATUS_HUB_TIMEOUT)),
+        context.get_caller().clone(),
+    )
 }
 
 /// A directory with a symlink for each commit, from its id to the branch name. Creating a symlink is
 /// atomic, so concurrent commands need no lock.
+#[derive(PartialEq)]
 pub(super) struct UnlandedSet(PathBuf);
 
 impl UnlandedSet {

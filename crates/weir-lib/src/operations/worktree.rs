@@ -15,6 +15,7 @@ use super::checkout::update_tree;
 use super::new_directory::NewDirectory;
 use super::revision::wait_for_revision;
 use super::status::require_clean_tree;
+use super::unlanded::{UnlandedSet, list_unlanded_commits};
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
 use crate::error::PathContext;
@@ -303,6 +304,7 @@ fn remove_worktree(
             "commit them, or pass `--force` to discard them",
             context,
         )?;
+        require_no_unlanded_commits(&session, context)?;
     }
     leaf.trees.discard_tree(&root);
     unmount_tree(&root)?;
@@ -311,6 +313,20 @@ fn remove_worktree(
     Ok(RemoveWorktreeResult {
         directory: root.into(),
     })
+}
+
+/// Fails if the session's tree has a commit that no other tree lists or lands.
+fn require_no_unlanded_commits(session: &Session, context: &Context) -> ApiResult<()> {
+    let imports = UnlandedSet::of_imports(session).list()?;
+    let commits = list_unlanded_commits(None, session, context)?;
+    let Some(commit) = commits.iter().find(|commit| !imports.contains(commit)) else {
+        return Ok(());
+    };
+    let (id, root) = (commit.id, session.tree_root.display());
+    let message = format!("{id:.12} of {root} has not landed on {}", commit.branch);
+    Err(ApiError::new(ErrorCode::InvalidState, message)
+        .with_hint("run `weir push` in that tree, or pass `--force` to leave the commit a fork")
+        .with_detail("id", id))
 }
 
 /// Fails if deleting `root` would delete, or might delete, what does not belong to that tree.

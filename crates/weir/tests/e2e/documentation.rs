@@ -79,6 +79,29 @@ fn run_agent_guide(clone_options: &[&str]) {
 }
 
 #[test]
+fn agent_guide_reverts_its_own_landing_if_that_had_landed_already() {
+    let cluster = Cluster::start(2);
+    let colleague = cluster.clone_agent("colleague", &[]);
+    colleague.write_file("parser.rs", "old\n");
+    colleague.commit_and_push("Start");
+    colleague.write_file("other.txt", "other\n");
+    let agent = cluster.clone_agent("agent", &[]);
+    let guide = read_document("docs/agents.md");
+    let script = extract_script(guide.split_once("## Undoing").unwrap().1);
+    let commit_line = "weir commit -m \"Try an idea\"\n";
+    let (start, rest) = script.split_once(commit_line).unwrap();
+    let landings = "weir land --no-checkout\nweir -C ../colleague commit -m Other --push\n";
+    build_shell(
+        &[start, commit_line, landings, rest].concat(),
+        &agent.directory,
+    )
+    .run()
+    .expect_success();
+    assert_eq!(agent.read_file("parser.rs"), "old\n");
+    assert_eq!(agent.read_file("other.txt"), "other\n");
+}
+
+#[test]
 fn every_option_in_the_guide_and_the_reference_exists() {
     let pattern = regex::Regex::new(r"`weir ([a-z][a-z -]*?)( [^a-z`][^`]*)?`").unwrap();
     let option_pattern = regex::Regex::new(r"--[a-z][a-z-]+").unwrap();

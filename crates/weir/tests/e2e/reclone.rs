@@ -1,5 +1,6 @@
 //! Replacing a leaf's store, and resuming downloads.
 
+mod lost_landings;
 pub mod restored_hubs;
 
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -275,3 +275,25 @@ fn run_with_state_directory(agent: &Agent, state_directory: &Path, arguments: &[
     command.env("XDG_STATE_HOME", state_directory);
     command.run().expect_success();
 }
+
+#[test]
+fn tree_with_an_unlanded_commit_is_not_removed() {
+    let (cluster, alice) = start_project();
+    alice.run_json(&["worktree", "add", "../second"]);
+    let root = cluster.get_root().join("second");
+    let run_in_tree = |arguments: &[&str]| {
+        alice
+            .build_command(arguments)
+            .current_dir(&root)
+            .run()
+            .expect_success()
+    };
+    std::fs::write(root.join("work.txt"), "work").unwrap();
+    run_in_tree(&["commit", "-m", "Work"]);
+    alice
+        .try_json(&["worktree", "remove", "../second"])
+        .expect_error(1, "invalid_state");
+    run_in_tree(&["push"]);
+    alice.run_json(&["worktree", "remove", "../second"]);
+    assert_eq!(super::read_from_main(&alice, "work.txt"), "work");
+}

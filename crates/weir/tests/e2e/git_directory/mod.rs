@@ -5,6 +5,7 @@ mod cache;
 mod conflicts;
 mod deletion;
 mod differential;
+mod fast_forwards;
 mod hooks;
 mod index;
 mod lfs;

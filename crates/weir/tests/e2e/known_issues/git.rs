@@ -117,24 +117,6 @@ fn git_cherry_pick_of_a_landing_takes_no_other_landing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a push does not land git's fast-forward of main")]
-fn push_lands_a_task_to_which_git_has_fast_forwarded_main() {
-    let (_cluster, alice) = start_project();
-    start_task(&alice, "task");
-    alice.write_file("task.txt", "task");
-    alice.commit_and_push("Task");
-    alice.run_git("switch main");
-    alice.run_git("merge --ff-only task");
-    alice.try_json(&["commit", "-m", "Merge the task"]);
-    alice.run_json(&["push"]);
-    assert_eq!(
-        alice.run(&["cat", "main", "task.txt"]).exit_status,
-        Some(0),
-        "known issue: a push does not land git's fast-forward of main"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: an import of a tree's .git undoes a landed deletion")]
 fn import_of_a_tree_on_a_leaf_that_lacks_its_landing_keeps_a_later_deletion() {
     let cluster = Cluster::start(2);

@@ -9,7 +9,7 @@ use crate::support::{
 };
 
 /// Starts a cluster with one commit on `main`.
-fn start_cluster() -> Cluster {
+pub(super) fn start_cluster() -> Cluster {
     let cluster = Cluster::start(2);
     let founder = cluster.clone_agent("founder", &SCOPE);
     founder.write_file("base", "content");
@@ -320,30 +320,4 @@ fn assert_lost_import_is_pushed(import_arguments: &[&str]) {
             list_open_heads(&agent, &["--hub", hub]).contains(&expected[0])
         });
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: status omits a commit whose landing a restore has undone")]
-fn status_lists_a_commit_whose_landing_the_hubs_have_lost() {
-    let cluster = start_cluster();
-    create_backup(&cluster);
-    let agent = cluster.clone_agent("agent", &[]);
-    agent.write_file("work", "content");
-    let id = agent.commit_and_push("Work");
-    agent.run(&["cat", "main", "work"]).expect_success();
-    restore_hubs(&cluster);
-    agent.run_json(&["pull"]);
-    let unlanded_ids = collect_field(&agent.run_json(&["status"])["unlanded"], "id");
-    assert_eq!(agent.run(&["cat", "main", "work"]).exit_status, Some(1));
-
-    // The README's remedy.
-    agent.run_json(&["push"]);
-    assert!(list_open_heads(&agent, &["--branch", "main"]).contains(&id));
-    agent.run_json(&["land"]);
-    agent.run(&["cat", "main", "work"]).expect_success();
-    assert_eq!(
-        unlanded_ids,
-        [id],
-        "known issue: status omits a commit whose landing a restore has undone"
-    );
 }

@@ -1,0 +1,52 @@
+//! A protected branch that git has moved to a task's commit.
+
+use super::{GitUser, start_project, start_task};
+use crate::support::collect_field;
+
+#[test]
+fn push_lands_a_task_to_which_git_has_fast_forwarded_main() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "task");
+    alice.commit_and_push("Task");
+    alice.run_git("switch main");
+    alice.run_git("merge --ff-only task");
+    alice.try_json(&["commit", "-m", "Merge the task"]);
+    alice.run_json(&["push"]);
+    assert_eq!(
+        alice.run(&["cat", "main", "task.txt"]).exit_status,
+        Some(0),
+        "a push does not land git's fast-forward of main"
+    );
+}
+
+#[test]
+fn task_is_unlanded_only_while_git_has_main_at_it() {
+    let (cluster, _alice) = start_project();
+    for (name, options) in [
+        ("full", &[][..]),
+        ("scoped", &["--branch", "main", "--no-daemon"]),
+    ] {
+        let agent = cluster.clone_agent(name, options);
+        let list_unlanded_ids = || collect_field(&agent.run_json(&["status"])["unlanded"], "id");
+        let assert_nothing_lands = || {
+            assert!(list_unlanded_ids().is_empty());
+            assert!(agent.run_json(&["push"]).get("landed").is_none());
+        };
+        start_task(&agent, name);
+        agent.write_file(&format!("{name}.txt"), "task");
+        let id = agent.commit_and_push("Task");
+        agent.run_git("switch main");
+        assert_nothing_lands();
+        agent.run_git(&format!("merge {name}"));
+        assert_eq!(list_unlanded_ids(), [id]);
+        agent.run_git("reset --hard origin/main");
+        assert_nothing_lands();
+        agent.run_git(&format!("switch --detach {name}"));
+        assert_nothing_lands();
+        agent.run_git("switch main");
+        agent.run_git(&format!("merge {name}"));
+        assert_eq!(agent.run_json(&["push"])["landed"], true);
+        assert_nothing_lands();
+    }
+}
