@@ -12,7 +12,7 @@ use weir_history::History;
 
 use crate::links::{KnownAncestry, is_recorded_ancestor};
 use crate::objects::{ObjectCache, hash_object};
-use crate::plan::{Plan, allow_missing_history, is_fork_point};
+use crate::plan::{Plan, allow_missing_history, is_fork_point, is_landed};
 use crate::record::{Ancestry, CommitRecord};
 use crate::refs::BRANCH_PREFIX;
 use crate::tree::TreeBuilder;
@@ -134,7 +134,7 @@ impl CommitWriter<'_, '_> {
     }
 
     /// Writes the merge bases of `used_ids` that have no commit, and returns the ancestry of all commits.
-    pub(crate) fn write_merge_bases(mut self, mut used_ids: Vec<Id>) -> Result<KnownAncestry> {
+    pub(crate) fn write_merge_bases(&mut self, mut used_ids: Vec<Id>) -> Result<KnownAncestry> {
         let target = self.target;
         let mut ancestry = KnownAncestry::build(target, self.records, &used_ids)?;
         for _ in 0..MAX_MERGE_BASE_DEPTH {
@@ -150,6 +150,40 @@ impl CommitWriter<'_, '_> {
             ancestry = KnownAncestry::build(target, self.records, &used_ids)?;
         }
         Ok(ancestry)
+    }
+
+    /// Writes the [gap commits](crate::gaps) of the new landings, and returns their records without adding them.
+    pub(crate) fn write_gap_commits(
+        mut self,
+        ancestry: &KnownAncestry,
+    ) -> Result<Vec<CommitRecord>> {
+        let (target, history) = (self.target, self.target.history);
+        let new_records = self
+            .records
+            .iter()
+            .filter(|record| self.new_commits.contains_key(&record.git_id));
+        let mut gaps = Vec::new();
+        for id in Vec::from_iter(new_records.map(|record| record.manifest_id)) {
+            let manifest = history.read_manifest(id)?;
+            if is_landed(manifest.header())
+                && !ancestry.get_ancestors(id).is_empty()
+                && let Some(&parent_id) = manifest.header().parents.first()
+                && self
+                    .records
+                    .iter()
+                    .all(|record| record.manifest_id != parent_id)
+                && (target.fetch_manifest)(parent_id)
+                && find_git_manifest(history, parent_id)? == parent_id
+            {
+                let parent = history.read_manifest(parent_id)?;
+                self.write_commit(&parent, Vec::new(), Ancestry::Abridged { tagged_id: None })?;
+                gaps.extend(self.records.pop().map(|record| CommitRecord {
+                    gap_child_id: Some(id),
+                    ..record
+                }));
+            }
+        }
+        Ok(gaps)
     }
 
     /// Returns the value of the newest of `candidates` that is an ancestor of `manifest` on its branch. Sets
@@ -315,6 +349,8 @@ impl CommitWriter<'_, '_> {
             hidden_parents: None,
             compared_ids: Vec::new(),
             uncompared_ids: Vec::new(),
+            was_unlinked: false,
+            gap_child_id: None,
         });
         self.new_commits.insert(git_id, object.to_vec());
         Ok(git_id)

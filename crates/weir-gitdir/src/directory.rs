@@ -6,17 +6,19 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use weir_format::Id;
 use weir_os::files::{allow_absence, sync_directory};
 
 use crate::barrier::{Barrier, GuardedFile};
+use crate::commits::REMOTE_PREFIX;
 use crate::files::{Files, PRIVATE_DIRECTORY};
 use crate::graph::CommitGraph;
 use crate::index_state::{IndexVersion, find_unfinished_command};
-use crate::links::REPLACEMENT_PREFIX;
 use crate::pack::{PACK_DIRECTORY, Pack};
 use crate::record::{Ancestry, RECORD_FILE, RECORD_VERSION, Record};
 use crate::reflog::{Reflog, list_branch_targets};
 use crate::refs::{BRANCH_PREFIX, GitHead, Refs};
+use crate::replacements::REPLACEMENT_PREFIX;
 use crate::resets::{list_stashed_files, list_untracked_stashed_paths};
 use crate::update::{build_head, prepare_update};
 use crate::{Error, HASH_KIND, IndexState, MAIN_BRANCH, Position, RefVersion, Result, Target};
@@ -212,6 +214,18 @@ impl GitDirectory {
     /// Returns the position that git shows, or `None` before the first update.
     pub fn get_position(&self) -> Option<&Position> {
         self.record.position.as_ref()
+    }
+
+    /// Lists each branch from which the last update's position forks, with that fork point.
+    pub fn list_fork_points(&self) -> Vec<(String, Id)> {
+        let commits = self.record.index_commits();
+        let fork_points = self.record.refs.iter().filter_map(|(name, git_id)| {
+            Some((
+                name.strip_prefix(REMOTE_PREFIX)?.to_owned(),
+                commits.get(git_id)?.manifest_id,
+            ))
+        });
+        fork_points.collect()
     }
 
     /// Whether an update at `ref_version` could add refs or history.

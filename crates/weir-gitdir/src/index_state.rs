@@ -1,8 +1,10 @@
 //! What git's index and its unfinished commands mean for the next commit.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::time::SystemTime;
 
@@ -148,6 +150,11 @@ pub(crate) fn find_unfinished_command(files: &Files) -> io::Result<Option<String
     Ok(None)
 }
 
+fn load_index(files: &Files) -> Result<gix_index::File> {
+    gix_index::File::at(files.join("index"), HASH_KIND, true, Default::default())
+        .map_err(|error| Error::UnreadableIndex(error.to_string()))
+}
+
 impl IndexState {
     /// Compares the index with the commit of the position in `record`. The index must exist, and not be leased.
     pub(crate) fn read(files: &Files, record: &Record) -> Result<Self> {
@@ -161,13 +168,31 @@ impl IndexState {
         };
         let base_tree = base.map(|base| graph.find_tree(base.git_id)).transpose()?;
         let mut base_files = graph.list_files(base_tree, b"")?;
-        let (mut state, staged_files) = Self::read_entries(files, record, &graph, |path, _, _| {
-            base_files.get(path).copied()
-        })?;
+        let index = load_index(files)?;
+        let (mut state, staged_files) =
+            Self::read_entries(&index, record, &graph, |path, _, _| {
+                base_files.get(path).copied()
+            })?;
         let reflog = Reflog::read(files, record)?;
         let resets = list_resets(&reflog, record, &graph, &mut state.unrelated_rebases)?;
         let sides = [&base_files, &staged_files];
-        state.reset_files = list_reset_files(files, record, &graph, (&reflog, &resets), sides)?;
+        // git replaces each file that it writes, and records its stat data. `git add` records that too.
+        let is_unwritten = |path: &[u8]| {
+            let full_path = files.path.with_file_name(OsStr::from_bytes(path));
+            let birth_time = full_path.symlink_metadata().and_then(|file| file.created());
+            birth_time.is_ok_and(|time| Some(time) < record.move_time)
+                || index
+                    .entry_by_path(path.into())
+                    .is_some_and(|entry| entry.stat == Default::default())
+        };
+        state.reset_files = list_reset_files(
+            files,
+            record,
+            &graph,
+            (&reflog, &resets),
+            sides,
+            is_unwritten,
+        )?;
         base_files.retain(|path, _| !staged_files.contains_key(path));
         state.removed_paths = base_files.into_keys().map(TreePath).collect();
         Ok(state)
@@ -177,9 +202,10 @@ impl IndexState {
     /// each other one as added. Fails after a reset that may have left files behind.
     pub(crate) fn read_without_base(files: &Files, record: &Record) -> Result<Self> {
         let graph = CommitGraph::open(files, record)?;
-        let (mut state, _) = Self::read_entries(files, record, &graph, |_, file, flags| {
-            flags.intersects(HIDING_FLAGS).then_some(file)
-        })?;
+        let (mut state, _) =
+            Self::read_entries(&load_index(files)?, record, &graph, |_, file, flags| {
+                flags.intersects(HIDING_FLAGS).then_some(file)
+            })?;
         let reflog = Reflog::read(files, record)?;
         if !list_resets(&reflog, record, &graph, &mut state.unrelated_rebases)?.is_empty() {
             return Err(Error::LostPack);
@@ -191,17 +217,15 @@ impl IndexState {
 
     /// Returns the state that the entries of the index show, and their files.
     fn read_entries(
-        files: &Files,
+        index: &gix_index::File,
         record: &Record,
         graph: &CommitGraph<'_>,
         find_base_file: impl Fn(&[u8], GitFile, Flags) -> Option<GitFile>,
     ) -> Result<(Self, BTreeMap<Vec<u8>, GitFile>)> {
-        let index = gix_index::File::at(files.join("index"), HASH_KIND, true, Default::default())
-            .map_err(|error| Error::UnreadableIndex(error.to_string()))?;
         let mut state = Self::default();
         let mut staged_files = BTreeMap::new();
         for entry in index.entries() {
-            let (path, mode, id) = (entry.path(&index), entry.mode, entry.id);
+            let (path, mode, id) = (entry.path(index), entry.mode, entry.id);
             // A sparse index has one entry for a whole directory.
             let entry_files = match mode {
                 Mode::DIR => graph.list_files(Some(id), path)?,

@@ -4,31 +4,22 @@
 //! of its manifest. git would then merge or rebase from too old a base, and undo the changes in between.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::io;
 
-use bstr::ByteSlice;
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
-use gix_object::Kind;
-use weir_format::{Id, LANDING_CLOCK_RESOLUTION_MICROSECONDS, ManifestHeader};
+use weir_format::Id;
 
-use crate::graph::CommitGraph;
-use crate::objects::ObjectCache;
-use crate::plan::is_fork_point;
+use crate::plan::{is_fork_point, is_landed};
 use crate::record::{Ancestry, CommitRecord};
 use crate::{Result, Target};
-
-pub(crate) const REPLACEMENT_PREFIX: &str = "refs/replace/";
-/// The header that marks a replacement as weir's, and keeps it from being any other commit.
-const REPLACEMENT_HEADER: &str = "weir-replaces";
 
 /// Proper ancestors of each manifest that has a commit, from which all known ones are reachable.
 pub(crate) struct KnownAncestry {
     ancestors: BTreeMap<Id, Vec<Id>>,
     /// Each boundary with each parent in its header.
     direct_links: HashSet<(Id, Id)>,
-    /// The links in `ancestors` that only the order of two landings' headers supports.
-    assumed_links: HashSet<(Id, Id)>,
+    /// The manifests that are certain to be in a protected branch.
+    pub landed_ids: HashSet<Id>,
     fork_point_ids: HashSet<Id>,
     /// For each boundary, the manifests whose merge bases with it are known.
     compared_ids: HashMap<Id, Vec<Id>>,
@@ -56,7 +47,7 @@ impl KnownAncestry {
                 .map(|record| (record.manifest_id, Vec::new()))
                 .collect(),
             direct_links: HashSet::default(),
-            assumed_links: HashSet::default(),
+            landed_ids: HashSet::default(),
             fork_point_ids: HashSet::default(),
             compared_ids: HashMap::default(),
             uncertain_ids: HashMap::default(),
@@ -83,11 +74,14 @@ impl KnownAncestry {
                 boundary_ids.push(record.manifest_id);
             }
         }
+        let mut landing_ids = Vec::new();
         for &id in known.ancestors.keys() {
-            if target.history.repository().get_graph_node(id)?.is_some()
-                && is_fork_point(target.history.read_manifest(id)?.header())
-            {
-                known.fork_point_ids.insert(id);
+            if target.history.repository().get_graph_node(id)?.is_some() {
+                let manifest = target.history.read_manifest(id)?;
+                known
+                    .fork_point_ids
+                    .extend(is_fork_point(manifest.header()).then_some(id));
+                landing_ids.extend(is_landed(manifest.header()).then_some(id));
             }
         }
         known.add_landings(target, &boundary_ids)?;
@@ -100,6 +94,7 @@ impl KnownAncestry {
         );
         open_ids.retain(|id| known.ancestors.contains_key(id));
         known.add_merge_bases(target, boundary_ids, &[used_ids, &open_ids].concat());
+        known.landed_ids = known.find_reachable(&landing_ids);
         Ok(known)
     }
 
@@ -124,7 +119,7 @@ impl KnownAncestry {
     /// that. This takes one query for a new landing, where [`Self::add_merge_bases`] would take one for each earlier one.
     ///
     /// Terms and times prove nothing: a new protection, a rebuild or a change of leader can leave a landing behind. They
-    /// decide only until the history answers, since git would otherwise replay an old landing as a root commit.
+    /// only choose the pair to ask about.
     fn add_landings(&mut self, target: &Target<'_>, boundary_ids: &[Id]) -> Result<()> {
         let (mut landings, mut parents) = (Vec::new(), Vec::new());
         for &id in boundary_ids {
@@ -158,16 +153,10 @@ impl KnownAncestry {
                         self.add_ancestor(*later_id, *earlier_id)
                     }
                     Some(_) => {}
-                    None if is_probable_ancestor(earlier, later)
-                        && !self
-                            .find_excluded_ids(&self.find_descendants(*later_id))
-                            .contains(earlier_id) =>
-                    {
-                        self.add_ancestor(*later_id, *earlier_id);
-                        self.assumed_links.insert((*later_id, *earlier_id));
+                    None => {
                         self.lacks_history = true;
+                        continue;
                     }
-                    None => continue,
                 }
                 break;
             }
@@ -267,7 +256,7 @@ impl KnownAncestry {
         excluded_ids
     }
 
-    fn get_ancestors(&self, id: Id) -> &[Id] {
+    pub(crate) fn get_ancestors(&self, id: Id) -> &[Id] {
         self.ancestors.get(&id).map_or(&[], Vec::as_slice)
     }
 
@@ -321,16 +310,7 @@ impl KnownAncestry {
                 .iter()
                 .map(|record| (record.git_id, record.manifest_id)),
         );
-        let mut verified_ancestors = self.ancestors.clone();
-        for (&id, ancestors) in &mut verified_ancestors {
-            ancestors.retain(|&ancestor| !self.assumed_links.contains(&(id, ancestor)));
-        }
-        let find_verified_ids = |id| {
-            walk_graph(&[id], |id| {
-                verified_ancestors.get(&id).map_or(&[], Vec::as_slice)
-            })
-        };
-        for record in records {
+        for record in &mut *records {
             let id = record.manifest_id;
             let compared_ids = self.compared_ids.get(&id).cloned().unwrap_or_default();
             record.compared_ids = self.remove_ancestors(compared_ids);
@@ -357,24 +337,6 @@ impl KnownAncestry {
                     let mut nearest_ids = self.remove_ancestors(mainline_ids);
                     let other_ids = self.remove_ancestors(ancestor_ids.clone()).into_iter();
                     nearest_ids.extend(other_ids.filter(|id| !self.fork_point_ids.contains(id)));
-                    // A verified ancestor must stay recorded even if an assumed link implies it.
-                    if !self.assumed_links.is_empty() {
-                        let verified_ids = find_verified_ids(id);
-                        let mut implied_ids = HashSet::from_iter(
-                            nearest_ids
-                                .iter()
-                                .filter(|id| verified_ids.contains(id))
-                                .flat_map(|&id| find_verified_ids(id)),
-                        );
-                        for ancestor_id in ancestor_ids {
-                            if verified_ids.contains(&ancestor_id)
-                                && !implied_ids.contains(&ancestor_id)
-                            {
-                                nearest_ids.push(ancestor_id);
-                                implied_ids.extend(find_verified_ids(ancestor_id));
-                            }
-                        }
-                    }
                     let real_ids = Vec::from_iter(
                         record
                             .parents
@@ -382,7 +344,7 @@ impl KnownAncestry {
                             .filter_map(|parent| manifest_ids.get(parent)),
                     );
                     if record.has_unverified_parents {
-                        let reachable_ids = find_verified_ids(id);
+                        let reachable_ids = self.find_reachable(&[id]);
                         record.has_unverified_parents =
                             !real_ids.iter().all(|id| reachable_ids.contains(id));
                     }
@@ -397,16 +359,6 @@ impl KnownAncestry {
                 }
             };
             record.assumed_parents.clear();
-            if !self.assumed_links.is_empty() && record.ancestry != Ancestry::Complete {
-                let verified_ids = find_verified_ids(id);
-                record
-                    .assumed_parents
-                    .extend(parents.iter().filter(|&parent| {
-                        manifest_ids
-                            .get(parent)
-                            .is_some_and(|id| !verified_ids.contains(id))
-                    }));
-            }
             record.uncompared_ids = self.uncertain_ids.get(&id).cloned().unwrap_or_default();
             let is_uncertain = !record.uncompared_ids.is_empty()
                 && main_ids[&id] == record.git_id
@@ -425,16 +377,14 @@ impl KnownAncestry {
             });
             record.linked_parents = (parents != record.parents).then_some(parents);
         }
+        let is_root = |record: &&mut CommitRecord| record.get_visible_parents().is_empty();
+        let roots = Vec::from_iter(records.iter_mut().filter(is_root));
+        if roots.len() > 1 {
+            for root in roots {
+                root.was_unlinked = true;
+            }
+        }
     }
-}
-
-/// Whether the headers of two landings of one branch put `earlier` before `later`. Within one
-/// term, times that are closer than [`LANDING_CLOCK_RESOLUTION_MICROSECONDS`] can be in either order.
-fn is_probable_ancestor(earlier: &ManifestHeader, later: &ManifestHeader) -> bool {
-    let (term, later_term) = (earlier.get_landing_term(), later.get_landing_term());
-    let interval = later.time_microseconds - earlier.time_microseconds;
-    term < later_term && interval > 0
-        || term == later_term && interval >= LANDING_CLOCK_RESOLUTION_MICROSECONDS
 }
 
 /// Whether the verified links among `records` lead from the manifest `later_id` to the manifest `id`.
@@ -465,53 +415,4 @@ fn walk_graph<'a>(start_ids: &[Id], get_edges: impl Fn(Id) -> &'a [Id]) -> HashS
         }
     }
     seen_ids
-}
-
-/// Writes the replacement of each commit with linked parents, and returns its ref. `new_commits` are not readable yet.
-pub(crate) fn write_replacements(
-    records: &[CommitRecord],
-    new_commits: &HashMap<ObjectId, Vec<u8>>,
-    graph: &CommitGraph<'_>,
-    objects: &mut ObjectCache<'_>,
-) -> io::Result<BTreeMap<String, ObjectId>> {
-    let mut refs = BTreeMap::new();
-    for record in records {
-        let Some(parents) = &record.linked_parents else {
-            continue;
-        };
-        let original = match new_commits.get(&record.git_id) {
-            Some(object) => object.clone(),
-            None => graph.require_object(record.git_id)?,
-        };
-        let (headers, message) =
-            original.split_at(original.find(b"\n\n").unwrap_or(original.len()));
-        let mut lines = headers.split(|&byte| byte == b'\n');
-        let mut object = lines.next().unwrap_or_default().to_vec();
-        for parent in parents {
-            object.extend(format!("\nparent {parent}").as_bytes());
-        }
-        for line in lines.skip_while(|line| line.starts_with(b"parent ")) {
-            object.extend([b"\n", line].concat());
-        }
-        object.extend(format!("\n{REPLACEMENT_HEADER} {}", record.git_id).as_bytes());
-        object.extend(message);
-        let name = format!("{REPLACEMENT_PREFIX}{}", record.git_id);
-        refs.insert(name, objects.write_object(Kind::Commit, &object)?);
-    }
-    Ok(refs)
-}
-
-/// Whether the ref `name` is a replacement that weir wrote, or one whose object was lost with a pack.
-pub(crate) fn is_own_replacement(
-    name: &str,
-    id: ObjectId,
-    graph: &CommitGraph<'_>,
-) -> io::Result<bool> {
-    let Some(replaced_id) = name.strip_prefix(REPLACEMENT_PREFIX) else {
-        return Ok(false);
-    };
-    let header = format!("\n{REPLACEMENT_HEADER} {replaced_id}");
-    Ok(graph
-        .read_object(id)?
-        .is_none_or(|object| object.contains_str(header)))
 }

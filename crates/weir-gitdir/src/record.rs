@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::SystemTime;
 
 use gix_hash::ObjectId;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ pub(crate) struct Record {
     pub index: IndexState,
     /// The newest entry in the reflog of `HEAD` when weir last replaced the index.
     pub last_reflog_entry: Option<String>,
+    /// A time of the file system's clock during that update.
+    pub move_time: Option<SystemTime>,
     /// The paths that a pending revert or cherry-pick had changed at that time, or at which it had conflicts.
     pub picked_paths: Option<BTreeSet<TreePath>>,
 }
@@ -53,7 +56,7 @@ pub(crate) struct CommitRecord {
     /// The parents of its replacement, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub linked_parents: Option<Vec<ObjectId>>,
-    /// The linked or hidden parents that depend on the order of landings' headers, since the history gave no answer.
+    /// The linked or hidden parents that an earlier version inferred from the order of landings' headers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub assumed_parents: Vec<ObjectId>,
     /// Those visible parents of an abridged commit that are parents of its manifest, on its mainline.
@@ -68,6 +71,12 @@ pub(crate) struct CommitRecord {
     /// The manifests because of which it has `hidden_parents`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub uncompared_ids: Vec<Id>,
+    /// Whether it has been one of several roots, so that git may have applied all of its files to another.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_unlinked: bool,
+    /// For a [gap commit](crate::gaps), the manifest of its landing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gap_child_id: Option<Id>,
 }
 
 impl CommitRecord {
@@ -119,13 +128,14 @@ impl Record {
         files.replace_file(RECORD_FILE, &serde_json::to_vec(self)?)
     }
 
-    /// Whether the last update may have hidden a parent from 0.4.0, or assumed a parent, only because no hub answered.
+    /// Whether the last update may have hidden or assumed a parent only because no hub answered.
     pub(crate) fn awaits_verification(&self) -> bool {
         self.lacks_history
-            && self
-                .commits
-                .iter()
-                .any(|commit| commit.has_unverified_parents || !commit.assumed_parents.is_empty())
+            && self.commits.iter().any(|commit| {
+                commit.has_unverified_parents
+                    || commit.hidden_parents.is_some()
+                    || !commit.assumed_parents.is_empty()
+            })
     }
 
     pub(crate) fn index_commits(&self) -> foldhash::HashMap<ObjectId, &CommitRecord> {

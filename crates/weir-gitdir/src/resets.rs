@@ -61,6 +61,9 @@ pub(crate) struct ResetFile {
     /// Whether `current` is the merged manifest's version, and differs from the checked-out one.
     #[serde(default)]
     pub(crate) is_merged: bool,
+    /// Whether the index or the file's birth time shows that the reset did not write the file.
+    #[serde(default)]
+    is_unwritten: bool,
 }
 
 /// The trees of a move of `HEAD` that may have left the files behind.
@@ -189,7 +192,9 @@ fn list_replayed_commits<'a>(
     }
     let mut commits = Vec::new();
     for original in record.commits.iter().filter(|_| !copy_ids.is_empty()) {
-        let is_root = original.get_visible_parents().is_empty();
+        // The manifest that starts the history can be picked on purpose, unless git has lacked a merge base.
+        let is_root = original.was_unlinked
+            || original.get_visible_parents().is_empty() && original.ancestry != Ancestry::Complete;
         if (is_root || has_rebase)
             && let Some(ids) = read_identity(original.git_id)?.and_then(|key| copy_ids.get(&key))
         {
@@ -208,6 +213,7 @@ pub(crate) fn list_reset_files(
     graph: &CommitGraph<'_>,
     (reflog, resets): (&Reflog, &[Reset]),
     [current_files, staged_files]: [&BTreeMap<Vec<u8>, GitFile>; 2],
+    is_unwritten: impl Fn(&[u8]) -> bool,
 ) -> io::Result<Vec<ResetFile>> {
     let mut reset_files = Vec::new();
     for reset in resets {
@@ -222,6 +228,7 @@ pub(crate) fn list_reset_files(
                     old: old.copied(),
                     current: current.copied(),
                     is_old_staged: staged_files.get(path) == old,
+                    is_unwritten: is_unwritten(path),
                     is_stashed: false,
                     is_merged: false,
                 });
@@ -241,15 +248,75 @@ pub(crate) fn list_reset_files(
             is_old_staged: reverted.committed.is_none(),
             is_merged: reverted.expected != current_files.get(&path).copied(),
             is_stashed: false,
+            is_unwritten: false,
             path: TreePath(path),
         });
     }
+    reset_files.extend(list_replayed_files(
+        record,
+        graph,
+        [current_files, staged_files],
+    )?);
     let stashed_files = record
         .index
         .reset_files
         .iter()
         .filter(|file| file.is_stashed);
     reset_files.extend(stashed_files.cloned());
+    Ok(reset_files)
+}
+
+/// Returns the files that a root had and the fork point lacks, if the index adds all of them. A replay of that root does
+/// so, and need not leave a commit for [`list_replayed_commits`].
+fn list_replayed_files(
+    record: &Record,
+    graph: &CommitGraph<'_>,
+    [current_files, staged_files]: [&BTreeMap<Vec<u8>, GitFile>; 2],
+) -> io::Result<Vec<ResetFile>> {
+    let mut reset_files = Vec::new();
+    if record
+        .position
+        .as_ref()
+        .is_none_or(|at| at.parents.len() != 1)
+    {
+        return Ok(reset_files);
+    }
+    for root in record.commits.iter().filter(|commit| commit.was_unlinked) {
+        let bases = graph.find_bases(record.head.commit.as_slice())?;
+        let Some(fork_point) = graph.find_newest_boundary(&bases) else {
+            break;
+        };
+        if graph
+            .find_reachable_commits(&[root])
+            .contains_key(&fork_point.git_id)
+        {
+            continue;
+        }
+        let trees = [
+            graph.find_tree(root.git_id)?,
+            graph.find_tree(fork_point.git_id)?,
+        ];
+        let mut files = Vec::new();
+        let is_replayed = graph.visit_changes(trees.map(Some), |path, [old, new]| {
+            if new.is_some() || current_files.contains_key(path) {
+                return true;
+            }
+            files.push(ResetFile {
+                path: TreePath(path.to_vec()),
+                ancestor: old,
+                old,
+                current: None,
+                is_old_staged: true,
+                is_stashed: false,
+                is_merged: false,
+                is_unwritten: false,
+            });
+            staged_files.get(path) == old.as_ref()
+        })?;
+        if is_replayed {
+            reset_files.extend(files);
+        }
+    }
     Ok(reset_files)
 }
 
@@ -327,16 +394,25 @@ impl ResetFile {
         let read_blob = |file: GitFile| graph.read_object(file.id).map(Option::unwrap_or_default);
         let contents = [read_blob(ancestor)?, read_blob(current)?, fs::read(path)?];
         let (undone_count, changed_count) = count_undone_lines(&contents);
-        Ok(changed_count > 0 && undone_count == changed_count)
+        Ok(changed_count > 0 && undone_count == changed_count
+            || self.is_unwritten && lacks_added_lines(&contents))
     }
+}
+
+fn collect_lines(contents: &[Vec<u8>; 3]) -> [HashSet<&[u8]>; 3] {
+    contents.each_ref().map(|content| content.lines().collect())
+}
+
+/// Whether the second of `contents` adds lines to the first, and the third has none of them.
+fn lacks_added_lines(contents: &[Vec<u8>; 3]) -> bool {
+    let [old, new, found] = collect_lines(contents);
+    !new.is_subset(&old) && new.difference(&old).all(|line| !found.contains(line))
 }
 
 /// Of the lines that only one of the first two `contents` has, counts those in which the third agrees with the first,
 /// and all.
 pub(crate) fn count_undone_lines(contents: &[Vec<u8>; 3]) -> (usize, usize) {
-    let [old, new, found] = contents
-        .each_ref()
-        .map(|content| content.lines().collect::<HashSet<_>>());
+    let [old, new, found] = collect_lines(contents);
     let changed_lines = old.symmetric_difference(&new);
     let undone_lines = changed_lines
         .clone()

@@ -11,10 +11,10 @@ use weir_os::files::allow_absence;
 use crate::barrier::{Barrier, GuardedContent, GuardedFile};
 use crate::commits::{CommitWriter, REMOTE_PREFIX};
 use crate::files::{Files, delete_file};
+use crate::gaps::{insert_gap_commits, remove_gap_commits};
 use crate::graph::CommitGraph;
 use crate::index::build_index;
 use crate::index_state::SEQUENCE_DIRECTORIES;
-use crate::links::{is_own_replacement, write_replacements};
 use crate::objects::ObjectCache;
 use crate::pack::Pack;
 use crate::prune::{MAX_PACK_COUNT, find_live_ids, prune_packs};
@@ -23,6 +23,7 @@ use crate::reflog::read_last_reflog_entry;
 use crate::refs::{
     BRANCH_PREFIX, GitHead, MERGE_HEAD_FILE, Refs, encode_id_lines, is_valid_ref_name,
 };
+use crate::replacements::{is_own_replacement, write_replacements};
 use crate::tree::TreeBuilder;
 use crate::{MAIN_BRANCH, Result, Target, TreePath};
 
@@ -62,7 +63,20 @@ pub(crate) fn prepare_update(
         }
     }
     private_refs.retain(|name, _| !changes.contains_key(name));
-    let mut private_bases = graph.find_bases(&Vec::from_iter(private_refs.values().copied()))?;
+    let private_ids = Vec::from_iter(private_refs.values().copied());
+    let used_commits = graph.find_bases(
+        &[
+            &private_ids,
+            old_head.commit.as_slice(),
+            &old_head.merge_commits,
+        ]
+        .concat(),
+    )?;
+    let used_git_ids = Vec::from_iter(used_commits.iter().map(|commit| commit.git_id));
+    drop(graph);
+    let mut gaps = remove_gap_commits(&mut record.commits, |id| used_git_ids.contains(&id));
+    let graph = CommitGraph::open(files, record)?;
+    let mut private_bases = graph.find_bases(&private_ids)?;
     private_bases.extend(graph.find_ancestors(&private_bases).into_values());
     let private_bases = Vec::from_iter(
         private_bases
@@ -90,12 +104,20 @@ pub(crate) fn prepare_update(
     let mut written = writer.write_history(private_bases)?;
     used_ids.extend(written.git_ids.keys());
     let ancestry = writer.write_merge_bases(used_ids)?;
-    let link_commits = |record: &mut Record, objects: &mut ObjectCache<'_>| {
+    gaps.extend(writer.write_gap_commits(&ancestry)?);
+    let link_commits = |record: &mut Record, gaps, objects: &mut ObjectCache<'_>| {
         ancestry.link_commits(&mut record.commits, &written.git_ids);
+        insert_gap_commits(&mut record.commits, gaps);
         let graph = CommitGraph::open(files, record)?;
-        write_replacements(&record.commits, &new_commits, &graph, objects)
+        write_replacements(
+            &record.commits,
+            &ancestry.landed_ids,
+            &new_commits,
+            &graph,
+            objects,
+        )
     };
-    let mut replacements = link_commits(record, &mut objects)?;
+    let mut replacements = link_commits(record, gaps, &mut objects)?;
 
     let commits = record.index_commits();
     let is_private = |id: &ObjectId| !commits.contains_key(id);
@@ -183,15 +205,15 @@ pub(crate) fn prepare_update(
             let paths = paths.chain(&target.conflicted_paths);
             paths.map(|path| TreePath(path.to_vec())).collect()
         });
+        record.move_time = Some(target.scan_time);
         record.last_reflog_entry = read_last_reflog_entry(files)?;
     }
     if let Some(index) = new_index.filter(|_| packs.len() > MAX_PACK_COUNT) {
         // The replacements are no roots, since they link all commits.
         let packed_refs = refs.apply_changes(&changes)?;
-        let bases = record
-            .commits
-            .iter()
-            .filter(|commit| ancestry.base_ids.contains(&commit.manifest_id));
+        let bases = record.commits.iter().filter(|commit| {
+            ancestry.base_ids.contains(&commit.manifest_id) || commit.gap_child_id.is_some()
+        });
         let base_lines = encode_id_lines(bases.map(|commit| commit.git_id));
         let live_ids = find_live_ids(
             files,
@@ -200,6 +222,7 @@ pub(crate) fn prepare_update(
             &index,
         )?;
         packs = prune_packs(files, target.shared_pack_directory, packs, &live_ids)?;
+        let gaps = remove_gap_commits(&mut record.commits, |_| false);
         record
             .commits
             .retain(|commit| live_ids.contains(&commit.git_id));
@@ -207,7 +230,7 @@ pub(crate) fn prepare_update(
         for pack in packs {
             objects.add_pack(pack);
         }
-        replacements = link_commits(record, &mut objects)?;
+        replacements = link_commits(record, gaps, &mut objects)?;
         packs = objects.finish()?;
     }
     changes.extend(replacements.into_iter().map(|(name, id)| (name, Some(id))));

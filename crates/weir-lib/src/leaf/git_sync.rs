@@ -8,7 +8,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
-use weir_format::escape_path;
+use weir_format::{Id, escape_path};
 use weir_gitdir::{GitDirectory, IndexState};
 use weir_history::{Conflict, ConflictKind};
 use weir_node::LEAF_DIRECTORY;
@@ -370,6 +370,16 @@ pub(crate) fn find_git_fast_forward(
     };
     let branch = position.branch;
     Ok(is_moved.then_some(UnlandedCommit { branch, id }))
+}
+
+/// Returns [`GitDirectory::list_fork_points`] of a tree that this command has used.
+pub(crate) fn list_git_fork_points(session: &Session) -> Vec<(String, Id)> {
+    let entry = session.leaf.git_directories.get_entry(session.tree_root);
+    let directory = entry.directory.lock();
+    directory
+        .iter()
+        .flat_map(GitDirectory::list_fork_points)
+        .collect()
 }
 
 /// Fails if deleting the session's tree would lose a private commit, or an edit that git hides.

@@ -17,12 +17,13 @@ use super::{Leaf, OutboxSink, Session};
 use crate::operations::DEFAULT_BRANCH;
 use crate::operations::pick_description::PickDescription;
 use crate::operations::reclone::list_unpushed_manifests;
+use crate::operations::verified_tips::VerifiedTips;
 use crate::{ApiError, ApiResult, ErrorCode};
 
 /// The directory, in the leaf's, through which its working trees share packs.
 const SHARED_PACK_DIRECTORY: &str = "git-packs";
 /// Bounds the fetch of a tag, and that of a task's history. The kernel lets a reader wait for 45 s by default.
-pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn build_position(state: &TreeState) -> Position {
     let mut parents = Vec::from_iter(state.id);
@@ -84,12 +85,16 @@ pub(super) fn update_git_directory(
     let unpushed_ids = LazyLock::new(|| {
         HashSet::<Id>::from_iter(list_unpushed_manifests(leaf).unwrap_or_default())
     });
+    let verified_tips = LazyLock::new(|| VerifiedTips::load(&Session::new(leaf, tree_root)));
     let target = Target {
         pick,
         is_unpushed: &|id| !leaf.node.get_config().scope.is_full() && unpushed_ids.contains(&id),
         history,
         fetch_manifest: &|id| fetch_manifest(id, deadline, leaf),
-        find_merge_bases: &|heads| find_merge_bases(heads, deadline, leaf),
+        find_merge_bases: &|heads| match verified_tips.find_ancestor(heads, history) {
+            Some(id) => Some(vec![id]),
+            None => find_merge_bases(heads, deadline, leaf),
+        },
         shared_pack_directory: &leaf.directory.join(SHARED_PACK_DIRECTORY),
         tree_root,
         position: build_position(&status.state),
@@ -142,7 +147,7 @@ fn fetch_manifest(id: Id, deadline: Instant, leaf: &Leaf) -> bool {
 }
 
 /// Returns the merge bases of `heads`, if this leaf has their history or a hub answers by `deadline`.
-fn find_merge_bases(heads: [Id; 2], deadline: Instant, leaf: &Leaf) -> Option<Vec<Id>> {
+pub(crate) fn find_merge_bases(heads: [Id; 2], deadline: Instant, leaf: &Leaf) -> Option<Vec<Id>> {
     let history = leaf.queries.history();
     if let Ok(bases) = history.find_nearby_merge_bases(heads[0], heads[1]) {
         return Some(bases);

@@ -46,6 +46,7 @@ pub mod store;
 pub(crate) mod suspended_land;
 pub mod tag;
 mod unlanded;
+pub(crate) mod verified_tips;
 pub mod wait;
 pub mod worktree;
 

@@ -5,6 +5,7 @@ use weir_node::PendingRequest;
 use weir_protocol::BranchRequest;
 use weir_sync::{NodeState, Request};
 
+use super::verified_tips::VerifiedTips;
 use super::{Access, Operation};
 use crate::text::escape_text;
 use crate::{ApiResult, Context, Session, VisibleSummary};
@@ -50,9 +51,16 @@ impl Operation for PullRequest {
             }
         }
         let tips_confirmed = finish_confirmation(confirmation, session, context)?;
+        let result = summarize_download(session, context)?;
+        if leaf.node.store().is_scoped()
+            && result.state == NodeState::Serving
+            && let Err(error) = VerifiedTips::refresh(session, context)
+        {
+            tracing::warn!(%error, "cannot record the ancestry of the tips for .git");
+        }
         Ok(PullResult {
             tips_confirmed: Some(tips_confirmed),
-            ..summarize_download(session, context)?
+            ..result
         })
     }
 }

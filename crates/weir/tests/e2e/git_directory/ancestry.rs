@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use super::cache::remove_record_version;
+use super::gaps::remove_gap_commits;
 use super::{GitUser, land_task, read_from_main, start_project, start_task};
 use crate::http::{Api, build_manifest};
 use crate::support::{Agent, Cluster, get_string};
@@ -132,6 +133,7 @@ fn revert_of_a_landing_in_git_undoes_no_other_landing() {
     land_task(&alice, "second", &["other.txt"]);
     land_task(&alice, "third", &["library.txt"]);
     let bob = cluster.clone_agent("bob", &[]);
+    remove_gap_commits(&bob);
     bob.run_git("revert --no-edit HEAD");
     for message in ["Kept", "Amended"] {
         let error = bob
@@ -148,6 +150,13 @@ fn revert_of_a_landing_in_git_undoes_no_other_landing() {
 /// Returns alice and bob. In bob's `.git`, the fork point of his task seems to add `other.txt` and to change
 /// `library.txt`. The task has changed `source/main.txt`.
 pub(crate) fn start_task_at_abridged_commit() -> (Cluster, Agent, Agent) {
+    let (cluster, alice, bob) = start_task_after_omitted_landing();
+    remove_gap_commits(&bob);
+    (cluster, alice, bob)
+}
+
+/// Returns alice, and bob, whose `.git` has the landings before and after the one that added `other.txt`.
+pub(super) fn start_task_after_omitted_landing() -> (Cluster, Agent, Agent) {
     let (cluster, alice) = start_project();
     land_task(&alice, "first", &["library.txt"]);
     let bob = cluster.clone_agent("bob", &[]);
@@ -220,6 +229,7 @@ fn git_revert_in_a_merge_commit_or_in_the_index_of_a_merge_is_refused() {
         bob.run_json(&["checkout", "side"]);
         let side_id = bob.run_git("rev-parse HEAD");
         bob.run_json(&["checkout", "main"]);
+        remove_gap_commits(&bob);
         bob.run_git(&format!("merge --no-edit {side_id}"));
         bob.run_git("revert --no-commit HEAD~1");
         bob.run_git(command);
@@ -247,6 +257,7 @@ fn git_revert_of_a_merged_landing_is_refused() {
         bob.run_json(&["checkout", "main"]);
         bob.run_git("branch newest");
         bob.run_json(&["checkout", "task"]);
+        remove_gap_commits(&bob);
         bob.run_git("merge --no-edit newest");
         bob.run_git("revert --no-commit newest");
         bob.run_git(command);
@@ -271,6 +282,7 @@ fn pending_revert_that_undoes_an_abridged_commit_is_not_taken_for_a_git_revert()
         let landing_id = get_string(&alice.run_json(&["status"]), "id");
         land_task(&alice, "third", &["library.txt"]);
         start_task(&bob, "task");
+        remove_gap_commits(&bob);
         bob.try_json(&["revert", &landing_id])
             .expect_error(3, "merge_conflict");
         bob.write_file("library.txt", "resolved\n");
@@ -294,6 +306,8 @@ fn first_parent_of_a_landing_is_on_main_and_not_the_task() {
     let fork_point = bob.run_git("rev-parse main");
     land_task(&alice, "other", &["other.txt"]);
     bob.run_json(&["land"]);
+    assert_eq!(bob.run_git("diff --name-only HEAD^1"), "task.txt");
+    remove_gap_commits(&bob);
     assert_eq!(bob.run_git("rev-parse HEAD^1"), fork_point);
     assert_eq!(bob.run_git("log -1 --format=%s HEAD^2"), "Task");
     for mainline in [1, 2] {
@@ -465,6 +479,7 @@ fn git_revert_of_the_third_parent_of_a_merge_is_refused() {
     bob.run_json(&["checkout", "main"]);
     bob.run_git("branch newest");
     bob.run_json(&["checkout", "task"]);
+    remove_gap_commits(&bob);
     bob.run_git("merge --no-edit second-parent newest");
     bob.run_git("revert --no-commit newest");
     bob.run_git("commit --amend -m Undo");
@@ -671,14 +686,13 @@ fn check_out_former_tip_offline() -> (Cluster, Agent) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the former tip is an ancestor")]
 fn scoped_leaf_without_a_hub_does_not_order_landings_by_their_headers() {
     let (_cluster, bob) = check_out_former_tip_offline();
     let outcome = bob.try_git("merge-base --is-ancestor HEAD newest");
     assert_eq!(
         outcome.exit_status,
         Some(1),
-        "known issue: the former tip is an ancestor"
+        "the former tip is an ancestor"
     );
 }
 
@@ -732,7 +746,14 @@ fn pull_past_deletion() -> (Cluster, Agent) {
     pull_past_deletion_after_delay(std::time::Duration::from_secs(4))
 }
 
+/// The tree does not know that the tip descends from its fork point, as if a daemon or another tree had pulled it.
 fn pull_past_deletion_after_delay(delay: std::time::Duration) -> (Cluster, Agent) {
+    let (cluster, bob) = pull_verified_tip_past_deletion(delay);
+    let _ = fs::remove_file(bob.directory.join(".weir/verified-tips"));
+    (cluster, bob)
+}
+
+fn pull_verified_tip_past_deletion(delay: std::time::Duration) -> (Cluster, Agent) {
     let (cluster, alice) = start_project();
     land_task(&alice, "addition", &["obsolete.txt"]);
     let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1", "--no-daemon"]);
@@ -801,8 +822,28 @@ fn offline_rebase_of_a_named_branch_brings_no_deleted_file_back() {
 }
 
 #[test]
-fn offline_scoped_leaf_replays_only_private_commits() {
+fn git_replays_no_landing_across_an_unknown_link() {
     let (cluster, bob) = pull_past_deletion();
+    cluster.stop();
+    bob.run_json(&["--timeout", "2", "checkout", "main"]);
+    bob.run_git("switch -c updated");
+    assert!(bob.try_git("merge private").stderr.contains("unrelated"));
+    let outcome = bob.try_git("cherry-pick --no-commit main..private");
+    assert_ne!(outcome.exit_status, Some(0));
+    assert!(!bob.directory.join("obsolete.txt").exists());
+    bob.run_git("cherry-pick --abort");
+    bob.run_git("rebase main private");
+    assert_eq!(bob.run_git("diff --name-only main"), "task.txt");
+    bob.run_git("fsck --strict");
+    bob.run_json(&["--timeout", "2", "commit", "-m", "Task"]);
+    cluster.restart();
+    bob.run_json(&["pull"]);
+    assert!(!bob.run_git("log").contains("unknown"));
+}
+
+#[test]
+fn offline_scoped_leaf_replays_only_private_commits() {
+    let (cluster, bob) = pull_verified_tip_past_deletion(std::time::Duration::ZERO);
     cluster.stop();
     bob.run_json(&["--timeout", "2", "checkout", "main"]);
     bob.run_git("switch -c updated");
@@ -835,7 +876,6 @@ fn offline_rebase_across_close_landings_brings_no_deleted_file_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a deleted file is committed again")]
 fn uncommitted_cherry_pick_without_a_merge_base_brings_no_deleted_file_back() {
     let (cluster, bob) = pull_past_deletion();
     cluster.stop();
@@ -844,14 +884,10 @@ fn uncommitted_cherry_pick_without_a_merge_base_brings_no_deleted_file_back() {
     bob.run_git("--no-replace-objects cherry-pick --no-commit main..private");
     let is_committed = bob.run(&["commit", "-m", "Task"]).exit_status == Some(0)
         && bob.run(&["cat", "HEAD", "obsolete.txt"]).exit_status == Some(0);
-    assert!(
-        !is_committed,
-        "known issue: a deleted file is committed again"
-    );
+    assert!(!is_committed, "a deleted file is committed again");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy of the root commit is refused")]
 fn cherry_pick_of_the_root_commit_is_committed() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
@@ -865,7 +901,7 @@ fn cherry_pick_of_the_root_commit_is_committed() {
     let outcome = agent.run(&["commit", "-m", "Again"]);
     assert!(
         !outcome.stderr.contains("would undo"),
-        "known issue: a copy of the root commit is refused"
+        "a copy of the root commit is refused"
     );
     outcome.expect_success();
 }
@@ -880,6 +916,7 @@ fn commit_asks_no_hub_about_a_verified_link() {
     bob.run_git("branch -D private");
     start_task(&bob, "task");
     bob.run_git(&format!("branch private {private_id}"));
+    let _ = fs::remove_file(bob.directory.join(".weir/verified-tips"));
     bob.write_file("work.txt", "work");
     let signal_hubs = |signal| ["hub-1", "hub-2"].map(|name| cluster.signal_hub(name, signal));
     signal_hubs(Signal::STOP);

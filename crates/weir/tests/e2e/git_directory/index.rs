@@ -446,3 +446,25 @@ fn index_that_a_power_loss_emptied_is_written_again_and_another_damaged_one_is_e
     fs::remove_file(alice.directory.join(".git/index")).unwrap();
     alice.run_json(&["commit", "-m", "Second"]);
 }
+
+#[test]
+fn edit_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
+    for is_staged in [false, true] {
+        let (_cluster, alice) = start_diverged_task("task.txt");
+        alice.run_git("reset newest");
+        if !is_staged {
+            std::fs::remove_file(alice.directory.join("library.txt")).unwrap();
+        }
+        alice.write_file("library.txt", "edited\n");
+        if is_staged {
+            alice.run_git("add library.txt");
+        }
+        let error = alice
+            .try_json(&["commit", "-m", "Squashed"])
+            .expect_error(1, "invalid_state");
+        assert!(
+            error["message"].to_string().contains("library.txt"),
+            "{error}"
+        );
+    }
+}

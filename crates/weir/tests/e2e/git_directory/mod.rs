@@ -6,6 +6,7 @@ mod conflicts;
 mod deletion;
 mod differential;
 mod fast_forwards;
+mod gaps;
 mod hooks;
 mod index;
 mod lfs;

@@ -62,61 +62,6 @@ fn unpushed_commit_survives_a_clean_in_another_repository_without_a_state_direct
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: the rest of an uncommitted git revert undoes another landing"
-)]
-fn rest_of_an_uncommitted_git_revert_is_refused_after_a_file_is_put_back() {
-    let (_cluster, _alice, bob) = start_task_at_abridged_commit();
-    bob.run_git("revert --no-commit main");
-    bob.run_git("checkout main -- library.txt");
-    bob.run_git("commit --allow-empty -m Undo");
-    bob.try_json(&["commit", "-m", "Undo"]);
-    assert_eq!(
-        bob.run(&["cat", "HEAD", "other.txt"]).exit_status,
-        Some(0),
-        "known issue: the rest of an uncommitted git revert undoes another landing"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: an edit after a mixed reset replaces landed lines")]
-fn edit_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
-    let (_cluster, alice) = start_project();
-    start_task(&alice, "task");
-    alice.write_file("task.txt", "");
-    alice.commit_and_push("Task");
-    land_task(&alice, "landed", &["library.txt"]);
-    alice.run_git("branch newest");
-    alice.run_json(&["checkout", "task"]);
-    alice.run_git("reset newest");
-    alice.write_file("library.txt", "edited\n");
-    assert_ne!(
-        alice.try_json(&["commit", "-m", "Squashed"]).exit_status,
-        Some(0),
-        "known issue: an edit after a mixed reset replaces landed lines"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: git cherry-pick of a landing takes an earlier one too")]
-fn git_cherry_pick_of_a_landing_takes_no_other_landing() {
-    let (_cluster, alice, bob) = start_task_at_abridged_commit();
-    land_task(&alice, "fourth", &["fourth.txt"]);
-    land_task(&alice, "fifth", &["fifth.txt"]);
-    bob.run_json(&["pull"]);
-    bob.run_json(&["checkout", "main"]);
-    bob.run_git("branch newest");
-    bob.run_json(&["checkout", "task"]);
-    bob.run_git("cherry-pick newest");
-    bob.try_json(&["commit", "-m", "Picked"]);
-    assert_ne!(
-        bob.run(&["cat", "HEAD", "fourth.txt"]).exit_status,
-        Some(0),
-        "known issue: git cherry-pick of a landing takes an earlier one too"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: an import of a tree's .git undoes a landed deletion")]
 fn import_of_a_tree_on_a_leaf_that_lacks_its_landing_keeps_a_later_deletion() {
     let cluster = Cluster::start(2);
@@ -162,5 +107,43 @@ fn git_adds_all_files_under_an_allowlist() {
         alice.try_git("add --all").exit_status,
         Some(0),
         "known issue: a negated rule in .gitignore shows .weir to git"
+    );
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: the rest of an uncommitted git revert undoes another landing"
+)]
+fn rest_of_an_uncommitted_git_revert_is_refused_after_a_file_is_put_back() {
+    let (_cluster, _alice, bob) = start_task_at_abridged_commit();
+    bob.run_git("revert --no-commit main");
+    bob.run_git("checkout main -- library.txt");
+    bob.run_git("commit --allow-empty -m Undo");
+    bob.try_json(&["commit", "-m", "Undo"]);
+    assert_eq!(
+        bob.run(&["cat", "HEAD", "other.txt"]).exit_status,
+        Some(0),
+        "known issue: the rest of an uncommitted git revert undoes another landing"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an edit after a mixed reset replaces landed lines")]
+fn staged_rewrite_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "");
+    alice.commit_and_push("Task");
+    land_task(&alice, "landed", &["library.txt"]);
+    alice.run_git("branch newest");
+    alice.run_json(&["checkout", "task"]);
+    alice.run_git("reset newest");
+    std::fs::remove_file(alice.directory.join("library.txt")).unwrap();
+    alice.write_file("library.txt", "edited\n");
+    alice.run_git("add library.txt");
+    assert_ne!(
+        alice.try_json(&["commit", "-m", "Squashed"]).exit_status,
+        Some(0),
+        "known issue: an edit after a mixed reset replaces landed lines"
     );
 }

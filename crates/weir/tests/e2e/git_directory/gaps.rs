@@ -1,0 +1,94 @@
+//! The commit that stands for the omitted history before a landing.
+
+use serde_json::Value;
+
+use super::ancestry::start_task_after_omitted_landing;
+use super::{GitUser, land_task, list_changed_paths, read_from_main, start_task};
+use crate::support::Agent;
+
+/// Leaves `.git` as if the leaf had not been able to fetch the parents of its landings.
+pub(super) fn remove_gap_commits(agent: &Agent) {
+    agent.run_git("status");
+    let path = ".git/weir/record.json";
+    let mut record: Value = serde_json::from_str(&agent.read_file(path)).unwrap();
+    for commit in record["commits"].as_array_mut().unwrap() {
+        if commit.get("gap_child_id").is_some() {
+            commit["gap_child_id"] = commit["manifest_id"].clone();
+        }
+    }
+    record["lacks_history"] = true.into();
+    agent.write_file(path, record.to_string());
+    agent.run_json(&["pull"]);
+    assert!(!agent.run_git("log --all").contains("omits"));
+}
+
+#[test]
+fn rest_of_an_uncommitted_git_revert_undoes_no_other_landing() {
+    let (_cluster, _alice, bob) = start_task_after_omitted_landing();
+    bob.run_git("revert --no-commit main");
+    bob.run_git("checkout main -- library.txt");
+    bob.run_git("commit --allow-empty -m Undo");
+    bob.try_json(&["commit", "-m", "Undo"]);
+    assert_eq!(
+        bob.run(&["cat", "HEAD", "other.txt"]).exit_status,
+        Some(0),
+        "the rest of an uncommitted git revert undoes another landing"
+    );
+}
+
+#[test]
+fn git_cherry_pick_of_a_landing_takes_no_other_landing() {
+    let (_cluster, alice, bob) = start_task_after_omitted_landing();
+    land_task(&alice, "fourth", &["fourth.txt"]);
+    land_task(&alice, "fifth", &["fifth.txt"]);
+    bob.run_json(&["pull"]);
+    bob.run_json(&["checkout", "main"]);
+    bob.run_git("branch newest");
+    bob.run_json(&["checkout", "task"]);
+    bob.run_git("cherry-pick newest");
+    bob.try_json(&["commit", "-m", "Picked"]);
+    assert_ne!(
+        bob.run(&["cat", "HEAD", "fourth.txt"]).exit_status,
+        Some(0),
+        "git cherry-pick of a landing takes an earlier one too"
+    );
+}
+
+#[test]
+fn git_reverts_only_the_last_landing_also_after_packs_are_pruned() {
+    let (cluster, alice, bob) = start_task_after_omitted_landing();
+    let carol = cluster.clone_agent(
+        "carol",
+        &["--branch", "main", "--depth", "1", "--no-daemon"],
+    );
+    for round in 0..20 {
+        land_task(&alice, &format!("kept-{round}"), &["other.txt"]);
+        land_task(&alice, &format!("mistake-{round}"), &["library.txt"]);
+        for (name, agent) in [("bob", &bob), ("carol", &carol)] {
+            start_task(agent, &format!("{name}-{round}"));
+            assert_eq!(agent.run_git("diff --name-only main~1"), "library.txt");
+            agent.run_git("fsck --strict");
+            agent.run_git("branch --force previous");
+        }
+    }
+    carol.run_git("revert --no-edit main");
+    carol.commit_and_push("Undo");
+    carol.run_json(&["land"]);
+    assert_eq!(read_from_main(&alice, "library.txt"), "mistake-18\n");
+    assert_eq!(read_from_main(&alice, "other.txt"), "kept-19\n");
+}
+
+#[test]
+fn task_can_start_at_a_gap_commit() {
+    let (_cluster, alice, bob) = start_task_after_omitted_landing();
+    bob.run_git("branch newest main");
+    bob.run_git("switch -c earlier main~1");
+    let base_id = bob.run_git("rev-parse HEAD");
+    assert_eq!(list_changed_paths(&bob), [""; 0]);
+    bob.write_file("other.txt", "edited\n");
+    bob.commit_and_push("Edit");
+    assert_eq!(bob.run_git("merge-base HEAD newest"), base_id);
+    bob.run_json(&["land"]);
+    assert_eq!(read_from_main(&alice, "other.txt"), "edited\n");
+    assert_eq!(read_from_main(&alice, "library.txt"), "third\n");
+}
