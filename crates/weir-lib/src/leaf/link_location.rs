@@ -11,8 +11,11 @@ use weir_node::LEAF_STORE_DIRECTORY;
 use weir_os::files::allow_absence;
 
 use super::store_links::LINK_DIRECTORY;
+use crate::location::is_trusted_user;
 use crate::secrets::{IGNORE_FILE, exclude_from_commits};
 
+/// Starts the name of a location beside the repository, for when the state directory cannot hold the links.
+const SIBLING_PREFIX: &str = ".weir-unpushed-";
 /// In an external location, a symlink to the root of its tree.
 const ROOT_LINK: &str = "root";
 /// How long an external location stays after its last use, if its tree and its store are gone. The tree may only have
@@ -26,38 +29,46 @@ const MAX_ORPHAN_COUNT: usize = 4;
 /// A directory for the links of one leaf. It need not exist if it `is_external`.
 pub(super) struct LinkLocation {
     pub path: PathBuf,
-    /// Whether it is in the user's state directory, since weir never changes a `.git` that it did not make.
+    /// Whether it is outside `.git`, since weir never changes one that it did not make.
     pub is_external: bool,
+    /// Whether it is among the repository's files, which `git clean` deletes.
+    pub is_in_repository: bool,
 }
 
 impl LinkLocation {
-    /// Returns `None` if `root` is in no git repository, or its `.git` is inside `.weir`, as a mounted tree's is.
-    pub(super) fn find(root: &Path) -> Option<Self> {
+    /// Lists the locations of `root`, best first. There is none if `root` is in no git repository, or its `.git` is inside
+    /// `.weir`, as a mounted tree's is.
+    pub(super) fn list(root: &Path) -> Vec<Self> {
         let git_directory = root.join(".git");
         if GitDirectory::exists(&git_directory).unwrap_or(false) {
-            return (!git_directory.is_symlink()).then(|| Self {
+            return Vec::from_iter((!git_directory.is_symlink()).then(|| Self {
                 path: git_directory.join("weir"),
                 is_external: false,
-            });
+                is_in_repository: false,
+            }));
         }
-        let mut directories = root.ancestors();
-        let git_metadata = directories.find_map(|path| path.join(".git").metadata().ok())?;
-        let root_metadata = root.metadata().ok()?;
-        // The name survives a move of the repository, and differs for a new directory or `.git` that gets the same inode.
-        let name = format!(
-            "{}-{}-{}",
-            root_metadata.ino(),
-            get_birth_nanoseconds(&root_metadata)?,
-            get_birth_nanoseconds(&git_metadata)?
-        );
+        let repository = root.ancestors().find(|path| path.join(".git").exists());
+        let Some((repository, name)) =
+            repository.and_then(|path| Some((path, build_location_name(root, path)?)))
+        else {
+            return Vec::new();
+        };
         let state_directory = std::env::var_os("XDG_STATE_HOME")
             .map(PathBuf::from)
             .filter(|path| path.is_absolute())
-            .or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
-        Some(Self {
-            path: state_directory.join("weir/unpushed").join(name),
+            .or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+        let paths = [
+            state_directory.map(|path| path.join("weir/unpushed").join(&name)),
+            repository
+                .parent()
+                .map(|path| path.join(format!("{SIBLING_PREFIX}{name}"))),
+        ];
+        let locations = paths.into_iter().flatten().map(|path| Self {
+            is_in_repository: path.starts_with(repository),
             is_external: true,
-        })
+            path,
+        });
+        locations.collect()
     }
 
     /// Creates the external location of `root`, and deletes the expired or excess ones of trees that are gone.
@@ -66,11 +77,21 @@ impl LinkLocation {
             .recursive(true)
             .mode(0o700)
             .create(&self.path)?;
-        // The state directory may be inside a working tree. Rewriting the rule would hide it from a concurrent scan.
+        // Other users may be able to write beside the repository.
+        if !is_trusted_directory(&self.path) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        // The location may be inside a working tree. Rewriting the rule would hide it from a concurrent scan.
         let parent_directory = self.path.with_file_name("");
-        let ignore_metadata = allow_absence(parent_directory.join(IGNORE_FILE).metadata())?;
+        let is_sibling = has_sibling_name(&self.path);
+        let ignored_directory = if is_sibling {
+            &self.path
+        } else {
+            &parent_directory
+        };
+        let ignore_metadata = allow_absence(ignored_directory.join(IGNORE_FILE).metadata())?;
         if ignore_metadata.is_none_or(|metadata| metadata.len() == 0) {
-            exclude_from_commits(&parent_directory).map_err(io::Error::other)?;
+            exclude_from_commits(ignored_directory).map_err(io::Error::other)?;
         }
         let link_path = self.path.join(ROOT_LINK);
         allow_absence(fs::remove_file(&link_path))?;
@@ -81,8 +102,12 @@ impl LinkLocation {
         let mut orphans = Vec::new();
         for entry in parent_directory.read_dir()? {
             let path = entry?.path();
-            if let Ok(root) = path.join(ROOT_LINK).read_link()
-                && Self::find(&root).is_none_or(|location| location.path != path)
+            if has_sibling_name(&path) == is_sibling
+                && is_trusted_directory(&path)
+                && let Ok(root) = path.join(ROOT_LINK).read_link()
+                && Self::list(&root)
+                    .iter()
+                    .all(|location| location.path != path)
                 && !has_live_store(&path)
                 && let Ok(time) = path.metadata().and_then(|metadata| metadata.modified())
             {
@@ -97,6 +122,27 @@ impl LinkLocation {
         }
         Ok(())
     }
+}
+
+/// The name survives a move of the repository, and differs for a new directory or `.git` that gets the same inode.
+fn build_location_name(root: &Path, repository: &Path) -> Option<String> {
+    let root_metadata = root.metadata().ok()?;
+    Some(format!(
+        "{}-{}-{}",
+        root_metadata.ino(),
+        get_birth_nanoseconds(&root_metadata)?,
+        get_birth_nanoseconds(&repository.join(".git").metadata().ok()?)?
+    ))
+}
+
+fn has_sibling_name(path: &Path) -> bool {
+    path.file_name()
+        .is_some_and(|name| name.to_string_lossy().starts_with(SIBLING_PREFIX))
+}
+
+pub(super) fn is_trusted_directory(path: &Path) -> bool {
+    path.symlink_metadata()
+        .is_ok_and(|metadata| metadata.is_dir() && is_trusted_user(metadata.uid()))
 }
 
 /// Whether a store still has a file that the location at `path` links, as that of a moved tree does.

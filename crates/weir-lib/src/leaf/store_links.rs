@@ -16,7 +16,7 @@ use weir_worktree::WorkingTree;
 
 use super::Leaf;
 use super::git_update::convert_git_error;
-use super::link_location::LinkLocation;
+use super::link_location::{LinkLocation, is_trusted_directory};
 use crate::location::is_trusted_user;
 use crate::operations::DEFAULT_BRANCH;
 use crate::secrets::exclude_from_commits;
@@ -49,9 +49,24 @@ fn update_store_links(leaf: &Leaf) -> ApiResult<()> {
     let Some(root) = leaf.directory.parent() else {
         return Ok(());
     };
-    let Some(location) = LinkLocation::find(root) else {
-        return Ok(());
-    };
+    let locations = LinkLocation::list(root);
+    let mut result = Ok(());
+    for location in &locations {
+        result = update_location(location, root, leaf);
+        if result.is_ok() && !location.is_in_repository {
+            // A restoration must not find outdated links.
+            for other in locations.iter().filter(|other| other.path != location.path) {
+                if is_trusted_directory(&other.path) {
+                    delete_links(other).with_path(&other.path)?;
+                }
+            }
+            break;
+        }
+    }
+    result
+}
+
+fn update_location(location: &LinkLocation, root: &Path, leaf: &Leaf) -> ApiResult<()> {
     let has_unpushed_writes = || ApiResult::Ok(leaf.node.get_status()?.unacknowledged_count > 0);
     if location.is_external && has_unpushed_writes()? {
         location.create_external(root).with_path(&location.path)?;
@@ -88,18 +103,18 @@ pub(crate) fn restore_deleted_leaf(root: &Path) -> ApiResult<()> {
     if !is_deleted().with_path(&leaf_directory)? {
         return Ok(());
     }
-    let Some(location) = LinkLocation::find(root) else {
+    // Another user's configuration could send the commits anywhere.
+    let has_trusted_links = |location: &LinkLocation| {
+        let path = location.path.join(LINK_DIRECTORY).join(LEAF_CONFIG_FILE);
+        path.metadata()
+            .is_ok_and(|metadata| is_trusted_user(metadata.uid()))
+            && (!location.is_external || is_trusted_directory(&location.path))
+    };
+    let Some(location) = LinkLocation::list(root).into_iter().find(has_trusted_links) else {
         return Ok(());
     };
     let directory = location.path.join(LINK_DIRECTORY);
     let config_path = directory.join(LEAF_CONFIG_FILE);
-    // Another user's configuration could send the commits anywhere.
-    if !config_path
-        .metadata()
-        .is_ok_and(|metadata| is_trusted_user(metadata.uid()))
-    {
-        return Ok(());
-    }
     let lock = lock_directory(&location.path).with_path(&directory)?;
     if lock.is_none() || !is_deleted().with_path(&leaf_directory)? {
         return Ok(());

@@ -297,3 +297,23 @@ fn tree_with_an_unlanded_commit_is_not_removed() {
     alice.run_json(&["worktree", "remove", "../second"]);
     assert_eq!(super::read_from_main(&alice, "work.txt"), "work");
 }
+
+#[test]
+fn unpushed_commit_survives_a_clean_in_another_repository_without_a_state_directory() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-git", "--no-daemon"]);
+    let run_weir = |arguments: &[&str]| {
+        bob.build_command(arguments)
+            .env("XDG_STATE_HOME", "/dev/null")
+            .run()
+    };
+    bob.run_git("init");
+    bob.write_file("library.txt", "unpushed\n");
+    run_weir(&["commit", "-m", "Unpushed"]).expect_success();
+    bob.run_git("clean -ffdx");
+    assert_eq!(
+        run_weir(&["cat", "HEAD", "library.txt"]).exit_status,
+        Some(0),
+        "git clean -ffdx deletes commits that have no links"
+    );
+}
