@@ -67,3 +67,12 @@ Each was seen to fail without its fix.
 
 Seeded mutations of a store's files found nothing in 20,000 seeds. They cannot forge a checksum, so the parsers behind one see only content that was moved.
 Mutations of the HTTP API's bodies found [one fault](json-array-accepted-as-body.md). Neither is guided by coverage.
+
+## Set-ups that changed with the ancestry in `.git`
+
+No assertion was removed from the tests of `git_directory/ancestry.rs`.
+
+- [Gap commits](git-takes-omitted-landings.md) make git's revert of a landing right. The tests that expect its refusal call `remove_gap_commits`, which restores their earlier state.
+- [A pull now records the tip's ancestry](offline-leaf-assumes-ancestry.md). `pull_past_deletion` deletes that record, so its tests still run without it.
+  `offline_scoped_leaf_replays_only_private_commits` keeps it, and no longer waits 4 s between the landings.
+- `status_lists_a_commit_whose_landing_the_hubs_have_lost` expects `push` to land the commit, in place of the manual remedy.

@@ -13,10 +13,9 @@ The parents that 0.4.0 gave to fork points are checked in the same way, and a re
 
 **Rejected.** Comparing epochs too: one term can hold two protections. A chain id in the header: stored landings have none, and an uncommitted proposal would have one.
 
-**Still open** on a scoped leaf that reaches no hub. Leaving its landings unlinked [undid landed work in a more common case](offline-cherry-pick-restores-deleted-file.md), so it uses the headers
-until a hub answers. Two close landings on such a leaf have no merge base, since nothing that it holds orders them.
+A scoped leaf that reaches no hub needed [another fix](offline-leaf-assumes-ancestry.md).
 
 **Cost.** One merge-base query for each new fork point, and a few more if git has a tag or a private branch. The first one for a tag walks every manifest since the tag, at about 3 µs each; later ones start at the previous fork point. A scoped
 leaf that lacks the history between two landings, and gets no answer in 5 s, omits the tag, until `weir pull`. Not measured.
 
-**Tests.** `landing_of_an_earlier_protection_is_no_ancestor_of_a_later_landing`, `false_parent_from_an_earlier_release_is_replaced` and `scoped_leaf_without_a_hub_does_not_order_landings_by_their_headers` (expected to fail) in `crates/weir/tests/e2e/git_directory/ancestry.rs`.
+**Tests.** `landing_of_an_earlier_protection_is_no_ancestor_of_a_later_landing`, `false_parent_from_an_earlier_release_is_replaced` and `scoped_leaf_without_a_hub_does_not_order_landings_by_their_headers` in `crates/weir/tests/e2e/git_directory/ancestry.rs`.

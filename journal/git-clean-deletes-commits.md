@@ -23,7 +23,7 @@ leaf needs its token again.
 
 **A repository that weir did not make** now gets the links in the user's state directory, with those of the tree's journal, since git's `HEAD` says nothing there
 (`weir-lib/src/leaf/link_location.rs`). The name is the root's inode and the birth times of the root and of `.git`, so a move keeps it and a new repository at the same path does not. Writing into that
-`.git` was rejected, since weir promises not to. **Open:** a hard link cannot cross file systems, and copying the store for each commit is too slow.
+`.git` was rejected, since weir promises not to. A hard link cannot cross file systems, so there is [a second location](git-clean-without-state-directory.md).
 Tests: `unpushed_commit_survives_a_clean_in_a_repository_that_weir_did_not_make`, and an expected failure in `known_issues/git.rs`.
 
 **The links of deleted trees** at first stayed for a week, however many there were, and each held a whole store. Now each unpushed commit of such a tree deletes all but the

@@ -20,11 +20,7 @@ Test: `git_revert_of_a_merged_landing_is_refused`.
 its files was put back afterwards. The record now has the paths that weir's pick staged, every parent is examined, and so is each private commit in the reflog since the tree last moved.
 Tests: `git_revert_in_the_commit_that_ends_a_cherry_pick_is_refused`, `git_revert_of_the_third_parent_of_a_merge_is_refused` and `rest_of_a_committed_git_revert_is_refused_after_a_file_is_put_back`.
 
-**Open,** each with an expected failure in `known_issues/git.rs`:
-
-- `git revert --no-commit`, a file put back, and `git commit -m` leave exactly the commit, index and reflog of the same edit by hand. No check can tell them apart.
-- `git cherry-pick` of a landing takes those that `.git` omits. A commit with the real parent's files before each landing would fix both. It was not tried: a scoped leaf lacks that parent.
-- After a mixed reset, the only affected file is edited in the newer commits' own lines. The entry's zero stat data hints at the mode, but `git add` and `git reset` after a hard reset should leave that too, so it was not used.
+**Later fixes** cover [a revert with a file put back, a cherry-pick](git-takes-omitted-landings.md), and [an edit after a mixed reset](edit-after-mixed-reset.md).
 
 **Cost.** During a merge, one comparison of trees for each parent and a listing of the merged tree. A resolution that itself changes every path of such a commit and restores one needs `weir commit --allow PATH`,
 as outside a merge. Not measured.

@@ -13,7 +13,7 @@ each update asks again. For landings that stay unlinked, a copy of one of weir's
 **Rejected.** Only recognizing copies: a copy with a new message, or `cherry-pick --no-commit`, leaves nothing to recognize, and the false conflicts remain. That takes only an outage,
 where a false link also takes an abandoned tip. Refuting links by generation: on a scoped leaf it is only a hint.
 
-**Cost.** An offline scoped leaf again takes an abandoned tip for an ancestor, until an update reaches a hub. The README lists that. With private commits, reading git's index also reads them and weir's root commits.
+**Cost.** An offline scoped leaf again takes an abandoned tip for an ancestor, until an update reaches a hub. [A later fix](offline-leaf-assumes-ancestry.md) replaced this one. With private commits, reading git's index also reads them and weir's root commits.
 
 **Tests.** `offline_scoped_leaf_replays_only_private_commits`, `cherry_pick_without_a_merge_base_brings_no_deleted_file_back` and `false_assumed_parent_is_removed_when_a_hub_answers` in
 `crates/weir/tests/e2e/git_directory/ancestry.rs`.

@@ -14,6 +14,4 @@ A starting daemon checks the parents that such a command could not.
 
 **Tests.** `offline_rebase_of_a_named_branch_brings_no_deleted_file_back` and `starting_daemon_verifies_the_parents_that_an_offline_command_could_not` in `crates/weir/tests/e2e/git_directory/ancestry.rs`.
 
-**Open,** both found by another tester (a model), and no fix was tried. Fork points under 2 s apart stay unlinked offline, and `git cherry-pick --no-commit` leaves no copy to recognize, so a deleted
-file lands again. And a deliberate copy of a root commit is taken for an accident. The expected failures are `uncommitted_cherry_pick_without_a_merge_base_brings_no_deleted_file_back`, which hides
-the link from git, and `cherry_pick_of_the_root_commit_is_committed`.
+Another tester (a model) found [a gap](offline-leaf-assumes-ancestry.md) and [a false refusal](cherry-pick-of-root-refused.md).

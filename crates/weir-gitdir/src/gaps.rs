@@ -53,12 +53,32 @@ pub(crate) fn insert_gap_commits(records: &mut Vec<CommitRecord>, gaps: Vec<Comm
                 .iter()
                 .all(|record| record.manifest_id != gap.manifest_id)
         {
+            let mut parents = records[index].get_visible_parents().to_vec();
+            // A commit on `main` that landed through a merge is no ancestor of the gap, and stays a parent.
+            let ancestor_id = if records[index].direct_parents.contains(&parents[0]) {
+                find_boundary(records, parents[0])
+            } else {
+                parents.remove(0)
+            };
+            if parents.contains(&ancestor_id) {
+                continue;
+            }
+            gap.linked_parents = Some(vec![ancestor_id]);
+            parents.insert(0, gap.git_id);
             let child = &mut records[index];
-            let mut parents = child.get_visible_parents().to_vec();
-            gap.linked_parents = Some(vec![std::mem::replace(&mut parents[0], gap.git_id)]);
             child.linked_parents = Some(parents);
             child.direct_parents.push(gap.git_id);
             records.push(gap);
         }
     }
+}
+
+/// Follows first parents from `git_id` to a commit whose real parents are left out, or to the root.
+fn find_boundary(records: &[CommitRecord], mut git_id: ObjectId) -> ObjectId {
+    for record in records.iter().rev() {
+        if record.git_id == git_id && record.ancestry == Ancestry::Complete {
+            git_id = record.parents.first().copied().unwrap_or(git_id);
+        }
+    }
+    git_id
 }

@@ -140,7 +140,7 @@ impl KnownAncestry {
         landings.sort_by_key(|(header, id)| (header.time_microseconds, *id));
         for (index, (later, later_id)) in landings.iter().enumerate() {
             let earlier_landings = landings[..index].iter().rev();
-            for (earlier, earlier_id) in
+            for (_, earlier_id) in
                 earlier_landings.filter(|(earlier, _)| earlier.branch == later.branch)
             {
                 if self.find_reachable(&[*later_id]).contains(earlier_id)

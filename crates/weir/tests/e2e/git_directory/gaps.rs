@@ -92,3 +92,16 @@ fn task_can_start_at_a_gap_commit() {
     assert_eq!(read_from_main(&alice, "other.txt"), "edited\n");
     assert_eq!(read_from_main(&alice, "library.txt"), "third\n");
 }
+
+#[test]
+fn git_revert_of_the_landing_of_a_commit_on_main_keeps_earlier_landings() {
+    let (cluster, alice) = super::start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.run_git("status");
+    land_task(&alice, "other", &["other.txt"]);
+    bob.write_file("mistake.txt", "mistake\n");
+    bob.commit_and_push("Mistake");
+    bob.run_json(&["checkout", "main"]);
+    bob.run_git("revert --no-edit -m 1 HEAD");
+    assert_eq!(list_changed_paths(&bob), ["mistake.txt"]);
+}

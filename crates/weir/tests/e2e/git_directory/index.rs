@@ -451,6 +451,8 @@ fn index_that_a_power_loss_emptied_is_written_again_and_another_damaged_one_is_e
 fn edit_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
     for is_staged in [false, true] {
         let (_cluster, alice) = start_diverged_task("task.txt");
+        alice.run_json(&["checkout", "main"]);
+        alice.run_json(&["checkout", "task"]);
         alice.run_git("reset newest");
         if !is_staged {
             std::fs::remove_file(alice.directory.join("library.txt")).unwrap();

@@ -1,0 +1,16 @@
+# An edit after a mixed reset replaced landed lines
+
+**Found by** the author of [the check for resets](soft-reset-reverts-landed-work.md) (a model).
+
+**How it showed.** After `git reset NEWER`, an edit of the outdated lines themselves was committed over the newer commits' change.
+
+**Cause.** The content is that of an edit after a hard reset, and git does not record the mode.
+
+**Fix.** A hard reset creates the file anew, and gives its index entry stat data. If the entry has none, or the file is older than weir's last move of the tree, a file without any of the added lines is refused.
+
+**Open** if the file has been created anew, as by `sed -i`, and staged. Nothing then differs from the same edit after a hard reset.
+`staged_rewrite_of_the_lines_that_a_mixed_reset_left_behind_is_refused` in `known_issues/git.rs` is expected to fail.
+
+**Cost.** After a hard reset, such an edit that was staged and unstaged needs `--allow`.
+
+**Test.** `edit_of_the_lines_that_a_mixed_reset_left_behind_is_refused` in `crates/weir/tests/e2e/git_directory/index.rs`.

@@ -1,0 +1,20 @@
+# git reverted or picked several landings for one
+
+**Found by** independent testers (models). The author of the fix (a model) found the last case.
+
+**How it showed.** `git cherry-pick` of a landing also took the landings before it. So did `git revert --no-commit`, which no check noticed if a file was then put back.
+`git revert` of the merge that landed a commit on `main` undid everyone else's work and kept that commit.
+
+**Cause.** A landing's parent in `.git` was its nearest ancestor that had a commit there.
+
+**Fix.** A new landing that has such an ancestor gets a gap commit before it, with the files of its real first parent (`weir-gitdir/src/gaps.rs`). A task can start there.
+
+**Rejected.** An ordinary commit for that parent: it costs merge-base queries in every update, and has the same fault under a misleading subject.
+Making the landing a merge, so that git refuses: `-m 1` gets past that.
+
+**Open** where no gap commit is written: for the oldest commit, for one from 0.4.0, and on an offline scoped leaf that lacks the parent. git's index and reflog are then those of an edit by hand.
+`rest_of_an_uncommitted_git_revert_is_refused_after_a_file_is_put_back` in `known_issues/git.rs` is expected to fail.
+
+**Cost.** One more git tree for each new fork point, for which a scoped leaf fetches one manifest. `git log` lists the gap commit, and `git describe` counts it. Not measured.
+
+**Tests.** `crates/weir/tests/e2e/git_directory/gaps.rs`.
