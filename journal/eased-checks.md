@@ -76,3 +76,5 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
 - [A pull now records the tip's ancestry](offline-leaf-assumes-ancestry.md). `pull_past_deletion` deletes that record, so its tests still run without it.
   `offline_scoped_leaf_replays_only_private_commits` keeps it, and no longer waits 4 s between the landings.
 - `status_lists_a_commit_whose_landing_the_hubs_have_lost` expects `push` to land the commit, in place of the manual remedy.
+  `scoped_leaf_lists_the_source_of_a_lost_landing_that_it_holds` deletes the log of landings, so that its source stays a fork.
+- `a_tree_in_the_lower_layer_of_an_overlay_is_used_and_removed` commits on a task branch, so that its removal still needs no `--force`.

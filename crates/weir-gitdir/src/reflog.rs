@@ -61,7 +61,7 @@ pub(crate) fn read_last_reflog_entry(files: &Files) -> io::Result<Option<String>
 
 /// Lists the commits to which git has moved the existing `branch`.
 pub(crate) fn list_branch_targets(files: &Files, branch: &str) -> io::Result<Vec<ObjectId>> {
-    let reflog = files.read_file(&format!("logs/{BRANCH_PREFIX}{branch}"))?;
+    let reflog = files.read_file(format!("logs/{BRANCH_PREFIX}{branch}"))?;
     let reflog = reflog.unwrap_or_default();
     let text = reflog.to_str_lossy();
     let entries = text.lines().filter_map(parse_reflog_entry);

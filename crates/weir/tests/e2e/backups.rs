@@ -593,6 +593,8 @@ fn scoped_leaf_lists_the_source_of_a_lost_landing_that_it_holds() {
     }
     restore_cluster(&cluster);
     observer.run_json(&["pull"]);
+    // Without its log of landings, the tree pushes the source and does not land it again.
+    std::fs::remove_dir_all(author.directory.join(".weir/landed")).unwrap();
     author.run_json(&["push"]);
     wait_for_open_head(&observer, &source_id);
 }

@@ -68,7 +68,7 @@ fn a_tree_in_the_lower_layer_of_an_overlay_is_used_and_removed() {
         mkdir ../layers/upper ../layers/work
         mount -t overlay -o userxattr,lowerdir=../lower,upperdir=../layers/upper,workdir=../layers/work none ../lower
         echo edit >../lower/tree/file
-        $WEIR -C ../lower/tree commit -m Edit
+        $WEIR -C ../lower/tree commit -m Edit --branch task
         $WEIR worktree remove ../lower/tree
         test ! -e ../lower/tree";
     run_script(&agent, &MOUNT_NAMESPACE, script).expect_success();
