@@ -9,10 +9,11 @@ use rustix::fs::Access;
 use weir_format::unescape_path;
 use weir_gitdir::GitDirectory;
 use weir_lib::operations::commit::{CommitRequest, PreviewCommitRequest};
+use weir_lib::operations::status::ChangeRecord;
 use weir_lib::{ApiError, ApiResult, ErrorCode, PathContext};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, replace_file};
-use weir_worktree::{find_git_directory, find_hooks_directory};
+use weir_worktree::{ChangeKind, find_git_directory, find_hooks_directory};
 
 use crate::client::LeafClient;
 
@@ -48,12 +49,7 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
         tree_root,
         index_path: scratch_directory.path().join("index"),
     };
-    let mut paths = Vec::new();
-    for change in &preview.changes {
-        paths.extend_from_slice(&unescape_path(&change.path));
-        paths.push(0);
-    }
-    runner.stage_paths(&git_directory.join("index"), &paths)?;
+    runner.stage_changes(&git_directory.join("index"), &preview.changes)?;
     if let Some(hook) = pre_commit {
         runner.run_program("the pre-commit hook", &mut Command::new(hook), &[])?;
     }
@@ -119,8 +115,8 @@ struct HookRunner<'a> {
 }
 
 impl HookRunner<'_> {
-    /// Stages exactly the NUL-terminated `paths`, since hooks check what is staged.
-    fn stage_paths(&self, real_index_path: &Path, paths: &[u8]) -> ApiResult<()> {
+    /// Stages exactly `changes`, since hooks check what is staged.
+    fn stage_changes(&self, real_index_path: &Path, changes: &[ChangeRecord]) -> ApiResult<()> {
         // The copy supplies the stat data of all other files, which is valid only with the same mtime.
         fs::copy(real_index_path, &self.index_path)
             .and_then(|_| {
@@ -129,24 +125,36 @@ impl HookRunner<'_> {
             })
             .with_path(real_index_path)?;
         let reset = ["reset", "--quiet", "--", ":/"];
-        let add = [
-            "update-index",
-            "--add",
-            "--remove",
-            "--replace",
-            "-z",
-            "--stdin",
-        ];
         self.run_program(
             "`git reset` for the hooks",
             Command::new("git").args(reset),
             &[],
         )?;
-        self.run_program(
-            "`git update-index` for the hooks",
-            Command::new("git").args(add),
-            paths,
-        )
+        // `--remove` examines the file, and fails if a symlink has replaced its directory.
+        for (is_deleted, option) in [(true, "--force-remove"), (false, "--remove")] {
+            let mut paths = Vec::new();
+            for change in changes {
+                if (change.kind == ChangeKind::Deleted.as_str()) == is_deleted {
+                    paths.extend_from_slice(&unescape_path(&change.path));
+                    paths.push(0);
+                }
+            }
+            if !paths.is_empty() {
+                self.run_program(
+                    "`git update-index` for the hooks",
+                    Command::new("git").args([
+                        "update-index",
+                        "--add",
+                        option,
+                        "--replace",
+                        "-z",
+                        "--stdin",
+                    ]),
+                    &paths,
+                )?;
+            }
+        }
+        Ok(())
     }
 
     /// The program's stdout goes to stderr, so that `--json` still prints one document.

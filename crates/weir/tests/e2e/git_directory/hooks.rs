@@ -57,3 +57,24 @@ fn hooks_see_the_committed_paths_and_the_callers_environment_and_may_edit() {
         assert_eq!(list_changed_paths(&agent), ["other.txt"]);
     }
 }
+
+#[test]
+fn hook_sees_a_directory_that_a_symlink_has_replaced() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    let (_cluster, alice) = start_project();
+    let locate = |path| alice.directory.join(path);
+    let hook_path = ".git/hooks/pre-commit";
+    alice.write_file(
+        hook_path,
+        "#!/bin/sh\ngit diff --cached --no-renames --name-status >../staged\n",
+    );
+    std::fs::set_permissions(locate(hook_path), PermissionsExt::from_mode(0o755)).unwrap();
+    std::fs::rename(locate("source"), locate("moved")).unwrap();
+    symlink("moved", locate("source")).unwrap();
+    alice.run_json(&["commit", "-m", "Move"]);
+    assert_eq!(
+        alice.read_file("../staged"),
+        "A\tmoved/main.txt\nA\tsource\nD\tsource/main.txt\n"
+    );
+}
