@@ -60,6 +60,8 @@ pub struct IndexState {
     pub removed_paths: Vec<TreePath>,
     /// The files that git does not compare with the working tree.
     pub hidden_files: BTreeMap<TreePath, HiddenFile>,
+    /// The files of the index that are executable in only one of it and the manifest.
+    pub mode_changes: BTreeSet<TreePath>,
     /// The files with several stages.
     pub conflicts: BTreeMap<TreePath, IndexConflict>,
     /// The files that have had a conflict since weir last moved the tree. `git add` and `git reset` leave their markers.
@@ -275,6 +277,10 @@ impl IndexState {
                 is_intent_to_add,
             };
             self.added_files.insert(path(), added_file);
+        }
+        let is_executable = |file: GitFile| file.mode == Mode::FILE_EXECUTABLE;
+        if is_executable(file) != base_file.is_some_and(is_executable) {
+            self.mode_changes.insert(path());
         }
         if flags.intersects(HIDING_FLAGS) {
             let hidden_file = HiddenFile {

@@ -104,6 +104,11 @@ impl From<Error> for ApiError {
                  Or run `weir restore PATH`, or `weir commit --allow PATH` if undoing them is intended",
             )
             .with_detail("paths", escape_paths(&paths)),
+            Error::ModeDiffersFromGit(paths) => create_error(
+                ErrorCode::InvalidState,
+                "give each file git's mode with `chmod`, or commit its own with `weir commit --allow PATH`",
+            )
+            .with_detail("paths", escape_paths(&paths)),
             Error::UntrackedByGit(paths) => create_error(
                 ErrorCode::InvalidState,
                 "to commit their deletion, move them out of the tree for that commit; to keep them tracked, run \

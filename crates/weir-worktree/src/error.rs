@@ -76,6 +76,9 @@ pub enum Error {
     /// The manifest has these files, and git ignores them and no longer tracks them.
     #[error("git no longer tracks these ignored files, and a commit would keep them: {}", list_paths(.0))]
     UntrackedByGit(Vec<Vec<u8>>),
+    /// `core.fileMode` is false, and these files have another executable bit than git would commit.
+    #[error("core.fileMode is false, and git would commit another executable bit than these files have: {}", list_paths(.0))]
+    ModeDiffersFromGit(Vec<Vec<u8>>),
     /// The ignore file at the path has this size, and its rules are needed.
     #[error("{}: ignore file size is {}, over the limit of {MAX_IGNORE_FILE_BYTES}", escape_path(.0), .1)]
     IgnoreFileTooLarge(Vec<u8>, u64),

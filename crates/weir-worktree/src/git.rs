@@ -125,6 +125,19 @@ pub(crate) fn is_sparse_checkout(tree_root: &Path) -> Result<bool> {
     })
 }
 
+/// Returns the patterns of the sparse checkout at `tree_root`.
+pub(crate) fn read_sparse_patterns(tree_root: &Path) -> Result<Option<Vec<u8>>> {
+    read_optional_file(&find_git_directory(tree_root)?.join("info/sparse-checkout"))
+}
+
+/// Whether git takes the executable bits of the working tree at `tree_root` from its index, and not from the files.
+pub(crate) fn ignores_file_modes(tree_root: &Path) -> Result<bool> {
+    query_config(tree_root, |config, _| {
+        let value = config.boolean("core.fileMode");
+        Ok(value.map_err(|error| format!("{error:#}"))? == Some(false))
+    })
+}
+
 /// Whether `git worktree add` made `directory`.
 pub fn is_linked_git_worktree(directory: &Path) -> Result<bool> {
     let git_directory = find_git_directory(directory)?;

@@ -12,6 +12,8 @@ pub struct GitState<'a> {
     pub added_paths: Vec<&'a [u8]>,
     /// The files of the manifest that git no longer tracks.
     pub removed_paths: Vec<&'a [u8]>,
+    /// The files that are executable in only one of git's index and the manifest.
+    pub mode_changes: Vec<&'a [u8]>,
     /// The files that git takes to equal the manifest's, whatever the working tree has.
     pub hidden_paths: BTreeMap<&'a [u8], HiddenKind>,
     /// The files that git takes to equal another version, which is not in the working tree.

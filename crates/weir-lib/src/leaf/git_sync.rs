@@ -173,6 +173,7 @@ fn build_git_state<'a>(
     let mut state = GitState {
         added_paths: index.added_files.keys().map(|path| &*path.0).collect(),
         removed_paths: index.removed_paths.iter().map(|path| &*path.0).collect(),
+        mode_changes: index.mode_changes.iter().map(|path| &*path.0).collect(),
         conflicted_paths: index.conflicted_paths.iter().map(|path| &*path.0).collect(),
         unfinished_command: index.unfinished_command.as_deref(),
         // A damaged stash must not block every checkout.

@@ -8,7 +8,9 @@ use weir_format::Id;
 use weir_gitdir::GitDirectory;
 use weir_os::files::allow_absence;
 use weir_worktree::mount::{check_mounting_is_permitted, unmount_tree};
-use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed, remove_tree};
+use weir_worktree::{
+    ChangeKind, NestedContent, TreeRegistry, WorkingTree, is_partly_removed, remove_tree,
+};
 
 use super::branch::find_start_revision;
 use super::checkout::update_tree;
@@ -20,6 +22,7 @@ use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
 use crate::error::PathContext;
 use crate::leaf::{Leaf, Session, create_git_directory, require_no_private_commits};
+use crate::text::format_count;
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
 
 /// Creates another working tree on this leaf's store.
@@ -98,6 +101,18 @@ impl Operation for InitializeGitRequest {
             let message = format!("{} exists, and weir did not make it", path.display());
             return Err(ApiError::new(ErrorCode::AlreadyExists, message)
                 .with_hint("move or delete it first"));
+        }
+        let status =
+            session.read_tree(context, |tree, tree_context| tree.get_status(tree_context))?;
+        let deletions = status
+            .changes
+            .iter()
+            .filter(|change| change.kind == ChangeKind::Deleted);
+        if let deleted_count @ 1.. = deletions.count() {
+            context.report_notice(&format!(
+                "the next commit deletes {}; if that is from a former sparse checkout, run `weir restore PATH`",
+                format_count(deleted_count, "absent file")
+            ));
         }
         Ok(InitializeGitResult {
             git_directory: path.into(),

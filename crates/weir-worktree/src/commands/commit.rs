@@ -10,7 +10,7 @@ use weir_history::Change;
 use super::candidates::find_candidates;
 use super::conflicts::{check_git_merge_markers, check_moved_conflicts, list_unresolved_conflicts};
 use super::content_check::{ContentChecker, list_ambiguous_paths};
-use super::git_checks::check_git_state;
+use super::git_checks::{check_file_modes, check_git_state};
 use super::status::{classify_candidates, get_cached_file_state, record_observations};
 use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, read_path};
 use crate::open_tree::OpenTree;
@@ -194,6 +194,7 @@ fn select_candidates(
         .map(|candidate| &candidate.path)
         .filter(|path| tree.cache.index().get(path).is_none());
     check_moved_conflicts(tree, context.history, added_paths)?;
+    check_file_modes(tree, context, &candidates, &scope, allowed)?;
     check_git_merge_markers(tree, context.history, &candidates, allowed)?;
     let allowed_paths = allowed
         .iterate_paths()

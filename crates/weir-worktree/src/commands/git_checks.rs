@@ -1,12 +1,13 @@
 //! Applies the [`crate::GitState`] of a command: the files that git adds or hides, and the states that are refused.
 
+use weir_format::Mode;
 use weir_format::path::is_reserved;
 
 use super::conflicts::{check_new_markers, list_git_conflicts};
 use crate::disk::{Timestamp, hash_path};
-use crate::git::is_sparse_checkout;
+use crate::git::{ignores_file_modes, is_sparse_checkout, read_sparse_patterns};
 use crate::open_tree::OpenTree;
-use crate::scan::{Candidate, Exception, RuleSource, Scope};
+use crate::scan::{Candidate, Exception, RuleSource, Scope, build_sparse_matcher};
 use crate::{Context, Error, HiddenKind, Result, WarningKind};
 
 /// Fails if git is in a state that a commit cannot record. A command that changes what is checked out replaces git's
@@ -141,10 +142,43 @@ pub(super) fn remove_hidden_files(
     candidates: &mut Vec<Candidate>,
     allowed: &Scope,
 ) -> Result<()> {
-    let Some(git) = context.git.filter(|git| !git.hidden_paths.is_empty()) else {
+    let has_deletions = candidates.iter().any(|file| file.stat.is_none());
+    let Some(git) = context
+        .git
+        .filter(|git| has_deletions || !git.hidden_paths.is_empty())
+    else {
         return Ok(());
     };
     let is_sparse = is_sparse_checkout(&tree.disk.root_path)?;
+    // `git read-tree` drops the flags, and `git add` still skips the absent files outside the patterns.
+    if is_sparse
+        && has_deletions
+        && let Some(text) = read_sparse_patterns(&tree.disk.root_path)?
+    {
+        let is_included = build_sparse_matcher(&text);
+        let present_paths = Scope::from_iter(
+            candidates
+                .iter()
+                .filter(|file| file.stat.is_some())
+                .map(|file| file.path.clone()),
+        );
+        let merged_paths = Scope::from_iter(
+            tree.state()
+                .merge
+                .iter()
+                .flat_map(|merge| merge.paths.iter().cloned()),
+        );
+        let mut cursor = tree.disk.create_cursor();
+        candidates.retain(|Candidate { path, .. }| {
+            git.hidden_paths.contains_key(&**path)
+                || is_included(path)
+                || git.removed_paths.binary_search(&&**path).is_ok()
+                || allowed.iterate_paths().any(|other| other == path)
+                || merged_paths.contains(path)
+                || present_paths.contains(path)
+                || !matches!(cursor.stat(path), Ok(None))
+        });
+    }
     candidates.retain(|file| match git.hidden_paths.get(&*file.path) {
         Some(HiddenKind::SkipWorktree) if is_sparse && file.stat.is_some() => true,
         Some(_) if tree.cache.index().get(&file.path).is_some() => {
@@ -153,4 +187,56 @@ pub(super) fn remove_hidden_files(
         _ => true,
     });
     Ok(())
+}
+
+/// Fails if `core.fileMode` is false, and git would give a file another mode than a commit of `candidates`, which are
+/// those in `scope`. A tree's files always have the modes of its manifest.
+pub(super) fn check_file_modes(
+    tree: &OpenTree,
+    context: Context<'_>,
+    candidates: &[Candidate],
+    scope: &Scope,
+    allowed: &Scope,
+) -> Result<()> {
+    let Some(git) = context.git else {
+        return Ok(());
+    };
+    let mut cursor = tree.disk.create_cursor();
+    let mut staged_files = Vec::new();
+    for path in git.mode_changes.iter().filter(|path| scope.contains(path)) {
+        staged_files.extend(Candidate::find_file(&mut cursor, path)?);
+    }
+    let merged_paths = Scope::from_iter(
+        tree.state()
+            .merge
+            .iter()
+            .flat_map(|merge| merge.paths.iter().cloned()),
+    );
+    let mut paths = Vec::new();
+    for Candidate { path, stat } in candidates.iter().chain(&staged_files) {
+        let was_executable = tree
+            .cache
+            .index()
+            .get_file(path)
+            .is_some_and(|file| file.mode == Mode::Executable);
+        let is_executable_in_git =
+            was_executable != git.mode_changes.binary_search(&&**path).is_ok();
+        let other_mode = if is_executable_in_git {
+            Mode::File
+        } else {
+            Mode::Executable
+        };
+        if stat.and_then(|stat| stat.get_mode()) == Some(other_mode)
+            && !allowed.contains(path)
+            && !merged_paths.contains(path)
+        {
+            paths.push(path.clone());
+        }
+    }
+    if paths.is_empty() || !ignores_file_modes(&tree.disk.root_path)? {
+        return Ok(());
+    }
+    paths.sort_unstable();
+    paths.dedup();
+    Err(Error::ModeDiffersFromGit(paths))
 }

@@ -48,6 +48,31 @@ fn parse_patterns(text: &[u8]) -> Vec<Pattern> {
         .collect()
 }
 
+/// Returns whether the last of `patterns` that matches `path` is a positive one.
+fn match_patterns(patterns: &[Pattern], path: &[u8], is_directory: bool) -> Option<bool> {
+    let name_offset = Some(split_path(path).0.len()).filter(|&offset| offset > 0);
+    let pattern = patterns.iter().rfind(|pattern| {
+        let mode = wildmatch::Mode::NO_MATCH_SLASH_LITERAL;
+        pattern.matches_repo_relative_path(
+            path.into(),
+            name_offset,
+            Some(is_directory),
+            Case::Sensitive,
+            mode,
+        )
+    })?;
+    Some(!pattern.is_negative())
+}
+
+/// Returns a test of whether the sparse checkout with the patterns `text` includes a file. The innermost match decides.
+pub(crate) fn build_sparse_matcher(text: &[u8]) -> impl Fn(&[u8]) -> bool + use<> {
+    let patterns = parse_patterns(text);
+    move |path| {
+        let mut paths = iterate_ancestors(path).chain([path]).rev();
+        paths.find_map(|other| match_patterns(&patterns, other, other != path)) == Some(true)
+    }
+}
+
 /// Identifies the content of an ignore file as it was read.
 #[derive(PartialEq, Eq)]
 pub(crate) struct IgnoreFileVersion {
@@ -99,20 +124,7 @@ struct Rules {
 impl Rules {
     fn is_ignored(&self, path: &[u8], is_directory: bool) -> bool {
         let find_match = |rules: &Rules| {
-            let relative_path = &path[rules.prefix_length..];
-            let name_offset = Some(split_path(relative_path).0.len()).filter(|&offset| offset > 0);
-            let pattern = rules.patterns.iter().rfind(|pattern| {
-                let mode = wildmatch::Mode::NO_MATCH_SLASH_LITERAL;
-                let path = relative_path.into();
-                pattern.matches_repo_relative_path(
-                    path,
-                    name_offset,
-                    Some(is_directory),
-                    Case::Sensitive,
-                    mode,
-                )
-            })?;
-            Some(!pattern.is_negative())
+            match_patterns(&rules.patterns, &path[rules.prefix_length..], is_directory)
         };
         let mut chain = std::iter::successors(Some(self), |rules| rules.parent.as_deref());
         self.is_excluded || chain.find_map(find_match).unwrap_or(false)

@@ -26,7 +26,9 @@ pub(crate) use self::detector::{Backlog, ChangeDetector, create_change_detector}
 use self::directory::DirectoryScan;
 pub(crate) use self::exceptions::{Exception, IgnoreExceptions};
 use self::ignore::{IgnoreFileVersion, IgnoreMatcher};
-pub(crate) use self::ignore::{RuleSource, is_ignore_file_name, may_ignore_less, read_ignore_file};
+pub(crate) use self::ignore::{
+    RuleSource, build_sparse_matcher, is_ignore_file_name, may_ignore_less, read_ignore_file,
+};
 pub(crate) use self::masks::list_masked_paths;
 pub(crate) use self::moves::{IgnoredMoves, find_ignored_moves};
 pub(crate) use self::scope::Scope;

@@ -12,6 +12,7 @@ mod index;
 mod lfs;
 mod model;
 mod reads;
+mod settings;
 mod submodules;
 mod writes;
 

@@ -1,0 +1,65 @@
+//! Settings with which git's commit differs from the files.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use super::{GitUser, land_task, list_changed_paths, start_project};
+
+#[test]
+fn sparse_checkout_without_flags_in_the_index_deletes_only_what_git_does() {
+    let (_cluster, alice) = start_project();
+    land_task(
+        &alice,
+        "base",
+        &["other/deep/kept.txt", "other/removed.txt"],
+    );
+    alice.run_git("sparse-checkout set source");
+    alice.run_git("read-tree HEAD");
+    assert_eq!(list_changed_paths(&alice), [""; 0]);
+    alice.run_git("rm --sparse other/removed.txt");
+    for path in ["library.txt", "source/main.txt"] {
+        fs::remove_file(alice.directory.join(path)).unwrap();
+    }
+    assert_eq!(
+        list_changed_paths(&alice),
+        ["library.txt", "other/removed.txt", "source/main.txt"]
+    );
+    alice.commit_and_push("Delete");
+    assert_eq!(list_changed_paths(&alice), [""; 0]);
+    alice
+        .run(&["cat", "main", "other/deep/kept.txt"])
+        .expect_success();
+
+    fs::remove_dir_all(alice.directory.join(".git")).unwrap();
+    assert!(
+        alice
+            .run(&["git", "init"])
+            .stderr
+            .contains("deletes 1 absent file")
+    );
+}
+
+#[test]
+fn mode_that_git_would_not_commit_is_refused() {
+    let (_cluster, alice) = start_project();
+    let set_mode = |path, mode| {
+        fs::set_permissions(alice.directory.join(path), PermissionsExt::from_mode(mode)).unwrap()
+    };
+    alice.run_git("config core.fileMode false");
+    set_mode("library.txt", 0o755);
+    alice.run_git("update-index --chmod=+x source/main.txt");
+    let error = alice
+        .try_json(&["commit", "-m", "Modes"])
+        .expect_error(1, "invalid_state");
+    assert_eq!(
+        error["paths"],
+        serde_json::json!(["library.txt", "source/main.txt"])
+    );
+    set_mode("library.txt", 0o644);
+    set_mode("source/main.txt", 0o755);
+    let tree_id = alice.run_git("write-tree");
+    alice.commit_and_push("Modes");
+    assert_eq!(alice.run_git("rev-parse HEAD^{tree}"), tree_id);
+    alice.write_file("source/main.txt", "edited\n");
+    alice.commit_and_push("Edit");
+}

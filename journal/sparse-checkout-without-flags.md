@@ -1,0 +1,16 @@
+# A sparse checkout without its flags committed deletions
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After `git read-tree HEAD` in a sparse checkout, `weir commit` deleted every file outside the patterns. git's own commit kept them.
+
+**Cause.** weir read only the index's flags, which `read-tree` drops. `git add` also applies the patterns.
+
+**Fix.** An absent file outside the patterns is unchanged while git's index has it.
+
+**A variant,** `rm -rf .git && weir git init`, deletes the only record of the patterns, possibly before any weir command has seen it. The tree is then that of a deliberate deletion,
+and git commits it as one too. `weir git init` now says how many files the next commit deletes.
+
+**Cost.** A scan that finds a deletion reads git's configuration. `weir git init` scans the tree.
+
+**Test.** `sparse_checkout_without_flags_in_the_index_deletes_only_what_git_does` in `crates/weir/tests/e2e/git_directory/settings.rs`.
