@@ -6,6 +6,7 @@
 
 **Cause.** `.weir` is excluded in `info/exclude`, which `.gitignore` overrides. git then finds [the guard](git-clean-deletes-commits.md), a repository without a commit.
 
-**Open.** No rule inside `.git` outranks `.gitignore`. Two changes were considered, and not built. Without the guard, `git stash --all` copies the store and the token. With a commit in it, `git add` stages `.weir` as a submodule.
+**Open.** No rule inside `.git` outranks `.gitignore`. Linking `.weir/.git` to the enclosing repository was tried by hand with git 2.47. `git add --all` then works,
+but `git stash --all` copies the store and the token into `.git`, and `git stash pop` fails, which is worse. A guard with a commit was not built: `git add` would stage `.weir` as a submodule.
 
 **Test,** expected to fail: `git_adds_all_files_under_an_allowlist` in `crates/weir/tests/e2e/known_issues/git.rs`.

@@ -76,7 +76,7 @@ fn update_location(location: &LinkLocation, root: &Path, leaf: &Leaf) -> ApiResu
         return Ok(());
     };
     if !has_unpushed_writes()? {
-        return delete_links(&location).with_path(&directory);
+        return delete_links(location).with_path(&directory);
     }
     let tree_state_directory = location.is_external.then_some(TREE_STATE_DIRECTORY);
     for name in LINKED_DIRECTORIES.into_iter().chain(tree_state_directory) {

@@ -34,7 +34,7 @@ fn task_is_unlanded_only_while_git_has_main_at_it() {
             assert!(agent.run_json(&["push"]).get("landed").is_none());
         };
         start_task(&agent, name);
-        agent.write_file(&format!("{name}.txt"), "task");
+        agent.write_file(format!("{name}.txt"), "task");
         let id = agent.commit_and_push("Task");
         agent.run_git("switch main");
         assert_nothing_lands();
