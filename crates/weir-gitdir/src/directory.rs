@@ -13,7 +13,7 @@ use crate::barrier::{Barrier, GuardedFile};
 use crate::commits::REMOTE_PREFIX;
 use crate::files::{Files, PRIVATE_DIRECTORY};
 use crate::graph::CommitGraph;
-use crate::index_state::{IndexVersion, find_unfinished_command};
+use crate::index_state::{IndexVersion, MERGE_AUTOSTASH_FILE, find_unfinished_command};
 use crate::pack::{PACK_DIRECTORY, Pack};
 use crate::record::{Ancestry, RECORD_FILE, RECORD_VERSION, Record};
 use crate::reflog::{Reflog, list_branch_targets};
@@ -413,6 +413,15 @@ impl GitDirectory {
 
     /// Returns the name of a ref, or of the `HEAD` of a linked working tree, whose commit exists only in this directory.
     pub fn find_private_ref(&self) -> Result<Option<String>> {
+        for name in [
+            MERGE_AUTOSTASH_FILE,
+            "rebase-merge/autostash",
+            "rebase-apply/autostash",
+        ] {
+            if self.files.read_file(name)?.is_some() {
+                return Ok(Some(name.to_owned()));
+            }
+        }
         let packed_refs_path = match &self.barrier {
             Some(barrier) => barrier.locate_previous(GuardedFile::PackedRefs)?,
             None => self.files.join(GuardedFile::PackedRefs.get_name()),

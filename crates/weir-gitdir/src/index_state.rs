@@ -23,12 +23,15 @@ use crate::tree::GitFile;
 use crate::{Error, HASH_KIND, Result};
 
 /// The files that exist while a sequence of commits is stopped, with the git command that continues it.
-const SEQUENCE_FILES: [(&str, &str); 4] = [
+const SEQUENCE_FILES: [(&str, &str); 5] = [
     ("rebase-apply/applying", "am"),
     ("rebase-apply", "rebase"),
     ("rebase-merge", "rebase"),
     ("sequencer/todo", "cherry-pick"),
+    (MERGE_AUTOSTASH_FILE, "merge"),
 ];
+/// Names the edits that git applies again when it ends its merge.
+pub(crate) const MERGE_AUTOSTASH_FILE: &str = "MERGE_AUTOSTASH";
 pub(crate) const SEQUENCE_DIRECTORIES: [&str; 3] = ["rebase-apply", "rebase-merge", "sequencer"];
 /// With either flag, git does not compare an entry with the working tree.
 const HIDING_FLAGS: Flags = Flags::SKIP_WORKTREE.union(Flags::ASSUME_VALID);

@@ -14,7 +14,7 @@ use crate::files::{Files, delete_file};
 use crate::gaps::{insert_gap_commits, remove_gap_commits};
 use crate::graph::CommitGraph;
 use crate::index::build_index;
-use crate::index_state::SEQUENCE_DIRECTORIES;
+use crate::index_state::{MERGE_AUTOSTASH_FILE, SEQUENCE_DIRECTORIES};
 use crate::objects::ObjectCache;
 use crate::pack::Pack;
 use crate::prune::{MAX_PACK_COUNT, find_live_ids, prune_packs};
@@ -190,6 +190,7 @@ pub(crate) fn prepare_update(
         }
         // Only a forced checkout moves the tree while git is stopped in a sequence.
         if record.index.unfinished_command.is_none() {
+            delete_file(&files.join(MERGE_AUTOSTASH_FILE))?;
             for name in SEQUENCE_DIRECTORIES {
                 allow_absence(fs::remove_dir_all(files.join(name)))?;
             }

@@ -63,3 +63,30 @@ fn mode_that_git_would_not_commit_is_refused() {
     alice.write_file("source/main.txt", "edited\n");
     alice.commit_and_push("Edit");
 }
+
+#[test]
+fn merge_with_an_autostash_is_left_for_git_to_finish() {
+    for is_discarded in [false, true] {
+        let (_cluster, alice) = start_project();
+        for branch in ["side", "task"] {
+            alice.run_git(&format!("switch -c {branch} main"));
+            alice.write_file("library.txt", branch);
+            alice.run_git("commit --all -m Edit");
+        }
+        alice.write_file("source/main.txt", "uncommitted");
+        assert_eq!(alice.try_git("merge --autostash side").exit_status, Some(1));
+        alice.write_file("library.txt", "resolved");
+        alice.run_git("add library.txt");
+        alice
+            .try_json(&["commit", "-m", "Merge"])
+            .expect_error(1, "invalid_state");
+        if is_discarded {
+            alice.run_json(&["checkout", "HEAD", "--force"]);
+            alice.write_file("library.txt", "other");
+        } else {
+            alice.run_git("commit -m Merge");
+            assert_eq!(alice.read_file("source/main.txt"), "uncommitted");
+        }
+        alice.run_json(&["commit", "-m", "Merge"]);
+    }
+}
