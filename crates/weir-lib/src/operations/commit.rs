@@ -29,6 +29,12 @@ pub struct PreviewCommitRequest(pub CommitRequest);
 pub struct CommitPreview {
     /// The changes that would be committed.
     pub changes: Vec<ChangeRecord>,
+    /// The message of the commit, if it concludes a merge, a revert or a cherry-pick.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub merge_message: Option<String>,
+    /// The target of the `land` whose conflicts the commit resolves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub landing_branch: Option<String>,
 }
 
 impl Operation for PreviewCommitRequest {
@@ -49,7 +55,13 @@ impl Operation for PreviewCommitRequest {
         let changes = session.read_tree(context, |tree, tree_context| {
             tree.preview_commit(tree_context, &paths, &allowed_paths)
         })?;
+        let state = session.get_tree_state(context)?;
+        let description = state
+            .merge
+            .map(|merge| describe_resolution(request, &merge.parents, session, context));
         Ok(CommitPreview {
+            merge_message: description.transpose()?.map(|(_, message)| message),
+            landing_branch: state.landing_branch,
             changes: changes.iter().map(ChangeRecord::from).collect(),
         })
     }

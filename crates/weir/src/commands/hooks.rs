@@ -51,28 +51,58 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
     };
     runner.stage_changes(&git_directory.join("index"), &preview.changes)?;
     if let Some(hook) = pre_commit {
-        runner.run_program("the pre-commit hook", &mut Command::new(hook), &[])?;
+        let merge_head_path = git_directory.join("MERGE_HEAD");
+        let merge_head = allow_absence(fs::read(&merge_head_path)).with_path(&merge_head_path)?;
+        let original_index = HookRunner {
+            tree_root,
+            index_path: scratch_directory.path().join("original-index"),
+        };
+        // git never writes an index in place.
+        fs::hard_link(&runner.index_path, &original_index.index_path)
+            .or_else(|_| fs::copy(&runner.index_path, &original_index.index_path).map(drop))?;
+        let result = runner.run_program("the pre-commit hook", &mut Command::new(hook), &[]);
+        // `git stash` deletes `MERGE_HEAD`, which would abort the merge.
+        if let Some(content) = merge_head.filter(|_| !merge_head_path.exists()) {
+            original_index.restore_merge_head(&merge_head_path, &content)?;
+            // A weir command in the hook has already followed git.
+            if client
+                .run(&PreviewCommitRequest(request.clone()))?
+                .landing_branch
+                != preview.landing_branch
+            {
+                return Err(build_aborted_merge_error());
+            }
+        }
+        result?;
     }
-    if let (Some(hook), Some(message)) = (commit_message, &mut request.message) {
+    let original = request.message.clone();
+    if let Some(hook) = commit_message
+        && let Some(message) = original.clone().or(preview.merge_message)
+    {
+        let message = request.message.insert(message);
         let path = scratch_directory.path().join("COMMIT_EDITMSG");
         let old_text = format!("{}\n", message.trim_end());
         fs::write(&path, &old_text).with_path(&path)?;
         runner.run_program("the commit-msg hook", Command::new(hook).arg(&path), &[])?;
         let new_text = fs::read_to_string(&path).with_path(&path)?;
-        let original = message.clone();
         if new_text != old_text {
             new_text.trim_end().clone_into(message);
         }
-        save_edited_message([&original, message], tree_root)?;
+        save_edited_message((original.as_deref(), message), tree_root)?;
     }
     Ok(())
+}
+
+fn build_aborted_merge_error() -> ApiError {
+    ApiError::new(ErrorCode::HookFailed, "the pre-commit hook has aborted the pending merge, so nothing was committed")
+        .with_hint("keep a copy of the resolved files, run `weir checkout HEAD --force`, and start the merge or the landing again")
 }
 
 fn get_edited_message_path(tree_root: &Path) -> PathBuf {
     tree_root.join(LEAF_DIRECTORY).join(EDITED_MESSAGE_FILE)
 }
 
-fn save_edited_message(messages: [&str; 2], tree_root: &Path) -> ApiResult<()> {
+fn save_edited_message(messages: (Option<&str>, &str), tree_root: &Path) -> ApiResult<()> {
     let path = get_edited_message_path(tree_root);
     let content = serde_json::to_vec(&messages).expect("strings serialize");
     replace_file(&path, &path.with_extension("new"), 0o600, |file| {
@@ -85,10 +115,10 @@ fn save_edited_message(messages: [&str; 2], tree_root: &Path) -> ApiResult<()> {
 fn restore_edited_message(request: &mut CommitRequest, tree_root: &Path) -> ApiResult<()> {
     let path = get_edited_message_path(tree_root);
     if let Some(content) = allow_absence(fs::read(&path)).with_path(&path)? {
-        let [original, edited]: [String; 2] = serde_json::from_slice(&content)
+        let (original, edited): (Option<String>, String) = serde_json::from_slice(&content)
             .map_err(io::Error::other)
             .with_path(&path)?;
-        if request.message == Some(original) {
+        if request.message == original {
             request.message = Some(edited);
         }
     }
@@ -155,6 +185,14 @@ impl HookRunner<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Fails unless the files equal the index, since a merge without its files would undo the other side.
+    fn restore_merge_head(&self, path: &Path, content: &[u8]) -> ApiResult<()> {
+        let arguments = ["diff", "--quiet", "--no-ext-diff"];
+        self.run_program("`git diff`", Command::new("git").args(arguments), &[])
+            .map_err(|_| build_aborted_merge_error())?;
+        fs::write(path, content).with_path(path)
     }
 
     /// The program's stdout goes to stderr, so that `--json` still prints one document.

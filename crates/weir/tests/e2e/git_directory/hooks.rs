@@ -60,21 +60,61 @@ fn hooks_see_the_committed_paths_and_the_callers_environment_and_may_edit() {
 
 #[test]
 fn hook_sees_a_directory_that_a_symlink_has_replaced() {
-    use std::os::unix::fs::{PermissionsExt, symlink};
-
     let (_cluster, alice) = start_project();
     let locate = |path| alice.directory.join(path);
-    let hook_path = ".git/hooks/pre-commit";
-    alice.write_file(
-        hook_path,
-        "#!/bin/sh\ngit diff --cached --no-renames --name-status >../staged\n",
+    write_hook(
+        &alice,
+        ".git/hooks/pre-commit",
+        "git diff --cached --no-renames --name-status >../staged",
     );
-    std::fs::set_permissions(locate(hook_path), PermissionsExt::from_mode(0o755)).unwrap();
     std::fs::rename(locate("source"), locate("moved")).unwrap();
-    symlink("moved", locate("source")).unwrap();
+    std::os::unix::fs::symlink("moved", locate("source")).unwrap();
     alice.run_json(&["commit", "-m", "Move"]);
     assert_eq!(
         alice.read_file("../staged"),
         "A\tmoved/main.txt\nA\tsource\nD\tsource/main.txt\n"
     );
+}
+
+/// Returns an agent that has resolved the conflict of a `land`, and whose hook `name` runs `script`.
+fn resolve_conflict_with_hook(name: &str, script: &str) -> (crate::support::Cluster, Agent) {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    super::start_task(&bob, "task");
+    bob.write_file("library.txt", "task\n");
+    bob.commit_and_push("Task");
+    super::land_task(&alice, "other", &["library.txt", "other.txt"]);
+    bob.run_git("config user.name Agent");
+    bob.run_git("config user.email agent@example.com");
+    bob.try_json(&["land"]).expect_error(3, "merge_conflict");
+    bob.write_file("library.txt", "resolved\n");
+    write_hook(&bob, &format!(".git/hooks/{name}"), script);
+    (cluster, bob)
+}
+
+#[test]
+fn resolution_lands_although_a_hook_stashes() {
+    let script = "git stash -q --keep-index && git stash pop -q";
+    let (_cluster, bob) = resolve_conflict_with_hook("pre-commit", script);
+    assert_eq!(
+        bob.run_json(&["commit", "-m", "Resolve", "--push"])["landed"],
+        true
+    );
+    assert_eq!(super::read_from_main(&bob, "other.txt"), "other\n");
+}
+
+#[test]
+fn commit_fails_if_a_hook_aborts_the_merge() {
+    let script = "git reset -q --hard && echo edit >library.txt";
+    let (_cluster, bob) = resolve_conflict_with_hook("pre-commit", script);
+    bob.try_json(&["commit", "-m", "Resolve", "--push"])
+        .expect_error(1, "hook_failed");
+}
+
+#[test]
+fn message_hook_edits_the_default_message_of_a_merge() {
+    let (_cluster, bob) = resolve_conflict_with_hook("commit-msg", "echo Reviewed >>\"$1\"");
+    let id = bob.run_json(&["commit", "--push"])["id"].clone();
+    assert!(bob.run_git("log -1 --format=%B").ends_with(" Reviewed"));
+    assert_eq!(bob.run_json(&["commit", "--push"])["id"], id);
 }

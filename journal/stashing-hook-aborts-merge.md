@@ -1,0 +1,15 @@
+# A hook that stashed aborted the pending merge
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With `git stash --keep-index` in `pre-commit`, `weir commit --push` after a conflicted `land` succeeded with one parent, and landed nothing.
+
+**Cause.** The stash deletes `MERGE_HEAD`, which weir takes for an abort.
+
+**Fix.** After the hook, also a failed one, `MERGE_HEAD` is written again if the files are as before. If they are not, or a weir command in the hook has dropped the landing, the commit fails.
+
+**Rejected.** Always writing it again: after `git reset --hard`, the merge would undo the other side.
+
+**Cost.** A hook that both stashes and edits files fails a merge commit. `commit --dry-run --json` gains `landing_branch`.
+
+**Tests.** `resolution_lands_although_a_hook_stashes` and `commit_fails_if_a_hook_aborts_the_merge` in `crates/weir/tests/e2e/git_directory/hooks.rs`.
