@@ -594,9 +594,8 @@ impl Consensus {
             }
         }
         if missing_tips.is_empty() {
-            let epoch = self
-                .joiner
-                .generate_epoch(&self.environment, plan.known_epoch);
+            let known_epoch = plan.known_epoch.max(host.get_recorded_epoch());
+            let epoch = self.joiner.generate_epoch(&self.environment, known_epoch);
             self.start_leader(epoch, plan.into_state(epoch));
         } else if *now >= self.probe_time {
             for (tip, from) in missing_tips {

@@ -94,7 +94,10 @@ pub(crate) fn plan_group(
         plan.configuration
             .learners
             .insert(report.raft_id, member.clone());
-        plan.known_epoch = plan.known_epoch.max(consent.abandoned_epoch);
+        plan.known_epoch = plan
+            .known_epoch
+            .max(consent.abandoned_epoch)
+            .max(report.stored_position.epoch);
         plan.add_records(&consent.records, member);
         plan.adopting_records
             .extend_from_slice(&consent.adopting_records);

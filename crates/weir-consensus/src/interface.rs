@@ -30,6 +30,11 @@ pub trait Host {
             .max()
             .unwrap_or_default()
     }
+
+    /// Returns the latest epoch that the hub's machine has recorded outside the store, which a restore does not lower.
+    fn get_recorded_epoch(&self) -> u64 {
+        0
+    }
 }
 
 /// The hubs of the cluster, from which the leader derives the voters and learners.

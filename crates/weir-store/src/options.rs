@@ -40,6 +40,8 @@ pub struct StoreOptions {
     pub scrub_pass_duration: Duration,
     /// The smallest blob that a leaf does not store again when its own write comes back in its feed.
     pub min_omitted_bytes: usize,
+    /// Whether each flush syncs [`crate::END_MARKER_NAME`]. A hub syncs its position file instead.
+    pub syncs_end_marker: bool,
 }
 
 impl StoreOptions {
@@ -61,6 +63,7 @@ impl StoreOptions {
             scrub_step_bytes: 4 << 20,
             scrub_pass_duration: Duration::from_secs(3 * 24 * 3600),
             min_omitted_bytes: 4 << 10,
+            syncs_end_marker: false,
         }
     }
 
@@ -77,6 +80,7 @@ impl StoreOptions {
             max_inline_load_bytes: u32::MAX,
             scrub_step_bytes: 1 << 20,
             scrub_pass_duration: Duration::MAX,
+            syncs_end_marker: true,
             ..Self::for_hub()
         }
     }
@@ -100,6 +104,7 @@ impl StoreOptions {
             scrub_step_bytes: 8 << 10,
             scrub_pass_duration: Duration::from_secs(60),
             min_omitted_bytes: 64,
+            syncs_end_marker: true,
         }
     }
 }

@@ -11,7 +11,9 @@ use crate::checkpoint::{Checkpoint, VisibleTotals};
 use crate::damage_report::{DamagedFrame, write_report};
 use crate::disk::Disk;
 use crate::format_file::require_store;
-use crate::log::{Entry, Extent, LogCursor, LogScanner, Part, RecordSummary, Segments};
+use crate::log::{
+    Entry, Extent, LogCursor, LogScanner, Part, RecordSummary, Segments, read_end_position,
+};
 use crate::store::{SETTLED_LOSS_METADATA_KEY, decode_ranges};
 use crate::{LogPosition, ScopeRecord, StoreError};
 
@@ -48,10 +50,10 @@ impl VerifyReport {
 /// store is open. It needs about 170 bytes of memory for each artifact.
 pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
     require_store(disk)?;
-    // It is read first, so that a running node cannot move it past the end of the scan.
-    let checkpoint_cursor = Checkpoint::read(disk).map_or(LogCursor::START, |checkpoint| {
-        checkpoint.checkpoint_state.cursor
-    });
+    // These are read first, so that a running node cannot move them past the end of the scan.
+    let end_position = Checkpoint::read(disk)
+        .map_or(0, |checkpoint| checkpoint.checkpoint_state.cursor.position)
+        .max(read_end_position(disk)?);
     let segments = Segments::new(disk);
     let mut verifier = LogVerifier::default();
     let mut scanner = LogScanner::new(&segments, LogCursor::START);
@@ -89,8 +91,10 @@ pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
             }
         }
     }
-    if checkpoint_cursor.position > scanner.cursor.position {
-        verifier.gaps.push(scanner.cursor..checkpoint_cursor);
+    if end_position > scanner.cursor.position {
+        let mut end = scanner.cursor;
+        end.position = end_position;
+        verifier.gaps.push(scanner.cursor..end);
     }
     verifier.finish(&segments, scanner.cursor.position)
 }

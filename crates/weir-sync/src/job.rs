@@ -35,6 +35,11 @@ pub enum JobKind {
 pub struct JobOutput(pub(crate) Output);
 
 impl JobOutput {
+    /// Returns the output of a flush that stops the store with `reason`.
+    pub fn from_flush_failure(reason: String) -> Self {
+        Self(Output::Flushed(FlushResult::from_failure(reason)))
+    }
+
     /// Returns the position up to which the job has made the store's log durable, if it was a successful flush.
     pub fn get_flushed_position(&self) -> Option<LogPosition> {
         match &self.0 {

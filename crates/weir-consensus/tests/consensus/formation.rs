@@ -187,24 +187,6 @@ fn test_stored_tips_without_any_log_need_a_rebuild_or_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a later restore has a lower epoch")]
-fn test_later_restore_of_one_backup_has_a_higher_epoch_although_the_clock_stands_still() {
-    let backup = Cluster::form_group("ab", 0).get_hub('a').store.clone();
-    let epochs = Vec::from_iter((1..=8).map(|seed| {
-        let mut cluster = Cluster::start_hubs("ab", seed);
-        cluster.get_hub('b').store = backup.clone();
-        mark_restored(&cluster.get_hub('b').disk).unwrap();
-        cluster.restart_hub('b');
-        cluster.wait_for_leader("ab");
-        cluster.get_status('a').epoch
-    }));
-    assert!(
-        epochs.is_sorted(),
-        "known issue: a later restore has a lower epoch: {epochs:?}"
-    );
-}
-
-#[test]
 fn test_branch_adopts_its_heads_once_for_each_protection() {
     let mut cluster = Cluster::form_group("ab", 0);
     let tip = BranchState::Tip(cluster.get_tip('a').unwrap());

@@ -104,9 +104,11 @@ fn start_flush_thread(
 fn run_job(handle: &DriverHandle, job: Job, stage: Stage, position_file: Option<&PositionFile>) {
     let start_time = Instant::now();
     match catch_unwind(AssertUnwindSafe(|| job.run())) {
-        Ok(output) => {
-            if let Some((file, log_position)) = position_file.zip(output.get_flushed_position()) {
-                file.record_log_position(log_position);
+        Ok(mut output) => {
+            if let Some((file, log_position)) = position_file.zip(output.get_flushed_position())
+                && let Err(error) = file.record_log_position(log_position)
+            {
+                output = weir_sync::JobOutput::from_flush_failure(error.to_string());
             }
             handle.send_input(Input::JobFinished(output));
         }

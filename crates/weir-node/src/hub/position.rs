@@ -1,7 +1,7 @@
 //! The file outside the data directory in which a hub records how much it has stored (I9).
 //!
-//! It is replaced durably about once a second. Its header is also overwritten after each flush of the log, without an
-//! fsync, so that it reveals the rollback of anything that the hub has shown.
+//! It is replaced durably about once a second. Its header is also overwritten and synced after each flush of the log,
+//! so that it reveals the rollback of anything that the hub has shown.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -37,11 +37,12 @@ struct Headers {
     log_position: LogPosition,
     /// The header at the start. It may reveal a loss, so it is not lowered before the recovered hub replaces the file.
     min_log_position: LogPosition,
-    /// `None` while the position file is absent or has no header.
+    /// `None` if the disk was too full at the start to create the file.
     current_file: Option<File>,
     /// The file that is about to replace `current_file`.
     next_file: Option<File>,
-    is_failing: bool,
+    /// Whether the directory entry of `current_file` is known to be durable.
+    is_directory_synced: bool,
 }
 
 impl PositionFile {
@@ -51,12 +52,21 @@ impl PositionFile {
         check_writable(path)?;
         let content =
             allow_absence(fs::read(path)).with_operation(|| format!("read {}", path.display()))?;
-        let mut headers = Headers::default();
-        if let Some((log_position, _)) = content.as_deref().and_then(Hub::decode_position_header) {
-            headers.min_log_position = log_position;
-            // A file that another user has restored may be read-only. It is replaced after the recovery.
-            headers.current_file = File::options().write(true).open(path).ok();
-        }
+        let upgraded_content = Hub::add_position_header(content.as_deref());
+        let open_file = || File::options().write(true).open(path);
+        let current_file = match open_file() {
+            Ok(file) if content.as_deref() == Some(&upgraded_content) => Ok(file),
+            // The file is absent, has no header, or was restored by another user and is read-only.
+            _ => replace_private_file(path, |file| file.write_all(&upgraded_content))
+                .and_then(|()| open_file()),
+        };
+        let headers = Headers {
+            min_log_position: Hub::decode_position_header(&upgraded_content)
+                .map_or(0, |(log_position, _)| log_position),
+            current_file: allow_full_disk(current_file)
+                .with_operation(|| format!("write {}", path.display()))?,
+            ..Headers::default()
+        };
         let file = Self {
             path: path.to_owned(),
             headers: Mutex::new(headers),
@@ -64,22 +74,42 @@ impl PositionFile {
         Ok((file, content.map(Bytes::from)))
     }
 
-    /// Records that the log is durable up to `log_position`. Call it before the hub shows those entries.
-    pub(crate) fn record_log_position(&self, log_position: LogPosition) {
-        let mut headers = self.headers.lock();
-        headers.log_position = log_position;
-        let write_header = |file: &Option<File>, position| match file {
-            Some(file) => file.write_all_at(&Hub::encode_position_header(position), 0),
-            None => Ok(()),
-        };
-        let current_position = log_position.max(headers.min_log_position);
-        let result = write_header(&headers.current_file, current_position)
-            .and(write_header(&headers.next_file, log_position))
-            .with_operation(|| format!("write {}", self.path.display()));
-        report_first_error(&mut headers.is_failing, result.err());
+    /// As [`Self::record_log_position`], for a start, which a full disk must not prevent.
+    pub(super) fn record_start_position(&self, log_position: LogPosition) -> Result<(), NodeError> {
+        allow_full_disk(self.write_headers(log_position))
+            .map(drop)
+            .with_operation(|| format!("write {}", self.path.display()))
     }
 
-    /// Replaces the file with `position`. The lock is not held during an fsync, which would delay the log's flushes.
+    /// Durably records that the log is durable up to `log_position`. The hub may show those entries only after that.
+    pub(crate) fn record_log_position(&self, log_position: LogPosition) -> Result<(), NodeError> {
+        self.write_headers(log_position)
+            .with_operation(|| format!("write {}", self.path.display()))
+    }
+
+    fn write_headers(&self, log_position: LogPosition) -> io::Result<()> {
+        let mut headers = self.headers.lock();
+        headers.log_position = log_position;
+        let write_header = |file: &File, position| {
+            file.write_all_at(&Hub::encode_position_header(position), 0)?;
+            file.sync_data()
+        };
+        let current_file = headers
+            .current_file
+            .as_ref()
+            .ok_or(io::ErrorKind::StorageFull)?;
+        write_header(current_file, log_position.max(headers.min_log_position))?;
+        if let Some(next_file) = &headers.next_file {
+            write_header(next_file, log_position)?;
+        }
+        if !headers.is_directory_synced {
+            sync_parent_directory(&self.path)?;
+            headers.is_directory_synced = true;
+        }
+        Ok(())
+    }
+
+    /// Replaces the file with `position`. The lock is not held during its fsyncs, which would delay the log's flushes.
     fn replace_content(&self, position: &[u8]) -> Result<(), NodeError> {
         let write_content = |file: &mut File| -> io::Result<()> {
             file.write_all(position)?;
@@ -94,12 +124,22 @@ impl PositionFile {
         if result.is_ok() {
             std::mem::swap(&mut headers.current_file, &mut deleted_file);
             headers.min_log_position = 0;
+            headers.is_directory_synced = false;
         }
         drop(headers);
         drop(deleted_file);
         result
             .and_then(|()| sync_parent_directory(&self.path))
+            .map(|()| self.headers.lock().is_directory_synced = true)
             .with_operation(|| format!("write {}", self.path.display()))
+    }
+}
+
+fn allow_full_disk<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    match result {
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => Ok(None),
+        result => result.map(Some),
     }
 }
 
@@ -119,7 +159,7 @@ pub(super) async fn write_positions(
 /// Logs `error` unless the previous write failed too.
 fn report_first_error(is_failing: &mut bool, error: Option<NodeError>) {
     if let Some(error) = error.as_ref().filter(|_| !*is_failing) {
-        tracing::error!(%error, "cannot record the position; only peers could notice a rollback");
+        tracing::error!(%error, "cannot replace the position file");
     }
     *is_failing = error.is_some();
 }
@@ -137,12 +177,37 @@ mod tests {
         fs::write(&path, build_content(10)).unwrap();
         let (file, _) = PositionFile::open(&path).unwrap();
         for (log_position, expected_position) in [(11, 11), (3, 10)] {
-            file.record_log_position(log_position);
+            file.record_log_position(log_position).unwrap();
             assert_eq!(fs::read(&path).unwrap(), build_content(expected_position));
         }
         file.replace_content(&build_content(2)).unwrap();
         assert_eq!(fs::read(&path).unwrap(), build_content(3));
-        file.record_log_position(4);
+        file.record_log_position(4).unwrap();
         assert_eq!(fs::read(&path).unwrap(), build_content(4));
+    }
+
+    #[test]
+    fn absent_empty_or_old_file_records_the_first_flush() {
+        for content in [None, Some(&b""[..]), Some(&[0, 5])] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("hub.position");
+            if let Some(content) = content {
+                fs::write(&path, content).unwrap();
+            }
+            let (file, _) = PositionFile::open(&path).unwrap();
+            file.record_log_position(7).unwrap();
+            let content = fs::read(&path).unwrap();
+            assert_eq!(Hub::decode_position_header(&content).unwrap().0, 7);
+        }
+    }
+
+    #[test]
+    fn position_is_not_recorded_unless_its_fsync_succeeds() {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, _) = PositionFile::open(&directory.path().join("hub.position")).unwrap();
+        // This device accepts a write, and fails an fsync.
+        file.headers.lock().current_file = File::options().write(true).open("/dev/null").ok();
+        let error = file.record_log_position(1).unwrap_err();
+        assert!(error.to_string().contains("Invalid argument"), "{error}");
     }
 }

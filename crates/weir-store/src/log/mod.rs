@@ -4,6 +4,7 @@
 //! (the frame without blob content) to the segment's `.summary` file. A summary therefore proves that its frame was
 //! durable, is a second copy of everything that closure depends on, and is all that a restart needs to read.
 
+mod end_marker;
 mod entry;
 mod frame;
 mod integrity;
@@ -12,6 +13,8 @@ mod scanner;
 mod segments;
 mod tail;
 
+pub use self::end_marker::END_MARKER_NAME;
+pub(crate) use self::end_marker::read_end_position;
 pub(crate) use self::entry::{BatchSummary, Entry, RecordSummary};
 pub(crate) use self::frame::{Frame, LogCursor, Part};
 pub use self::integrity::IntactFrames;

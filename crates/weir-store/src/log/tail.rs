@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::end_marker::EndMarker;
 use super::reservation::SummaryReservation;
 use super::segments::{PAGE_BYTES, make_failure, make_write_error, sync_summary_file};
 use super::{Entry, Frame, LogCursor, Part, Segments, TailCondition};
@@ -43,6 +44,7 @@ pub(crate) struct Tail {
     max_segment_bytes: u32,
     buffer: Arc<FrameBuffer>,
     reservation: Arc<Mutex<SummaryReservation>>,
+    end_marker: Arc<EndMarker>,
 }
 
 impl Tail {
@@ -94,6 +96,7 @@ impl Tail {
             SummaryReservation::new(cursor.segment, cursor.get_offset(Part::Summary), options);
         Ok(Self {
             reservation: Arc::new(Mutex::new(reservation)),
+            end_marker: Arc::new(EndMarker::new(options.syncs_end_marker)),
             cursor,
             is_created,
             prewritten_bytes: segments.get_size(cursor.segment, Part::Log)? as u32,
@@ -146,6 +149,7 @@ impl Tail {
             entries,
             buffer: self.buffer.clone(),
             reservation: self.reservation.clone(),
+            end_marker: self.end_marker.clone(),
         }
     }
 
@@ -202,6 +206,7 @@ pub struct FlushJob {
     entries: Vec<Entry<Bytes>>,
     buffer: Arc<FrameBuffer>,
     reservation: Arc<Mutex<SummaryReservation>>,
+    end_marker: Arc<EndMarker>,
 }
 
 /// The input of [`crate::StoreWriter::finish_flush`].
@@ -209,6 +214,11 @@ pub struct FlushJob {
 pub struct FlushResult(pub(crate) Result<(Frame, Vec<Entry<super::BatchSummary>>), StoreError>);
 
 impl FlushResult {
+    /// Returns the result of a flush that stops the store with `reason`.
+    pub fn from_failure(reason: String) -> Self {
+        Self(Err(StoreError::Failed { reason }))
+    }
+
     /// Returns the position of the frame's last entry, unless the flush failed.
     pub fn get_durable_position(&self) -> Option<crate::LogPosition> {
         let (frame, _) = self.0.as_ref().ok()?;
@@ -245,6 +255,9 @@ impl FlushJob {
             let result = self.segments.disk.sync_directory();
             result.map_err(|error| make_failure("fsync the directory of", segment, error))?;
         }
+        self.end_marker
+            .prepare_file(&*self.segments.disk, self.start.position)
+            .map_err(make_write_error)?;
         reservation.reserve_frame(&*summary_file, &frame)?;
         log_file
             .write_all_at(&log_bytes, self.start.get_offset(Part::Log).into())
@@ -256,6 +269,8 @@ impl FlushJob {
         frame
             .write_summary(&self.segments)
             .map_err(make_write_error)?;
+        self.end_marker
+            .record_position(frame.header.get_end().position)?;
         if log_bytes.capacity() <= self.buffer.max_bytes {
             *self.buffer.bytes.lock() = log_bytes;
         }

@@ -13,7 +13,7 @@ use crate::disk::{Access, Disk};
 use crate::format_file::{check_format, check_restore_finished, write_format};
 use crate::gate::Gate;
 use crate::index::{Layers, Run};
-use crate::log::{Entry, Frame, LogCursor, LogScanner, Part, Segments, Tail};
+use crate::log::{Entry, Frame, LogCursor, LogScanner, Part, Segments, Tail, read_end_position};
 use crate::store::State;
 use crate::{RecoveryReport, Store, StoreError, StoreOptions};
 
@@ -53,6 +53,12 @@ impl StoreWriter {
         let checkpoint_position = checkpoint
             .as_ref()
             .map_or(0, |checkpoint| checkpoint.checkpoint_state.cursor.position);
+        let end_position = read_end_position(&*segments.disk)?.max(checkpoint_position);
+        let add_lost_tail = |(mut writer, mut report): (Self, RecoveryReport)| {
+            report.lost_entry_count += end_position.saturating_sub(writer.last_position);
+            writer.has_lost_entries = report.lost_entry_count > 0;
+            (writer, report)
+        };
         let needs_upgrade = checkpoint
             .as_ref()
             .is_some_and(|checkpoint| checkpoint.is_version_1);
@@ -63,25 +69,22 @@ impl StoreWriter {
             match Self::replay_log(store, needs_upgrade, |_| {}) {
                 // The index is damaged.
                 Err(StoreError::Failed { .. }) => {}
-                result => return result,
+                result => return result.map(add_lost_tail),
             }
         }
         let store = Store::new(segments, options, State::default(), Gate::new());
         let had_index = remove_unused_files(&store, false).map_err(make_recovery_error)?;
         let total_bytes =
             count_summary_bytes(&store.shared.segments).map_err(make_recovery_error)?;
-        let (mut writer, report) = Self::replay_log(store, false, |done_bytes| {
+        let (writer, report) = Self::replay_log(store, false, |done_bytes| {
             report_progress(done_bytes, total_bytes.saturating_sub(done_bytes))
-        })?;
-        let lost_entry_count =
-            report.lost_entry_count + checkpoint_position.saturating_sub(writer.last_position);
-        writer.has_lost_entries = lost_entry_count > 0;
+        })
+        .map(add_lost_tail)?;
         Ok((
             writer,
             RecoveryReport {
                 is_new,
                 is_index_rebuilt: had_index,
-                lost_entry_count,
                 ..report
             },
         ))

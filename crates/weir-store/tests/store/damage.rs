@@ -369,7 +369,6 @@ fn verification_reports_a_log_that_ends_before_its_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: nothing in a store records a segment after its checkpoint")]
 fn verification_reports_an_absent_segment_that_is_newer_than_the_checkpoint() {
     let disk = MemoryDisk::new(0);
     let mut writer = open(&disk);
@@ -380,7 +379,7 @@ fn verification_reports_an_absent_segment_that_is_newer_than_the_checkpoint() {
     remove_segments(&disk);
     assert!(
         !verify_log(&disk).unwrap().violations.is_empty(),
-        "known issue: nothing in a store records a segment after its checkpoint"
+        "nothing in a store records a segment after its checkpoint"
     );
 }
 

@@ -152,6 +152,7 @@ impl Hub {
         .unwrap_or_default();
         hub.branches.set_recorded_commit(recorded.last_commit);
         hub.recovery.set_last_commit(recorded.last_commit);
+        hub.recovery.may_form_cluster = options.may_form_cluster;
         if let Err(error) = hub.apply_signed_records(&recorded.hub_records) {
             let message = format!("ignoring the hubs in the position file: {error}");
             hub.replica.log_warning(message);

@@ -209,7 +209,12 @@ impl BranchClient {
                 }
                 if let Some(request_id) = self.find_request_id(wire_id) {
                     self.requests.remove(&request_id);
-                    self.reply_when_shown(request_id, awaited, Response::Branch(response));
+                    match self.check_epoch(&response) {
+                        Ok(()) => {
+                            self.reply_when_shown(request_id, awaited, Response::Branch(response))
+                        }
+                        Err(error) => replica.reply(request_id, Err(error)),
+                    }
                 }
             }
             BranchMessage::Rejected {
@@ -224,6 +229,29 @@ impl BranchClient {
                 replica.refuse_message(connection)
             }
         }
+    }
+
+    /// Fails if `response` has tips or tags that the leaf will never show, because it has those of a later epoch.
+    fn check_epoch(&self, response: &BranchResponse) -> Result<(), SyncError> {
+        if !matches!(
+            response,
+            BranchResponse::ConfirmedTips(_) | BranchResponse::Tags { .. }
+        ) {
+            return Ok(());
+        }
+        for record in response.list_records() {
+            if let Some(newest) = self.tips.get_newest(&record.branch)
+                && newest.position.epoch > record.position.epoch
+            {
+                let message = format!(
+                    "the hubs answer in epoch {}, and this leaf has seen epoch {}. If they were restored from a backup, \
+                     set their clocks and run `weir cluster rebuild --force`, or clone again",
+                    record.position.epoch, newest.position.epoch
+                );
+                return Err(SyncError::new(ErrorCode::Unavailable, message));
+            }
+        }
+        Ok(())
     }
 
     /// Takes every record of a group, and returns the unshown records that end those which it has lost.

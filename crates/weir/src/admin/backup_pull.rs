@@ -6,7 +6,7 @@ use std::slice;
 use std::time::Duration;
 
 use weir_format::codec::Reader;
-use weir_format::{Id, Reference, VersionVector};
+use weir_format::{Id, Pusher, Reference, VersionVector};
 use weir_lib::progress::{Progress, ProgressDeadline};
 use weir_lib::secrets::{IGNORE_FILE, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode, HubClient};
@@ -150,7 +150,8 @@ fn pull_from_serving_hubs(
         let hub = slice::from_ref(leaf_config.find_hub(&name)?);
         let timeout = context.get_timeout();
         let can_pull = if is_incomplete {
-            continues_records(&group, &merged_vector, records, vector)
+            (continues_records(&group, &merged_vector, records, vector)
+                || lacks_only_pushes(directory, config, &merged_vector, vector)?)
                 && call_any_hub(config, hub, timeout, async |client| {
                     preserves_records(client, &status, records).await
                 })?
@@ -209,6 +210,29 @@ fn pull_from_serving_hubs(
         ));
     }
     Ok((pulled_names, asked_hubs))
+}
+
+/// Whether each batch of the backup's `vector` that `hub_vector` lacks is a client's push. Each entry of the tip log has
+/// a batch of the leader, so such hubs have lost no entry.
+fn lacks_only_pushes(
+    directory: &Path,
+    config: &ClientConfig,
+    hub_vector: &VersionVector,
+    vector: &VersionVector,
+) -> ApiResult<bool> {
+    let leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
+    for (origin, last_sequence) in vector.iter() {
+        for sequence in hub_vector.get(origin) + 1..=last_sequence {
+            let batch = leaf.store().read_batch(origin, sequence).ok().flatten();
+            let pushed_by = batch.and_then(|batch| batch.pushed_by).unwrap_or_default();
+            // A landing has no time, and neither has any batch of 0.4.0, whose entries may have no batch.
+            let pusher = Pusher::parse(&pushed_by);
+            if pusher.unix_time == 0 || pusher.token_name.is_empty() {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
 }
 
 /// Whether the hub of `client` and `status` is in the group of `records`, and has the tip or page of each or is too far
@@ -270,6 +294,13 @@ fn check_absent_hubs(
         && let Ok(status) = client.get_status()
         && is_withholding(&status.node)
         && may_hold_last_copy(&status.node, &peers)
+        && !call_any_hub(
+            config,
+            slice::from_ref(hub),
+            PROBE_TIMEOUT,
+            WireClient::fetch_vector,
+        )
+        .is_ok_and(|vector| store.get_vector().includes(&vector))
     {
         let message = format!("{name} does not serve, and may hold the only copy of a push");
         return Err(ApiError::new(ErrorCode::Unavailable, message)

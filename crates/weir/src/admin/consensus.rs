@@ -275,7 +275,10 @@ pub(super) fn rebuild_group(
         context.print_notice("The voters have a leader, so nothing was rebuilt");
         return ClusterStatus::collect(&cluster);
     }
-    let mut peers = view.membership.list_peers();
+    // Hubs that have lost their disks may not know of those that were added later.
+    let mut membership = Membership::new(cluster.get_hubs(), &[]);
+    membership.merge(&view.membership);
+    let mut peers = membership.list_peers();
     if let Some(absent) = peers.find(|peer| !view.states.contains_key(&peer.name)) {
         let name = absent.name;
         let message = format!("{name} does not answer, and may hold landings that the others lack");

@@ -128,10 +128,10 @@ impl ClusterDirectory {
             .map_err(|error| error.with_hint("name a new or empty directory"))?;
         cluster.admin.save(&path.join(ADMIN_FILE))?;
         client.save(&cluster.get_client_config_path())?;
-        cluster
-            .get_hubs()
-            .iter()
-            .try_for_each(|hub| cluster.write_hub_config(&hub.name, cluster.get_hubs()))?;
+        let creation_time = jiff::Timestamp::now().as_second().unsigned_abs();
+        for hub in cluster.get_hubs() {
+            cluster.write_hub_config(&hub.name, cluster.get_hubs(), Some(creation_time))?;
+        }
         Ok(cluster)
     }
 
@@ -163,12 +163,21 @@ impl ClusterDirectory {
     }
 
     /// Issues a key to the hub `name`, one of `members`, and writes its configuration.
-    pub(crate) fn write_hub_config(&self, name: &str, members: &[HubAddress]) -> ApiResult<()> {
+    pub(crate) fn write_hub_config(
+        &self,
+        name: &str,
+        members: &[HubAddress],
+        creation_time: Option<u64>,
+    ) -> ApiResult<()> {
         let path = self.get_hub_config_path(name);
         check_secret_path(&path)?;
         let mut admin = self.admin.clone();
         admin.client.hubs = members.to_vec();
-        Ok(generate_hub_config(&admin, name)?.save(&path)?)
+        let config = HubConfig {
+            creation_time,
+            ..generate_hub_config(&admin, name)?
+        };
+        Ok(config.save(&path)?)
     }
 
     /// Replaces the result of [`ClusterDirectory::get_hubs`].

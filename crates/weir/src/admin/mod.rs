@@ -5,6 +5,7 @@ mod backup_pull;
 mod cluster;
 mod consensus;
 mod directory;
+mod drain;
 mod group_report;
 mod hub;
 mod membership;

@@ -5,23 +5,21 @@
 
 use std::path::Path;
 use std::slice;
-use std::time::Instant;
 
 use weir_format::limits::MIN_HUB_COUNT;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::validate_hubs;
 use weir_sync::{AdminChange, HubAddress, NodeState, Removal};
 
-use super::cluster::{CONTINUE_HINT, parse_hub, spawn_stopped_hubs, stop_hubs, wait_until_serving};
+use super::cluster::{parse_hub, spawn_stopped_hubs, stop_hubs, wait_until_serving};
 use super::consensus::{
     VoterRemoval, make_rebuild_change, plan_voter_removal, wait_for_leader,
     wait_until_voter_removed,
 };
 use super::directory::{ClusterDirectory, check_file_name};
-use super::membership::{
-    ClusterView, apply_changes, connect_as_admin, may_hold_last_copy, publish_changes,
-};
-use super::process::{POLL_INTERVAL, find_free_addresses};
+use super::drain::{publish_removal, wait_until_drained, wait_until_replicated};
+use super::membership::{ClusterView, apply_changes, publish_changes};
+use super::process::find_free_addresses;
 use super::status::ClusterStatus;
 use crate::context::Context;
 
@@ -161,7 +159,7 @@ impl Reconfiguration {
         validate_hubs(&saved_hubs)?;
 
         if let Some(hub) = added.as_ref().filter(|hub| !has_config(cluster, hub)) {
-            cluster.write_hub_config(&hub.name, &members)?;
+            cluster.write_hub_config(&hub.name, &members, None)?;
         }
         if draining.is_none() {
             stop_hubs(cluster, removed.as_slice())?;
@@ -183,8 +181,26 @@ impl Reconfiguration {
                 config_path.display()
             ));
         }
-        publish_changes(cluster, &listed_hubs, &changes, context)?;
+        let guarded_name = self.removed_name.as_ref().filter(|name| {
+            !self.force && (view.membership.is_member(name) || view.membership.is_draining(name))
+        });
+        let holders = self.list_holders(&members, view);
+        let wait_for_second_copies = || match guarded_name.filter(|_| !is_live) {
+            Some(name) => wait_until_replicated(cluster, name, &holders, &members, context),
+            None => Ok(()),
+        };
+        // Until its revocation, backups and other removals count a dead hub as absent.
+        if voter_removal != VoterRemoval::Commit {
+            wait_for_second_copies()?;
+        }
+        match guarded_name {
+            Some(name) => {
+                publish_removal(cluster, &listed_hubs, &changes, name, &holders, context)?
+            }
+            None => drop(publish_changes(cluster, &listed_hubs, &changes, context)?),
+        }
         cluster.update_configs(&members)?;
+        wait_for_second_copies()?;
         if let Some(hub) = &draining {
             wait_until_drained(cluster, hub, &members, self.force, context)?;
         }
@@ -200,6 +216,17 @@ impl Reconfiguration {
         stop_hubs(cluster, draining.as_slice())?;
         wait_until_serving(cluster, local_hub.as_slice(), spawned_hubs, context)?;
         cluster.save_listed_hubs([other_draining_hubs, members].concat())
+    }
+
+    /// Returns those of `members` that may have acknowledged a push: all but a replacement that has yet to serve.
+    fn list_holders(&self, members: &[HubAddress], view: &ClusterView) -> Vec<HubAddress> {
+        let mut holders = members.to_vec();
+        if let Some(NewHub { name, .. }) = &self.added
+            && matches!(view.states.get(name), None | Some(NodeState::Recovering))
+        {
+            holders.retain(|hub| hub.name != *name);
+        }
+        holders
     }
 
     fn resolve_added_hub(
@@ -327,11 +354,10 @@ impl Reconfiguration {
             let hint = format!("start or replace {} first", absent_names.join(" and "));
             return Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(hint));
         }
-        let names = members
+        let peers = Vec::from_iter(view.membership.list_peers());
+        let down_names: Vec<_> = peers
             .iter()
             .map(|hub| hub.name.as_str())
-            .chain(is_draining.then_some(name));
-        let down_names: Vec<_> = names
             .filter(|name| !view.states.contains_key(*name))
             .collect();
         if down_names.contains(&name) && down_names.len() > 1 && !self.force {
@@ -376,74 +402,6 @@ impl Reconfiguration {
             return Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(hint));
         }
         Ok(hub)
-    }
-}
-
-/// Returns once stopping the removed `hub` leaves two copies of every acknowledged push. `force` gives up what
-/// only `hub` holds, if it is down or cut off.
-fn wait_until_drained(
-    cluster: &ClusterDirectory,
-    hub: &HubAddress,
-    members: &[HubAddress],
-    force: bool,
-    context: &Context,
-) -> ApiResult<()> {
-    let fetch_status = |hub: &HubAddress| {
-        connect_as_admin(cluster, hub)
-            .and_then(|client| client.get_status())
-            .ok()
-    };
-    let is_replicated = |member: &HubAddress| {
-        fetch_status(member).is_some_and(|status| {
-            let mut peers = status
-                .node
-                .peers
-                .iter()
-                .filter(|peer| peer.name != hub.name);
-            status.node.state == NodeState::Serving
-                && peers.any(|peer| peer.connected && peer.lag_batch_count == 0)
-        })
-    };
-    let deadline = Instant::now() + context.get_timeout();
-    let mut unreplicated_members = members.to_vec();
-    // It keeps its value while the hub does not answer.
-    let mut has_last_copy = !force;
-    loop {
-        let status = fetch_status(hub).map(|status| status.node);
-        let is_connected = status
-            .iter()
-            .flat_map(|status| &status.peers)
-            .any(|peer| peer.connected);
-        if let Some(status) = &status {
-            has_last_copy = !force && may_hold_last_copy(status, members);
-        }
-        match status {
-            Some(status) if status.state == NodeState::Removed => return Ok(()),
-            _ if is_connected || has_last_copy => {}
-            // It is down or cut off, without a last copy. Each push that it confirmed is on a member too, so it is
-            // enough that every member's log is on another.
-            _ => unreplicated_members.retain(|member| !is_replicated(member)),
-        }
-        if unreplicated_members.is_empty() {
-            return Ok(());
-        }
-        if Instant::now() >= deadline {
-            if has_last_copy && !is_connected {
-                let message = format!(
-                    "{} reaches no peer, and may hold the only copy of an acknowledged push",
-                    hub.name
-                );
-                return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(
-                    "start or reconnect it, and run the same command again; to give up its data, add `--force`",
-                ));
-            }
-            let message = format!(
-                "timed out while {} is copying its data to two other hubs",
-                hub.name
-            );
-            return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(CONTINUE_HINT));
-        }
-        std::thread::sleep(POLL_INTERVAL);
     }
 }
 

@@ -17,7 +17,7 @@ use weir_node::{IoContext, TIP_LOG_DIRECTORY};
 use weir_os::files::create_directory;
 use weir_os::threads::map_on_threads;
 use weir_store::disk::{Disk, FileDisk};
-use weir_store::{INCOMPLETE_RESTORE_NAME, IntactFrames};
+use weir_store::{END_MARKER_NAME, INCOMPLETE_RESTORE_NAME, IntactFrames};
 
 /// Enough that some thread reads while the others wait for their writes.
 const COPY_THREAD_COUNT: usize = 4;
@@ -43,7 +43,9 @@ pub(super) struct StoreCopy {
 impl StoreCopy {
     /// Marks `destination` as incomplete. It must be empty, or hold an earlier attempt, or equal `source`.
     pub(super) fn begin(source: &Path, destination: &Path) -> ApiResult<Self> {
-        let source_files = list_files(source)?;
+        let mut source_files = list_files(source)?;
+        // In a copy that overlapped an update it is ahead of the log, which need only be as long as the summary says.
+        source_files.remove(END_MARKER_NAME);
         let mut existing_files = list_files(destination)?;
         let has_marker = existing_files.remove(INCOMPLETE_RESTORE_NAME).is_some();
         let is_empty = existing_files.is_empty();

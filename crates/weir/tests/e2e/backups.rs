@@ -665,3 +665,39 @@ fn verification_finds_no_damage_while_its_store_is_exchanged_as_by_a_reclone() {
         }
     });
 }
+
+#[test]
+fn pull_confirms_no_tip_of_a_lost_group_whose_epoch_is_ahead_of_the_clock() {
+    const FUTURE_EPOCH: u64 = 1 << 50;
+    for keeps_position_files in [true, false] {
+        let cluster = Cluster::start(2);
+        let reader = cluster.clone_agent("reader", &["--no-daemon"]);
+        reader.write_file("base", "base");
+        reader.commit_and_push("Base");
+        create_backup(&cluster).expect_success();
+        let admin = AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
+        let rebuild = weir_sync::AdminChange::RebuildGroup {
+            min_epoch: FUTURE_EPOCH,
+        };
+        let key = weir_sync::AdminKey::from_seed(&admin.admin_private_key);
+        cluster.push("hub-1", &[key.sign_change(&rebuild).unwrap()], false);
+        cluster.run_cluster_command(&["wait"]).expect_success();
+        reader.write_file("lost", "lost");
+        reader.commit_and_push("Lost");
+
+        remove_disks(&cluster, keeps_position_files);
+        run_backup(
+            &cluster,
+            &["restore", "backup", "--config", "cluster/hub-1.toml"],
+        )
+        .expect_success();
+        cluster.restart();
+        cluster.run_cluster_command(&["wait"]).expect_success();
+        let writer = cluster.clone_agent("writer", &["--no-daemon"]);
+        writer.write_file("new", "new");
+        let tip = writer.commit_and_push("New");
+        let is_confirmed = reader.run_json(&["pull"])["tips_confirmed"] == true;
+        let is_shown = reader.run_json(&["branch", "list"])["branches"][0]["tip"] == tip;
+        assert_eq!([is_confirmed, is_shown], [keeps_position_files; 2]);
+    }
+}

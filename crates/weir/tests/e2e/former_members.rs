@@ -98,6 +98,58 @@ fn first_hubs_on_new_machines_learn_of_the_added_hubs_before_they_serve() {
 }
 
 #[test]
+fn first_hubs_with_old_configurations_form_no_second_cluster() {
+    // A configuration from before 0.5.0 has no such key.
+    for creation_time in [None, Some(1_000_000_000)] {
+        let (cluster, tip) = start_grown_cluster();
+        cluster.stop();
+        remove_first_disks(&cluster, false);
+        set_creation_time(&cluster, creation_time);
+        let _hubs = FIRST_HUBS.map(|name| cluster.spawn_hub(name));
+        wait_for_first_hubs(&cluster, "weir cluster rebuild");
+        let error = cluster
+            .run_cluster_command(&["rebuild"])
+            .expect_error(4, "unavailable");
+        assert!(
+            error.to_string().contains("hub-3 does not answer"),
+            "{error}"
+        );
+        // The wait for unknown hubs lasts 5 s.
+        wait_until("hub-1 has been recovering for 7 s", || {
+            let admin = weir_node::AdminConfig::load(&cluster.get_directory().join("admin.toml"));
+            let hub = HubClient::connect(&admin.unwrap().client, "hub-1", TEST_TIMEOUT);
+            let status = hub.unwrap().get_status().unwrap().node;
+            assert_eq!(status.state, NodeState::Recovering);
+            status.state_age_seconds > 7.0
+        });
+        cluster.restart();
+        cluster.run_cluster_command(&["rebuild"]).expect_success();
+        assert_eq!(get_confirmed_tip(&cluster), tip);
+    }
+}
+
+#[test]
+fn rebuild_starts_a_new_cluster_from_old_configurations() {
+    let cluster = Cluster::start(FIRST_HUBS.len());
+    remove_first_disks(&cluster, false);
+    set_creation_time(&cluster, None);
+    let _hubs = FIRST_HUBS.map(|name| cluster.spawn_hub(name));
+    wait_for_first_hubs(&cluster, "weir cluster rebuild");
+    cluster.run_cluster_command(&["rebuild"]).expect_success();
+    let tip = land_commit(&cluster, "first");
+    assert_eq!(get_confirmed_tip(&cluster), tip);
+}
+
+fn set_creation_time(cluster: &Cluster, unix_time: Option<i64>) {
+    for path in FIRST_HUBS.map(|name| cluster.get_hub_config(name)) {
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config.remove("creation_time");
+        config.extend(unix_time.map(|time| ("creation_time".to_owned(), time.into())));
+        fs::write(path, config.to_string()).unwrap();
+    }
+}
+
+#[test]
 fn second_cluster_stops_serving_when_it_meets_the_first_and_replaces_no_tip() {
     let (cluster, tip) = start_grown_cluster();
     cluster.stop();
@@ -250,7 +302,7 @@ fn wait_lasts_until_the_pushes_of_a_removed_hub_have_a_second_copy() {
     agent.run_json(&["commit", "-m", "Add a file", "--branch", "task", "--push"]);
     cluster.kill_hub("hub-1");
     cluster
-        .run_cluster_command(&["remove-hub", "hub-1"])
+        .run_cluster_command(&["remove-hub", "hub-1", "--force"])
         .expect_success();
     wait_until("only the copy is awaited", || {
         let error = cluster
@@ -327,7 +379,7 @@ fn hub_that_stops_while_it_drains_the_last_copy_of_a_push_is_not_removed() {
     agent.run_json(&["daemon", "stop"]);
     cluster.kill_hub("hub-1");
     cluster
-        .run_cluster_command(&["remove-hub", "hub-1"])
+        .run_cluster_command(&["remove-hub", "hub-1", "--force"])
         .expect_success();
     let remove_hub = || cluster.run_cluster_command(&["remove-hub", "hub-2", "--timeout", "8"]);
     std::thread::scope(|scope| {
@@ -366,7 +418,6 @@ fn backup_fails_while_an_isolated_hub_has_the_last_copy_of_a_push() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a recovering hub without unique data stops backups")]
 fn backup_succeeds_beside_a_recovering_hub_after_a_clean_removal() {
     // A round misses the fault if hub-3 writes its position file between the push and the kill.
     for _ in 0..10 {
@@ -393,7 +444,7 @@ fn backup_succeeds_beside_a_recovering_hub_after_a_clean_removal() {
         assert!(
             !String::from_utf8_lossy(&outcome.stdout)
                 .contains("hub-3 does not serve, and may hold the only copy"),
-            "known issue: a recovering hub without unique data stops backups"
+            "a recovering hub without unique data stops backups"
         );
         assert_eq!(outcome.expect_json()["visible_count"], 1);
     }

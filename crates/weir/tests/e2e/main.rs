@@ -30,6 +30,7 @@ mod pushers;
 mod reclone;
 mod recovery;
 mod relay;
+mod removals;
 mod replaced_hubs;
 mod retries;
 mod review;

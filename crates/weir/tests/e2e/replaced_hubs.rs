@@ -130,7 +130,6 @@ fn repeated_token_create_replaces_only_the_token_of_a_failed_attempt() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a backup is refused although no landing was lost")]
 fn backup_is_updated_after_both_holders_of_a_push_have_lost_it() {
     let cluster = Cluster::start(5);
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
@@ -149,6 +148,6 @@ fn backup_is_updated_after_both_holders_of_a_push_have_lost_it() {
     assert_eq!(
         create_backup(&cluster).exit_status,
         Some(0),
-        "known issue: a backup is refused although no landing was lost"
+        "a backup is refused although no landing was lost"
     );
 }

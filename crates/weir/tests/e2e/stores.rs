@@ -292,3 +292,28 @@ fn a_hub_that_starts_on_a_full_disk_says_so_and_serves_what_it_holds_by_id() {
         api.get(&target).expect_error(503, "recovering");
     }
 }
+
+#[test]
+fn leaf_whose_last_frames_are_destroyed_in_both_files_notices_the_loss() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    run_script(&cluster, "cp -a agent/.weir/store snapshot").expect_success();
+    let id = cluster.push_check_in("hub-1", "shown").id.to_string();
+    agent.run_json(&["pull"]);
+    cluster.stop();
+    run_script(
+        &cluster,
+        "cp snapshot/*.log snapshot/*.summary agent/.weir/store",
+    )
+    .expect_success();
+    run_in_root(&cluster, "verify --data-directory agent/.weir/store")
+        .expect_error(1, "verification_failed");
+    assert_eq!(
+        agent.try_json(&["heads", "--timeout", "1"]).exit_status,
+        Some(4)
+    );
+    cluster.restart();
+    agent.run_json(&["pull"]);
+    agent.run_json(&["show", &id]);
+    agent.run_json(&["verify"]);
+}

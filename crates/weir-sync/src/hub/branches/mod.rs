@@ -605,6 +605,10 @@ impl weir_consensus::Host for ConsensusHost<'_> {
         self.records.list_stored()
     }
 
+    fn get_recorded_epoch(&self) -> u64 {
+        self.recorded_commit.epoch
+    }
+
     /// A hub that has lost data reports the commit in its position file, so that no group goes on without that.
     fn get_stored_position(&self) -> TipPosition {
         let records = self.records.list_stored();

@@ -61,6 +61,8 @@ pub(super) struct Recovery {
     has_recorded_members: bool,
     /// When a repair first had nothing but unknown members to wait for.
     discovery_start_time: Option<Time>,
+    /// See [`crate::HubOptions::may_form_cluster`].
+    pub may_form_cluster: bool,
 }
 
 fn send_target(replica: &mut Replica, id: ConnectionId, request_id: u64) {
@@ -85,6 +87,7 @@ impl Recovery {
             },
             has_recorded_members: false,
             discovery_start_time: None,
+            may_form_cluster: false,
         }
     }
 
@@ -329,8 +332,16 @@ impl Recovery {
         matches!(self.phase, Phase::RepairingLoss(_))
             && !self.has_recorded_members
             && peers.values().all(is_recovering)
-            && replica.get_age(*self.discovery_start_time.get_or_insert(replica.now))
+            && (replica.get_age(*self.discovery_start_time.get_or_insert(replica.now))
                 < STALE_MEMBERSHIP_TIMEOUT
+                || self.needs_rebuild(replica))
+    }
+
+    /// Whether the hub would start a new cluster, although neither its configuration nor an operator has allowed that.
+    fn needs_rebuild(&self, replica: &Replica) -> bool {
+        !self.may_form_cluster
+            && replica.shared.get_membership().get_min_epoch() == 0
+            && replica.store.get_status().visible_count == 0
     }
 
     fn has_caught_up_with(&self, replica: &Replica, name: &str) -> bool {
@@ -466,6 +477,12 @@ impl Recovery {
             "it is searching its log for artifacts whose batches are lost".to_owned()
         } else if names.is_empty() && !replica.storage.is_gate_idle() {
             "it is checking the references of large manifests".to_owned()
+        } else if names.is_empty()
+            && self.discovery_start_time.is_some()
+            && self.needs_rebuild(replica)
+        {
+            "no hub in its configuration has any commit, so it is waiting for hubs that were added later. Start those, or \
+             restore a backup. To start as a new cluster, run `weir cluster rebuild`".to_owned()
         } else if names.is_empty() && self.discovery_start_time.is_some() {
             "it is waiting a few seconds for any hub that its configuration lacks".to_owned()
         } else if names.is_empty() {

@@ -26,6 +26,20 @@ impl Hub {
         [HEADER_MAGIC, log_position.to_le_bytes()].concat()
     }
 
+    /// Returns a position file with a header that means the same as `content`, which is `None` for an absent file.
+    pub fn add_position_header(content: Option<&[u8]>) -> Bytes {
+        let Some(content) = content else {
+            return RecordedPosition::default().encode();
+        };
+        if Self::decode_position_header(content).is_some() {
+            return Bytes::copy_from_slice(content);
+        }
+        match RecordedPosition::decode(content) {
+            Ok(position) => position.encode(),
+            Err(_) => [&Self::encode_position_header(0), content].concat().into(),
+        }
+    }
+
     /// Splits the `content` of a position file into its header's log position and the rest, if it has a header.
     pub fn decode_position_header(content: &[u8]) -> Option<(LogPosition, &[u8])> {
         let (position, body) = content.strip_prefix(&HEADER_MAGIC)?.split_first_chunk()?;

@@ -210,3 +210,25 @@ fn repeated_check_request_does_not_replace_a_later_result() {
     });
     assert_eq!(states, [passed.0, failed.0, failed.0]);
 }
+
+#[test]
+fn later_restore_of_one_backup_has_a_higher_epoch_although_the_clock_stands_still() {
+    const HUBS: [&str; 2] = ["hub-a", "hub-b"];
+    let (mut cluster, _) = Cluster::start_with_root(2);
+    let backup = cluster.network.get_node("hub-a").disk.snapshot(1);
+    let epochs = Vec::from_iter((1..=8).map(|seed| {
+        for hub in HUBS {
+            cluster.network.kill(hub);
+            let disk = backup.snapshot(seed);
+            weir_consensus::mark_restored(&disk).unwrap();
+            cluster.network.get_node(hub).disk = disk;
+        }
+        for hub in HUBS {
+            cluster.start_hub(hub);
+        }
+        cluster.run_for(seconds(10.0));
+        cluster.confirm_tip("hub-a").unwrap();
+        cluster.get_status("hub-a").consensus.unwrap().epoch
+    }));
+    assert!(epochs.is_sorted_by(|a, b| a < b), "{epochs:?}");
+}

@@ -150,6 +150,7 @@ impl Cluster {
             tokens: tokens.to_vec(),
             admin_public_key: get_admin_key().get_public_key(),
             recorded_position: self.network.get_node(name).recorded_position.clone(),
+            may_form_cluster: true,
             seed: self.network.allocate_number(),
             unix_time: 0,
             tuning: self.tuning.clone(),

@@ -1,0 +1,39 @@
+//! A removal without `--force` leaves no push that depends on the removed hub.
+
+use crate::backups::create_backup;
+use crate::support::Cluster;
+use crate::support::hubs::generate_bytes;
+use crate::support::proxy::Network;
+
+#[test]
+fn holders_of_a_push_that_die_in_turn_are_neither_removed_nor_omitted_from_a_backup() {
+    const HOLDERS: [&str; 2] = ["hub-1", "hub-2"];
+    let cluster = Cluster::start(5);
+    let network = Network::interpose(&cluster);
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    network.set_rates(20_000, |sender, receiver| {
+        HOLDERS.contains(&sender) && !HOLDERS.contains(&receiver)
+    });
+    let agent = cluster.clone_agent("agent", &["--no-daemon", "--hub", "hub-1"]);
+    agent.write_file("large", generate_bytes("large", 3 << 20));
+    agent.run_json(&["commit", "-m", "Add a file", "--branch", "task", "--push"]);
+    let remove_hub = |name| cluster.run_cluster_command(&["remove-hub", name, "--timeout", "6"]);
+    cluster.kill_hub("hub-1");
+    for _ in 0..2 {
+        assert_eq!(remove_hub("hub-1").exit_status, Some(4));
+    }
+    cluster.kill_hub("hub-2");
+    create_backup(&cluster).expect_error(4, "unavailable");
+    for name in HOLDERS {
+        remove_hub(name).expect_error(4, "unavailable");
+    }
+
+    network.heal();
+    let _hub = cluster.spawn_hub("hub-2");
+    cluster.wait_for_state("hub-2", weir_sync::NodeState::Serving);
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1"])
+        .expect_success();
+    cluster.kill_hub("hub-2");
+    assert_eq!(create_backup(&cluster).expect_json()["visible_count"], 1);
+}
