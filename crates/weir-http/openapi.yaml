@@ -985,6 +985,10 @@ components:
         backlog_batch_count: { type: integer, description: Batches that a peer has and this hub lacks. }
         sole_copy_batch_count: { type: integer, description: Batches that this hub has and no serving peer has reported. }
         last_copy_batch_count: { type: integer, description: Batches that may have been acknowledged and that no other member has ever reported. }
+        vector:
+          type: array
+          description: While the hub does not serve, each origin with the sequence number of its last durable batch.
+          items: { type: array, items: { type: integer } }
         catch_up:
           type: [object, "null"]
           description: The progress of a recovering hub that is far behind.

@@ -19,8 +19,11 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> Result<(), NodeError> 
         .with_operation(|| format!("write {}", path.display()))
 }
 
-/// As [`write_private_file`], for an existing file, whose owner and permissions are kept.
+/// As [`write_private_file`], for an existing file, whose owner and permissions are kept. It follows a symlink.
 pub(crate) fn rewrite_file(path: &Path, content: &[u8]) -> Result<(), NodeError> {
+    let path = &path
+        .canonicalize()
+        .with_operation(|| format!("resolve {}", path.display()))?;
     replace_private_file(path, |file| {
         file.write_all(content)?;
         copy_access(path, file)

@@ -11,9 +11,7 @@ use crate::checkpoint::{Checkpoint, VisibleTotals};
 use crate::damage_report::{DamagedFrame, write_report};
 use crate::disk::Disk;
 use crate::format_file::require_store;
-use crate::log::{
-    Entry, Extent, LogCursor, LogScanner, Part, RecordSummary, Segments, read_end_position,
-};
+use crate::log::{EndMarker, Entry, Extent, LogCursor, LogScanner, Part, RecordSummary, Segments};
 use crate::store::{SETTLED_LOSS_METADATA_KEY, decode_ranges};
 use crate::{LogPosition, ScopeRecord, StoreError};
 
@@ -53,7 +51,7 @@ pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
     // These are read first, so that a running node cannot move them past the end of the scan.
     let end_position = Checkpoint::read(disk)
         .map_or(0, |checkpoint| checkpoint.checkpoint_state.cursor.position)
-        .max(read_end_position(disk)?);
+        .max(EndMarker::read(disk, false)?.1);
     let segments = Segments::new(disk);
     let mut verifier = LogVerifier::default();
     let mut scanner = LogScanner::new(&segments, LogCursor::START);
@@ -215,7 +213,8 @@ impl LogVerifier {
         damaged_frames.sort_by_key(|frame| frame.start.position);
         damaged_frames.dedup();
         for (origin, (contiguous, later)) in &self.streams {
-            if !later.is_empty() {
+            // No peer can replace a batch of the outbox, so only its lost frame is reported.
+            if !later.is_empty() && (origin.is_replicated() || log_bytes.is_some()) {
                 violations.push(format!(
                     "batch {} of origin {origin} is lost",
                     contiguous + 1

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_consensus::ConsensusStatus;
-use weir_format::Reference;
+use weir_format::{Origin, Reference};
 use weir_protocol::LandingOutcome;
 
 use crate::token_activity::TokenActivity;
@@ -51,6 +51,9 @@ pub struct Status {
     /// Batches of a hub that may have been acknowledged, and that no other member has ever reported.
     #[serde(default)]
     pub last_copy_batch_count: u64,
+    /// The last durable batch of each origin, while a hub does not serve and so cannot be pulled from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vector: Option<Vec<(Origin, u64)>>,
     /// The progress of a recovering hub that is far behind.
     pub catch_up: Option<crate::TransferProgress>,
     /// Whether another node has the same vector and a different visible set. A reconciliation is then running.

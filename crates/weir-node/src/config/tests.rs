@@ -202,3 +202,18 @@ fn invalid_hub_lists_are_refused() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn key_that_is_appended_to_a_hub_configuration_is_an_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("a.toml");
+    let (admin, _) = generate_configs();
+    generate_hub_config(&admin, "a")
+        .unwrap()
+        .save(&path)
+        .unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text + "data_directory = \"other\"\n").unwrap();
+    let error = HubConfig::load(&path).err().unwrap().to_string();
+    assert!(error.contains("unknown field `data_directory`"), "{error}");
+}

@@ -32,6 +32,7 @@ pub struct HubAddress {
 
 /// A token, without its secret.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Token {
     /// The name in status output and quotas.
     pub name: String,

@@ -16,17 +16,27 @@ const MARKER_BYTES: usize = 12;
 
 /// Overwrites the file after each flush.
 #[derive(Debug)]
-pub(super) struct EndMarker {
+pub(crate) struct EndMarker {
     file: Mutex<Option<Arc<dyn DiskFile>>>,
+    /// Whether the file was intact when the store was opened.
+    was_intact: bool,
     is_synced: bool,
 }
 
 impl EndMarker {
-    pub(super) fn new(is_synced: bool) -> Self {
-        Self {
+    /// Also returns a position up to which the log on `disk` has been durable, or 0 if none is recorded.
+    pub(crate) fn read(
+        disk: &dyn Disk,
+        is_synced: bool,
+    ) -> Result<(Arc<Self>, LogPosition), StoreError> {
+        let position = read_marker(disk)
+            .map_err(|error| StoreError::from_io(format!("read {END_MARKER_NAME}"), &error))?;
+        let marker = Self {
             file: Mutex::default(),
+            was_intact: position.is_some(),
             is_synced,
-        }
+        };
+        Ok((Arc::new(marker), position.unwrap_or(0)))
     }
 
     /// Opens the file before a frame is written, so that a full disk fails no flush after its fsync. One that is
@@ -34,7 +44,7 @@ impl EndMarker {
     pub(super) fn prepare_file(&self, disk: &dyn Disk, position: LogPosition) -> io::Result<()> {
         let mut file = self.file.lock();
         if file.is_none() {
-            *file = Some(if read_marker(disk)?.is_some() {
+            *file = Some(if self.was_intact {
                 disk.open(END_MARKER_NAME)?
             } else {
                 let file = disk.create(END_MARKER_NAME)?;
@@ -76,11 +86,4 @@ fn read_marker(disk: &dyn Disk) -> io::Result<Option<LogPosition>> {
     }
     let position = bytes.first_chunk().copied().map(LogPosition::from_le_bytes);
     Ok(position.filter(|&position| encode_marker(position) == bytes))
-}
-
-/// Returns a position up to which the log on `disk` has been durable, or 0 if none is recorded.
-pub(crate) fn read_end_position(disk: &dyn Disk) -> Result<LogPosition, StoreError> {
-    read_marker(disk)
-        .map(Option::unwrap_or_default)
-        .map_err(|error| StoreError::from_io(format!("read {END_MARKER_NAME}"), &error))
 }

@@ -14,7 +14,7 @@ mod segments;
 mod tail;
 
 pub use self::end_marker::END_MARKER_NAME;
-pub(crate) use self::end_marker::read_end_position;
+pub(crate) use self::end_marker::EndMarker;
 pub(crate) use self::entry::{BatchSummary, Entry, RecordSummary};
 pub(crate) use self::frame::{Frame, LogCursor, Part};
 pub use self::integrity::IntactFrames;

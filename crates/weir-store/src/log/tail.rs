@@ -54,6 +54,7 @@ impl Tail {
         segments: Arc<Segments>,
         mut cursor: LogCursor,
         condition: TailCondition,
+        end_marker: Arc<EndMarker>,
         options: &StoreOptions,
     ) -> io::Result<Self> {
         let later_segments = segments.list()?.split_off(&(cursor.segment + 1));
@@ -96,7 +97,7 @@ impl Tail {
             SummaryReservation::new(cursor.segment, cursor.get_offset(Part::Summary), options);
         Ok(Self {
             reservation: Arc::new(Mutex::new(reservation)),
-            end_marker: Arc::new(EndMarker::new(options.syncs_end_marker)),
+            end_marker,
             cursor,
             is_created,
             prewritten_bytes: segments.get_size(cursor.segment, Part::Log)? as u32,

@@ -13,7 +13,7 @@ use crate::disk::{Access, Disk};
 use crate::format_file::{check_format, check_restore_finished, write_format};
 use crate::gate::Gate;
 use crate::index::{Layers, Run};
-use crate::log::{Entry, Frame, LogCursor, LogScanner, Part, Segments, Tail, read_end_position};
+use crate::log::{EndMarker, Entry, Frame, LogCursor, LogScanner, Part, Segments, Tail};
 use crate::store::State;
 use crate::{RecoveryReport, Store, StoreError, StoreOptions};
 
@@ -53,7 +53,9 @@ impl StoreWriter {
         let checkpoint_position = checkpoint
             .as_ref()
             .map_or(0, |checkpoint| checkpoint.checkpoint_state.cursor.position);
-        let end_position = read_end_position(&*segments.disk)?.max(checkpoint_position);
+        let (end_marker, marked_position) =
+            EndMarker::read(&*segments.disk, options.syncs_end_marker)?;
+        let end_position = marked_position.max(checkpoint_position);
         let add_lost_tail = |(mut writer, mut report): (Self, RecoveryReport)| {
             report.lost_entry_count += end_position.saturating_sub(writer.last_position);
             writer.has_lost_entries = report.lost_entry_count > 0;
@@ -66,7 +68,7 @@ impl StoreWriter {
             checkpoint.and_then(|checkpoint| load_checkpoint(&segments, checkpoint, &options))
         {
             remove_unused_files(&store, true).map_err(make_recovery_error)?;
-            match Self::replay_log(store, needs_upgrade, |_| {}) {
+            match Self::replay_log(store, end_marker.clone(), needs_upgrade, |_| {}) {
                 // The index is damaged.
                 Err(StoreError::Failed { .. }) => {}
                 result => return result.map(add_lost_tail),
@@ -76,7 +78,7 @@ impl StoreWriter {
         let had_index = remove_unused_files(&store, false).map_err(make_recovery_error)?;
         let total_bytes =
             count_summary_bytes(&store.shared.segments).map_err(make_recovery_error)?;
-        let (writer, report) = Self::replay_log(store, false, |done_bytes| {
+        let (writer, report) = Self::replay_log(store, end_marker, false, |done_bytes| {
             report_progress(done_bytes, total_bytes.saturating_sub(done_bytes))
         })
         .map(add_lost_tail)?;
@@ -92,6 +94,7 @@ impl StoreWriter {
 
     fn replay_log(
         store: Store,
+        end_marker: Arc<EndMarker>,
         needs_upgrade: bool,
         mut report_progress: impl FnMut(u64),
     ) -> Result<(Self, RecoveryReport), StoreError> {
@@ -145,6 +148,7 @@ impl StoreWriter {
             segments.clone(),
             scanner.cursor,
             scanner.get_tail_condition(),
+            end_marker,
             &store.shared.options,
         )
         .map_err(make_recovery_error)?;

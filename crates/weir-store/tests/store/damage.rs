@@ -364,7 +364,14 @@ fn verification_reports_a_log_that_ends_before_its_checkpoint() {
     let report = verify_log(&disk).unwrap();
     assert_eq!(report.violations, ["log entries 1 to 1 are lost"]);
     report.request_repair(&disk).unwrap();
+    // The evidence lasts until a node has recorded the loss.
     assert_eq!(try_open(&disk).unwrap().1.lost_entry_count, 1);
+    let (mut writer, report) = try_open(&disk).unwrap();
+    assert_eq!(report.lost_entry_count, 1);
+    writer
+        .set_metadata("recovery", "incomplete".into())
+        .unwrap();
+    writer.flush().unwrap();
     assert_eq!(verify_log(&disk).unwrap().violations, [""; 0]);
 }
 
@@ -389,4 +396,27 @@ fn remove_segments(disk: &MemoryDisk) {
             disk.remove(&name).unwrap();
         }
     }
+}
+
+#[test]
+fn verification_passes_once_the_loss_of_an_outbox_frame_is_resolved() {
+    let disk = MemoryDisk::new(0);
+    let mut writer = open(&disk);
+    for content in ["first", "second"] {
+        let record = Record::from_content(weir_format::Kind::Blob, content).unwrap();
+        append(&mut writer, Origin::OUTBOX, &[record]).unwrap();
+        writer.flush().unwrap();
+    }
+    drop(writer);
+    sync_all_files(&disk);
+    for name in disk.list().unwrap() {
+        if name.ends_with(".log") || name.ends_with(".summary") {
+            disk.flip_bit(&name, 0, 0).unwrap();
+        }
+    }
+    assert!(!verify_log(&disk).unwrap().violations.is_empty());
+    let (mut writer, _) = try_open(&disk).unwrap();
+    writer.mark_loss_resolved().unwrap();
+    writer.flush().unwrap();
+    assert_eq!(verify_log(&disk).unwrap().violations, [""; 0]);
 }

@@ -597,6 +597,9 @@ impl StateMachine for Hub {
             catch_up: self.rebuild.get_progress(),
             ..replica.get_status(now)
         };
+        if status.state != NodeState::Serving {
+            status.vector = Some(replica.storage.durable.iter().collect());
+        }
         if status.state == NodeState::Recovering {
             status.waiting_for = self.recovery.list_awaited_peers(replica, peers);
         }

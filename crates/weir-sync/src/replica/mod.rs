@@ -259,6 +259,8 @@ impl Replica {
         let state = match (self.storage.get_fault(), state) {
             // Queries are refused only in this state, so no fault may end it (I9).
             (_, NodeState::Recovering) | (None, _) => state,
+            // `remove-hub` waits for these states.
+            (Some(NodeState::DiskFull), NodeState::Draining | NodeState::Removed) => state,
             (Some(fault), _) => fault,
         };
         if state != self.state {

@@ -437,3 +437,21 @@ fn a_push_repeats_a_write_of_which_the_hubs_have_only_the_last_artifact() {
         assert_eq!(presence, Ok(weir_store::Presence::Durable));
     }
 }
+
+#[test]
+fn a_flipped_bit_in_a_position_file_stops_no_hub() {
+    let mut cluster = Cluster::start(3);
+    cluster.push_to_hub("hub-b", &[make_blob(1, 10)]).unwrap();
+    cluster.run_for(seconds(3.0));
+    cluster.network.kill("hub-a");
+    cluster.network.kill("hub-c");
+    let position = &mut cluster.network.get_node("hub-c").recorded_position;
+    let mut content = position.take().unwrap().to_vec();
+    let offset = content.windows(5).position(|name| name == b"hub-b");
+    // The name is followed by the count of origins, an origin of 8 bytes, and its sequence number.
+    content[offset.unwrap() + 5 + 1 + 8] ^= 0x40;
+    *position = Some(content.into());
+    cluster.start_hub("hub-c");
+    cluster.run_for(seconds(5.0));
+    cluster.push_to_hub("hub-b", &[make_blob(2, 10)]).unwrap();
+}

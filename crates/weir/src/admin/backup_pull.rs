@@ -15,7 +15,7 @@ use weir_node::{
     write_private_file,
 };
 use weir_protocol::{BranchRecord, BranchState};
-use weir_store::{Store, StoreStatus};
+use weir_store::{Store, StoreError, StoreStatus};
 use weir_sync::{
     AdminChange, HubAddress, NodeState, PeerStatus, Request, Status, continues_records,
     list_shown_records, list_stored_tags, load_membership, read_hidden_tags_record,
@@ -53,21 +53,21 @@ pub(super) fn update_backup(
     let mut earlier_targets = BTreeSet::new();
     for _ in 0..MAX_ROUND_COUNT {
         let (hub_names, known_hubs) = pull_from_serving_hubs(directory, config, &history, context)?;
-        let mut leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
+        // A read-only store could not discard an index that these reads find damaged.
+        let leaf = LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?;
         let round_result = check_absent_hubs(leaf.store(), config, &known_hubs, &hub_names);
         let targets = list_absent_tag_targets(leaf.store())?;
         // A commit that is absent after a whole round is absent on the hubs too.
         let has_targets =
             targets.is_empty() || (round_result.is_ok() && targets.is_subset(&earlier_targets));
         if has_targets && read_hidden_tags_record(leaf.store())?.is_some() {
-            drop(leaf);
-            LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?
-                .begin_request(Request::ShowHiddenTags)
+            leaf.begin_request(Request::ShowHiddenTags)
                 .wait(context.get_timeout())?;
-            leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
         }
+        drop(leaf);
         round_result?;
         if has_targets {
+            let leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
             let status = leaf.store().get_status();
             return Ok(UpdatedBackup { status, hub_names });
         }
@@ -220,10 +220,13 @@ fn lacks_only_pushes(
     hub_vector: &VersionVector,
     vector: &VersionVector,
 ) -> ApiResult<bool> {
-    let leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
+    let leaf = LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?;
     for (origin, last_sequence) in vector.iter() {
         for sequence in hub_vector.get(origin) + 1..=last_sequence {
-            let batch = leaf.store().read_batch(origin, sequence).ok().flatten();
+            let batch = match leaf.store().read_batch(origin, sequence) {
+                Err(StoreError::Damaged(_) | StoreError::UnreadableBatch { .. }) => None,
+                result => result?,
+            };
             let pushed_by = batch.and_then(|batch| batch.pushed_by).unwrap_or_default();
             // A landing has no time, and neither has any batch of 0.4.0, whose entries may have no batch.
             let pusher = Pusher::parse(&pushed_by);
@@ -294,13 +297,10 @@ fn check_absent_hubs(
         && let Ok(status) = client.get_status()
         && is_withholding(&status.node)
         && may_hold_last_copy(&status.node, &peers)
-        && !call_any_hub(
-            config,
-            slice::from_ref(hub),
-            PROBE_TIMEOUT,
-            WireClient::fetch_vector,
-        )
-        .is_ok_and(|vector| store.get_vector().includes(&vector))
+        && !status
+            .node
+            .vector
+            .is_some_and(|vector| store.get_vector().includes(&vector.into_iter().collect()))
     {
         let message = format!("{name} does not serve, and may hold the only copy of a push");
         return Err(ApiError::new(ErrorCode::Unavailable, message)

@@ -183,7 +183,12 @@ impl ClusterDirectory {
     /// Replaces the result of [`ClusterDirectory::get_hubs`].
     pub(crate) fn save_listed_hubs(&mut self, hubs: Vec<HubAddress>) -> ApiResult<()> {
         self.admin.client.hubs = hubs;
-        Ok(self.admin.save(&self.path.join(ADMIN_FILE))?)
+        // A symlink may be in a working tree, where a file with the keys would be committed.
+        let path = self.path.join(ADMIN_FILE);
+        let target = path
+            .canonicalize()
+            .with_operation(|| format!("resolve {}", path.display()))?;
+        Ok(self.admin.save(&target)?)
     }
 
     /// Returns the path of `client.toml`, and of each file here that `token create --output` wrote for this cluster.

@@ -189,8 +189,9 @@ impl Reconfiguration {
             Some(name) => wait_until_replicated(cluster, name, &holders, &members, context),
             None => Ok(()),
         };
-        // Until its revocation, backups and other removals count a dead hub as absent.
-        if voter_removal != VoterRemoval::Commit {
+        // Until its revocation, backups and other removals count a dead hub as absent. A sole survivor has a peer
+        // only once `changes` have added one.
+        if voter_removal != VoterRemoval::Commit && holders.len() >= MIN_HUB_COUNT {
             wait_for_second_copies()?;
         }
         match guarded_name {
@@ -346,12 +347,15 @@ impl Reconfiguration {
         let (running_names, absent_names): (Vec<_>, Vec<_>) = remaining_hubs
             .iter()
             .map(|hub| hub.name.as_str())
-            .partition(|name| view.states.contains_key(*name));
+            .partition(|name| !matches!(view.states.get(*name), None | Some(NodeState::DiskFull)));
         if is_live && running_names.len() < MIN_HUB_COUNT && !self.force {
             let message = format!(
                 "without {name}, fewer than {MIN_HUB_COUNT} running hubs could acknowledge a push"
             );
-            let hint = format!("start or replace {} first", absent_names.join(" and "));
+            let hint = format!(
+                "start or replace {} first, or grow a full disk",
+                absent_names.join(" and ")
+            );
             return Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(hint));
         }
         let peers = Vec::from_iter(view.membership.list_peers());

@@ -252,9 +252,6 @@ fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubRepo
         data_directory: config.map(|config| escape_local_path(&config.data_directory)),
         ..HubReport::default()
     };
-    if is_loopback && process.is_none() {
-        return Ok(report);
-    }
     match connect_as_admin(cluster, hub).and_then(|client| client.get_status()) {
         Ok(status) => {
             report.state = HubState::Reported(status.node.state);
@@ -273,6 +270,8 @@ fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubRepo
             report.recent_landings = status.recent_landings;
             report.busiest_tokens = status.node.busiest_tokens;
         }
+        // A hub that runs from a copy of its configuration has no process here, so it was asked first.
+        Err(error) if is_loopback && process.is_none() && error.code != ErrorCode::Recovering => {}
         Err(error) => {
             report.state = match error.code {
                 // It is rebuilding its index.

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::support::hubs::generate_bytes;
+use crate::support::hubs::{ChildProcess, generate_bytes};
 use crate::support::{Cluster, CommandExt, Outcome, get_string, report_skip};
 
 /// Runs the shell `script` in a private mount namespace, in a tmpfs of `size` at `directory`.
@@ -112,4 +112,33 @@ fn deletion_after_a_killed_daemon_needs_no_confirmation_on_overlayfs() {
         kill -KILL $(cat .weir/daemon.pid) && flock .weir/daemon.lock rm file && "$WEIR" --json commit -m Delete"#;
     let commit = run_on_tmpfs(&directory, "200m", script, &cluster).expect_json();
     assert_eq!(commit["changed_file_count"], 1);
+}
+
+#[test]
+fn hub_with_a_full_disk_is_removed_and_does_not_count_as_a_remaining_one() {
+    let cluster = Cluster::start(3);
+    let Some(directory) = create_mount_point(&cluster) else {
+        return;
+    };
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    cluster.kill_hub("hub-3");
+    let script = r#"mount -t tmpfs -o size=3m tmpfs "$0" && exec "$1" hub --config "$2" --data-directory "$0""#;
+    let _hub = ChildProcess::spawn(
+        Command::new("unshare")
+            .args(["--map-root-user", "--mount", "sh", "-c", script])
+            .arg(directory)
+            .arg(env!("CARGO_BIN_EXE_weir"))
+            .arg(cluster.get_hub_config("hub-3")),
+    );
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let agent = cluster.clone_agent("agent", &["--no-daemon", "--hub", "hub-1"]);
+    agent.write_file("large", generate_bytes("large", 6 << 20));
+    agent.run_json(&["commit", "-m", "Large", "--branch", "large", "--push"]);
+    cluster.wait_for_state("hub-3", weir_sync::NodeState::DiskFull);
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1", "--timeout", "10"])
+        .expect_error(4, "unavailable");
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-3"])
+        .expect_success();
 }

@@ -87,3 +87,24 @@ fn git_working_tree_gets_no_secret_to_commit() {
     );
     assert_eq!(run_git(&tree.join("nested"), &arguments, b""), "");
 }
+
+#[test]
+fn removal_of_a_hub_replaces_no_symlink_with_a_secret() {
+    const NAMES: [&str; 2] = ["admin.toml", "client.toml"];
+    let cluster = Cluster::start(3);
+    for name in NAMES {
+        let (link, target) = (
+            cluster.get_directory().join(name),
+            cluster.get_root().join(name),
+        );
+        fs::rename(&link, &target).unwrap();
+        std::os::unix::fs::symlink(target, link).unwrap();
+    }
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-3"])
+        .expect_success();
+    for path in NAMES.map(|name| cluster.get_directory().join(name)) {
+        assert!(path.is_symlink());
+        assert!(!fs::read_to_string(path).unwrap().contains("hub-3"));
+    }
+}

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
-use crate::support::hubs::{damage_stored_blob, generate_bytes};
+use crate::support::hubs::{CheckIn, damage_stored_blob, generate_bytes};
 use crate::support::{
     Cluster, CommandExt, Outcome, Signal, build_command, get_string, report_skip,
 };
@@ -316,4 +316,94 @@ fn leaf_whose_last_frames_are_destroyed_in_both_files_notices_the_loss() {
     agent.run_json(&["pull"]);
     agent.run_json(&["show", &id]);
     agent.run_json(&["verify"]);
+}
+
+#[test]
+fn backup_is_updated_although_the_index_page_of_a_tagged_commit_is_damaged() {
+    let cluster = Cluster::start(2);
+    let id = cluster.push_check_in("hub-1", "tagged").id;
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.run_json(&["tag", "v1", &id.to_string()]);
+    // A leaf writes its first run after at most 16,384 index entries.
+    let records = (0..3000).flat_map(|seed| CheckIn::generate(&seed.to_string(), 1).records);
+    cluster.push("hub-1", &Vec::from_iter(records), true);
+    for _ in 0..2 {
+        run_in_root(&cluster, CREATE_BACKUP).expect_success();
+    }
+    let mut damaged_count = 0;
+    for entry in fs::read_dir(cluster.get_root().join("backup/store")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut content = fs::read(&path).unwrap();
+        // The first key with this id is in the table Artifacts, and the second in Complete.
+        let mut offsets =
+            (0..content.len()).filter(|&offset| content[offset..].starts_with(&id.0[8..]));
+        if path.extension() == Some("run".as_ref())
+            && let Some(offset) = offsets.nth(1)
+        {
+            flip_bit(&mut content[offset..]);
+            fs::write(path, content).unwrap();
+            damaged_count += 1;
+        }
+    }
+    assert!(damaged_count > 0);
+    run_in_root(&cluster, CREATE_BACKUP);
+    run_in_root(&cluster, CREATE_BACKUP).expect_success();
+}
+
+#[test]
+fn status_asks_a_loopback_hub_that_runs_from_a_copy_of_its_configuration() {
+    let cluster = Cluster::start(2);
+    cluster.kill_hub("hub-1");
+    let _hub = cluster.spawn_hub_variant("hub-1", &[("position_file", "../hub-1.position")]);
+    cluster.wait_for_state("hub-1", weir_sync::NodeState::Serving);
+    let status = cluster.run_cluster_command(&["status"]).expect_json();
+    assert_eq!(status["hubs"][0]["state"], "serving");
+}
+
+#[test]
+fn scoped_leaf_recovers_from_the_loss_of_the_frame_with_its_tip() {
+    const SUMMARY_OFFSET_FIELD: usize = 24;
+    for has_newer_tip in [false, true] {
+        let cluster = Cluster::start(2);
+        let writer = cluster.clone_agent("writer", &[]);
+        let land_file = |name: &str| {
+            writer.write_file(name, generate_bytes(name, 100));
+            writer.commit_and_push(&format!("Add {name}"))
+        };
+        land_file("first");
+        let agent = cluster.clone_agent(
+            "agent",
+            &["--branch", "main", "--depth", "1", "--no-daemon"],
+        );
+        let mut tip = land_file("second");
+        agent.run_json(&["pull"]);
+        let paths = ["log", "summary"].map(|part| {
+            agent
+                .directory
+                .join(format!(".weir/store/0000000001.{part}"))
+        });
+        let log = fs::read(&paths[0]).unwrap();
+        let find_last = |text: &[u8], end: usize| {
+            (0..end)
+                .rfind(|&offset| log[offset..].starts_with(text))
+                .unwrap()
+        };
+        let frame_offset = find_last(b"\xf5WF1", find_last(b"Add second", log.len()));
+        let field = log[frame_offset + SUMMARY_OFFSET_FIELD..]
+            .first_chunk()
+            .unwrap();
+        for (path, offset) in paths
+            .iter()
+            .zip([frame_offset, u32::from_le_bytes(*field) as usize])
+        {
+            let mut content = fs::read(path).unwrap();
+            flip_bit(&mut content[offset..]);
+            fs::write(path, content).unwrap();
+        }
+        if has_newer_tip {
+            tip = land_file("third");
+        }
+        agent.run_json(&["pull", "--timeout", "20"]);
+        agent.run_json(&["checkout", &tip]);
+    }
 }

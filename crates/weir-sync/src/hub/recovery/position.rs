@@ -36,7 +36,8 @@ impl Hub {
         }
         match RecordedPosition::decode(content) {
             Ok(position) => position.encode(),
-            Err(_) => [&Self::encode_position_header(0), content].concat().into(),
+            // It counts as a loss until the hub has recovered.
+            Err(_) => Self::encode_position_header(LogPosition::MAX).into(),
         }
     }
 
@@ -45,6 +46,12 @@ impl Hub {
         let (position, body) = content.strip_prefix(&HEADER_MAGIC)?.split_first_chunk()?;
         Some((LogPosition::from_le_bytes(*position), body))
     }
+}
+
+/// Returns the header, `body`, and a checksum of `body`.
+fn encode_file(log_position: LogPosition, body: &[u8]) -> Vec<u8> {
+    let header = Hub::encode_position_header(log_position);
+    [&header, body, blake3::hash(body).as_bytes()].concat()
 }
 
 #[derive(Default)]
@@ -119,7 +126,7 @@ impl RecordedPosition {
     }
 
     pub(crate) fn encode(&self) -> Bytes {
-        let mut output = Hub::encode_position_header(self.log_position);
+        let mut output = Vec::new();
         self.vector.write_to(&mut output);
         write_varint(&mut output, self.log_position);
         for (name, vector) in &self.peer_vectors {
@@ -131,11 +138,11 @@ impl RecordedPosition {
             write_bytes(&mut output, b"");
             cluster.write_to(&mut output);
         }
-        output.into()
+        encode_file(self.log_position, &output).into()
     }
 
     /// A file of 0.1.0 ends after the vector, one of 0.2.0 after the log position, and a later one may end after the peers.
-    /// One from before 0.5.0 has no header. An empty file is that of a new cluster, whose configuration lists every hub.
+    /// One from before 0.5.0 has no header or checksum. An empty file is that of a new cluster, whose configuration lists every hub.
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         if bytes.is_empty() {
             return Ok(Self {
@@ -143,14 +150,28 @@ impl RecordedPosition {
                 ..Self::default()
             });
         }
-        let (header_position, body) = Hub::decode_position_header(bytes).unwrap_or((0, bytes));
+        let Some((header_position, rest)) = Hub::decode_position_header(bytes) else {
+            return Self::decode_body(bytes);
+        };
+        let mut position = match rest.split_last_chunk() {
+            Some((body, checksum)) if blake3::hash(body).as_bytes() == checksum => {
+                Self::decode_body(body)?
+            }
+            // A damaged vector would accuse a peer of a rollback. The header alone reveals this hub's own.
+            _ => Self::default(),
+        };
+        position.log_position = position.log_position.max(header_position);
+        Ok(position)
+    }
+
+    fn decode_body(body: &[u8]) -> Result<Self, FormatError> {
         let reader = &mut Reader::new(body);
         let mut position = Self {
             vector: VersionVector::read_from(reader)?,
             ..Self::default()
         };
         if !reader.is_empty() {
-            position.log_position = reader.read_varint("log position")?.max(header_position);
+            position.log_position = reader.read_varint("log position")?;
         }
         while !reader.is_empty() {
             match reader.read_text("peer name", usize::MAX)? {
@@ -223,11 +244,9 @@ mod tests {
                 (&vector, expected)
             );
         }
-        let add_header =
-            |position, body: &[u8]| [&Hub::encode_position_header(position), body].concat();
         assert_eq!(
             RecordedPosition::decode(&bytes).unwrap().encode(),
-            add_header(9, &bytes)
+            encode_file(9, &bytes)
         );
         assert!(RecordedPosition::decode(&bytes[..bytes.len() - 1]).is_err());
         assert_eq!(RecordedPosition::decode(&bytes).unwrap().cluster, None);
@@ -241,9 +260,9 @@ mod tests {
         };
         assert_eq!(RecordedCluster::decode(Some(&bytes), "id"), Some(expected));
         assert_eq!(RecordedCluster::decode(Some(&bytes), "other"), None);
-        assert_eq!(position.encode(), add_header(9, &bytes));
+        assert_eq!(position.encode(), encode_file(9, &bytes));
         for (header_position, expected_position) in [(0, 9), (12, 12)] {
-            let position = RecordedPosition::decode(&add_header(header_position, &bytes)).unwrap();
+            let position = RecordedPosition::decode(&encode_file(header_position, &bytes)).unwrap();
             assert_eq!(position.log_position, expected_position);
         }
     }

@@ -23,8 +23,10 @@ impl Inventory {
     pub(super) fn load(store: &Store) -> Result<Self, StoreError> {
         let mut records = list_branch_records(store)?;
         records.sort_by_key(|record| record.position);
+        let mut tips = records.iter().rev().filter_map(|record| record.get_tip());
         let mut inventory = Self {
-            last_tip: records.iter().rev().find_map(|record| record.get_tip()),
+            // A record outlives its tip if the tip's frame is lost.
+            last_tip: tips.find(|&id| store.is_visible(id) == Ok(true)),
             ..Self::default()
         };
         let cursor = store

@@ -456,8 +456,10 @@ impl ScopedSync {
                 && replica.store.is_visible(id) == Ok(false)
             {
                 let shown = branches.tips().get_durable(&record.branch);
-                self.requested_tips
-                    .insert(id, shown.and_then(BranchRecord::get_tip));
+                let previous_tip = shown
+                    .and_then(BranchRecord::get_tip)
+                    .filter(|&tip| replica.store.is_visible(tip) == Ok(true));
+                self.requested_tips.insert(id, previous_tip);
                 self.add_tip_target(record);
             }
         }
