@@ -10,6 +10,6 @@
 
 **Cost.** While one hub is absent, a backup asks it once more, for up to 2 s. It also fails beside an isolated hub that has missed a removal.
 
-**Left, from reading.** If the last holder stops answering after the removal and before it has passed the push on, a backup still succeeds without it.
+A plain removal now [leaves no last copy](removal-leaves-one-copy.md). After `--force`, which gives up such pushes, a backup still succeeds without one whose last holder does not answer.
 
 **Test:** `former_members::backup_fails_while_an_isolated_hub_has_the_last_copy_of_a_push`.

@@ -13,8 +13,9 @@ A lost majority lost a push that the backup held. After `cluster rebuild` one up
 **Test.** `backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing` in `crates/weir/tests/e2e/replaced_hubs.rs`.
 
 A second tester (a model) found two more cases. If 0.4.0 made the first update, nothing was saved, and updates are refused, as they are if `waived-vector` is damaged.
-And if both holders of a push lose it without a rebuild, the update is still refused: the check cannot tell that batch from the mark of a lost policy. The hint now names `cluster rebuild --force`, and
-`backup_is_updated_after_both_holders_of_a_push_have_lost_it` is expected to fail. Reading the lacking batches, and requiring only the leader's, should fix it. That was not tried.
+And if both holders of a push lost it without a rebuild, the update was refused too. The backup now reads the batches that the hubs lack, and goes on if each is a client's push, which has
+a token and a time, and if the hub has all its tips. A batch of 0.4.0 has no time and cannot be told from a landing, so its loss still needs `cluster rebuild --force`, as the hint says.
+The test is `backup_is_updated_after_both_holders_of_a_push_have_lost_it`.
 
 **Undone** (cff7933c, 759c5da8). A backup of 0.4.0, or one with a damaged `waived-vector`, was updated from any hubs that had its tips and ledger heads. A third tester (a model) showed that
 rolled-back hubs then overwrote its only copy of a policy. That loss is worse than a refusal that names its remedy. `hubs_that_are_rolled_back_with_their_position_files_replace_no_policy_of_the_backup` now has that case.

@@ -1,4 +1,4 @@
-# One recovering hub stops backups after a removal (open)
+# One recovering hub stopped backups after a removal
 
 **Found by** an independent tester (a model), as a cost of 73a48ea8.
 
@@ -7,6 +7,9 @@
 **Cause.** A restarted hub knows what its peers reported only up to the last write of its position file, so it counts later batches as possible last copies.
 Three versions of the test missed that, since they killed an idle hub.
 
-**Why it is open.** No fix was tried; the backup would have to compare that hub's vector with its own. Undoing 73a48ea8 would let a backup succeed without an acknowledged push.
+**Fix.** A hub that does not serve reports its vector in its status, and a backup that includes that vector succeeds. Asking with a `Pull` was tried first; a recovering hub refuses it.
+A batch that only this hub has still fails the backup, since no node in reach knows whether a removed hub confirmed it.
 
-**Test:** the expected failure `backup_succeeds_beside_a_recovering_hub_after_a_clean_removal`.
+**Cost.** One more field in such a hub's status.
+
+**Test:** `backup_succeeds_beside_a_recovering_hub_after_a_clean_removal`.

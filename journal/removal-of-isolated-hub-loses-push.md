@@ -10,6 +10,6 @@
 
 **Cost.** Those removals wait for the network or need `--force`. So can that of a hub that restarted while cut off, or that has a draining peer, although it holds nothing unique.
 
-**Left, from reading.** If the second holder still serves at the first removal, dies before it has passed the push on, and is removed too, the push is lost. `cluster wait` between two removals prevents that.
+The second holder could also die after the first removal, which is [fixed too](removal-leaves-one-copy.md).
 
 **Tests** in `former_members`: `isolated_hub_with_the_last_copy_of_a_push_is_not_removed` and `dead_hub_is_not_removed_while_another_is_cut_off`.

@@ -13,6 +13,10 @@ member after 0.5 s, which is inside the second for which a start waits for absen
 acknowledge pushes. An isolated hub admits a revoked one for the same reason: nothing that it holds or can receive differs from the run in which that hub was not revoked. Only a
 majority for every push would exclude both, and pushes are promised to work on any two hubs.
 
+That now needs `--force`. A plain removal ignored the hubs that had not applied it; it now succeeds only once the removed hub or every other member has
+([removal-leaves-one-copy.md](removal-leaves-one-copy.md)). `--force` cannot wait for them, since it exists for two hubs that do not answer. Nor may members take a revoked hub's
+copy afterwards, since a leaked key is revoked the same way.
+
 **Cost.** One more message in the wire protocol, and more connection attempts to a dead hub. Not measured.
 
 **Tests.** `revoked_hubs_that_reach_a_member_never_serve` in `crates/weir-sync/tests/protocol/administration.rs`, and

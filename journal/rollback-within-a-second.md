@@ -15,8 +15,10 @@ stale peer, and answered without manifests that it had shown.
 | A second file for the log position | Each runbook that deletes or keeps the position file would have to name it |
 | **Overwrite a header, without an fsync** | Chosen. While the file is being replaced, both copies get the write. A header that reveals a loss is not lowered until the recovery has ended |
 
-**What remains.** A power loss can drop the header's last second. So can the first start after an upgrade, until that hub has recovered and replaced the file.
+**The fsync.** That first fix left a gap, for which P3 had been narrowed: a power loss could drop the header's last second. So could a file that was absent, empty or of an earlier release, until its
+first replacement, and a failed write was only logged. Now a start gives the file a header, each flush syncs the header and, after a rename, the directory, and a failure restarts the hub.
+`position_is_not_recorded_unless_its_fsync_succeeds` and `absent_empty_or_old_file_records_the_first_flush` in weir-node test that. No test cuts a real machine's power.
 
-**Cost.** One `pwrite` of 16 bytes for each flush, not measured. A position file on a disk that blocks buffered writes now stalls the log's flushes. The simulator does not model the header's updates.
+**Cost.** One `pwrite` of 16 bytes and a second `fdatasync` in each flush, not measured. A position file on a slow disk now delays the log's flushes. The simulator does not model the header's updates.
 
 **Test.** `hub_notices_the_rollback_of_the_push_that_it_acknowledged_last`, in crates/weir/tests/e2e/recovery.rs, failed in three runs of three without the fix. The checker's fault has its old timing again.

@@ -35,6 +35,16 @@ A second tester (a model) then broke the first version twice. A restore forgets 
 stopped every hub. For a group that the later hub does not know, the version vectors now decide. And a new cluster took the last commit from an old cluster's position files, which now name their repository.
 The tests are `backup_from_before_two_restores_seeds_a_hub_and_is_updated` and `new_cluster_ignores_the_position_files_of_another`.
 
+## A configuration forms a cluster only on its first day
+
+The last case now needs a cluster that is under a day old. `cluster init` writes `creation_time`, and after that day hubs that all lack commits and position files wait for an
+added hub, a restore or `cluster rebuild`. That command refuses while any hub of `admin.toml` does not answer. This joins the first two rejected rules: an ordinary first start
+needs no command, and a late one is told which to run. The configurations of added hubs and of earlier releases have no such key, and never form a cluster.
+
+The first day stays open. Closing it takes a command at every first start, which the deployment guide promises not to need.
+
+The tests are `first_hubs_with_old_configurations_form_no_second_cluster` and `rebuild_starts_a_new_cluster_from_old_configurations`.
+
 ## Cost
 
 - A cluster from `cluster init`, or one that is restored without position files, first serves 5 s later. `cluster up` writes empty position files, and does not wait.

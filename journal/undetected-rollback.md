@@ -1,6 +1,6 @@
 # The exceptions to P3
 
-**Found in** the authors' own manual (models). They are open: each needs two faults at once, and no rule closes it and keeps the other promises.
+**Found in** the authors' own manual (models). The second is closed. The others are open: each needs two faults at once, and no rule closes it and keeps the other promises.
 
 | The hub | Has the same files, memory and messages as | Which must |
 |---|---|---|
@@ -17,7 +17,7 @@ A hub is a function of those inputs, so it answers in both runs or in neither. T
 | Wait for every peer after each start | It closes the first two rows. While one hub is dead, no other can restart: [23 of 10,000 seeds broke P5](rollback-detection.md#how-long-to-wait) |
 | Skip a peer only if a reached one saw this hub's last process exit | That witness can have missed a later process, which ran beside the skipped peer. After a power failure there is no witness |
 | Wait for a majority | Two holders of a push need not be in it |
-| Write the position file before a manifest is shown | With an fsync, it closes the second row only, and delays every push. [Built without one](rollback-within-a-second.md), so that row needs a power loss too |
+| Write the position file before a manifest is shown | With an fsync, it closes the second row only, and delays every push. [Built](rollback-within-a-second.md) |
 | Ask a peer before each read | It closes the third row. An isolated hub would answer nothing, and each read would cost a round trip. Not built |
 
 The eight seeds of the earlier sweep no longer replay, and were not traced.

@@ -6,11 +6,13 @@
 
 **Cause.** Only a later frame proved a gap. A start also compares the end of the log with the checkpoint, and the verification did not.
 
-**Partial fix.** It reads the checkpoint before the scan, and reports the entries between the end of the log and the checkpoint as lost.
+The same gap hid the loss of a leaf's last frames from its start, after which it showed fewer manifests (P3).
 
-**Cost.** One more file is read.
+**First fix.** The verification compared the log with the checkpoint too. The tester's case still passed, since its checkpoint was older than the segment.
 
-**Open.** The tester's case still passes: its checkpoint was older than the segment, which then leaves no trace in the store. A hub's start finds that loss by its position file, and a restore by `backup.json`.
-A checkpoint or a marker for each new segment would close the gap. It adds a write to the path of a push, and was not tried.
+**Fix.** Each flush writes its last position to the file `log-end`, before anything is shown. A start and a verification report a log that ends before it, so a hub recovers and a leaf pulls before it answers.
+A marker for each segment would have missed single frames. A restore does not copy the file, because `backup.json` says how long a backup must be.
 
-**Test:** `damage::verification_reports_a_log_that_ends_before_its_checkpoint` in weir-store, and beside it the expected failure `verification_reports_an_absent_segment_that_is_newer_than_the_checkpoint`.
+**Cost.** A write of 12 bytes in each flush, and on a leaf a second `fdatasync`. A hub syncs its position file instead. Not measured. A leaf with such a loss answers nothing offline.
+
+**Tests.** `damage::verification_reports_an_absent_segment_that_is_newer_than_the_checkpoint` in weir-store, and `stores::leaf_whose_last_frames_are_destroyed_in_both_files_notices_the_loss` on the real programs.
