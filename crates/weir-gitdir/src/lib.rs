@@ -75,8 +75,8 @@ pub struct Target<'a> {
     pub fetch_manifest: &'a (dyn Fn(Id) -> bool + Sync),
     /// Returns the merge bases of two manifests, if the leaf or a hub can tell.
     pub find_merge_bases: &'a (dyn Fn([Id; 2]) -> Option<Vec<Id>> + Sync),
-    /// Returns whether a manifest is one of the leaf's that no hub has acknowledged.
-    pub is_unpushed: &'a (dyn Fn(Id) -> bool + Sync),
+    /// Returns whether the first manifest was certainly unpushed when the leaf got the second.
+    pub is_unpushed: &'a (dyn Fn(Id, Id) -> bool + Sync),
     /// The directory through which the working trees of a leaf share packs. Its parent must exist.
     pub shared_pack_directory: &'a Path,
     /// The root of the working tree.

@@ -205,7 +205,7 @@ impl KnownAncestry {
                         open_ids.retain(|id| {
                             !ancestors.contains(id)
                                 && !excluded_ids.contains(id)
-                                && !(target.is_unpushed)(*id)
+                                && !(target.is_unpushed)(*id, boundary_id)
                         });
                         open_ids.sort();
                         if open_ids.contains(&head_id) {

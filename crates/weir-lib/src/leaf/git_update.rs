@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
-use weir_format::{Id, Ledger};
+use weir_format::{Id, Kind, Ledger};
 use weir_gitdir::{GitDirectory, Position, RefVersion, Target};
 use weir_node::Connectivity;
 use weir_protocol::Tag;
@@ -16,7 +16,7 @@ use weir_worktree::TreeState;
 use super::{Leaf, OutboxSink, Session};
 use crate::operations::DEFAULT_BRANCH;
 use crate::operations::pick_description::PickDescription;
-use crate::operations::reclone::list_unpushed_manifests;
+use crate::operations::reclone::list_latest_writes;
 use crate::operations::verified_tips::VerifiedTips;
 use crate::{ApiError, ApiResult, ErrorCode};
 
@@ -82,13 +82,16 @@ pub(super) fn update_git_directory(
         let description = PickDescription::find(&merge.parents, &Session::new(leaf, tree_root))?;
         pick = description.and_then(|description| description.get_pick());
     }
-    let unpushed_ids = LazyLock::new(|| {
-        HashSet::<Id>::from_iter(list_unpushed_manifests(leaf).unwrap_or_default())
-    });
+    let new_ids = LazyLock::new(|| list_new_manifests(leaf).unwrap_or_default());
+    let get_ordinal = |id| Some(leaf.node.store().get_manifest_info(id).ok()??.ordinal);
     let verified_tips = LazyLock::new(|| VerifiedTips::load(&Session::new(leaf, tree_root)));
     let target = Target {
         pick,
-        is_unpushed: &|id| !leaf.node.get_config().scope.is_full() && unpushed_ids.contains(&id),
+        is_unpushed: &|id, other_id| {
+            !leaf.node.get_config().scope.is_full()
+                && get_ordinal(id) > get_ordinal(other_id)
+                && new_ids.contains(&id)
+        },
         history,
         fetch_manifest: &|id| fetch_manifest(id, deadline, leaf),
         find_merge_bases: &|heads| match verified_tips.find_ancestor(heads, history) {
@@ -114,6 +117,22 @@ pub(super) fn update_git_directory(
     let result = directory.update(&target);
     tracing::debug!(root = %tree_root.display(), duration = ?start_time.elapsed(), "updated .git");
     result.map_err(|error| convert_git_error(error, tree_root))
+}
+
+/// Returns recent manifests that the leaf itself has made. A write of only manifests may repeat a push.
+fn list_new_manifests(leaf: &Leaf) -> ApiResult<HashSet<Id>> {
+    let mut writes = list_latest_writes(leaf)?;
+    writes.retain(|references| {
+        references
+            .iter()
+            .any(|reference| reference.kind != Kind::Manifest)
+    });
+    Ok(writes
+        .iter()
+        .flatten()
+        .filter(|reference| reference.kind == Kind::Manifest)
+        .map(|reference| reference.id)
+        .collect())
 }
 
 /// A scoped leaf fetches the manifest of the newest tag, from which build tools derive a version.

@@ -416,23 +416,29 @@ impl RetainedSet {
     }
 }
 
-/// Returns the manifests of the latest writes, as many as are unacknowledged.
+/// Returns the manifests of [`list_latest_writes`].
 pub(crate) fn list_unpushed_manifests(leaf: &Leaf) -> ApiResult<Vec<Id>> {
+    let references = list_latest_writes(leaf)?.into_iter().flatten();
+    let manifests = references.filter(|reference| reference.kind == Kind::Manifest);
+    Ok(manifests.map(|reference| reference.id).collect())
+}
+
+/// Returns the artifacts of each of the latest writes, as many as are unacknowledged. An earlier write that is stuck makes
+/// this include an acknowledged one.
+pub(crate) fn list_latest_writes(leaf: &Leaf) -> ApiResult<Vec<Vec<Reference>>> {
     let store = leaf.node.store();
     let write_count = leaf.node.get_status()?.unacknowledged_count;
     let last_sequence = store.get_durable_sequence(Origin::OUTBOX);
-    let mut ids = Vec::new();
+    let mut writes = Vec::new();
     for sequence in last_sequence.saturating_sub(write_count) + 1..=last_sequence {
         if let Some(batch) = store.read_batch(Origin::OUTBOX, sequence)? {
             let records = parse_records(batch.body)?.into_iter();
-            ids.extend(
-                records
-                    .filter(|record| record.kind == Kind::Manifest)
-                    .map(|record| record.id),
-            );
+            writes.push(Vec::from_iter(
+                records.map(|Record { kind, id, .. }| Reference { kind, id }),
+            ));
         }
     }
-    Ok(ids)
+    Ok(writes)
 }
 
 /// Returns the nearest ancestors of `head_id` on `branch`, and their parents.

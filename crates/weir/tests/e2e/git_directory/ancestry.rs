@@ -399,6 +399,17 @@ fn scoped_leaf_without_a_hub_gives_git_no_false_merge_base() {
 }
 
 #[test]
+fn repeated_push_of_a_landed_task_gives_git_no_false_merge_base() {
+    let (cluster, bob, id) = super::start_scoped_leaf_with_landed_task();
+    bob.run_json(&["checkout", &format!("{id}~1")]);
+    bob.run_git("branch fork-point");
+    cluster.stop();
+    bob.run_json(&["--timeout", "2", "checkout", &id]);
+    assert_eq!(bob.run(&["--timeout", "1", "land"]).exit_status, Some(4));
+    assert_eq!(bob.try_git("merge-base newest HEAD").exit_status, Some(1));
+}
+
+#[test]
 fn scoped_leaf_without_a_hub_keeps_the_merge_base_that_it_has_learned() {
     let (cluster, bob, id) = super::start_scoped_leaf_with_landed_task();
     bob.run_json(&["checkout", &id, "--new-branch", "sequel"]);
