@@ -13,3 +13,6 @@ the missing ones. Storing the versions in the tree's journal was rejected, since
 **Cost.** One more merge in the update, if a side lacks a conflicted path. Not measured.
 
 **Test.** `crates/weir/tests/e2e/git_directory/conflicts.rs`.
+
+**Not a bug.** A tester (a model) saw `git merge --abort` fail with "not uptodate". Of 50 generated conflicts that happens in five, in each of which the other side renamed a file into a directory that
+replaced a file. git 2.47 gives its own merge of such commits the same index and the same error.
