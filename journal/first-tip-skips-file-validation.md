@@ -10,6 +10,7 @@
 
 **Cost.** One pass over that tree, once for each branch.
 
-**Open.** Until a valid commit lands, the branch's name means the refused head, so a clone still fails. Every node resolves a name from its index, without reading content, and no change to that was tried. Protecting a branch still makes its newest head the tip unchecked: a refusal would also refuse the landing that deletes the file.
+**Second fix.** `branch protect` and a landing into an unprotected branch still made the newest head the tip unchecked. A refusal would also refuse the landing that deletes the file, so the
+head's nearest valid ancestor on the branch becomes the tip, or the next head, or none. The name of a protected branch without a tip passes over invalid heads too, which costs a pass over the tree each time that it is resolved.
 
-**Tests** in `http::invalid_files`: `no_landing_makes_an_invalid_symlink_the_first_tip`, and the expected failure `a_branch_without_a_tip_is_cloned_beside_a_head_with_an_invalid_symlink`.
+**Tests** in `http::invalid_files`: `no_landing_makes_an_invalid_symlink_the_first_tip`, `no_protection_makes_an_invalid_symlink_the_first_tip` and `a_branch_without_a_tip_is_cloned_beside_a_head_with_an_invalid_symlink`.

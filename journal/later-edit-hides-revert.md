@@ -16,6 +16,6 @@ at an edge of the edit, and with a letter or digit. A file that was deleted and 
 both binary files again, which delayed other landings by 25 s for 20 files of 4 MiB with 100 versions. Those are now compared by id; only the tester's script shows that.
 
 **Cost.** Up to 256 versions of each such file are looked up, with one more diff for text. For 3,000 added files with 20 later versions, that tester measured 0.9 s instead of 0.02 s, once.
-A commit that both reverts a hunk and edits its neighbour looks like an edit of the hunk, and so do deleted lines that return between two edits, which is an expected failure.
+A commit that both reverts a hunk and edits its neighbour looks like an edit of the hunk. Deleted lines that return between two edits were [a bug of their own](restored-line-hides-revert.md).
 
 **Tests:** `crates/weir-landing/tests/landing/hidden_reverts.rs`.

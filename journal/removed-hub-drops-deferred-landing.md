@@ -31,4 +31,4 @@ applies the stored refusals to it (`one_refusal_among_many_deferred_writes_rewri
 That left landed manifests in the file, and another tester (a model) had a restart land one again, on a new branch of the same name. A hub now appends an entry when its request has
 landed, which costs an fsync (`a_restart_does_not_land_a_deferred_write_again_on_a_new_branch_of_its_name`).
 
-**Left, from reading.** A hub that was down from before the landing until after the branch was replaced still requests it. The limit of 4,096 refusals was [a bug of its own](forgotten-refusal-lands.md).
+A hub that was down until the branch was replaced [still requested it](absent-hub-lands-deferred-write-again.md). The limit of 4,096 refusals was [a bug of its own](forgotten-refusal-lands.md).

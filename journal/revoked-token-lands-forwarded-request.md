@@ -10,6 +10,6 @@
 
 **Cost.** One lookup for each request, and one pass over the tokens for each change of membership. It was not measured.
 
-**Left.** A tag or check result that is already in the leader's queue is concurrent with the revocation. A landing is [checked again](revoked-token-lands-slow-merge.md). A forwarded request has only its token's name, so it also passes if a new token of that name was created during the stall.
+**By nature.** A tag or check result that is already in the leader's queue is concurrent with the revocation. A landing is [checked again](revoked-token-lands-slow-merge.md). A new token of the same name was [a bug of its own](reused-token-name-authorizes-request.md).
 
 **Test:** `http::access::a_request_that_reaches_the_leader_after_a_revocation_has_no_effect`.

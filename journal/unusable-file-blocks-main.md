@@ -21,7 +21,7 @@ refuses an oversized ignore file would refuse commits that earlier releases chec
 **A failed attempt.** The HTTP check first asked the store whether the content `is_complete`. That is false for every blob, so the check never ran, and the
 test showed it. It now reads the content, and passes over what is missing.
 
-**What remains.** The first commit of an empty branch became its tip unchecked, which was [fixed in part](first-tip-skips-file-validation.md) later. A child that deletes the file
+**What remains.** The first commit of an empty branch became its tip unchecked, which was [fixed](first-tip-skips-file-validation.md) later. A child that deletes the file
 lands. A commit with a bad symlink on a task branch cannot be checked out; the error names the path, and the tree is unchanged.
 
 **Cost.** A fast-forward computes one diff. Each changed symlink or ignore file is read once more. It was not measured.

@@ -152,6 +152,17 @@ impl History {
         Ok(validate_file_content(path, file.mode, &content)?)
     }
 
+    /// Returns whether a file of the commit `id` fails [`Self::validate_file`].
+    pub fn has_invalid_file(&self, id: Id) -> Result<bool> {
+        for (path, file) in self.load_tree(id)?.iterate_files() {
+            match self.validate_file(path, file) {
+                Err(HistoryError::Format(_)) => return Ok(true),
+                result => result?,
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the length of `content`. It reads every chunk, since a chunk list holds no lengths.
     pub fn compute_content_length(&self, content: Reference) -> Result<u64> {
         self.copy_content(content, &mut std::io::sink())

@@ -70,7 +70,7 @@ pub(crate) struct Batch {
     pub(crate) blocked_tasks: Vec<Task>,
     pub(crate) has_released_paths: bool,
     /// The result of a [`Task::BeginAdoption`].
-    pub(crate) adopted_heads: Option<Result<Vec<Id>, LandingError>>,
+    pub(crate) adopted_heads: Option<Result<Vec<AdoptedHead>, LandingError>>,
 }
 
 /// How far a landing came in one turn.
@@ -91,4 +91,11 @@ pub(crate) struct Run {
     pub(crate) ledgers: LedgerHeads,
     /// Whether the queue has no other work, so that reading a source and merging its content delays nothing.
     pub(crate) is_idle: bool,
+}
+
+/// A head that a branch had when it became protected.
+pub(crate) struct AdoptedHead {
+    pub(crate) id: Id,
+    /// The name of the token that pushed it.
+    pub(crate) pusher: Option<Arc<str>>,
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::{Artifact, FormatError, Id, Manifest, ManifestHeader, Record};
 use weir_history::HistoryError;
-use weir_protocol::LandingOutcome;
+use weir_protocol::{ErrorCode, LandingOutcome, SyncError};
 use weir_store::{ManifestInfo, VerifiedRecords};
 
 use crate::error::make_storage_error;
@@ -93,8 +93,10 @@ pub(crate) struct RecoveredFork {
 
 /// The branches as one closing job sees them.
 pub(crate) struct BranchSnapshot {
-    /// The branches that are protected or about to be. Their sources stay open, since one may be a tip.
+    /// The protected branches. Their sources stay open, since one may be a tip.
     pub(crate) protected: BTreeSet<String>,
+    /// The other branches that have queued tasks, which may protect them. Their sources wait for the outcome.
+    pub(crate) undecided: BTreeSet<String>,
     /// The committed tip of each branch whose earlier heads have been adopted.
     pub(crate) tips: BTreeMap<String, Id>,
 }
@@ -254,6 +256,16 @@ impl Closer {
             };
             match result.as_ref().map(|(closing_ids, _)| closing_ids.get(&id)) {
                 Ok(Some(&closing_id)) => host.answer_after_closing(ticket, closing_id, outcome),
+                Ok(None)
+                    if self
+                        .backlog
+                        .as_ref()
+                        .is_some_and(|backlog| backlog.landed_sources.contains(&id)) =>
+                {
+                    let message =
+                        format!("the branch of {id:.12} may be about to become protected");
+                    host.answer(ticket, Err(SyncError::new(ErrorCode::Unavailable, message)))
+                }
                 Ok(None) => host.answer(ticket, Ok(Answer::Landing(outcome))),
                 Err(error) => host.answer(ticket, Err(make_storage_error(error))),
             }
@@ -302,7 +314,9 @@ impl Search<'_> {
             .retain(|branch| tips.contains_key(branch));
         for (branch, &tip) in tips {
             if backlog.recovered_branches.insert(branch.clone()) {
-                self.close_earlier_sources(tip)?;
+                backlog
+                    .landed_sources
+                    .splice(..0, self.list_earlier_sources(tip)?);
                 let mut heads = Vec::new();
                 for head in list_open_heads(context, branch)? {
                     let head = context.read_info(head)?;
@@ -321,8 +335,12 @@ impl Search<'_> {
             self.close_if_fork(&commit)?;
             self.close_restoring_manifest(&commit)?;
         }
-        for source in backlog.landed_sources.drain(..) {
+        for source in std::mem::take(&mut backlog.landed_sources) {
             let source = context.read_info(source)?;
+            if self.branches.undecided.contains(&source.branch) {
+                backlog.landed_sources.push(source.id);
+                continue;
+            }
             if tips.contains_key(&source.branch) {
                 self.close_restoring_manifest(&source)?;
             }
@@ -426,8 +444,8 @@ impl Search<'_> {
             && self.context.store.is_head(source.id)?)
     }
 
-    /// Closes the sources that earlier leaders landed up to `tip` and left open, oldest first.
-    fn close_earlier_sources(&mut self, tip: Id) -> Result<(), HistoryError> {
+    /// Returns the sources that earlier leaders landed up to `tip` and left open, oldest first.
+    fn list_earlier_sources(&self, tip: Id) -> Result<Vec<Id>, HistoryError> {
         let mut open_sources = Vec::new();
         let mut landing = self.context.read_info(tip)?;
         let mut run_length = 0;
@@ -437,15 +455,13 @@ impl Search<'_> {
             run_length += 1;
             let source = self.context.read_info(source)?;
             if self.is_open_source(&source)? && self.is_earlier_landing(landing.id)? {
-                open_sources.push(source);
+                open_sources.push(source.id);
                 run_length = 0;
             }
             landing = self.context.read_info(landing.parents[0])?;
         }
-        for source in open_sources.iter().rev() {
-            self.close_head(source, true)?;
-        }
-        Ok(())
+        open_sources.reverse();
+        Ok(open_sources)
     }
 
     /// Whether an earlier leader, of any epoch, wrote `id` as a landing.

@@ -8,6 +8,9 @@ use weir_store::{HeadQuery, ManifestInfo, Store};
 
 use crate::job::Context;
 
+/// How many commits from each head [`select_valid_commit`] reads.
+const MAX_VALIDATED_COMMIT_COUNT: usize = 64;
+
 /// Returns the open heads of `branch`, newest first.
 pub(crate) fn list_open_heads(context: &Context, branch: &str) -> Result<Vec<Id>, HistoryError> {
     let query = HeadQuery {
@@ -174,4 +177,29 @@ pub(crate) fn resolve_branch_before(
         return Ok(newest.1);
     }
     Ok(source.id)
+}
+
+/// Returns the first of `heads` that a working tree can use. One with an invalid file stands for its nearest valid
+/// ancestor along first parents on its branch.
+pub(crate) fn select_valid_commit(
+    context: &Context,
+    heads: &[Id],
+) -> Result<Option<Id>, HistoryError> {
+    for &head in heads {
+        let mut commit = context.read_info(head)?;
+        for _ in 0..MAX_VALIDATED_COMMIT_COUNT {
+            if !context.history.has_invalid_file(commit.id)? {
+                return Ok(Some(commit.id));
+            }
+            let Some(&parent_id) = commit.parents.first() else {
+                break;
+            };
+            let parent = context.read_info(parent_id)?;
+            if parent.branch != commit.branch || parent.closed {
+                break;
+            }
+            commit = parent;
+        }
+    }
+    Ok(None)
 }

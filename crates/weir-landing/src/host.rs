@@ -20,8 +20,8 @@ pub trait Host {
     fn is_visible(&self, id: Id) -> Result<bool, StoreError>;
     /// Returns whether a token of this name has been revoked.
     fn is_token_revoked(&self, name: &str) -> bool;
-    /// Returns whether a token of this name has been revoked, and none is valid.
-    fn is_name_revoked(&mut self, name: &str) -> bool;
+    /// Returns whether a token of this name has been revoked, and none is valid or the request `ticket` is older.
+    fn is_name_revoked(&mut self, name: &str, ticket: Option<u64>) -> bool;
     /// Runs `job` on another thread, and passes its output to [`crate::Leader::finish_job`].
     fn run_job(&mut self, job: Job);
     /// Appends `records` to a replicated stream, as pushed by `token_name`. They are readable when this returns.

@@ -27,6 +27,15 @@ pub(crate) enum Requester {
     Recovery(Id),
 }
 
+impl Requester {
+    pub(crate) fn get_ticket(self) -> Option<u64> {
+        match self {
+            Self::Client(ticket) => Some(ticket),
+            Self::Adoption(_) | Self::Recovery(_) => None,
+        }
+    }
+}
+
 pub(crate) struct Landing {
     /// Orders the landings of one queue by age.
     pub(crate) number: u64,

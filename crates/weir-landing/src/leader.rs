@@ -185,13 +185,13 @@ impl Leader {
     }
 
     fn tick(&mut self, now: Duration, host: &mut dyn Host) {
-        let mut protected = list_protected_branches(&self.records);
+        let protected = list_protected_branches(&self.records);
         self.queues.retain(|branch, (queue, active_time)| {
             queue.resume_adoption();
             !queue.is_idle()
                 || (protected.contains(branch) && now < *active_time + IDLE_QUEUE_TIMEOUT)
         });
-        protected.extend(self.queues.keys().cloned());
+        let undecided = &self.queues.keys().cloned().collect::<BTreeSet<_>>() - &protected;
         let is_adopting = |branch| {
             self.queues
                 .get(branch)
@@ -203,8 +203,14 @@ impl Leader {
             .filter(|(branch, _)| !is_adopting(*branch))
             .filter_map(|(branch, record)| Some((branch.clone(), record.get_tip()?)))
             .collect();
-        self.closer
-            .start_job(BranchSnapshot { protected, tips }, host);
+        self.closer.start_job(
+            BranchSnapshot {
+                protected,
+                undecided,
+                tips,
+            },
+            host,
+        );
     }
 
     fn activate_queue(&mut self, branch: &str) -> &mut Queue {

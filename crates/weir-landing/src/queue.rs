@@ -10,7 +10,7 @@ use weir_protocol::{
 };
 use weir_store::{Presence, StoreError};
 
-use crate::batch::{Batch, Decision, Step, Task};
+use crate::batch::{AdoptedHead, Batch, Decision, Step, Task};
 use crate::closing::{LandedSource, RecoveredFork};
 use crate::error::{LandingError, make_storage_error};
 use crate::job::{Context, QueueOutput};
@@ -299,11 +299,11 @@ impl Queue {
         match batch.adopted_heads {
             None => {}
             Some(Ok(heads)) => {
-                for &head in &heads {
+                for AdoptedHead { id, pusher } in &heads {
                     self.add_landing(
-                        Requester::Adoption(head),
-                        head,
-                        None,
+                        Requester::Adoption(*id),
+                        *id,
+                        pusher.clone(),
                         None,
                         LandingKind::Implied,
                     );
@@ -365,9 +365,8 @@ impl Queue {
         let mut tasks: Vec<Task> = self.tasks.drain(..task_count).collect();
         for task in &mut tasks {
             if let Task::Land(landing) = task
-                && matches!(landing.requester, Requester::Client(_))
                 && let Some(name) = &landing.token_name
-                && host.is_name_revoked(name)
+                && host.is_name_revoked(name, landing.requester.get_ticket())
             {
                 let message = format!("the token {name:?} is revoked");
                 landing.failure = Some(LandingError::Refused(RefusalReason::Forbidden, message));

@@ -9,10 +9,12 @@ use weir_history::{HistoryError, Tree};
 use weir_protocol::{BranchRecord, BranchState, LandingKind, Policy, RefusalReason};
 use weir_store::ManifestInfo;
 
-use crate::batch::{Batch, Decision, Progress, Run, Step, Task};
+use crate::batch::{AdoptedHead, Batch, Decision, Progress, Run, Step, Task};
 use crate::closing::{build_reopening_manifest, build_restoring_manifest};
 use crate::error::LandingError;
-use crate::heads::{has_commits, list_open_heads, resolve_branch, resolve_branch_before};
+use crate::heads::{
+    has_commits, list_open_heads, resolve_branch, resolve_branch_before, select_valid_commit,
+};
 use crate::job::Context;
 use crate::landing::{Landing, Requester, validate_new_files};
 use crate::policy::enforce_policy;
@@ -126,7 +128,11 @@ impl Sequencer {
                 self.refuse_tag_name(run)?;
                 let mut state = self.state;
                 if !matches!(state, BranchState::Tip(_)) && self.policy.is_empty() {
-                    let head = resolve_branch(&self.context, &self.branch)?;
+                    let mut heads = list_open_heads(&self.context, &self.branch)?;
+                    if heads.is_empty() {
+                        heads.extend(resolve_branch(&self.context, &self.branch)?);
+                    }
+                    let head = select_valid_commit(&self.context, &heads)?;
                     if let Some(head) = head {
                         self.restore_former_tips(head, run)?;
                     }
@@ -186,18 +192,24 @@ impl Sequencer {
         Ok(())
     }
 
-    fn begin_adoption(&mut self, run: &mut Run) -> Result<Vec<Id>, LandingError> {
+    fn begin_adoption(&mut self, run: &mut Run) -> Result<Vec<AdoptedHead>, LandingError> {
         if self.state == BranchState::Unprotected {
             return Ok(Vec::new());
         }
         let mut heads = list_open_heads(&self.context, &self.branch)?;
-        if let (BranchState::AwaitingFirstTip, Some(&newest)) = (self.state, heads.first())
+        if self.state == BranchState::AwaitingFirstTip
             && self.policy.is_empty()
+            && let Some(newest) = select_valid_commit(&self.context, &heads)?
         {
             self.propose(BranchState::Tip(newest), run);
         }
         heads.retain(|&head| self.state != BranchState::Tip(head));
-        Ok(heads)
+        let mut adopted_heads = Vec::new();
+        for id in heads {
+            let pusher = self.context.store.find_pusher(id)?.map(Arc::from);
+            adopted_heads.push(AdoptedHead { id, pusher });
+        }
+        Ok(adopted_heads)
     }
 
     fn run_landing(&mut self, mut landing: Box<Landing>, run: &mut Run) {
@@ -306,28 +318,24 @@ impl Sequencer {
         } else {
             resolve_branch(&self.context, &self.branch)?
         };
-        // An unprotected branch keeps its head as it is, so that a landing can remove an invalid file from it.
-        if self.state == BranchState::AwaitingFirstTip && head.is_some() {
+        if head.is_some() {
             self.validate_tree(source.id)?;
-            if let Some(other_head) = head.filter(|&head| head != source.id) {
-                match self.validate_tree(other_head) {
-                    Err(LandingError::Refused(..)) => head = own_head,
-                    result => result?,
-                }
+        }
+        if let Some(other_head) = head.filter(|&head| head != source.id) {
+            // The refusal must come before the branch is protected.
+            if self.state == BranchState::Unprotected
+                && self
+                    .context
+                    .history
+                    .find_merge_bases(other_head, source.id)?
+                    .is_empty()
+            {
+                return Err(LandingError::from_unrelated_source(source.id, &self.branch));
             }
+            head = select_valid_commit(&self.context, &[other_head])?.or(own_head);
         }
         let id = match head {
             Some(head) if head != source.id => {
-                // The refusal must come before the branch is protected.
-                if self.state == BranchState::Unprotected
-                    && self
-                        .context
-                        .history
-                        .find_merge_bases(head, source.id)?
-                        .is_empty()
-                {
-                    return Err(LandingError::from_unrelated_source(source.id, &self.branch));
-                }
                 self.restore_former_tips(head, run)?;
                 self.propose(BranchState::Tip(head), run);
                 return Ok(Progress::Returned);

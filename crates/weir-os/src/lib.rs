@@ -6,5 +6,6 @@ pub mod files;
 pub mod lease;
 pub mod memory;
 pub mod process;
+pub mod tcp;
 pub mod threads;
 pub mod unix_socket;

@@ -42,7 +42,8 @@ pub enum BranchRequest {
 }
 
 /// A moment in the order in which one leader accepts requests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The default one admits no request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Fence {
     /// The epoch of the leadership.
     pub epoch: u64,
@@ -50,11 +51,18 @@ pub struct Fence {
     pub term: u64,
     /// How many fenced requests it had accepted.
     pub number: u64,
+    /// A lower bound of the time since a leader last accepted a request for the same value.
+    pub value_age_milliseconds: u64,
 }
 
 impl Fence {
     fn write_to(&self, output: &mut Vec<u8>) {
-        for value in [self.epoch, self.term, self.number] {
+        for value in [
+            self.epoch,
+            self.term,
+            self.number,
+            self.value_age_milliseconds,
+        ] {
             write_varint(output, value);
         }
     }
@@ -64,6 +72,7 @@ impl Fence {
             epoch: reader.read_varint("fence epoch")?,
             term: reader.read_varint("fence term")?,
             number: reader.read_varint("fence number")?,
+            value_age_milliseconds: reader.read_varint("fence value age")?,
         })
     }
 }
@@ -176,6 +185,21 @@ impl BranchRequest {
             }
         }
         Ok(())
+    }
+
+    /// Returns the name that [`Self::authorize`] has recorded, if the request has one.
+    pub fn get_token_name(&self) -> Option<&str> {
+        match self {
+            Self::Fenced(_, request) => request.get_token_name(),
+            Self::Land(request) => request.requested_by.as_deref(),
+            Self::CreateTag(tag) => Some(&tag.created_by),
+            Self::CreateTags(tags) => Some(&tags.first()?.created_by),
+            Self::SetCheck(_, result) => Some(&result.set_by),
+            Self::ConfirmTips
+            | Self::ListChecks(_)
+            | Self::SetProtection { .. }
+            | Self::Lock(_) => None,
+        }
     }
 
     /// Whether a client repeats the request after a retryable error, until its timeout. A repeated change of

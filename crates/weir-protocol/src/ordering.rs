@@ -23,6 +23,8 @@ pub enum OrderingMessage {
         request: BranchRequest,
         /// Whether the request is a landing whose source is visible on the sender.
         is_source_visible: bool,
+        /// How many tokens with the name of the request's token were revoked when the sender authorized it.
+        revocation_count: u64,
     },
     /// Answers a [`Self::Forward`].
     Answer {
@@ -30,6 +32,15 @@ pub enum OrderingMessage {
         request_id: u64,
         /// The response, or a retryable error.
         result: Result<BranchResponse, SyncError>,
+    },
+    /// Answers a [`Self::Forward`] of a landing whose source was already landed, and has been closed.
+    ClosedAnswer {
+        /// The number of the request.
+        request_id: u64,
+        /// The response.
+        response: BranchResponse,
+        /// The closing manifest, which the receiver shows before it passes the response on.
+        closing_id: Id,
     },
     /// Answers a [`Self::Forward`] to a hub that does not lead, or has ceased to. A landing may still commit.
     NotLeader {
@@ -79,11 +90,13 @@ impl OrderingMessage {
                 request_id,
                 request,
                 is_source_visible,
+                revocation_count,
             } => {
                 output.push(1);
                 write_varint(&mut output, *request_id);
                 request.write_to(&mut output);
                 output.push(u8::from(*is_source_visible));
+                write_varint(&mut output, *revocation_count);
             }
             Self::Answer {
                 request_id,
@@ -100,6 +113,16 @@ impl OrderingMessage {
                 output.push(3);
                 write_varint(&mut output, *request_id);
                 write_error(&mut output, error);
+            }
+            Self::ClosedAnswer {
+                request_id,
+                response,
+                closing_id,
+            } => {
+                output.push(12);
+                write_varint(&mut output, *request_id);
+                response.write_to(&mut output);
+                output.extend_from_slice(&closing_id.0);
             }
             Self::NotLeader { request_id } => {
                 output.push(4);
@@ -148,6 +171,7 @@ impl OrderingMessage {
                 request_id: reader.read_varint("request id")?,
                 request: BranchRequest::read_from(&mut reader)?,
                 is_source_visible: reader.read_byte("source visibility")? == 1,
+                revocation_count: reader.read_varint("revocation count")?,
             },
             2 => Self::Answer {
                 request_id: reader.read_varint("request id")?,
@@ -156,6 +180,11 @@ impl OrderingMessage {
             3 => Self::Answer {
                 request_id: reader.read_varint("request id")?,
                 result: Err(read_error(&mut reader)?),
+            },
+            12 => Self::ClosedAnswer {
+                request_id: reader.read_varint("request id")?,
+                response: BranchResponse::read_from(&mut reader)?,
+                closing_id: reader.read_id("closing manifest")?,
             },
             4 => Self::NotLeader {
                 request_id: reader.read_varint("request id")?,
@@ -205,6 +234,7 @@ mod tests {
                 request_id,
                 request: BranchRequest::ConfirmTips,
                 is_source_visible: true,
+                revocation_count: 1,
             },
             OrderingMessage::Answer {
                 request_id,
@@ -213,6 +243,11 @@ mod tests {
             OrderingMessage::Answer {
                 request_id,
                 result: Err(SyncError::new(ErrorCode::Unavailable, "no leader")),
+            },
+            OrderingMessage::ClosedAnswer {
+                request_id,
+                response: BranchResponse::ConfirmedTips(Vec::new()),
+                closing_id: Id([1; 32]),
             },
             OrderingMessage::NotLeader { request_id },
             OrderingMessage::WatchVisible(vec![Id([1; 32]), Id([2; 32])]),

@@ -206,6 +206,7 @@ pub enum Request {
     ///
     /// A leaf repeats a landing until it has an outcome, and replies before the new tip is visible.
     /// It replies to a confirmation once it shows the confirmed tips of its scope.
+    /// A hub replies with a fence only to a request that has one.
     Branch(BranchRequest),
     /// Leaf: replies [`Response::Done`] once it shows the newest tip of `branch` that it knows of. A
     /// scoped leaf also fetches its hub's heads of that branch, unless it follows that tip.

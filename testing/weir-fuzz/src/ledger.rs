@@ -73,6 +73,7 @@ pub(crate) fn create_ledger_messages() -> impl Iterator<Item = Message> {
         epoch: 1,
         term: 2,
         number: 3,
+        value_age_milliseconds: 4,
     };
     let requests = [
         BranchRequest::SetProtection {

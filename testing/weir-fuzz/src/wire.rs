@@ -174,6 +174,7 @@ fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
             request_id: 1,
             request: request.clone(),
             is_source_visible: true,
+            revocation_count: 1,
         },
         OrderingMessage::Answer {
             request_id: 1,

@@ -85,18 +85,49 @@ impl History {
         [old, new]: [&Tree; 2],
         query: UndoneQuery<'_>,
     ) -> Result<Option<Vec<u8>>> {
-        let (tree, other_trees) = (query.get_tree(), query.other_trees);
+        match self.find_path_by_state(&old.diff(new), new, query, true)? {
+            Some(path) => Ok(Some(path)),
+            None => self.find_undone_submodule([old, new], query),
+        }
+    }
+
+    /// As [`Self::find_undone_path`], but only if a part of each changed file has been undone.
+    pub fn find_wholly_undone_path(
+        &self,
+        [old, new]: [&Tree; 2],
+        query: UndoneQuery<'_>,
+    ) -> Result<Option<Vec<u8>>> {
         let changes = old.diff(new);
+        Ok(
+            match self.find_path_by_state(&changes, new, query, false)? {
+                Some(_) => None,
+                None => changes.into_iter().next().map(|change| change.path),
+            },
+        )
+    }
+
+    /// Returns the first path of `changes`, which led to `new`, that has an undone part or, without `is_undone`, none.
+    fn find_path_by_state(
+        &self,
+        changes: &[Change],
+        new: &Tree,
+        query: UndoneQuery<'_>,
+        is_undone: bool,
+    ) -> Result<Option<Vec<u8>>> {
+        let (tree, other_trees) = (query.get_tree(), query.other_trees);
         let trees = [tree].into_iter().chain(other_trees);
         let mut later_trees = Vec::from_iter(trees.map(|tree| LaterTree {
             tree,
             renames: None,
         }));
-        for change in &changes {
+        for change in changes {
             // This settles nearly every change without reading content.
             let file = tree.find_file(&change.path);
             if file == change.new || query.has_other_tree_file(&change.path, file) {
-                continue;
+                if is_undone {
+                    continue;
+                }
+                return Ok(Some(change.path.clone()));
             }
             let mut parts = BTreeSet::new();
             for (index, later) in later_trees.iter_mut().enumerate() {
@@ -105,7 +136,7 @@ impl History {
                     if later.renames.is_none() {
                         let query = (index == 0).then_some(query);
                         later.renames =
-                            Some(self.find_renames_of(&changes, new, later.tree, query)?);
+                            Some(self.find_renames_of(changes, new, later.tree, query)?);
                     }
                     path = later
                         .renames
@@ -123,11 +154,11 @@ impl History {
                     break;
                 }
             }
-            if !parts.is_empty() {
+            if parts.is_empty() != is_undone {
                 return Ok(Some(change.path.clone()));
             }
         }
-        self.find_undone_submodule([old, new], query)
+        Ok(None)
     }
 
     /// Iterates over the trees before and after each change of `path` in the query's history, newest first.
@@ -304,18 +335,22 @@ impl History {
             };
             let removed_text = old_lines.get_text(inverse.new);
             let added_text = comparer.base.get_text(inverse.old.clone());
+            // With the lines on both sides edited, the deleted ones may belong anywhere within `later`.
+            let is_enclosed =
+                later.old.start < inverse.old.start && inverse.old.end < later.old.end;
             // Whether the step from `previous` made that replacement within `later`.
             let is_replaced = |before: &[u8], after: &[u8]| {
                 last_step.as_ref().is_some_and(|(previous_lines, hunks)| {
                     hunks[hunks.partition_point(|hunk| hunk.old.start < later.new.start)..]
                         .iter()
                         .take_while(|hunk| hunk.old.end <= later.new.end)
-                        // An insertion among others' lines, or of blank lines and brackets, is a coincidence.
+                        // Any other insertion among others' lines, or one of blank lines and brackets, is a coincidence.
                         .filter(|hunk| {
                             let is_at_edge =
                                 hunk.old.start == later.new.start || hunk.old.end == later.new.end;
                             !before.is_empty()
-                                || is_at_edge && after.iter().any(u8::is_ascii_alphanumeric)
+                                || (is_at_edge || is_enclosed)
+                                    && after.iter().any(u8::is_ascii_alphanumeric)
                         })
                         .any(|hunk| {
                             previous_lines.get_text(hunk.new.clone()) == before

@@ -11,7 +11,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, stream};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_sync::Access;
 
@@ -23,6 +23,8 @@ pub(crate) const BASIC_CHALLENGE: &str = "Basic realm=\"weir: the password is a 
 
 /// How soon a request that waits ends after its token is revoked or expires.
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The same for an idle stream, of which a hub may have thousands.
+const STREAM_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The authenticated client of a request.
 #[derive(Clone)]
@@ -79,8 +81,7 @@ async fn run_while_authenticated(
     handler: impl Future<Output = Response>,
 ) -> HttpResult {
     let mut handler = pin!(handler);
-    let start_time = tokio::time::Instant::now() + TOKEN_CHECK_INTERVAL;
-    let mut timer = tokio::time::interval_at(start_time, TOKEN_CHECK_INTERVAL);
+    let mut timer = create_timer(TOKEN_CHECK_INTERVAL);
     let response = poll_fn(|task| {
         context.authenticate_token(&secret)?;
         let result = handler.as_mut().poll(task).map(ApiResult::Ok);
@@ -92,13 +93,21 @@ async fn run_while_authenticated(
         if body.size_hint().exact().is_some() {
             return body;
         }
-        Body::from_stream(body.into_data_stream().map(move |piece| {
+        let mut timer = create_timer(STREAM_CHECK_INTERVAL);
+        let mut pieces = body.into_data_stream();
+        Body::from_stream(stream::poll_fn(move |task| {
             context
                 .authenticate_token(&secret)
                 .map_err(axum::Error::new)?;
-            piece
+            let result = pieces.poll_next_unpin(task);
+            while result.is_pending() && timer.poll_tick(task).is_ready() {}
+            result
         }))
     }))
+}
+
+fn create_timer(period: Duration) -> tokio::time::Interval {
+    tokio::time::interval_at(tokio::time::Instant::now() + period, period)
 }
 
 fn authenticate_caller(context: &Context, request: &mut Request) -> ApiResult<Caller> {

@@ -1,5 +1,7 @@
 //! Tags and check results.
 
+use std::time::Duration;
+
 use axum::extract::{Extension, State};
 use axum::http::Uri;
 use serde::Deserialize;
@@ -7,14 +9,18 @@ use weir_format::Id;
 use weir_lib::operations::check::{CheckList, build_check_request};
 use weir_lib::operations::tag::{CreateTagResult, check_tag_hides_no_branch};
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
-use weir_protocol::{BranchRequest, BranchResponse, CheckState, Tag};
+use weir_protocol::{BranchRequest, BranchResponse, CheckState, Fence, Tag};
 
 use super::access::Caller;
+use super::arrival::ArrivalTime;
 use super::body::RequestBody;
 use super::context::Context;
 use super::landings::{LANDING_TIMEOUT, describe_leader_error, wait_for_source};
 use super::request::{NoParameters, Parameters, PathId, parse_json};
 use super::response::{HttpResult, create_json_response};
+
+/// After this time, the client of a check result may have given up without closing its connection.
+const MAX_CHECK_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -78,6 +84,7 @@ pub(super) async fn put_check(
     Extension(caller): Extension<Caller>,
     PathId(id): PathId,
     _: Parameters<NoParameters>,
+    Extension(ArrivalTime(arrival_time)): Extension<ArrivalTime>,
     uri: Uri,
     mut body: RequestBody,
 ) -> HttpResult {
@@ -85,11 +92,47 @@ pub(super) async fn put_check(
     let name = percent_encoding::percent_decode_str(name).decode_utf8_lossy();
     let content = body.read_json().await?;
     let CheckDocument { state } = context.run_blocking(move |_| parse_json(&content)).await?;
-    let request = build_check_request(id, name.into_owned(), state)?;
-    let response = ask_leader(&context, &caller, id, request).await?;
-    Ok(create_json_response(&CheckList::from_response(
-        id, response,
-    )))
+    let mut request = build_check_request(id, name.to_string(), state)?;
+    let mut fence = Fence::default();
+    loop {
+        request.set_fence(fence);
+        fence = match ask_leader(&context, &caller, id, request.clone()).await? {
+            BranchResponse::Fence(fence) => fence,
+            response => {
+                return Ok(create_json_response(&CheckList::from_response(
+                    id, response,
+                )));
+            }
+        };
+        let delay = arrival_time.elapsed();
+        if delay > MAX_CHECK_DELAY.max(Duration::from_millis(fence.value_age_milliseconds)) {
+            refuse_other_state(&context, &caller, id, (&name, state), delay).await?;
+        }
+    }
+}
+
+/// Fails if the check `name` has a result other than `state` on `id`. It may be newer than a request of age `delay`.
+async fn refuse_other_state(
+    context: &Context,
+    caller: &Caller,
+    id: Id,
+    (name, state): (&str, CheckState),
+    delay: Duration,
+) -> ApiResult<()> {
+    let response = ask_leader(context, caller, id, BranchRequest::ListChecks(id)).await?;
+    if let BranchResponse::Checks { results, .. } = response
+        && results
+            .iter()
+            .any(|result| result.name == name && result.state != state)
+    {
+        let message = format!(
+            "the request has waited {} ms, and {name} may have got its present result meanwhile",
+            delay.as_millis()
+        );
+        return Err(ApiError::new(ErrorCode::Unavailable, message)
+            .with_hint("to replace that result, send the same request again"));
+    }
+    Ok(())
 }
 
 /// Sends the `request` of `caller` about the manifest `id`, once that is visible here.
@@ -103,7 +146,10 @@ async fn ask_leader(
         .authorize(&context.authenticate_token(&caller.secret)?)
         .map_err(|error| ApiError::new(ErrorCode::Forbidden, error.message))?;
     wait_for_source(context, id).await?;
-    super::fairness::charge_time(weir_node::fairness::ENTRY_COST);
+    // The default fence only fetches another.
+    if !matches!(request, BranchRequest::Fenced(fence, _) if fence == Fence::default()) {
+        super::fairness::charge_time(weir_node::fairness::ENTRY_COST);
+    }
     let result = context.hub().ask_leader(request, LANDING_TIMEOUT).await;
     result.map_err(describe_leader_error)
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod archive;
+mod arrival;
 mod body;
 mod branch_events;
 mod content;
@@ -18,6 +19,7 @@ mod review;
 mod status_page;
 mod writes;
 
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -123,6 +125,7 @@ fn create_router(context: Context) -> Router {
         .route("/v1/manifests/{id}/checks", get(ledgers::list_checks))
         .route("/v1/manifests/{id}/checks/{name}", put(ledgers::put_check))
         .route_layer(admission)
+        .route_layer(map_request(arrival::add_arrival_time))
         .route_layer(from_fn_with_state(
             context.clone(),
             access::require_any_token,
@@ -175,12 +178,14 @@ async fn add_security_headers(mut response: Response) -> Response {
 }
 
 pub(crate) async fn serve_connection(router: Router, mut stream: ServerStream) {
+    let socket = stream.get_ref().0.as_raw_fd();
     let address = stream.get_ref().0.peer_addr();
     let address = address.map(|address| address.ip().to_canonical().to_string());
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router));
+    let connection = arrival::SOCKET.scope(socket, connection);
     if let Err(error) = fairness::serve_peer(address.unwrap_or_default(), connection).await {
         // No TLS close_notify is sent, so even an HTTP/1.0 client can tell an aborted body from a whole one.
         tracing::debug!(%error, "an HTTP connection failed");

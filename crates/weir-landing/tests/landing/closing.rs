@@ -208,3 +208,17 @@ fn a_closing_manifest_abandons_each_of_its_parents() {
         assert!(weir_landing::is_abandoned(&fixture.store, fork, Some(root)).unwrap());
     }
 }
+
+#[test]
+fn source_is_closed_although_a_refused_request_named_its_branch_meanwhile() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let source = fixture.commit("task", &[root], &[("task", "task")]);
+    let unrelated = fixture.commit("other", &[], &[("other", "other")]);
+    fixture.run_until_idle();
+    fixture.submit(source, "main");
+    fixture.drain();
+    fixture.submit(unrelated, "task");
+    fixture.now += std::time::Duration::from_secs(1);
+    fixture.run_until_idle();
+    assert!(!fixture.list_open_heads().contains(&source));
+}

@@ -96,20 +96,54 @@ fn task_that_was_restored_with_an_edit_continues_after_a_later_edit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a child of a reverted fast-forward lands")]
 fn child_of_a_reverted_fast_forward_is_refused() {
-    assert!(
-        is_continuation_refused("main", &["old", "new", "old"]),
-        "known issue: a child of a reverted fast-forward lands"
-    );
+    assert!(is_continuation_refused("main", &["old", "new", "old"]));
+    assert!(!is_continuation_refused("main", &["old", "new", "edit"]));
+    assert!(!is_continuation_refused(
+        "main",
+        &["old", "new", "old", "new"]
+    ));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a deleted line returns unnoticed")]
+fn only_its_pusher_continues_a_fast_forward_that_was_wholly_reverted() {
+    let whole_revert = [("first", ""), ("second", "")];
+    for (token_name, branch, reverted_count, is_refused) in [
+        ("agent", "main", 2, true),
+        ("agent", "main", 1, false),
+        ("agent", "task", 2, false),
+        ("other", "main", 2, false),
+    ] {
+        let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+        fixture.token_name = Some("agent");
+        let first = fixture.commit("main", &[root], &[("first", "1"), ("second", "2")]);
+        let second = fixture.commit("main", &[first], &[("third", "3")]);
+        assert_eq!(fixture.land_cleanly(second), second);
+        let revert = fixture.commit("main", &[second], &whole_revert[..reverted_count]);
+        fixture.land_cleanly(revert);
+        fixture.token_name = Some(token_name);
+        let child = fixture.commit(branch, &[second], &[("fix", "fix")]);
+        let ticket = fixture.land(child, "main");
+        let outcome = fixture.get_outcome(ticket);
+        assert_eq!(
+            matches!(outcome, LandingOutcome::Refused { .. }),
+            is_refused,
+            "{outcome:?}"
+        );
+        if is_refused {
+            // A merge of the tip has the tree that will land.
+            let merge = fixture.commit("main", &[child, revert], &whole_revert);
+            let other = fixture.commit("other", &[revert], &[("other", "other")]);
+            fixture.land_cleanly(other);
+            fixture.land_cleanly(merge);
+        }
+    }
+}
+
+#[test]
 fn deleted_line_that_returns_between_two_edits_is_a_revert() {
-    let versions = ["a\nb\nc\n", "a\nc\n", "x\ny\n", "x\nb\ny\n"];
-    assert!(
-        is_continuation_refused("task", &versions),
-        "known issue: a deleted line returns unnoticed"
-    );
+    let versions = ["a\nb\nc\n", "a\nc\n", "x\ny\n", "x\nb\ny\n", "x\ny\n"];
+    assert!(is_continuation_refused("task", &versions[..4]));
+    assert!(!is_continuation_refused("task", &versions[..3]));
+    assert!(!is_continuation_refused("task", &versions));
 }

@@ -45,7 +45,7 @@ impl Host for TestHost {
         name == REVOKED_TOKEN_NAME
     }
 
-    fn is_name_revoked(&mut self, _name: &str) -> bool {
+    fn is_name_revoked(&mut self, _name: &str, _ticket: Option<u64>) -> bool {
         self.are_tokens_revoked
     }
 
@@ -126,7 +126,7 @@ pub struct Fixture {
     /// The token that pushes and requests landings.
     pub token_name: Option<&'static str>,
     term: u64,
-    now: Duration,
+    pub now: Duration,
     last_ticket: u64,
 }
 

@@ -64,7 +64,8 @@ impl LocalQueries {
     /// Returns what the name `branch` means: its tip, or else its newest open head by time and id, or else
     /// its newest closed head. A head that was closed by its landing stands for the commit that landed.
     pub fn find_branch_head(&self, branch: &str) -> ApiResult<Option<Revision>> {
-        if let Some(record) = weir_sync::read_branch_record(&self.store, branch)?
+        let record = weir_sync::read_branch_record(&self.store, branch)?;
+        if let Some(record) = &record
             && record.are_heads_forks()
         {
             return Ok(record.get_tip().map(|id| Revision {
@@ -72,9 +73,14 @@ impl LocalQueries {
                 head_count: None,
             }));
         }
-        let heads = self.list_open_heads(branch)?;
-        if let Some(&id) = heads.first() {
-            return Ok(Some(Revision {
+        let mut heads = self.list_open_heads(branch)?;
+        if !heads.is_empty() {
+            if record.is_some_and(|record| record.is_protected()) {
+                // Such a head never becomes the tip. A later read of the content reports any error.
+                let is_invalid = |id: &&Id| self.history.has_invalid_file(**id).unwrap_or(false);
+                heads.drain(..heads.iter().take_while(is_invalid).count());
+            }
+            return Ok(heads.first().map(|&id| Revision {
                 id,
                 head_count: Some(heads.len()).filter(|&count| count > 1),
             }));

@@ -324,6 +324,11 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
             if values.contains(&LANDED_MARKER) {
                 return Ok(None);
             }
+            let marker = [source, LANDED_MARKER];
+            let has_landed = landings.refusals.lock().contains(&marker);
+            if has_landed {
+                return landings.store_entries(vec![marker]).map(|()| None);
+            }
             // Of one write, only the newest visible manifest of each line lands. A peer may have sent this one's
             // entries without its child's, so the store decides.
             if !values.contains(&source) {
@@ -370,16 +375,18 @@ async fn land_as_writers(
         return Err(SyncError::new(ErrorCode::Unavailable, "the hub is recovering").into());
     }
     let membership = shared.get_membership();
+    let replication = &hub.deferred_landings.replication;
     for token_hash in token_hashes {
         if let Ok(token) = membership.check_token(token_hash, get_unix_time()) {
             request.requested_by = Some(token.name.clone());
             let outcome = hub.land(request.clone(), LANDING_TIMEOUT).await?;
             if matches!(outcome, LandingOutcome::Landed { .. }) {
-                let entries = vec![[request.source, LANDED_MARKER]];
-                run_blocking(hub, move |landings| landings.store_entries(entries)).await?;
+                let marker = [request.source, LANDED_MARKER];
+                run_blocking(hub, move |landings| landings.store_entries(vec![marker])).await?;
+                // A peer that is absent gets the marker with the refusals.
+                replication.announce_refusal(hub, marker).await?;
                 return Ok(true);
             }
-            let replication = &hub.deferred_landings.replication;
             replication
                 .announce_refusal(hub, [request.source, token_hash])
                 .await?;

@@ -15,6 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use weir_format::limits::{MAX_HANDSHAKE_COUNT, MAX_HANDSHAKE_SECONDS};
 use weir_sync::{ErrorCode, Message, SyncError};
 
+use super::admin_connections::has_admin_token;
 use super::{HttpHandler, HubHandle};
 use crate::certificates::parse_hub_name;
 use crate::descriptors::{ACCEPT_RETRY_DELAY, get_client_connection_limit, get_handshake_limit};
@@ -23,8 +24,10 @@ use crate::metrics::Stage;
 use crate::storage::{RELEASE_POLL_INTERVAL, RELEASE_TIMEOUT};
 use crate::tls::{ServerStream, WIRE_PROTOCOL, allow_long_pauses, prepare_socket};
 
-/// How long a client that is over the limit gets to read the refusal.
+/// How long a client that is over the limit gets to send its token, and then to read the refusal.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
+/// How many connections of the administrator a hub admits past its limit.
+const RESERVED_CONNECTION_COUNT: usize = 8;
 const OVERLOADED_MESSAGE: &str = "the hub is at its limit of client connections";
 
 /// `[::]` means every interface: IPv4 and IPv6, or IPv4 alone on a kernel without IPv6.
@@ -78,6 +81,7 @@ pub(super) async fn accept_connections(
         hub: hub.clone(),
         acceptor: TlsAcceptor::from(tls_config),
         client_permits: Arc::new(Semaphore::new(get_client_connection_limit())),
+        reserved_permits: Arc::new(Semaphore::new(RESERVED_CONNECTION_COUNT)),
     };
     let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
     let mut handshakes_by_age = BTreeMap::new();
@@ -118,6 +122,7 @@ struct Admission {
     hub: HubHandle,
     acceptor: TlsAcceptor,
     client_permits: Arc<Semaphore>,
+    reserved_permits: Arc<Semaphore>,
 }
 
 struct AdmittedConnection {
@@ -133,7 +138,7 @@ impl Admission {
         let result =
             tokio::time::timeout(Duration::from_secs(MAX_HANDSHAKE_SECONDS), handshake).await;
         let metrics = self.hub.driver.metrics();
-        let Ok(Ok(stream)) = result else {
+        let Ok(Ok(mut stream)) = result else {
             metrics.failed_handshakes.inc();
             return None;
         };
@@ -144,19 +149,24 @@ impl Admission {
             .peer_certificates()
             .and_then(<[_]>::first)
             .and_then(parse_hub_name);
-        let client_permit = match certified_hub {
-            Some(_) => None,
-            None => match self.client_permits.try_acquire_owned() {
-                Ok(permit) => Some(permit),
-                Err(_) => {
-                    metrics.connections_over_limit.inc();
-                    let error = SyncError::new(ErrorCode::Overloaded, OVERLOADED_MESSAGE);
-                    let refusal = refuse_connection(stream, error, "unavailable");
-                    let _ = tokio::time::timeout(REFUSAL_TIMEOUT, refusal).await;
-                    return None;
-                }
-            },
-        };
+        let mut client_permit = None;
+        if certified_hub.is_none() {
+            client_permit = self.client_permits.try_acquire_owned().ok();
+            if client_permit.is_none()
+                && tokio::time::timeout(REFUSAL_TIMEOUT, has_admin_token(&self.hub, &mut stream))
+                    .await
+                    == Ok(true)
+            {
+                client_permit = self.reserved_permits.try_acquire_owned().ok();
+            }
+            if client_permit.is_none() {
+                metrics.connections_over_limit.inc();
+                let error = SyncError::new(ErrorCode::Overloaded, OVERLOADED_MESSAGE);
+                let refusal = refuse_connection(stream, error, "unavailable");
+                let _ = tokio::time::timeout(REFUSAL_TIMEOUT, refusal).await;
+                return None;
+            }
+        }
         Some(AdmittedConnection {
             stream,
             certified_hub,
@@ -211,7 +221,7 @@ pub(super) async fn refuse_connection(
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
 }
 
-fn is_wire_protocol(stream: &ServerStream) -> bool {
+pub(super) fn is_wire_protocol(stream: &ServerStream) -> bool {
     stream.get_ref().1.alpn_protocol() == Some(WIRE_PROTOCOL)
 }
 

@@ -1,5 +1,6 @@
 //! A hub: a store, its state machine, and one TLS port for peers, leaves and HTTPS.
 
+mod admin_connections;
 mod deferred_landings;
 mod listener;
 pub(crate) mod position;
@@ -240,7 +241,8 @@ impl HubHandle {
     pub fn authenticate_token(&self, secret: &str) -> Result<Token, NodeError> {
         let may_lack_revocations = self.shared().may_lack_revocations();
         let membership = self.shared().get_membership();
-        let token = membership.authenticate_token(secret, get_unix_time())?;
+        let token =
+            membership.authenticate_on_hub(secret, get_unix_time(), self.shared().get_state())?;
         let cause = if token.name == ADMIN_TOKEN_NAME {
             return Ok(token.clone());
         } else if may_lack_revocations {

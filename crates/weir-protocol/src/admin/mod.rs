@@ -8,7 +8,7 @@ use weir_format::Id;
 
 pub use record::{Access, AdminChange, AdminKey, HubAddress, Removal, Token, hash_token};
 
-use crate::{ErrorCode, SyncError};
+use crate::{ErrorCode, NodeState, SyncError};
 
 /// The name of the token in `admin.toml`. It cannot be revoked, so no other token can have the name.
 pub const ADMIN_TOKEN_NAME: &str = "admin";
@@ -182,6 +182,24 @@ impl Membership {
     /// Returns the token whose secret is `secret`, if it is valid at `unix_time` seconds.
     pub fn authenticate_token(&self, secret: &str, unix_time: u64) -> Result<&Token, SyncError> {
         self.check_token(hash_token(secret), unix_time)
+    }
+
+    /// As [`Self::authenticate_token`], on a hub in `state`. One that stores no new records refuses an unknown token
+    /// retryably.
+    pub fn authenticate_on_hub(
+        &self,
+        secret: &str,
+        unix_time: u64,
+        state: NodeState,
+    ) -> Result<&Token, SyncError> {
+        let hash = hash_token(secret);
+        if matches!(state, NodeState::DiskFull | NodeState::Isolated)
+            && !self.tokens.contains_key(&hash)
+        {
+            let message = "the token is not known to this hub, which misses new ones while it has no peer or a full disk";
+            return Err(SyncError::new(ErrorCode::Unavailable, message));
+        }
+        self.check_token(hash, unix_time)
     }
 
     /// Returns the token with `hash`, if it is valid at `unix_time` seconds.

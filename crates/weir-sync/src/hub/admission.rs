@@ -98,10 +98,11 @@ impl Hub {
     ) -> Result<(), SyncError> {
         // A recovering hub takes nothing from a client but signed admin records, which is how an operator
         // removes the peer that it is waiting for. It may not know a new token yet, so its refusal is retryable.
-        let token = self
-            .administration
-            .membership
-            .authenticate_token(secret, self.replica.unix_time);
+        let token = self.administration.membership.authenticate_on_hub(
+            secret,
+            self.replica.unix_time,
+            self.replica.get_state(),
+        );
         let token = match (self.replica.get_state(), token) {
             (NodeState::Recovering, Ok(token)) => token,
             (_, token) if self.is_answering_clients() => token?,

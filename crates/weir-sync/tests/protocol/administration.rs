@@ -388,6 +388,29 @@ fn a_hub_that_cannot_write_applies_a_revocation_from_its_peers() {
 }
 
 #[test]
+fn a_hub_that_misses_a_new_token_refuses_it_retryably() {
+    for state in [NodeState::DiskFull, NodeState::Isolated] {
+        let mut cluster = Cluster::start(3);
+        let disk = cluster.network.get_node("hub-c").disk.clone();
+        match state {
+            NodeState::DiskFull => disk.set_capacity(Some(disk.get_used_bytes())),
+            _ => cluster.partition("hub-c", &["hub-a", "hub-b"]),
+        }
+        cluster
+            .push_to_hub("hub-a", &[make_blob(1, 500_000)])
+            .unwrap();
+        cluster.wait_for_state("hub-c", state);
+        apply_change(&mut cluster, "hub-a", &make_token("new", None));
+        let answer = cluster.connect_client("client", "hub-c", "new");
+        disk.set_capacity(None);
+        assert!(
+            matches!(&answer, Message::Refused(error) if error.code.is_retryable()),
+            "{answer:?}"
+        );
+    }
+}
+
+#[test]
 fn revoked_hubs_that_reach_a_member_never_serve() {
     for removed_hubs in [["hub-a", "hub-b"], ["hub-c", "hub-d"]] {
         let mut cluster = Cluster::start(4);

@@ -1,9 +1,12 @@
 //! Allowed tokens and required checks, through each interface.
 
+use std::time::Duration;
+use std::{fs, thread};
+
 use serde_json::json;
 
 use crate::http::{Api, build_manifest, hash_blob};
-use crate::support::{Agent, Cluster, get_string, run_git, wait_until};
+use crate::support::{Agent, Cluster, Signal, get_string, run_git, wait_until};
 
 /// Returns a cluster whose `main` has one commit and the policy `options`, with an agent of the token `default`.
 fn start_with_policy(options: &[&str]) -> (Cluster, Agent, String) {
@@ -208,4 +211,83 @@ fn tag_is_refused_the_name_of_a_branch_that_the_leaf_has_not_pulled() {
     crate::landing::commit_task(&founder, "feature", "file", "content");
     let outcome = agent.try_json(&["tag", "feature", "main"]);
     outcome.expect_error(1, "already_exists");
+}
+
+#[test]
+fn a_result_that_waited_at_a_paused_hub_does_not_replace_a_later_one() {
+    for is_leader_paused in [false, true] {
+        let cluster = Cluster::start(3);
+        let arguments = ["token", "create", "ci", "--check", "unit"];
+        let token = get_string(
+            &cluster.run_admin_command(&arguments).expect_json(),
+            "token",
+        );
+        let status = cluster.run_cluster_command(&["wait"]).expect_json();
+        let leader = get_string(&status["consensus"], "leader");
+        let mut names = cluster.list_hub_names();
+        names.sort_by_key(|name| (*name == leader) != is_leader_paused);
+        let [paused_api, other_api] = [&names[0], &names[1]].map(|name| {
+            Api::connect(&cluster, name).with_authorization(&format!("Bearer {token}"))
+        });
+        // The paused hub's request uses this connection.
+        let id = paused_api.push_manifest(&build_manifest(&[], "Root", json!([])));
+        let target = format!("/v1/manifests/{id}/checks");
+        let put_result = |api: &Api, state: &str| {
+            let body = json!({"state": state}).to_string();
+            api.send("PUT", &format!("{target}/unit"), body.as_bytes())
+        };
+        cluster.signal_hub(&names[0], Signal::STOP);
+        let reply = thread::scope(|scope| {
+            let request = scope.spawn(|| put_result(&paused_api, "passed"));
+            thread::sleep(Duration::from_secs(1));
+            wait_until("the later result is recorded", || {
+                put_result(&other_api, "failed").status == 200
+            });
+            cluster.signal_hub(&names[0], Signal::CONT);
+            request.join().unwrap()
+        });
+        assert_eq!(reply.status, 503);
+        wait_until("the later result is listed", || {
+            other_api.get(&target).parse_json()["checks"][0]["state"] == "failed"
+        });
+        wait_until("a repeated request replaces it", || {
+            put_result(&paused_api, "passed").parse_json()["checks"][0]["state"] == "passed"
+        });
+    }
+}
+
+#[test]
+fn protecting_a_branch_does_not_land_a_head_of_a_revoked_token() {
+    let (cluster, _agent, root) = start_with_policy(&[]);
+    let api = Api::connect(&cluster, "hub-2");
+    let leaked = connect_with_token(&cluster, &["leaked"]);
+    // The leader lands the heads from the newest.
+    let [oldest_id, leaked_id, _] = [(&api, 1), (&leaked, 2), (&api, 3)].map(|(api, day)| {
+        let entries = json!([{"path": format!("file-{day}"), "mode": "file", "text": "text"}]);
+        let mut manifest = build_manifest(&[&root], "Head", entries);
+        manifest["branch"] = "release".into();
+        manifest["time"] = format!("2027-01-0{day}T00:00:00Z").into();
+        api.push_manifest(&manifest)
+    });
+    for arguments in [
+        ["token", "revoke", "leaked"],
+        ["branch", "protect", "release"],
+    ] {
+        cluster.run_admin_command(&arguments).expect_success();
+    }
+    let get_status = |id: &str| {
+        let target = format!("/v1/landing-status?source={id}&branch=release");
+        get_string(&api.get(&target).expect_json(), "status")
+    };
+    let is_refusal_logged = |name: &String| {
+        let log = fs::read_to_string(cluster.get_directory().join(format!("{name}.log")));
+        log.unwrap()
+            .contains(&format!("{leaked_id} of release was not landed"))
+    };
+    wait_until("the leader has decided on both heads", || {
+        get_status(&oldest_id) == "landed"
+            && (get_status(&leaked_id) == "landed"
+                || cluster.list_hub_names().iter().any(is_refusal_logged))
+    });
+    assert_eq!(get_status(&leaked_id), "unlanded");
 }

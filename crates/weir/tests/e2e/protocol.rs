@@ -149,16 +149,38 @@ fn plaintext_and_silent_connections_do_not_affect_others() {
 }
 
 /// With 128 descriptors, a hub admits 64 clients and 32 concurrent handshakes.
-#[test]
-fn hub_at_its_connection_limits_refuses_clients_and_still_admits_its_peer() {
-    let cluster = Cluster::start(2);
-    cluster.kill_hub("hub-2");
+fn spawn_limited_hub(cluster: &Cluster, name: &str) -> ChildProcess {
     let script = r#"ulimit -n 128 && exec "$0" hub --config "$1""#;
     let mut command = Command::new("sh");
     command
         .args(["-c", script, env!("CARGO_BIN_EXE_weir")])
-        .arg(cluster.get_hub_config("hub-2"));
-    let _hub = ChildProcess::spawn(&mut command);
+        .arg(cluster.get_hub_config(name));
+    ChildProcess::spawn(&mut command)
+}
+
+#[test]
+fn token_that_fills_the_connection_limit_of_every_hub_is_revoked() {
+    let cluster = Cluster::start(2);
+    cluster.stop();
+    let _hubs = ["hub-1", "hub-2"].map(|name| spawn_limited_hub(&cluster, name));
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let config = cluster.load_client_config();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap();
+    let connect = |hub| runtime.block_on(WireClient::connect(&config, hub, "test", Lane::Small));
+    let clients: Vec<_> = config.hubs.iter().cycle().take(140).map(connect).collect();
+    assert!(clients[138..].iter().all(Result::is_err));
+    let outcome = cluster.run_admin_command(&["token", "revoke", "default"]);
+    assert_eq!(outcome.expect_json()["pending_hubs"], serde_json::json!([]));
+}
+
+#[test]
+fn hub_at_its_connection_limits_refuses_clients_and_still_admits_its_peer() {
+    let cluster = Cluster::start(2);
+    cluster.kill_hub("hub-2");
+    let _hub = spawn_limited_hub(&cluster, "hub-2");
     cluster.wait_for_state("hub-2", NodeState::Serving);
     let config = cluster.load_client_config();
     let hub = config.find_hub("hub-2").unwrap();

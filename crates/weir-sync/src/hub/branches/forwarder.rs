@@ -7,6 +7,7 @@ use rand::Rng;
 use weir_consensus::Consensus;
 use weir_protocol::{BranchRequest, BranchResponse, OrderingMessage, Tag};
 
+use super::leading::RevokedNames;
 use super::mesh::{Mesh, Route};
 use super::replies::Caller;
 use super::sources::request_early_reports;
@@ -29,6 +30,10 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 struct PendingRequest {
     caller: Caller,
     request: BranchRequest,
+    /// Whether this hub sends the request again with each fence, instead of passing that to the caller.
+    renews_fence: bool,
+    /// How many tokens with the name of the request's token were revoked when it arrived.
+    revocation_count: u64,
     start_time: Time,
     /// Since when the request has had no leader that accepts it.
     waiting_start_time: Option<Time>,
@@ -68,6 +73,7 @@ pub(super) struct Forwarder {
     unsent_numbers: BTreeSet<u64>,
     next_send_time: Time,
     next_expiry_time: Time,
+    revoked_names: RevokedNames,
 }
 
 impl Forwarder {
@@ -81,6 +87,7 @@ impl Forwarder {
             unsent_numbers: BTreeSet::new(),
             next_send_time: replica.now,
             next_expiry_time: replica.now,
+            revoked_names: RevokedNames::default(),
         }
     }
 
@@ -106,6 +113,11 @@ impl Forwarder {
             return caller.reply(replica, Err(SyncError::new(ErrorCode::Overloaded, message)));
         }
         let pending = PendingRequest {
+            renews_fence: matches!(caller, Caller::Local(_))
+                && !matches!(request, BranchRequest::Fenced(..)),
+            revocation_count: self
+                .revoked_names
+                .count_revocations(replica, request.get_token_name()),
             caller,
             request,
             start_time: replica.now,
@@ -127,7 +139,7 @@ impl Forwarder {
         self.remove_requests(|pending| pending.caller == Caller::Local(request_id));
     }
 
-    /// Removes the request that `result` answers, and returns its caller. For a caller in this process, a fence
+    /// Removes the request that `result` answers, and returns its caller. With `renews_fence`, a fence
     /// makes it send the request again instead.
     pub(super) fn finish_request(
         &mut self,
@@ -136,7 +148,9 @@ impl Forwarder {
         result: &Result<BranchResponse, SyncError>,
     ) -> Option<Caller> {
         let pending = self.requests.get_mut(&number)?;
-        if let (Ok(BranchResponse::Fence(fence)), Caller::Local(_)) = (result, pending.caller) {
+        if let Ok(BranchResponse::Fence(fence)) = result
+            && pending.renews_fence
+        {
             pending.request.set_fence(*fence);
             self.unsent_numbers.insert(number);
             replica.wake_at(replica.now);
@@ -192,6 +206,7 @@ impl Forwarder {
                     request_id,
                     request,
                     is_source_visible,
+                    revocation_count: self.requests[&request_id].revocation_count,
                 },
             );
         }

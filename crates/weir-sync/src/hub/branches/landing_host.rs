@@ -1,5 +1,6 @@
 //! The hub, as the landing queues and the ledgers of its leadership use it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_consensus::{BranchChange, Consensus, Leadership};
@@ -10,7 +11,7 @@ use weir_store::VerifiedRecords;
 
 use super::BranchJobOutput;
 use super::job_timer::RunningJobs;
-use super::leading::RevokedNames;
+use super::leading::{PendingLanding, RevokedNames};
 use super::sources::{Continuation, SourceQuorum};
 use crate::job::Output;
 use crate::replica::Replica;
@@ -21,6 +22,7 @@ pub(super) struct LandingHost<'a> {
     pub(super) consensus: &'a mut Consensus,
     pub(super) leadership: Leadership,
     pub(super) running_jobs: &'a mut RunningJobs,
+    pub(super) landings: &'a BTreeMap<u64, PendingLanding>,
     pub(super) quorum: &'a mut SourceQuorum,
     pub(super) revoked_names: &'a mut RevokedNames,
     pub(super) answers: &'a mut Vec<(u64, Result<Answer, SyncError>)>,
@@ -43,9 +45,10 @@ impl weir_landing::Host for LandingHost<'_> {
         tokens.any(|(token, is_revoked)| is_revoked && token.name == name)
     }
 
-    fn is_name_revoked(&mut self, name: &str) -> bool {
+    fn is_name_revoked(&mut self, name: &str, ticket: Option<u64>) -> bool {
+        let count = ticket.and_then(|ticket| self.landings.get(&ticket)?.get_revocation_count());
         self.revoked_names
-            .check_name(self.replica, Some(name))
+            .check_name(self.replica, Some(name), count)
             .is_err()
     }
 
@@ -104,7 +107,7 @@ impl weir_landing::Host for LandingHost<'_> {
             self.replica.now,
             ticket,
             &[closing_id],
-            Continuation::Answer(outcome),
+            Continuation::Answer(closing_id, outcome),
         );
         self.replica.wake_at(self.replica.now);
     }

@@ -33,6 +33,8 @@ const MAX_PENDING_LANDING_COUNT: usize = 32_768;
 pub(super) struct Origin {
     pub(super) hub: Arc<str>,
     pub(super) request_id: u64,
+    /// How many tokens with the name of the request's token were revoked when that hub authorized it.
+    pub(super) revocation_count: u64,
 }
 
 impl Origin {
@@ -65,12 +67,24 @@ impl Origin {
 type LandingKey = (Id, String, Option<String>, LandingKind);
 
 /// A landing with all the concurrent requests for it. Retries of a slow merge thus share one.
-struct PendingLanding {
+pub(super) struct PendingLanding {
     /// The first request, or `None` for a change of protection or a request to a ledger.
     request: Option<LandingRequest>,
     origins: Vec<Origin>,
     /// How many of `origins` arrived before the landing's last [`CatchUp`] began.
     caught_up_origin_count: usize,
+    /// The manifest that closes a source that was already landed.
+    closing_id: Option<Id>,
+}
+
+impl PendingLanding {
+    /// Returns the `revocation_count` of the origin with the newest token.
+    pub(super) fn get_revocation_count(&self) -> Option<u64> {
+        self.origins
+            .iter()
+            .map(|origin| origin.revocation_count)
+            .max()
+    }
 }
 
 /// What runs once the leader has caught up.
@@ -150,7 +164,7 @@ impl Leading {
             partial_catch_up: CatchUp::new_partial(),
             held_tasks: BTreeMap::new(),
             held_adoptions,
-            fences: Fences::new(leadership),
+            fences: Fences::new(leadership, replica.now),
             revoked_names: RevokedNames::default(),
             fence_answers: Vec::new(),
             new_protections: Vec::new(),
@@ -173,7 +187,7 @@ impl Leading {
         request: BranchRequest,
         is_source_visible: bool,
     ) {
-        let request = match self.fences.admit_request(request) {
+        let request = match self.fences.admit_request(replica, request) {
             Ok(request) => request,
             Err(fence) => return self.fence_answers.push((origin, fence)),
         };
@@ -297,7 +311,9 @@ impl Leading {
                     self.hold_task(ticket, HeldTask::CreateTag(task))
                 }
                 Ok(Continuation::Record(task)) => self.start_ledger_task(replica, ticket, task),
-                Ok(Continuation::Answer(outcome)) => {
+                Ok(Continuation::Answer(closing_id, outcome)) => {
+                    let landing = self.landings.get_mut(&ticket);
+                    landing.expect("a ticket has a landing").closing_id = Some(closing_id);
                     self.answers.push((ticket, Ok(Answer::Landing(outcome))))
                 }
                 Err(error) => self.answers.push((ticket, Err(error))),
@@ -440,10 +456,11 @@ impl Leading {
 
     /// Queues `request`, unless its token has been revoked since its hub authorized it.
     fn start_landing(&mut self, replica: &Replica, ticket: u64, request: LandingRequest) {
-        match self
-            .revoked_names
-            .check_name(replica, request.requested_by.as_deref())
-        {
+        match self.revoked_names.check_name(
+            replica,
+            request.requested_by.as_deref(),
+            self.landings[&ticket].get_revocation_count(),
+        ) {
             Ok(()) => self.leader.land(ticket, request),
             Err(error) => self.answers.push((ticket, Err(error))),
         }
@@ -457,10 +474,11 @@ impl Leading {
             LedgerTask::SetCheck(_, result) => Some(&result.set_by),
             LedgerTask::ListChecks(_) | LedgerTask::Lock(_) => None,
         };
-        match self
-            .revoked_names
-            .check_name(replica, token_name.map(String::as_str))
-        {
+        match self.revoked_names.check_name(
+            replica,
+            token_name.map(String::as_str),
+            self.landings[&ticket].get_revocation_count(),
+        ) {
             Ok(()) => self.leader.add_ledger_task(ticket, task),
             Err(error) => self.answers.push((ticket, Err(error))),
         }
@@ -472,6 +490,7 @@ impl Leading {
             request: None,
             origins: vec![origin],
             caught_up_origin_count: 0,
+            closing_id: None,
         };
         self.landings.insert(ticket, landing);
         ticket
@@ -517,6 +536,7 @@ impl Leading {
                 request: Some(request.clone()),
                 origins: vec![origin],
                 caught_up_origin_count: 0,
+                closing_id: None,
             },
         );
         if self.landings.len() > MAX_PENDING_LANDING_COUNT {
@@ -540,18 +560,31 @@ impl Leading {
         for (origin, fence) in self.fence_answers.drain(..) {
             origin.answer(replica, mesh, Ok(BranchResponse::Fence(fence)));
         }
-        for (ticket, mut result) in std::mem::take(&mut self.answers) {
+        for (ticket, result) in std::mem::take(&mut self.answers) {
             let mut landing = self
                 .landings
                 .remove(&ticket)
                 .expect("a ticket has one answer");
             let mut origins = std::mem::take(&mut landing.origins);
+            let closing_id = landing.closing_id;
+            if is_new_landing(&result) {
+                // A hub sends its requests again on a new connection.
+                origins.dedup_by_key(|origin| (origin.hub.clone(), origin.request_id));
+            }
             if is_unknown_branch(&result) && origins.len() > landing.caught_up_origin_count {
                 // A push of the branch may have been acknowledged before the later requests, and be in transit.
                 landing.origins = origins.split_off(landing.caught_up_origin_count);
                 landing.caught_up_origin_count = landing.origins.len();
                 self.landings.insert(ticket, landing);
                 self.catch_up.add_ticket(ticket);
+                replica.wake_at(replica.now);
+            } else if is_new_landing(&result) && origins.len() > 1 {
+                // Only the first request made the landing. The others get `already_landed` once the source is closed.
+                landing.origins = origins.split_off(1);
+                landing.caught_up_origin_count = 0;
+                let request = landing.request.clone().expect("it is a landing");
+                self.landings.insert(ticket, landing);
+                self.leader.land(ticket, request);
                 replica.wake_at(replica.now);
             } else if let Some(request) = landing.request {
                 let key = (
@@ -576,22 +609,21 @@ impl Leading {
                 _ => {}
             }
             for origin in origins {
-                match &mut result {
+                match &result {
                     Err(error) => origin.answer(replica, mesh, Err(error.clone())),
-                    Ok(Answer::Landing(LandingOutcome::Landed {
-                        id,
-                        already_landed,
-                        record,
-                        ..
-                    })) => {
-                        let outcome = LandingOutcome::Landed {
-                            id: *id,
-                            // Only the first of the requests made the landing.
-                            already_landed: std::mem::replace(already_landed, true),
-                            record: record.clone(),
-                            stored_by: Vec::new(),
-                        };
-                        origin.answer(replica, mesh, Ok(BranchResponse::Landing(outcome)));
+                    Ok(Answer::Landing(outcome @ LandingOutcome::Landed { .. })) => {
+                        let response = BranchResponse::Landing(outcome.clone());
+                        match closing_id {
+                            None => origin.answer(replica, mesh, Ok(response)),
+                            Some(closing_id) => {
+                                let message = OrderingMessage::ClosedAnswer {
+                                    request_id: origin.request_id,
+                                    response,
+                                    closing_id,
+                                };
+                                mesh.send(replica, &origin.hub, message);
+                            }
+                        }
                     }
                     // A deposed leader would report a conflict with a tip that has been superseded.
                     Ok(answer) => self.unstarted_reads.push(PendingRead {
@@ -614,6 +646,7 @@ impl Leading {
             running_jobs: &mut self.running_jobs,
             leadership: self.leadership,
             answers: &mut self.answers,
+            landings: &self.landings,
             quorum: &mut self.quorum,
             revoked_names: &mut self.revoked_names,
         };
@@ -626,6 +659,16 @@ fn is_unknown_branch(result: &Result<Answer, SyncError>) -> bool {
         result,
         Ok(Answer::Landing(LandingOutcome::Refused {
             reason: RefusalReason::UnknownBranch,
+            ..
+        }))
+    )
+}
+
+fn is_new_landing(result: &Result<Answer, SyncError>) -> bool {
+    matches!(
+        result,
+        Ok(Answer::Landing(LandingOutcome::Landed {
+            already_landed: false,
             ..
         }))
     )

@@ -25,7 +25,9 @@ use rand::Rng;
 use weir_consensus::{Consensus, ConsensusStatus, FlushResult, Leadership};
 use weir_format::{Id, Reference, VersionVector};
 use weir_history::History;
-use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, OrderingMessage, TipPosition};
+use weir_protocol::{
+    BranchMessage, BranchRecord, BranchRequest, BranchResponse, OrderingMessage, TipPosition,
+};
 use weir_store::StoreError;
 use weir_store::disk::Disk;
 
@@ -417,10 +419,12 @@ impl Branches {
                 request_id,
                 request,
                 is_source_visible,
+                revocation_count,
             } => {
                 let origin = Origin {
                     hub: sender,
                     request_id,
+                    revocation_count,
                 };
                 match &mut self.leading {
                     Some(leading)
@@ -432,16 +436,13 @@ impl Branches {
                 }
             }
             OrderingMessage::Answer { request_id, result } => {
-                if let Some(caller) = self.forwarder.finish_request(replica, request_id, &result) {
-                    match result {
-                        Ok(response) => {
-                            self.replies
-                                .hold(replica.now, &mut self.records, caller, response)
-                        }
-                        Err(error) => caller.reply(replica, Err(error)),
-                    }
-                }
+                self.handle_answer(replica, request_id, result, None)
             }
+            OrderingMessage::ClosedAnswer {
+                request_id,
+                response,
+                closing_id,
+            } => self.handle_answer(replica, request_id, Ok(response), Some(closing_id)),
             OrderingMessage::Lineage { positions, vector } => {
                 self.merge_lineage(replica, sender, &positions, &vector)?
             }
@@ -484,6 +485,24 @@ impl Branches {
             }
         }
         Ok(())
+    }
+
+    fn handle_answer(
+        &mut self,
+        replica: &mut Replica,
+        request_id: u64,
+        result: Result<BranchResponse, SyncError>,
+        closing_id: Option<Id>,
+    ) {
+        if let Some(caller) = self.forwarder.finish_request(replica, request_id, &result) {
+            match result {
+                Ok(response) => {
+                    self.replies
+                        .hold(replica.now, &mut self.records, caller, response, closing_id)
+                }
+                Err(error) => caller.reply(replica, Err(error)),
+            }
+        }
     }
 
     /// Performs the outputs of the consensus group. Returns whether any of them may have caused further work.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use weir_format::{Id, Reference};
 use weir_protocol::{BranchMessage, BranchResponse, LandingOutcome};
 
 use super::records::HubRecords;
@@ -39,6 +40,8 @@ impl Caller {
 struct HeldReply {
     caller: Caller,
     response: BranchResponse,
+    /// The manifest that closes a landing's source, until it is visible here.
+    closing_id: Option<Id>,
     start_time: Time,
 }
 
@@ -55,6 +58,7 @@ impl HeldReplies {
         records: &mut HubRecords,
         caller: Caller,
         response: BranchResponse,
+        closing_id: Option<Id>,
     ) {
         for record in response.list_records() {
             records.add_committed(record.clone());
@@ -62,6 +66,7 @@ impl HeldReplies {
         self.replies.push(HeldReply {
             caller,
             response,
+            closing_id,
             start_time: now,
         });
     }
@@ -80,6 +85,13 @@ impl HeldReplies {
     /// response also waits until the hub shows them.
     pub(super) fn poll(&mut self, replica: &mut Replica, records: &HubRecords) {
         for mut reply in std::mem::take(&mut self.replies) {
+            // After an error, the next poll repeats the lookup.
+            reply.closing_id.take_if(|id| {
+                matches!(
+                    replica.closures.is_known_closed(Reference::manifest(*id)),
+                    Ok(true)
+                )
+            });
             let required = reply.response.list_records();
             let is_replicated = required.iter().all(|record| records.is_replicated(record));
             let is_ready = match reply.caller {
@@ -88,7 +100,7 @@ impl HeldReplies {
                     .iter()
                     .all(|record| records.shown().includes(record)),
             };
-            if is_ready {
+            if is_ready && reply.closing_id.is_none() {
                 if let BranchResponse::Landing(LandingOutcome::Landed {
                     record, stored_by, ..
                 }) = &mut reply.response
@@ -105,6 +117,12 @@ impl HeldReplies {
                     replica,
                     Err(SyncError::new(ErrorCode::Unavailable, message)),
                 );
+            } else if let Some(id) = reply.closing_id
+                && replica.get_age(reply.start_time) >= replica.tuning.connection_timeout
+            {
+                let message = format!("the manifest {id} is not visible on {} yet", replica.name);
+                let error = SyncError::new(ErrorCode::Unavailable, message);
+                reply.caller.reply(replica, Err(error));
             } else {
                 self.replies.push(reply);
             }

@@ -103,7 +103,7 @@ pub(super) enum Continuation {
     /// The manifest is the source.
     Land(LandingRequest),
     /// The manifest closes a source that was already landed.
-    Answer(LandingOutcome),
+    Answer(Id, LandingOutcome),
     /// The manifests are the targets of tags, or have been checked.
     Record(LedgerTask),
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_format::{Artifact, Entry, FileState, Id, Manifest, ManifestHeader, Mode, Record};
+use weir_sync::JobKind;
 
 use crate::support::{Cluster, make_blob, make_manifest, seconds};
 
@@ -88,4 +89,39 @@ fn conflicting_fork_that_a_deposed_leader_retired_is_listed_until_it_lands() {
     let (tip, _) = cluster.land(&leader, resolution.id);
     cluster.run_for(seconds(1.0));
     assert_eq!(cluster.list_open_heads(&leader), [tip]);
+}
+
+#[test]
+fn request_that_shares_a_landing_is_answered_once_the_source_is_closed() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, _) = cluster.find_roles("hub-a");
+    let source = cluster.push_task(&leader, root);
+    let request_ids = [(); 2].map(|()| cluster.begin_landing(&leader, source));
+    let (landing, already_landed) = cluster.finish_landing(&leader, request_ids[1]);
+    assert!(already_landed);
+    assert!(!cluster.get_store(&leader).is_head(source).unwrap());
+    assert_eq!(
+        cluster.finish_landing(&leader, request_ids[0]),
+        (landing, false)
+    );
+}
+
+#[test]
+fn hub_answers_already_landed_only_once_it_shows_the_source_as_closed() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (_, followers) = cluster.find_roles("hub-a");
+    let hub = &followers[0];
+    // It lands as an ancestor, so only a request for it closes it.
+    let source = cluster.push_task(hub, root);
+    let child = make_manifest("child", &[source], Some(source), &[]);
+    let child_id = child.id;
+    cluster.push_to_hub(hub, &[child]).unwrap();
+    cluster.land(hub, child_id);
+    cluster.run_for(seconds(1.0));
+    cluster.network.get_node(hub).hung_job_kind = Some(JobKind::StoreFlush);
+    let request_id = cluster.begin_landing(hub, source);
+    cluster.run_for(seconds(0.3));
+    cluster.network.get_node(hub).hung_job_kind = None;
+    assert!(cluster.finish_landing(hub, request_id).1);
+    assert!(!cluster.get_store(hub).is_head(source).unwrap());
 }

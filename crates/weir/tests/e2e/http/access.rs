@@ -116,7 +116,28 @@ fn a_write_that_was_opened_before_a_revocation_has_no_effect() {
 }
 
 #[test]
+fn an_idle_event_stream_ends_when_its_token_is_revoked() {
+    let cluster = Cluster::start(2);
+    let leaked = connect_with_new_token(&cluster, &Api::connect(&cluster, "hub-1"));
+    let mut events = EventStream::open(&leaked, "", "");
+    run_token_command(&cluster, &["revoke", "leaked"]);
+    let start_time = std::time::Instant::now();
+    assert!(events.read_event().is_none());
+    // The first keep-alive comment is due after 15 s.
+    assert!(start_time.elapsed().as_secs() < 7);
+}
+
+#[test]
 fn a_request_that_reaches_the_leader_after_a_revocation_has_no_effect() {
+    check_requests_after_revocation(false);
+}
+
+#[test]
+fn a_new_token_of_the_same_name_does_not_authorize_a_forwarded_request() {
+    check_requests_after_revocation(true);
+}
+
+fn check_requests_after_revocation(is_name_reused: bool) {
     let cluster = Cluster::start(3);
     let network = Network::interpose(&cluster);
     let status = cluster.run_cluster_command(&["wait"]).expect_json();
@@ -146,6 +167,7 @@ fn a_request_that_reaches_the_leader_after_a_revocation_has_no_effect() {
         thread::sleep(std::time::Duration::from_millis(100));
         run_token_command(&cluster, &["revoke", "leaked"]);
     });
+    let rotated = is_name_reused.then(|| connect_with_new_token(&cluster, &api));
     let list_effects = |api: &Api| {
         let tip = get_string(&api.get("/v1/revision?name=main").expect_json(), "id");
         [&format!("/v1/manifests/{tip}/files"), "/v1/tags"]
@@ -163,7 +185,8 @@ fn a_request_that_reaches_the_leader_after_a_revocation_has_no_effect() {
     // These follow the delayed requests on their connection.
     send_requests(&api, "later");
     assert_eq!(list_effects(&api), expected_effects);
-    send_requests(&connect_with_new_token(&cluster, &api), "rotated");
+    let rotated = rotated.unwrap_or_else(|| connect_with_new_token(&cluster, &api));
+    send_requests(&rotated, "rotated");
 }
 
 #[test]

@@ -114,7 +114,6 @@ fn no_landing_makes_an_invalid_symlink_the_first_tip() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a branch without a tip means a head that no tree can use")]
 fn a_branch_without_a_tip_is_cloned_beside_a_head_with_an_invalid_symlink() {
     let cluster = Cluster::start(2);
     let api = Api::connect(&cluster, "hub-1");
@@ -127,9 +126,47 @@ fn a_branch_without_a_tip_is_cloned_beside_a_head_with_an_invalid_symlink() {
     let outcome = build_command(["clone", "cluster/client.toml", "agent", "--no-daemon"])
         .current_dir(cluster.get_root())
         .run();
-    assert_eq!(
-        outcome.exit_status,
-        Some(0),
-        "known issue: a branch without a tip means a head that no tree can use"
-    );
+    outcome.expect_success();
+}
+
+#[test]
+fn no_protection_makes_an_invalid_symlink_the_first_tip() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let protect_branch = |branch| {
+        let outcome = cluster.run_admin_command(&["branch", "protect", branch]);
+        outcome.expect_json()["tip"].take()
+    };
+    let land_source = |source: &str, branch: &str| {
+        let reply = api.post_json("/v1/landings", &json!({"source": source, "branch": branch}));
+        get_string(&reply.expect_json(), "id")
+    };
+    let repair = json!([{"path": "link", "mode": "symlink", "text": "target"}]);
+    let invalid_root = push_invalid_root(&api, "empty");
+    assert_eq!(protect_branch("empty"), Value::Null);
+    let root = api.push_manifest(&build_task(&invalid_root, "empty", repair));
+    assert_eq!(land_source(&root, "empty"), root);
+
+    for branch in ["protected", "landed"] {
+        let valid_id = api.push_manifest(&build_task(&root, branch, json!([])));
+        let target = format!("{branch}\0");
+        let entries = json!([{"path": "invalid", "mode": "symlink", "id": hash_blob(&target)}]);
+        let head = api.push_manifest(&build_task(&valid_id, branch, entries));
+        api.send("POST", "/v1/blobs", target.as_bytes())
+            .expect_json();
+        if branch == "protected" {
+            assert_eq!(protect_branch(branch), valid_id);
+        }
+        let task = api.push_manifest(&build_task(&valid_id, "task", json!([])));
+        let files = api.get(&format!(
+            "/v1/manifests/{}/files",
+            land_source(&task, branch)
+        ));
+        assert_eq!(files.expect_json()["files"].as_array().unwrap().len(), 1);
+        let repair = json!([{"path": "invalid", "mode": "file", "text": "text"}]);
+        land_source(
+            &api.push_manifest(&build_task(&head, "repair", repair)),
+            branch,
+        );
+    }
 }

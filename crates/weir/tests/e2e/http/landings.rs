@@ -655,7 +655,18 @@ fn a_restart_does_not_land_a_deferred_write_again_on_a_new_branch_of_its_name() 
         });
     }
 
-    let mut closing = build_manifest(&[&get_string(&get_main(&api), "tip")], "close", json!([]));
+    replace_main(&cluster, &api, &root);
+    cluster.stop();
+    cluster.restart();
+    let api = Api::connect(&cluster, "hub-1");
+    api.send("POST", "/v1/blobs", b"last").expect_json();
+    wait_until("the last write has landed", || has_landed(&api, &last_id));
+    assert!(!has_landed(&api, &id));
+}
+
+/// Closes the tip of `main`, and protects a new branch of that name, which starts at `root`.
+fn replace_main(cluster: &Cluster, api: &Api, root: &str) {
+    let mut closing = build_manifest(&[&get_string(&get_main(api), "tip")], "close", json!([]));
     closing["closed"] = true.into();
     let set_protection = |command| {
         cluster
@@ -664,14 +675,38 @@ fn a_restart_does_not_land_a_deferred_write_again_on_a_new_branch_of_its_name() 
     };
     set_protection("unprotect");
     api.push_manifest(&closing);
-    api.push_manifest(&build_commit("main", &[&root], "new", "new"));
+    api.push_manifest(&build_commit("main", &[root], "new", "new"));
     set_protection("protect");
-    cluster.stop();
-    cluster.restart();
+}
+
+#[test]
+fn a_hub_that_was_down_does_not_land_a_deferred_write_again_on_a_new_branch_of_its_name() {
+    let cluster = Cluster::start(3);
+    let [root, id] = write_deferred_commit(&cluster);
+    let path = cluster.get_directory().join("hub-3.data/deferred-landings");
+    let has_entries = || std::fs::metadata(&path).is_ok_and(|metadata| metadata.len() > 0);
+    wait_until("hub-3 has the entries", has_entries);
+    cluster.kill_hub("hub-3");
+    let has_landed = || {
+        let target = format!("/v1/landing-status?source={id}&branch=main");
+        Api::connect(&cluster, "hub-1").get(&target).expect_json()["status"] == "landed"
+    };
     let api = Api::connect(&cluster, "hub-1");
-    api.send("POST", "/v1/blobs", b"last").expect_json();
-    wait_until("the last write has landed", || has_landed(&api, &last_id));
-    assert!(!has_landed(&api, &id));
+    // The write lands as a merge, so closing the tip does not close it.
+    let other = build_commit("main", &[&root], "other", "other");
+    wait_until("another commit has landed", || {
+        api.post_json("/v1/manifests", &other).parse_json()["landed"] == true
+    });
+    api.send("POST", "/v1/blobs", b"late").expect_json();
+    wait_until("the write has landed", has_landed);
+    replace_main(&cluster, &api, &root);
+    let expected_tip = get_main(&api)["tip"].take();
+    cluster.restart();
+    wait_until("hub-3 has finished the write", || !has_entries());
+    assert_eq!(
+        get_main(&Api::connect(&cluster, "hub-3"))["tip"],
+        expected_tip
+    );
 }
 
 #[test]

@@ -9,6 +9,9 @@ use weir_consensus::Leadership;
 use weir_format::Id;
 use weir_protocol::{BranchRequest, Fence};
 
+use crate::Time;
+use crate::replica::Replica;
+
 /// Past this many values, all earlier fences become invalid, and their senders get new ones.
 const MAX_KEY_COUNT: usize = 16_384;
 
@@ -18,26 +21,31 @@ type ValueKey = (Option<Id>, String);
 pub(super) struct Fences {
     /// Its number counts the accepted requests.
     current: Fence,
-    min_number: u64,
-    /// For each value, the number after its last accepted request.
-    last_numbers: BTreeMap<ValueKey, u64>,
+    /// The entry of each value that `last_changes` lacks.
+    default_change: (u64, Time),
+    /// For each value, the number after its last accepted request, and the time of that.
+    last_changes: BTreeMap<ValueKey, (u64, Time)>,
 }
 
 impl Fences {
-    pub(super) fn new(Leadership { epoch, term }: Leadership) -> Self {
+    pub(super) fn new(Leadership { epoch, term }: Leadership, now: Time) -> Self {
         Self {
             current: Fence {
                 epoch,
                 term,
-                number: 0,
+                ..Fence::default()
             },
-            min_number: 0,
-            last_numbers: BTreeMap::new(),
+            default_change: (0, now),
+            last_changes: BTreeMap::new(),
         }
     }
 
     /// Returns `request` without its fence if it may run, and otherwise the fence with which to send it again.
-    pub(super) fn admit_request(&mut self, request: BranchRequest) -> Result<BranchRequest, Fence> {
+    pub(super) fn admit_request(
+        &mut self,
+        replica: &Replica,
+        request: BranchRequest,
+    ) -> Result<BranchRequest, Fence> {
         let (fence, request) = match request {
             BranchRequest::Fenced(fence, request) => (Some(fence), *request),
             request => (None, request),
@@ -47,18 +55,23 @@ impl Fences {
             BranchRequest::SetCheck(id, result) => (Some(*id), result.name.clone()),
             _ => return Ok(request),
         };
-        let min_number = *self.last_numbers.get(&key).unwrap_or(&self.min_number);
+        let (min_number, change_time) =
+            *self.last_changes.get(&key).unwrap_or(&self.default_change);
         if !fence.is_some_and(|fence| {
             (fence.epoch, fence.term) == (self.current.epoch, self.current.term)
                 && fence.number >= min_number
         }) {
-            return Err(self.current);
+            return Err(Fence {
+                value_age_milliseconds: replica.get_age(change_time).as_millis() as u64,
+                ..self.current
+            });
         }
         self.current.number += 1;
-        self.last_numbers.insert(key, self.current.number);
-        if self.last_numbers.len() > MAX_KEY_COUNT {
-            self.last_numbers.clear();
-            self.min_number = self.current.number;
+        let change = (self.current.number, replica.now);
+        self.last_changes.insert(key, change);
+        if self.last_changes.len() > MAX_KEY_COUNT {
+            self.last_changes.clear();
+            self.default_change = change;
         }
         Ok(request)
     }

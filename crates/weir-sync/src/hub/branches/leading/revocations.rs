@@ -1,45 +1,46 @@
 //! The leader's check of a forwarded request's token, of which the request has only the name.
+//!
+//! A revocation covers every token of a name. So the number of its revoked tokens tells an old token from a new one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::replica::Replica;
 use crate::{ErrorCode, Membership, SyncError};
 
-/// The names that have a revoked token and no valid one.
+/// The names that have a revoked token.
 #[derive(Default)]
 pub(in crate::hub::branches) struct RevokedNames {
+    /// Those that have no valid token.
     names: BTreeSet<String>,
-    /// The membership from which `names` was computed.
+    revocation_counts: BTreeMap<String, u64>,
+    /// The membership from which both were computed.
     membership: Arc<Membership>,
 }
 
 impl RevokedNames {
-    /// Fails if `token_name` is revoked. The error is retryable, since this hub may lack a new token of that name.
+    /// Returns how many tokens named `token_name` are revoked.
+    pub(in crate::hub::branches) fn count_revocations(
+        &mut self,
+        replica: &Replica,
+        token_name: Option<&str>,
+    ) -> u64 {
+        let Some(name) = token_name else { return 0 };
+        self.update_names(replica);
+        self.revocation_counts.get(name).copied().unwrap_or(0)
+    }
+
+    /// Fails if `token_name` is revoked, or has been since it had `revocation_count` revoked tokens. The error is
+    /// retryable, since this hub may lack a new token of that name, or the sender an old revocation.
     pub(in crate::hub::branches) fn check_name(
         &mut self,
         replica: &Replica,
         token_name: Option<&str>,
+        revocation_count: Option<u64>,
     ) -> Result<(), SyncError> {
-        let membership = replica.shared.get_membership();
-        if !Arc::ptr_eq(&membership, &self.membership) {
-            let revoked_tokens = membership
-                .list_tokens()
-                .filter(|&(_, is_revoked)| is_revoked);
-            self.names = revoked_tokens
-                .map(|(token, _)| token.name.clone())
-                .collect();
-            for (token, _) in membership.list_tokens() {
-                if membership
-                    .check_token(token.hash, replica.unix_time)
-                    .is_ok()
-                {
-                    self.names.remove(&token.name);
-                }
-            }
-            self.membership = membership;
-        }
-        match token_name.filter(|&name| self.names.contains(name)) {
+        let current_count = self.count_revocations(replica, token_name);
+        let is_outdated = revocation_count.is_some_and(|count| count < current_count);
+        match token_name.filter(|&name| is_outdated || self.names.contains(name)) {
             None => Ok(()),
             Some(name) => {
                 let message = format!(
@@ -49,5 +50,31 @@ impl RevokedNames {
                 Err(SyncError::new(ErrorCode::Unavailable, message))
             }
         }
+    }
+
+    fn update_names(&mut self, replica: &Replica) {
+        let membership = replica.shared.get_membership();
+        if Arc::ptr_eq(&membership, &self.membership) {
+            return;
+        }
+        self.revocation_counts.clear();
+        for (token, is_revoked) in membership.list_tokens() {
+            if is_revoked {
+                *self
+                    .revocation_counts
+                    .entry(token.name.clone())
+                    .or_default() += 1;
+            }
+        }
+        self.names = self.revocation_counts.keys().cloned().collect();
+        for (token, _) in membership.list_tokens() {
+            if membership
+                .check_token(token.hash, replica.unix_time)
+                .is_ok()
+            {
+                self.names.remove(&token.name);
+            }
+        }
+        self.membership = membership;
     }
 }

@@ -1,0 +1,27 @@
+//! The kernel's state of a TCP connection.
+
+use std::io;
+use std::os::fd::RawFd;
+use std::time::Duration;
+
+/// Returns the time since data last arrived on `socket`, whether or not this process was running then.
+pub fn get_last_data_age(socket: RawFd) -> io::Result<Duration> {
+    // SAFETY: `tcp_info` consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let pointer = (&raw mut info).cast();
+    // SAFETY: the kernel writes at most `length` bytes to `pointer`.
+    if unsafe {
+        libc::getsockopt(
+            socket,
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            pointer,
+            &mut length,
+        )
+    } != 0
+    {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(Duration::from_millis(info.tcpi_last_data_recv.into()))
+}

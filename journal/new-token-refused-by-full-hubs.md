@@ -1,0 +1,13 @@
+# Two full hubs made a new token's refusal final
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With full disks on two of five hubs, some clones with a new token ended with `unauthenticated`, although three hubs accepted it.
+
+**Cause.** A leaf takes two refusals as final, and a hub that could not store the token's record called it unknown to the cluster.
+
+**Fix.** A hub that is full or isolated refuses an unknown token retryably, on both protocols. A revoked or expired one is still final.
+
+**Cost.** Such a hub answers a mistyped token with 503.
+
+**Test:** `a_hub_that_misses_a_new_token_refuses_it_retryably` in weir-sync.
