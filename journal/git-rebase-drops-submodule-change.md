@@ -1,4 +1,4 @@
-# A commit drops a submodule change that only git has
+# A commit dropped a submodule change that only git has
 
 **Found by** an independent tester (a model).
 
@@ -15,6 +15,14 @@ A submodule has no directory, so nothing tells a user's change from an outdated 
 | `weir restore .` or `weir merge --abort` | Had the discarded change, which stayed in the index |
 | `git commit` of a pending `weir merge main`, then `git reset --soft main` | Undid an upgrade on `main`, since the index lacks a merge's submodules |
 
-**Open.** A fix needs the working tree to track submodules itself, so that status, restore, merge and abort treat them as they do files.
+**Fix.** weir does not guess. If the index has a submodule that differs from the checked-out commit's and from what a pending merge gives, every command that would replace the index fails.
+`weir commit --allow PATH` takes git's version, and the error has the `git update-index` that drops it. `--allow` then takes no ignored file of that directory, and fails if other files would replace the submodule.
 
-**Tests.** `crates/weir/tests/e2e/git_directory/submodules.rs`. `upgrade_of_a_submodule_in_a_private_commit_lands` is expected to fail. The others fail with the attempt.
+Two side effects of `git add --all` are no change, so that it stays usable. One is the deletion of a submodule that `HEAD` still has and whose declaration in `.gitmodules` is unchanged. The other is a nested
+repository that `.gitmodules` does not declare.
+
+**Rejected.** Taking the changes that a private commit has: after `git reset --soft NEWER` and `git commit`, that undoes a landed upgrade.
+
+**Cost.** One more command after such a rebase. `weir status` and `weir diff` still list no submodule. A mixed `git reset` drops the change from the index, as it does for any submodule without a checkout.
+
+**Tests.** `crates/weir/tests/e2e/git_directory/submodules.rs`. The first three fail with the attempt, and the four that call `expect_refusal` fail without the fix.

@@ -12,12 +12,14 @@ which its descendants repeat.
 
 Nor does a revert or cherry-pick of a commit without a list start one, if it adds and deletes no file: only a new file can replace a submodule.
 
-**Open.** Where `.gitmodules` is not empty and no recent commit has a list, because an earlier release wrote them or an agent added the file, merges and other picks
-still search, until a landing's merge adds a list. Whether a new file replaces a submodule is recorded only in the missing history, so treating that as having no submodules
+Where `.gitmodules` was not empty and no recent commit had a list, because an earlier release wrote them or an agent added the file, merges and other picks
+still searched. Now a working tree's commit whose parent is such a commit makes that search once, if its leaf has the history, and records the list.
+
+**Limit.** Until a commit or a landing's merge has done so, a scoped leaf needs a hub. Whether a new file replaces a submodule is recorded only in the missing history, so treating that as having no submodules
 was rejected: it would hide conflicts. So was trusting the paths in `.gitmodules`, since git does not require a submodule to be named there.
 
 **Cost.** An empty extension header in the commits of such a repository. Speed was not measured.
 
 **Test.** `submodules::a_scoped_leaf_reverts_offline_if_gitmodules_describes_no_submodule` in crates/weir/tests/e2e.
 `a_scoped_leaf_reverts_an_edit_offline_although_no_commit_lists_the_submodules` covers picks, and
-`known_issues::landing::scoped_leaf_reverts_a_new_file_offline_although_no_commit_lists_the_submodules` is expected to fail.
+`scoped_leaf_reverts_a_new_file_offline_after_an_agent_has_added_gitmodules` the recorded list.

@@ -16,6 +16,7 @@ use weir_os::lease::{is_write_lease_broken, release_lease, try_take_write_lease_
 use crate::files::{Files, PRIVATE_DIRECTORY, delete_file, link_or_copy_file};
 
 /// Exists while an update is pending. A copy of the directory may have it beside files that are no placeholders.
+/// Once the tree has moved, it has the text of the next `HEAD`, with which weir-worktree evaluates `includeIf`.
 const PENDING_MARKER: &str = "weir/pending";
 
 /// A file that a barrier replaces. No reader learns what is checked out without opening one of them.
@@ -124,7 +125,9 @@ impl Barrier {
             fs::rename(temporary_path, path)?;
             leased_files.push(file);
         }
-        files.replace_without_sync(PENDING_MARKER, b"")?;
+        if !files.join(PENDING_MARKER).try_exists()? {
+            files.replace_without_sync(PENDING_MARKER, b"")?;
+        }
         if !should_lease {
             leased_files.clear();
         }
@@ -136,6 +139,12 @@ impl Barrier {
             files: files.clone(),
             leased_files,
         })
+    }
+
+    /// Announces that the next `HEAD` has `content`, apart from the digits of a commit id.
+    pub(crate) fn announce_head(&self, content: &[u8]) -> io::Result<()> {
+        self.set_head_length(content.len())?;
+        self.files.replace_without_sync(PENDING_MARKER, content)
     }
 
     /// Announces that the next `HEAD` has `length` bytes.

@@ -188,7 +188,7 @@ impl GitDirectory {
             &position.branch,
             &vec![HASH_KIND.null(); position.parents.len()],
         );
-        Ok(barrier.set_head_length(head.encode().len())?)
+        Ok(barrier.announce_head(head.encode().as_ref())?)
     }
 
     /// Whether [`Self::mark_moved`] has been called since the last update.

@@ -101,17 +101,41 @@ impl<'a> CommitGraph<'a> {
         id: Option<ObjectId>,
         prefix: &[u8],
     ) -> io::Result<BTreeMap<Vec<u8>, GitFile>> {
-        let mut files = Vec::new();
-        self.visit_changes([None, id], |path, [_, file]| {
-            files.extend(file.map(|file| ([prefix, path].concat(), file)));
+        let [files, _] = self.list_files_and_submodules(id, prefix)?;
+        Ok(files)
+    }
+
+    /// Returns what [`Self::list_files`] does, and then the submodules.
+    pub(crate) fn list_files_and_submodules(
+        &self,
+        id: Option<ObjectId>,
+        prefix: &[u8],
+    ) -> io::Result<[BTreeMap<Vec<u8>, GitFile>; 2]> {
+        let mut lists = [Vec::new(), Vec::new()];
+        self.visit_changed_entries([None, id], |path, [_, file]| {
+            if let Some(file) = file {
+                lists[usize::from(file.mode == Mode::COMMIT)].push(([prefix, path].concat(), file));
+            }
             true
         })?;
-        Ok(files.into_iter().collect())
+        Ok(lists.map(BTreeMap::from_iter))
     }
 
     /// Calls `visit` for each file or symlink that differs between `trees`, until it returns false. Returns whether it
     /// never did.
     pub(crate) fn visit_changes(
+        &self,
+        trees: [Option<ObjectId>; 2],
+        mut visit: impl FnMut(&[u8], [Option<GitFile>; 2]) -> bool,
+    ) -> io::Result<bool> {
+        self.visit_changed_entries(trees, |path, entries| {
+            let files = entries.map(|entry| entry.filter(|file| file.mode != Mode::COMMIT));
+            files == [None, None] || visit(path, files)
+        })
+    }
+
+    /// As [`Self::visit_changes`], for submodules too.
+    fn visit_changed_entries(
         &self,
         trees: [Option<ObjectId>; 2],
         mut visit: impl FnMut(&[u8], [Option<GitFile>; 2]) -> bool,
@@ -130,10 +154,8 @@ impl<'a> CommitGraph<'a> {
                     let entry = entry.map_err(convert_error)?;
                     let suffix = &b"/"[..usize::from(entry.mode.is_tree())];
                     let (mode, id) = (Mode::from(entry.mode), entry.oid.to_owned());
-                    if !entry.mode.is_commit() {
-                        let path = [&prefix[..], entry.filename, suffix].concat();
-                        entries.entry(path).or_default()[side] = Some(GitFile { mode, id });
-                    }
+                    let path = [&prefix[..], entry.filename, suffix].concat();
+                    entries.entry(path).or_default()[side] = Some(GitFile { mode, id });
                 }
             }
             for (path, files) in entries.into_iter().filter(|(_, [old, new])| old != new) {

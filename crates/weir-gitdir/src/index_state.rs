@@ -19,6 +19,7 @@ use crate::graph::CommitGraph;
 use crate::record::Record;
 use crate::reflog::Reflog;
 use crate::resets::{ResetFile, hash_file, list_reset_files, list_resets};
+use crate::submodules::{Entries, SubmoduleChange, list_submodule_changes};
 use crate::tree::GitFile;
 use crate::{Error, HASH_KIND, Result};
 
@@ -71,6 +72,8 @@ pub struct IndexState {
     pub conflicted_paths: BTreeSet<TreePath>,
     /// The git command that has stopped in a sequence of commits, such as `rebase`.
     pub unfinished_command: Option<String>,
+    /// The submodules that differ. Of a conflict, this has the side that is merged in.
+    pub submodule_changes: BTreeMap<TreePath, SubmoduleChange>,
     pub(crate) reset_files: Vec<ResetFile>,
     /// The old `HEAD` and the new base of each rebase for which git found no merge base.
     pub(crate) unrelated_rebases: BTreeSet<[ObjectId; 2]>,
@@ -172,9 +175,9 @@ impl IndexState {
             None => graph.find_bases(record.head.commit.as_slice())?.pop(),
         };
         let base_tree = base.map(|base| graph.find_tree(base.git_id)).transpose()?;
-        let mut base_files = graph.list_files(base_tree, b"")?;
         let index = load_index(files)?;
-        let (mut state, staged_files) =
+        let [mut base_files, base_submodules] = graph.list_files_and_submodules(base_tree, b"")?;
+        let (mut state, [staged_files, staged_submodules]) =
             Self::read_entries(&index, record, &graph, |path, _, _| {
                 base_files.get(path).copied()
             })?;
@@ -198,6 +201,9 @@ impl IndexState {
             sides,
             is_unwritten,
         )?;
+        let sides = [&base_submodules, &staged_submodules];
+        state.submodule_changes =
+            list_submodule_changes(sides, &staged_files, record.head.commit, &graph)?;
         base_files.retain(|path, _| !staged_files.contains_key(path));
         state.removed_paths = base_files.into_keys().map(TreePath).collect();
         Ok(state)
@@ -216,27 +222,32 @@ impl IndexState {
             return Err(Error::LostPack);
         }
         state.reset_files.clone_from(&record.index.reset_files);
+        state
+            .submodule_changes
+            .clone_from(&record.index.submodule_changes);
         state.removed_paths.clone_from(&record.index.removed_paths);
         Ok(state)
     }
 
-    /// Returns the state that the entries of the index show, and their files.
+    /// Returns the state that the entries of the index show, and their files and submodules.
     fn read_entries(
         index: &gix_index::File,
         record: &Record,
         graph: &CommitGraph<'_>,
         find_base_file: impl Fn(&[u8], GitFile, Flags) -> Option<GitFile>,
-    ) -> Result<(Self, BTreeMap<Vec<u8>, GitFile>)> {
+    ) -> Result<(Self, [Entries; 2])> {
         let mut state = Self::default();
-        let mut staged_files = BTreeMap::new();
+        let (mut staged_files, mut staged_submodules) = (Entries::new(), Entries::new());
         for entry in index.entries() {
             let (path, mode, id) = (entry.path(index), entry.mode, entry.id);
             // A sparse index has one entry for a whole directory.
-            let entry_files = match mode {
-                Mode::DIR => graph.list_files(Some(id), path)?,
-                Mode::COMMIT => continue,
-                _ => [(path.to_vec(), GitFile { mode, id })].into(),
+            let entries = Entries::from([(path.to_vec(), GitFile { mode, id })]);
+            let [entry_files, entry_submodules] = match mode {
+                Mode::DIR => graph.list_files_and_submodules(Some(id), path)?,
+                Mode::COMMIT => [Entries::new(), entries],
+                _ => [entries, Entries::new()],
             };
+            staged_submodules.extend(entry_submodules);
             for (path, file) in entry_files {
                 let base_file = find_base_file(&path, file, entry.flags);
                 state.add_entry(&path, file, entry.flags, base_file, graph)?;
@@ -260,7 +271,7 @@ impl IndexState {
             .iter()
             .chain(state.conflicts.keys());
         state.conflicted_paths = conflicted_paths.cloned().collect();
-        Ok((state, staged_files))
+        Ok((state, [staged_files, staged_submodules]))
     }
 
     /// Entries must be added in the order of the index.

@@ -29,6 +29,7 @@ mod replacements;
 mod resets;
 mod reverts;
 mod shared;
+mod submodules;
 mod tree;
 mod update;
 
@@ -43,6 +44,7 @@ use weir_protocol::Tag;
 pub use self::directory::{GitDirectory, HeadChange};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
+pub use self::submodules::SubmoduleChange;
 
 /// Most git libraries read no other kind.
 const HASH_KIND: gix_hash::Kind = gix_hash::Kind::Sha1;

@@ -109,6 +109,22 @@ impl From<Error> for ApiError {
                 "give each file git's mode with `chmod`, or commit its own with `weir commit --allow PATH`",
             )
             .with_detail("paths", escape_paths(&paths)),
+            Error::SubmodulesChangedInGit(changes) => {
+                let arguments = match &changes[0].old_commit {
+                    Some(commit) => format!("--add --cacheinfo 160000 {commit}"),
+                    None => "--force-remove".to_owned(),
+                };
+                let hint = format!(
+                    "to commit a change, run `weir commit --allow PATH`; to drop the first, run \
+                     `git update-index {arguments} PATH`"
+                );
+                let paths = Vec::from_iter(changes.into_iter().map(|change| change.path));
+                create_error(ErrorCode::InvalidState, &hint).with_detail("paths", escape_paths(&paths))
+            }
+            Error::SubmoduleReplacedByFiles(_) => create_error(
+                ErrorCode::InvalidState,
+                "add its path to `.weirignore`, or move the files out of the tree",
+            ),
             Error::UntrackedByGit(paths) => create_error(
                 ErrorCode::InvalidState,
                 "to commit their deletion, move them out of the tree for that commit; to keep them tracked, run \

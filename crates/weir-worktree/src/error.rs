@@ -79,6 +79,12 @@ pub enum Error {
     /// `core.fileMode` is false, and these files have another executable bit than git would commit.
     #[error("core.fileMode is false, and git would commit another executable bit than these files have: {}", list_paths(.0))]
     ModeDiffersFromGit(Vec<Vec<u8>>),
+    /// git's index has these changes, which the command would drop.
+    #[error("only git has changes of these submodules, and they may be outdated: {}", list_paths(&Vec::from_iter(.0.iter().map(|change| change.path.clone()))))]
+    SubmodulesChangedInGit(Vec<crate::GitSubmoduleChange>),
+    /// The commit was to take the submodule at this path from git, and has files that replace it.
+    #[error("the commit has files at the path of the submodule {}, which would replace it", escape_path(.0))]
+    SubmoduleReplacedByFiles(Vec<u8>),
     /// The ignore file at the path has this size, and its rules are needed.
     #[error("{}: ignore file size is {}, over the limit of {MAX_IGNORE_FILE_BYTES}", escape_path(.0), .1)]
     IgnoreFileTooLarge(Vec<u8>, u64),

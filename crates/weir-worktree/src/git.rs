@@ -22,6 +22,10 @@ use crate::error::IoContext;
 /// An empty repository in a git directory that weir made. Unlike a link to the enclosing one, a link to it also keeps
 /// `git stash --all` from copying `.weir`, but git must be told to ignore `.weir`.
 const GUARD_REPOSITORY: &str = "weir/guard";
+/// Exists in a git directory that weir made while its `HEAD` is a placeholder. It has the next `HEAD`, or is empty if that
+/// equals [`SAVED_HEAD`].
+const PENDING_MARKER: &str = "weir/pending";
+const SAVED_HEAD: &str = "weir/saved-HEAD";
 
 /// Returns the text of the file that `core.excludesFile` names for this process in `tree_root`, or of its default.
 pub(crate) fn read_global_excludes(tree_root: &Path) -> Result<String> {
@@ -138,6 +142,20 @@ pub(crate) fn ignores_file_modes(tree_root: &Path) -> Result<bool> {
     })
 }
 
+/// Whether the `.gitmodules` with `text` declares a submodule at `path`.
+pub(crate) fn has_submodule_path(text: &[u8], path: &[u8]) -> bool {
+    gix_config::File::from_bytes_no_includes(text, Metadata::api(), Default::default()).is_ok_and(
+        |config| {
+            let mut sections = config.sections_by_name("submodule").into_iter().flatten();
+            sections.any(|section| {
+                section
+                    .value("path")
+                    .is_some_and(|value| value[..] == *path)
+            })
+        },
+    )
+}
+
 /// Whether `git worktree add` made `directory`.
 pub fn is_linked_git_worktree(directory: &Path) -> Result<bool> {
     let git_directory = find_git_directory(directory)?;
@@ -154,7 +172,7 @@ fn find_configured_path(tree_root: &Path, key: &str) -> Result<Option<PathBuf>> 
     })
 }
 
-/// Runs `query` on git's configuration for `tree_root`. Without any file, the result is the default.
+/// Runs `query` on git's configuration for `tree_root` and this process. Without any, the result is the default.
 fn query_config<T: Default>(
     tree_root: &Path,
     query: impl FnOnce(gix_config::File, interpolate::Context<'_>) -> Result<T, String>,
@@ -184,17 +202,32 @@ fn query_config<T: Default>(
         home_dir: home_directory.as_deref(),
         ..Default::default()
     };
-    let conditions = includes::conditional::Context {
-        git_dir: Some(&git_directory),
-        current_dir: Some(tree_root),
-        ..Default::default()
+    let load_config = |branch_ref: Option<&str>| {
+        let conditions = includes::conditional::Context {
+            git_dir: Some(&git_directory),
+            current_dir: Some(tree_root),
+            branch_name: branch_ref.and_then(|name| name.try_into().ok()),
+            hostname: Some(&includes::conditional::hostname),
+        };
+        let options = init::Options {
+            includes: includes::Options::follow(interpolation, conditions),
+            lossy: true,
+            ..Default::default()
+        };
+        gix_config::File::from_paths_metadata(files.clone(), options).and_then(|mut config| {
+            if let Some(overrides) = gix_config::File::from_env(options)? {
+                config.get_or_insert_default().append(overrides)?;
+            }
+            Ok(config)
+        })
     };
-    let options = init::Options {
-        includes: includes::Options::follow(interpolation, conditions),
-        lossy: true,
-        ..Default::default()
-    };
-    gix_config::File::from_paths_metadata(files, options)
+    load_config(None)
+        .and_then(|config| match config {
+            Some(config) if has_branch_condition(&config) => {
+                load_config(read_head(tree_root).trim_end().strip_prefix("ref: "))
+            }
+            config => Ok(config),
+        })
         .map_err(|error| format!("{error:#}"))
         .and_then(|config| {
             config
@@ -204,6 +237,25 @@ fn query_config<T: Default>(
         .map(Option::unwrap_or_default)
         .map_err(io::Error::other)
         .at_path("read git's configuration for", tree_root)
+}
+
+fn has_branch_condition(config: &gix_config::File) -> bool {
+    let mut sections = config.sections_by_name("includeIf").into_iter().flatten();
+    sections.any(|section| {
+        (section.header().subsection_name()).is_some_and(|name| name.starts_with(b"onbranch:"))
+    })
+}
+
+/// Returns the text of `HEAD`. It opens none of weir's placeholders, which would wait for the daemon.
+fn read_head(tree_root: &Path) -> String {
+    let read_file = |name| {
+        let text = read_optional_file(&find_git_directory(tree_root).ok()?.join(name));
+        String::from_utf8(text.ok()??).ok()
+    };
+    let text = read_file(PENDING_MARKER).or_else(|| read_file("HEAD"));
+    text.filter(|text| !text.is_empty())
+        .or_else(|| read_file(SAVED_HEAD))
+        .unwrap_or_default()
 }
 
 /// Returns the git directory of a git working tree at `directory`. It need not exist.
@@ -244,7 +296,7 @@ fn open_optional_file(path: &Path) -> Result<Option<File>> {
     Ok(Some(file))
 }
 
-fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
+pub(crate) fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
     let Some(mut file) = open_optional_file(path)? else {
         return Ok(None);
     };

@@ -27,6 +27,8 @@ pub struct GitState<'a> {
     /// The files that git left at an older version when it moved `HEAD`, each with whether the newer version is that of
     /// a merged manifest.
     pub stale_paths: Vec<(&'a [u8], bool)>,
+    /// The submodules in which git's index differs from the manifest.
+    pub submodule_changes: Vec<GitSubmoduleChange>,
     /// Lists the untracked and ignored files in git's stashes.
     pub list_stashed_paths: Option<PathLister<'a>>,
 }
@@ -40,4 +42,17 @@ pub enum HiddenKind {
     AssumeUnchanged,
     /// `--skip-worktree` alone. In a sparse checkout, git ignores that for a file that is present.
     SkipWorktree,
+}
+
+/// An entry of [`GitState::submodule_changes`].
+#[derive(Clone, Debug)]
+pub struct GitSubmoduleChange {
+    /// The submodule's path.
+    pub path: Vec<u8>,
+    /// Its commit in the manifest.
+    pub old_commit: Option<String>,
+    /// Its commit in git's index.
+    pub new_commit: Option<String>,
+    /// Whether git's `HEAD` has the change too.
+    pub is_committed: bool,
 }

@@ -59,7 +59,7 @@ pub use error::{Error, Result, list_paths};
 pub use git::{
     find_git_directory, find_hooks_directory, is_linked_git_worktree, protect_metadata_directory,
 };
-pub use git_state::{GitState, HiddenKind};
+pub use git_state::{GitState, GitSubmoduleChange, HiddenKind};
 pub use journal::{PendingMerge, TreeState};
 pub use links::{TreeRegistry, find_linked_leaf};
 pub use removal::{NestedContent, is_partly_removed, remove_tree};

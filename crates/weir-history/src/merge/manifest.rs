@@ -9,7 +9,7 @@ use super::content::{ContentAccess, MergeCache};
 use super::file::MergePurpose;
 use super::heads::HeadMerger;
 use super::record::{MergeRecord, RecordedEntry, list_parent_contents};
-use super::{MERGE_AUTHOR, Merge, encode_submodules};
+use super::{MERGE_AUTHOR, Merge, encode_submodules, find_submodules};
 use crate::{Change, History, Result};
 
 /// The most branches that a deterministic merge's message names.
@@ -65,6 +65,7 @@ impl History {
 
     /// As [`History::build_manifest`], for a tree that the user may have edited. For a merge it merges the parents
     /// again, and records how the tree differs from the result, which keeps later merges with many bases fast.
+    /// A list of submodules in `header` is kept.
     pub fn build_resolved_manifest<'a>(
         &self,
         mut header: ManifestHeader,
@@ -72,6 +73,7 @@ impl History {
         changes: impl IntoIterator<Item = Entry<'a>>,
     ) -> Result<Manifest> {
         if header.parents.len() < 2 {
+            self.add_missing_submodule_list(&mut header)?;
             return self.build_manifest(header, base, changes);
         }
         let changes = Vec::from_iter(changes);
@@ -102,7 +104,9 @@ impl History {
         }
         record.renames.extend(automatic_tree.renames);
         header.extensions.extend(record.to_extensions());
-        if let Some(merge) = self.merge_head_submodules(&heads, base)? {
+        if find_submodules(&header).is_none()
+            && let Some(merge) = self.merge_head_submodules(&heads, base)?
+        {
             header
                 .extensions
                 .extend([encode_submodules(&merge.submodules)]);

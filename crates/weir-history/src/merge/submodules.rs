@@ -276,6 +276,35 @@ impl History {
             .map(Some)
     }
 
+    /// Returns the submodules of a new commit with `parents`, before its files replace any. A conflict keeps those of
+    /// `ours`.
+    pub fn load_inherited_submodules(
+        &self,
+        parents: &[Id],
+        ours: Option<Id>,
+    ) -> Result<Submodules> {
+        let heads = self.find_independent_heads(parents)?;
+        let merge = self.merge_head_submodules(&heads, ours)?;
+        Ok(Rc::unwrap_or_clone(merge.unwrap_or_default().submodules))
+    }
+
+    /// Adds the list to `header` if its only parent has none, so that no scoped leaf has to search the history behind
+    /// it. Does nothing if this node lacks that history.
+    pub(super) fn add_missing_submodule_list(&self, header: &mut ManifestHeader) -> Result<()> {
+        if let [parent] = header.parents[..]
+            && find_submodules(header).is_none()
+            && let tree = self.load_tree(parent)?
+            && may_have_submodules(&tree)
+            && find_submodules(tree.layers()[0].header()).is_none()
+        {
+            match SubmoduleCache::default().load_present_submodules(self, parent) {
+                Err(HistoryError::HistoryMissing { .. }) => {}
+                submodules => header.extensions.extend([encode_submodules(&*submodules?)]),
+            }
+        }
+        Ok(())
+    }
+
     /// Adds the merge of the submodules to `tree`, which [`History::merge_paths`] returned for the same sides.
     /// `commits` are the source and its ancestors that the tip lacks.
     ///

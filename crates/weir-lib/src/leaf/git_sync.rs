@@ -14,7 +14,9 @@ use weir_history::{Conflict, ConflictKind};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, sync_directory};
 use weir_worktree::mount::is_mounted_tree;
-use weir_worktree::{ChangeKind, GitState, HiddenKind, WorkingTree, protect_metadata_directory};
+use weir_worktree::{
+    ChangeKind, GitState, GitSubmoduleChange, HiddenKind, WorkingTree, protect_metadata_directory,
+};
 
 use super::Session;
 use super::git_update::{build_position, convert_git_error, read_ref_version};
@@ -208,6 +210,14 @@ fn build_git_state<'a>(
             };
             state.hidden_paths.insert(&path.0, kind);
         }
+    }
+    for (path, change) in &index.submodule_changes {
+        state.submodule_changes.push(GitSubmoduleChange {
+            path: path.0.clone(),
+            old_commit: change.old_commit.clone(),
+            new_commit: change.new_commit.clone(),
+            is_committed: change.is_committed,
+        });
     }
     for (path, conflict) in &index.conflicts {
         let kind = if conflict.is_deletion {

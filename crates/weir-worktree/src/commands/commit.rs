@@ -11,12 +11,15 @@ use super::candidates::find_candidates;
 use super::conflicts::{check_git_merge_markers, check_moved_conflicts, list_unresolved_conflicts};
 use super::content_check::{ContentChecker, list_ambiguous_paths};
 use super::git_checks::{check_file_modes, check_git_state};
+use super::git_submodules::{
+    apply_submodule_changes, check_submodules_are_kept, select_submodule_changes,
+};
 use super::status::{classify_candidates, get_cached_file_state, record_observations};
 use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, read_path};
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scope};
 use crate::tree_kind::PreparedCommit;
-use crate::{Context, Error, PathChange, Result, Warning, WarningKind};
+use crate::{Context, Error, GitSubmoduleChange, PathChange, Result, Warning, WarningKind};
 
 const FILES_PER_THREAD: usize = 8;
 
@@ -98,22 +101,25 @@ pub(crate) fn commit(
         .map_or(state.id.into_iter().collect(), |merge| {
             merge.parents.clone()
         });
-    let header = request
+    let mut header = request
         .description
         .to_header(parents, request.branch.unwrap_or(&state.branch))?;
     let start_time = tree.state_directory.read_clock()?;
-    let allowed = request.allowed_paths.iter().cloned().collect();
-    let candidates = select_candidates(tree, context, request.paths, &allowed)?;
+    let mut allowed = request.allowed_paths.iter().cloned().collect();
+    let (candidates, submodule_changes) =
+        select_candidates(tree, context, request.paths, &mut allowed)?;
+    apply_submodule_changes(tree, context, &submodule_changes, &mut header)?;
     let (changes, fingerprints) = context.measure("read", || {
         store_candidates(tree, context, candidates, &allowed, start_time)
     })?;
-    check_is_not_empty(tree, changes.len())?;
+    check_is_not_empty(tree, changes.len() + submodule_changes.len())?;
     let entries = changes.iter().map(Change::to_entry);
     let manifest = context.measure("manifest", || {
         context
             .history
             .build_resolved_manifest(header, tree.state().id, entries)
     })?;
+    check_submodules_are_kept(&manifest, &submodule_changes)?;
     let commit = PreparedCommit {
         manifest: &manifest,
         changes: &changes,
@@ -139,27 +145,33 @@ pub(crate) fn preview_commit(
     paths: &[Vec<u8>],
     allowed_paths: &[Vec<u8>],
 ) -> Result<Vec<PathChange>> {
-    let allowed = allowed_paths.iter().cloned().collect();
-    let candidates = select_candidates(tree, context, paths, &allowed)?;
+    let mut allowed = allowed_paths.iter().cloned().collect();
+    let (candidates, submodule_changes) = select_candidates(tree, context, paths, &mut allowed)?;
     ContentChecker::new(tree, context.history, &candidates, &allowed)
         .check_candidates(tree, &candidates)?;
     let changes = classify_candidates(tree, candidates)?;
-    check_is_not_empty(tree, changes.len())?;
+    check_is_not_empty(tree, changes.len() + submodule_changes.len())?;
     Ok(changes)
 }
 
-/// Makes every check of a commit that does not depend on the content of all its files.
-fn select_candidates(
+/// Makes every check of a commit that does not depend on the content of all its files. Removes the paths of the returned
+/// submodules from `allowed`, so that their ignored files stay ignored.
+fn select_candidates<'a>(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: Context<'a>,
     paths: &[Vec<u8>],
-    allowed: &Scope,
-) -> Result<Vec<Candidate>> {
+    allowed: &mut Scope,
+) -> Result<(Vec<Candidate>, Vec<&'a GitSubmoduleChange>)> {
     let mut scope = Scope::from_arguments(paths);
     if tree.state().merge.is_some() && !scope.is_all() {
         return Err(Error::MergeInProgress("commit only some paths"));
     }
     check_git_state(tree, context, allowed)?;
+    let submodule_changes = select_submodule_changes(tree, context, allowed)?;
+    let is_submodule = |path: &[u8]| submodule_changes.iter().any(|change| change.path == path);
+    let file_paths = allowed.iterate_paths().filter(|path| !is_submodule(path));
+    *allowed = file_paths.map(<[u8]>::to_vec).collect();
+    let allowed = &*allowed;
     let conflicts = list_unresolved_conflicts(tree, context.history)?;
     if !conflicts.is_empty() {
         return Err(Error::UnresolvedConflicts(conflicts));
@@ -201,10 +213,14 @@ fn select_candidates(
         .filter(|path| !tree.journal.ambiguous_files().contains_key(*path));
     check_paths(
         tree,
-        paths.iter().map(Vec::as_slice).chain(allowed_paths),
+        paths
+            .iter()
+            .map(Vec::as_slice)
+            .filter(|path| !is_submodule(path))
+            .chain(allowed_paths),
         &candidates,
     )?;
-    Ok(candidates)
+    Ok((candidates, submodule_changes))
 }
 
 fn check_is_not_empty(tree: &OpenTree, change_count: usize) -> Result<()> {

@@ -4,6 +4,7 @@ use weir_format::Mode;
 use weir_format::path::is_reserved;
 
 use super::conflicts::{check_new_markers, list_git_conflicts};
+use super::git_submodules::select_submodule_changes;
 use crate::disk::{Timestamp, hash_path};
 use crate::git::{ignores_file_modes, is_sparse_checkout, read_sparse_patterns};
 use crate::open_tree::OpenTree;
@@ -60,7 +61,7 @@ pub(crate) fn check_git_state(
         let paths = files.into_iter().map(|file| file.path);
         return Err(Error::UntrackedByGit(paths.collect()));
     }
-    Ok(())
+    select_submodule_changes(tree, context, allowed).map(drop)
 }
 
 /// Returns the untracked files in `scope` that git tracks although its rules ignore them.

@@ -6,6 +6,7 @@ mod commit;
 mod conflicts;
 mod content_check;
 mod git_checks;
+mod git_submodules;
 mod merge;
 mod merge_output;
 mod status;

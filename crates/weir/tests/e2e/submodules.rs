@@ -251,7 +251,7 @@ fn a_rename_of_a_submodule_conflicts_with_its_deletion_and_with_another_rename()
 }
 
 /// Returns whether a scoped leaf without a hub reverts a commit that writes `path`, if no commit lists the submodules.
-pub fn can_revert_offline_without_list(path: &str) -> bool {
+fn can_revert_offline_without_list(path: &str) -> bool {
     let (cluster, agent) = start_repository("");
     agent.run_json(&["checkout", "main"]);
     agent.write_file(".gitmodules", "[submodule \"removed\"]\n");
@@ -275,6 +275,11 @@ pub fn can_revert_offline_without_list(path: &str) -> bool {
 #[test]
 fn a_scoped_leaf_reverts_an_edit_offline_although_no_commit_lists_the_submodules() {
     assert!(can_revert_offline_without_list("file"));
+}
+
+#[test]
+fn scoped_leaf_reverts_a_new_file_offline_after_an_agent_has_added_gitmodules() {
+    assert!(can_revert_offline_without_list("new"));
 }
 
 #[test]

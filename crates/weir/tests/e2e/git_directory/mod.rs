@@ -2,6 +2,7 @@
 
 pub(crate) mod ancestry;
 mod cache;
+mod configuration;
 mod conflicts;
 mod deletion;
 mod differential;

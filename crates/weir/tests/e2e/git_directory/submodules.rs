@@ -1,7 +1,7 @@
-//! What git leaves in its index does not delete a submodule, or undo a change of one.
+//! What git leaves in its index does not delete a submodule, or undo a change of one, and is not dropped.
 
 use super::{GitUser, land_task, start_task};
-use crate::submodules::{format_submodule, read_submodule, start_repository};
+use crate::submodules::{format_submodule, import_commit, read_submodule, start_repository};
 use crate::support::{Agent, Cluster};
 
 fn stage_submodule(agent: &Agent, number: usize) {
@@ -57,8 +57,15 @@ fn commit_after_an_aborted_merge_changes_no_submodule() {
     assert_eq!(read_submodule(&agent, "task"), Some(1));
 }
 
+/// Returns the hint of the refusal.
+fn expect_refusal(agent: &Agent, arguments: &[&str]) -> String {
+    let outcome = agent.run(arguments);
+    assert_eq!(outcome.exit_status, Some(1), "{arguments:?}");
+    assert!(outcome.stderr.contains("submodule"), "{}", outcome.stderr);
+    outcome.stderr
+}
+
 #[test]
-#[should_panic(expected = "known issue: a commit drops a submodule change that only git has")]
 fn upgrade_of_a_submodule_in_a_private_commit_lands() {
     let (_cluster, agent) = start_repository_with_gitmodules();
     start_task(&agent, "upgrade");
@@ -66,11 +73,88 @@ fn upgrade_of_a_submodule_in_a_private_commit_lands() {
     agent.run_git("add new.txt");
     stage_submodule(&agent, 2);
     agent.run_git("commit -m Upgrade");
-    agent.commit_and_push("Upgrade");
+    expect_refusal(&agent, &["commit", "-m", "Upgrade"]);
+    agent.run_json(&["commit", "-m", "Upgrade", "--allow", "lib"]);
     agent.run_json(&["land"]);
-    assert_eq!(
-        read_submodule(&agent, "main"),
-        Some(2),
-        "known issue: a commit drops a submodule change that only git has"
-    );
+    assert_eq!(read_submodule(&agent, "main"), Some(2));
+}
+
+/// Returns an agent on a task that applies the stream `commands`. git's branch `newest` has a later landing.
+fn start_imported_task(commands: &str) -> (Cluster, Agent) {
+    let (cluster, agent) = start_repository_with_gitmodules();
+    import_commit(&agent, "task", Some("main"), commands);
+    land_task(&agent, "other", &["other"]);
+    agent.run_git("branch newest");
+    agent.run_json(&["checkout", "task"]);
+    (cluster, agent)
+}
+
+#[test]
+fn no_command_drops_the_submodule_change_of_a_rebased_task() {
+    for (commands, expected) in [(format_submodule(2), Some(2)), ("D lib\n".to_owned(), None)] {
+        let (_cluster, agent) = start_imported_task(&commands);
+        agent.run_git("rebase newest");
+        expect_refusal(&agent, &["commit", "-m", "Rebased"]);
+        expect_refusal(&agent, &["checkout", "main"]);
+        expect_refusal(&agent, &["land"]);
+        for _ in 0..2 {
+            agent.run_json(&["commit", "-m", "Rebased", "--allow", "lib", "--push"]);
+        }
+        agent.run_json(&["land"]);
+        assert_eq!(read_submodule(&agent, "main"), expected);
+    }
+}
+
+#[test]
+fn outdated_submodule_after_a_soft_reset_is_refused_until_the_hint_drops_it() {
+    let (_cluster, agent) = start_imported_task(&format_submodule(2));
+    agent.run_git("branch upgraded");
+    agent.run_json(&["checkout", "task~1", "--new-branch", "squash"]);
+    agent.write_file("new.txt", "");
+    agent.run_git("reset --soft upgraded");
+    let message = expect_refusal(&agent, &["commit", "-m", "Squashed"]);
+    let command = message
+        .split('`')
+        .find_map(|text| text.strip_prefix("git "));
+    agent.run_git(&command.unwrap().replace("PATH", "lib"));
+    agent.commit_and_push("Squashed");
+    assert_eq!(read_submodule(&agent, "squash"), Some(2));
+}
+
+#[test]
+fn git_merge_of_an_upgrade_needs_no_confirmation() {
+    let (_cluster, agent) = start_imported_task(&format_submodule(2));
+    agent.run_git("branch upgraded");
+    start_task(&agent, "merged");
+    agent.run_git("merge --no-edit upgraded");
+    agent.commit_and_push("Merge");
+    assert_eq!(read_submodule(&agent, "merged"), Some(2));
+}
+
+#[test]
+fn nested_repository_is_a_submodule_only_if_gitmodules_declares_it() {
+    let (_cluster, agent) = start_repository("M 644 inline .weirignore\ndata 4\nlib\n");
+    agent.run_json(&["checkout", "main"]);
+    agent.write_file("lib/code", "");
+    for command in [
+        "init lib",
+        "-C lib add code",
+        "-C lib commit -m Code",
+        "add --all",
+    ] {
+        agent.run_git(command);
+    }
+    agent.write_file("new.txt", "");
+    agent.commit_and_push("Add a file");
+    assert_eq!(read_submodule(&agent, "main"), None);
+
+    agent.write_file(".gitmodules", "[submodule \"lib\"]\npath = lib\n");
+    stage_submodule(&agent, 2);
+    expect_refusal(&agent, &["commit", "-m", "Add"]);
+    let arguments = ["commit", "-m", "Add", "--allow", "lib", "--push"];
+    agent.write_file(".weirignore", "");
+    expect_refusal(&agent, &arguments);
+    agent.write_file(".weirignore", "lib\n");
+    agent.run_json(&arguments);
+    assert_eq!(read_submodule(&agent, "main"), Some(2));
 }

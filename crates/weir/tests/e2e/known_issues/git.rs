@@ -1,9 +1,8 @@
 //! A tree's `.git`.
 
-use crate::git::copies::{import_base, push_deletion};
 use crate::git_directory::ancestry::start_task_at_abridged_commit;
 use crate::git_directory::{GitUser, land_task, start_project, start_task};
-use crate::support::{Cluster, CommandExt, run_git, wait_until};
+use crate::support::{Cluster, CommandExt, run_git};
 
 #[test]
 #[should_panic(expected = "known issue: a commit with an LFS file has another id in a tree's .git")]
@@ -68,40 +67,6 @@ fn unpushed_commit_survives_a_clean_in_another_repository_without_a_directory_fo
         run_weir(&["cat", "HEAD", "library.txt"]).exit_status,
         Some(0),
         "known issue: git clean -ffdx deletes commits that have no links"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: an import of a tree's .git undoes a landed deletion")]
-fn import_of_a_tree_on_a_leaf_that_lacks_its_landing_keeps_a_later_deletion() {
-    let cluster = Cluster::start(2);
-    let alice = import_base(&cluster);
-    let bob = cluster.clone_agent("bob", &[]);
-    let importer = cluster.clone_agent("importer", &["--no-daemon"]);
-    start_task(&bob, "task");
-    bob.write_file("task.txt", "task");
-    bob.commit_and_push("Task");
-    land_task(&alice, "first", &["first.txt"]);
-    land_task(&alice, "flawed", &["flawed.txt"]);
-    bob.run_json(&["pull"]);
-    bob.run_json(&["merge", "main", "--push"]);
-    start_task(&alice, "deletion");
-    push_deletion(&alice, "flawed.txt");
-    alice.run_json(&["land"]);
-    cluster.stop();
-    importer.run_json(&["git", "import", "../bob"]);
-    cluster.restart();
-    wait_until("the landing has an outcome", || {
-        importer
-            .run_json(&["push"])
-            .get("landed")
-            .is_none_or(|landed| !landed.is_null())
-    });
-    importer.run_json(&["pull"]);
-    importer.run_json(&["checkout", "main"]);
-    assert!(
-        !importer.directory.join("flawed.txt").exists(),
-        "known issue: an import of a tree's .git undoes a landed deletion"
     );
 }
 
