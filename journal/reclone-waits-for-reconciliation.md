@@ -16,5 +16,4 @@ count as pushed by this leaf's token. With a read-only token the error remains, 
 `read_only_leaf_keeps_its_store_until_the_hubs_have_its_manifests_again`.
 
 **A fault of this fix,** which another tester (a model) found. It pushed any outbox of the new store, which also holds the contents that mounted trees have restored, so a read-only leaf could
-not reclone. It now pushes only one that has a manifest. **Open:** those contents stay in the outbox, as they did before, so that leaf's next `reclone` fails. No fix was tried; they would have to be
-fetched instead of written. The expected failure `read_only_leaf_reclones_beside_a_mounted_tree_with_a_restored_file` requires the first `reclone` to succeed.
+not reclone. It now pushes only one that has a manifest. Those contents also blocked [the next `reclone`](second-reclone-needs-write-token.md).

@@ -177,6 +177,9 @@ pub enum Request {
     /// Leaf: append `records` to the outbox, from which they are pushed. Replies [`Response::Done`] once they are
     /// durable here and the gate has processed them. Keep each request to a few MiB, and a few in flight.
     Write { records: VerifiedRecords },
+    /// Leaf: stores `records`, which hubs have sent or acknowledged to the store that this one replaces, and does not
+    /// push them. Replies [`Response::Done`] at once, so a later flush makes them durable.
+    InheritContents { records: VerifiedRecords },
     /// Leaf: replies [`Response::Acknowledged`] once everything written before this request is acknowledged.
     /// Fails if a hub refuses it for a reason that is not retryable.
     WaitUntilAcknowledged,

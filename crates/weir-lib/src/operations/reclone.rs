@@ -14,7 +14,6 @@ use std::{fs, io};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Kind, Origin, Record, Reference, parse_records};
-use weir_history::RecordSink;
 use weir_node::{
     ClientConfig, Connectivity, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, LeafHandle, ScopeConfig,
 };
@@ -187,22 +186,30 @@ fn catch_up(
     for (root, base, parents) in retained.merges {
         fetch_merge_history(&parents, base, &Session::new(new_leaf, &root), context)?;
     }
-    let sink = Session::new(new_leaf, &new_leaf.directory).sink;
-    let mut references = retained.contents;
-    while let Some(reference) = references.pop() {
-        if new_leaf.node.store().read_artifact(reference)?.is_none() || reference.kind != Kind::Blob
-        {
-            let Some(artifact) = old_store.read_artifact(reference)? else {
-                continue;
-            };
-            references.extend(artifact.references());
-            sink.write_record(Record::from_artifact(&artifact))?;
-        }
-    }
-    sink.flush()?;
+    copy_contents(retained.contents, old_store, new_leaf)?;
     own_commits.read_new_writes(old_store)?;
     let ids = own_commits.select_inherited(new_leaf.node.store())?;
     new_leaf.wait_until_durable(new_leaf.node.begin_request(Request::InheritCommits { ids }))
+}
+
+/// Stages the contents `references` in `new_leaf`. They bypass its outbox, since its token may be read-only.
+fn copy_contents(
+    mut references: Vec<Reference>,
+    old_store: &Store,
+    new_leaf: &Leaf,
+) -> ApiResult<()> {
+    let new_store = new_leaf.node.store();
+    while let Some(reference) = references.pop() {
+        if let Some(artifact) = new_store.read_artifact(reference)? {
+            references.extend(artifact.references());
+        } else if let Some(artifact) = old_store.read_artifact(reference)? {
+            references.extend(artifact.references());
+            let records = new_store.verify_records(&[Record::from_artifact(&artifact)])?;
+            let request = Request::InheritContents { records };
+            new_leaf.wait_until_durable(new_leaf.node.begin_request(request))?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether the leaf of `store` got the manifest `id` before the hubs may have been restored from a backup.

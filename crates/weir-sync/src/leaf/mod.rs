@@ -23,7 +23,7 @@ mod tag_pages;
 
 use std::time::Duration;
 
-use weir_format::Reference;
+use weir_format::{Origin, Reference};
 use weir_store::{Store, StoreError, StoreWriter};
 
 pub use self::failover::load_membership;
@@ -298,6 +298,11 @@ impl Leaf {
             (Request::ListUnresolvableCommits, _) => {
                 let ids = self.outbox.list_abandoned_commits();
                 self.replica.reply(request_id, Ok(Response::Commits(ids)))
+            }
+            (Request::InheritContents { records }, _) => {
+                let result = self.replica.append(Origin::LOCAL, records, "".into());
+                self.replica
+                    .reply(request_id, result.map(|_| Response::Done))
             }
             (Request::InheritCommits { ids }, _) => {
                 if own_commits::save_inherited_commits(&mut self.replica, &ids) {

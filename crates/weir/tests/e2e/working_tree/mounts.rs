@@ -233,7 +233,6 @@ fn an_added_mounted_tree_keeps_restored_files_through_a_reclone_and_is_removed()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second reclone needs a write token")]
 fn read_only_leaf_reclones_beside_a_mounted_tree_with_a_restored_file() {
     if !can_mount_trees() {
         return;
@@ -260,12 +259,10 @@ fn read_only_leaf_reclones_beside_a_mounted_tree_with_a_restored_file() {
     agent.run_json(&["restore", "file", "--from", &ids[1]]);
     leaf.run_json(&["reclone"]);
     assert_eq!(agent.read_file("file"), "1");
-    let outcome = leaf.run(&["reclone"]);
-    assert!(
-        !outcome.stderr.contains("the token is read-only"),
-        "known issue: a second reclone needs a write token"
-    );
-    outcome.expect_success();
+    leaf.run_json(&["reclone"]);
+    agent.run_json(&["worktree", "unmount"]);
+    agent.run_json(&["worktree", "mount"]);
+    assert_eq!(agent.read_file("file"), "1");
 }
 
 #[test]
