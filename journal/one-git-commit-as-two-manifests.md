@@ -14,10 +14,8 @@ An import maps an abridged commit to the manifest that its header `weir-manifest
 
 **Rejected.** A lock by git id, or a query of the hubs: an import works offline, so copies cannot be prevented. One fixed branch for all imported commits: heads and mainlines follow from the branch.
 
-**Limits.** `log` lists both copies. An agent's commit is not matched with its copy if a manifest that only stands for a ref has changed its generation: that is
-a known issue, shown by `landing_recognizes_the_copy_of_a_commit_that_continues_an_empty_imported_branch`. Without the generation in the key, each landing would read every
-landing of the same second, and the searches could not stop where they do. From reading, not run: the replay of three or more merge bases applies the edits of each copy.
-An abridged commit whose manifest the importing leaf lacks is [stored as a new one](abridged-commit-imported-as-new.md).
+**Limits.** `log` lists both copies. The generations of two copies [can differ](copies-of-different-generations.md). From reading, not run: the replay of three or more merge bases applies the edits of each copy.
+An abridged commit whose manifest the importing leaf lacks was [stored as a new one](abridged-commit-imported-as-new.md).
 
 **Cost.** Not measured. The leader keeps a key of 48 bytes for each manifest in its index of a branch, and a search for merge bases sorts the manifests that it has visited.
 A push that continues the other copy lands with a merge instead of a fast-forward.

@@ -304,7 +304,8 @@ impl MainlineIndex {
         })))
     }
 
-    /// Labels every ancestor of at least `generation`. Returns false if `effort` runs out.
+    /// Labels every ancestor of at least `generation`, and those that may be copies of a manifest of `generation`.
+    /// Returns false if `effort` runs out.
     fn extend_to(
         &mut self,
         context: &Context,
@@ -312,7 +313,7 @@ impl MainlineIndex {
         effort: &mut Effort,
     ) -> Result<bool, HistoryError> {
         while let Some((&(next_generation, id), (label, info))) = self.frontier.last_key_value()
-            && next_generation >= generation
+            && next_generation + CopyIndex::MAX_GENERATION_OFFSET >= generation
         {
             if !effort.try_spend() {
                 return Ok(false);
@@ -325,7 +326,9 @@ impl MainlineIndex {
             for (parent, parent_label) in parents {
                 self.add_to_frontier(parent, parent_label);
             }
-            if matches!(effort, Effort::Limited(_)) || next_generation == generation {
+            if matches!(effort, Effort::Limited(_))
+                || next_generation <= generation + CopyIndex::MAX_GENERATION_OFFSET
+            {
                 self.labels.insert(id, label);
                 self.copies.insert(copy_key);
                 self.oldest_number = self.oldest_number.min(label.number);

@@ -197,18 +197,25 @@ impl<'a> Ancestry<'a> {
             }
         }
         let mut candidates = Vec::new();
+        let mut min_copy_generation = 0;
         loop {
             // In exact order, a new base needs an active vertex of each side. That spares the walk down an old
-            // branch that one side has merged.
+            // branch that one side has merged, except for the generations in which it may have a copy.
             let active_side_count = queue
                 .active_counts
                 .iter()
                 .filter(|&&count| count > 0)
                 .count();
-            if active_side_count < 1 + usize::from(is_exact) {
+            if active_side_count == 0 {
                 break;
             }
             let index = queue.pop().expect("an active vertex is queued");
+            let generation = self.get_generation(index);
+            if active_side_count == 2 {
+                min_copy_generation = generation.saturating_sub(CopyIndex::MAX_GENERATION_OFFSET);
+            } else if is_exact && generation <= min_copy_generation {
+                break;
+            }
             let is_common = marks[&index] == LEFT | RIGHT;
             if is_common || self.vertices[index].node.is_none() {
                 candidates.push(index);

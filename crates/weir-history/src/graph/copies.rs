@@ -14,10 +14,10 @@ const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
 /// A manifest, with what [`CopyIndex`] compares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CopyKey {
-    /// Its generation, or 0 in every key if generations are not exact.
-    pub generation: u64,
     /// Its header's time.
     pub time_microseconds: i64,
+    /// Its generation, or 0 in every key if generations are not exact.
+    pub generation: u64,
     /// Its id.
     pub id: Id,
 }
@@ -27,6 +27,10 @@ pub struct CopyKey {
 pub struct CopyIndex(BTreeSet<CopyKey>);
 
 impl CopyIndex {
+    /// The most by which the generations of two copies differ. Each manifest that only stands for a git ref, among the
+    /// ancestors of just one of them, adds at most 1.
+    pub const MAX_GENERATION_OFFSET: u64 = 32;
+
     /// Adds a manifest.
     pub fn insert(&mut self, key: CopyKey) {
         self.0.insert(key);
@@ -37,23 +41,28 @@ impl CopyIndex {
         self.0.retain(|key| is_kept(key.id));
     }
 
-    /// Iterates over the manifests that may be copies of `key`'s.
+    /// Iterates over the manifests that may be copies of `key`'s, nearest in generation first.
     pub fn iterate_candidates(&self, key: CopyKey) -> impl Iterator<Item = Id> {
+        let make_bound = |time_microseconds, generation| CopyKey {
+            time_microseconds,
+            generation,
+            id: Id([0; 32]),
+        };
         // One of two copies is imported, so its time is in whole seconds.
         let fraction = key.time_microseconds.rem_euclid(MICROSECONDS_PER_SECOND);
-        let first = CopyKey {
-            time_microseconds: key.time_microseconds - fraction,
-            id: Id([0; 32]),
-            ..key
-        };
-        let mut last = CopyKey {
-            id: Id([u8::MAX; 32]),
-            ..first
-        };
+        let start_time = key.time_microseconds - fraction;
+        let generations = key.generation.saturating_sub(Self::MAX_GENERATION_OFFSET)
+            ..key.generation + Self::MAX_GENERATION_OFFSET + 1;
+        let mut candidates = Vec::from_iter(self.0.range(
+            make_bound(start_time, generations.start)..make_bound(start_time, generations.end),
+        ));
         if fraction == 0 {
-            last.time_microseconds += MICROSECONDS_PER_SECOND - 1;
+            let end = make_bound(start_time + MICROSECONDS_PER_SECOND, 0);
+            let others = self.0.range(make_bound(start_time + 1, 0)..end);
+            candidates.extend(others.filter(|other| generations.contains(&other.generation)));
         }
-        self.0.range(first..=last).map(|key| key.id)
+        candidates.sort_by_key(|other| other.generation.abs_diff(key.generation));
+        candidates.into_iter().map(|other| other.id)
     }
 }
 

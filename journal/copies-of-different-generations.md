@@ -1,0 +1,16 @@
+# Merges did not match copies of different generations
+
+**Found by** a developer (a model), as a limit of [the fix for copies](one-git-commit-as-two-manifests.md).
+
+**Symptom.** A task started at an imported branch without a commit of its own. It was exported, and a scoped leaf imported it again as `main`. The task then deleted one of its files and landed, and `main` kept the file.
+
+**Cause.** Copies were looked up by generation and second. The manifest that gives such a branch a head is no commit in git, so the copy's generation was lower by 1.
+
+**Fix.** The index is ordered by time, and a lookup takes the candidates within 32 generations, nearest first. The leader labels 32 generations below a source's fork point, and a search for merge bases
+follows an unfinished side that much further. Each such manifest in the history of only one copy adds at most 1 to the difference, so the bound covers a task whose branch git has created or reset 32 times.
+
+**Rejected.** No bound: thousands of imported commits can have one second, and the leader would compare every pair. A generation that skips such manifests: it is stored in every node's index.
+
+**Cost.** Not measured. Up to 32 more generations are read for each search; the leader keeps them between landings.
+
+**Tests.** The three tests in crates/weir/tests/e2e/git/copies.rs whose names end in `continues_an_empty_imported_branch`.
