@@ -8,8 +8,8 @@ use weir_format::limits::{
     MAX_AUTHOR_BYTES, MAX_MESSAGE_BYTES, MAX_TIME_MICROSECONDS, MIN_TIME_MICROSECONDS,
 };
 use weir_format::{Id, ManifestHeader};
-pub(crate) use weir_history::RESTORED_EXTENSION;
 use weir_history::{History, HistoryError, encode_submodules};
+pub(crate) use weir_history::{REF_EXTENSION, RESTORED_EXTENSION};
 pub(crate) use weir_history::{Submodules, is_git_id};
 
 use crate::Result;
@@ -20,8 +20,6 @@ const HEADERS_EXTENSION: &str = weir_format::GIT_HEADERS_EXTENSION;
 const MESSAGE_EXTENSION: &str = "git-message";
 /// The commit's id in hexadecimal, if it was read from a repository.
 pub(crate) const ID_EXTENSION: &str = ManifestHeader::GIT_ID_EXTENSION;
-/// Marks a manifest that only gives a branch a head, or closes one. In git it is its parent.
-pub(crate) const REF_EXTENSION: &str = "git-ref";
 /// The commit header that names the manifest of an abridged commit in a tree's `.git`. `git commit --amend` keeps it.
 pub const MANIFEST_HEADER: &str = "weir-manifest";
 
@@ -118,6 +116,12 @@ impl CommitText {
         self.headers
             .split_str("\n")
             .find_map(|line| line.strip_prefix(name.as_bytes())?.strip_prefix(b" "))
+    }
+
+    /// Returns the manifest that the header [`MANIFEST_HEADER`] names.
+    pub(crate) fn find_abridged_manifest(&self) -> Option<Id> {
+        let value = self.find_header(MANIFEST_HEADER)?;
+        value.to_str().ok()?.parse().ok()
     }
 
     /// Appends a header whose value may have several lines.

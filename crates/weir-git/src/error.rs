@@ -1,6 +1,6 @@
 //! The error of an import or an export.
 
-use weir_format::FormatError;
+use weir_format::{FormatError, Id};
 use weir_history::HistoryError;
 use weir_store::StoreError;
 
@@ -41,6 +41,16 @@ pub enum GitError {
         "the source lacks the Git LFS object of a version of {0}, so checkouts would have its pointer for good"
     )]
     AbsentLfsObject(String),
+    /// The source has an abridged commit of a tree's `.git` for this manifest, which is not visible.
+    #[error(
+        "the source has commit {0} without its real parents, as a working tree's .git does, and this leaf lacks the original"
+    )]
+    AbsentAbridgedCommit(Id),
+    /// The source has an abridged commit for this manifest, with other files or text.
+    #[error(
+        "the source has an amended version of commit {0} without its real parents, so its landing could undo other commits"
+    )]
+    AmendedAbridgedCommit(Id),
     /// An option names a branch that does not exist.
     #[error("there is no branch {0:?}")]
     UnknownBranch(String),

@@ -38,12 +38,7 @@ impl ExistingCommits {
 
     /// Returns the manifest that the abridged commit with `text` names, unless that text was amended.
     pub(crate) fn find_abridged(&self, text: &CommitText) -> Option<Id> {
-        let id: Id = text
-            .find_header(MANIFEST_HEADER)?
-            .to_str()
-            .ok()?
-            .parse()
-            .ok()?;
+        let id = text.find_abridged_manifest()?;
         let original_text = CommitText {
             headers: text
                 .headers

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use weir_format::{Id, Manifest, ManifestHeader};
-use weir_history::{RecordSink, Tree};
+use weir_history::{DELETED_REF_VALUE, RecordSink, Tree};
 use weir_protocol::BranchRecord;
 
 use crate::commit::{REF_EXTENSION, is_imported};
@@ -22,6 +22,16 @@ pub(crate) struct HeadChange {
     pub head: Option<Id>,
 }
 
+/// What a manifest does with its parent.
+enum RefAction {
+    /// Makes it the commit of a branch.
+    Point,
+    /// Closes it, since the branch has another commit.
+    Replace,
+    /// Closes it, since the branch is deleted.
+    Delete,
+}
+
 impl RefManifestWriter<'_> {
     /// Gives `branch` a manifest at the commit `tip` and returns it, and closes the older heads that `tip` descends
     /// from. Any other head stays open: it is work that git lacks. So does the tip in the branch's `record`.
@@ -36,7 +46,7 @@ impl RefManifestWriter<'_> {
         let tree = history.load_tree(tip)?;
         let mut id = tip;
         if get_header(&tree).branch != branch {
-            let pointer = build_manifest(&tree, branch, false, get_time(&tree))?;
+            let pointer = build_manifest(&tree, branch, RefAction::Point, get_time(&tree))?;
             id = pointer.id();
             if !self.bridge.is_visible(id)? {
                 self.sink.write_manifest(&pointer)?;
@@ -162,7 +172,10 @@ impl RefManifestWriter<'_> {
         let heads = self.bridge.store.list_heads(Some(branch), true)?;
         let manifests = heads
             .iter()
-            .map(|head| self.build_closing_manifest(head.id, branch))
+            .map(|head| {
+                let tree = self.bridge.history.load_tree(head.id)?;
+                build_manifest(&tree, branch, RefAction::Delete, get_time(&tree))
+            })
             .collect::<Result<Vec<_>>>()?;
         Ok(HeadChange {
             head: manifests.first().map(Manifest::id),
@@ -234,7 +247,7 @@ impl RefManifestWriter<'_> {
         mut time_microseconds: i64,
     ) -> Result<Manifest> {
         loop {
-            let pointer = build_manifest(tip, branch, false, time_microseconds)?;
+            let pointer = build_manifest(tip, branch, RefAction::Point, time_microseconds)?;
             if !self.bridge.is_visible(pointer.id())? {
                 return Ok(pointer);
             }
@@ -244,7 +257,7 @@ impl RefManifestWriter<'_> {
 
     pub(crate) fn build_closing_manifest(&self, head: Id, branch: &str) -> Result<Manifest> {
         let tree = self.bridge.history.load_tree(head)?;
-        build_manifest(&tree, branch, true, get_time(&tree))
+        build_manifest(&tree, branch, RefAction::Replace, get_time(&tree))
     }
 }
 
@@ -260,9 +273,14 @@ fn get_time(tree: &Tree) -> i64 {
 fn build_manifest(
     parent: &Tree,
     branch: &str,
-    closed: bool,
+    action: RefAction,
     time_microseconds: i64,
 ) -> Result<Manifest> {
+    let (closed, extension_value) = match action {
+        RefAction::Point => (false, Vec::new()),
+        RefAction::Replace => (true, Vec::new()),
+        RefAction::Delete => (true, DELETED_REF_VALUE.to_vec()),
+    };
     let header = ManifestHeader {
         parents: Vec::from_iter(parent.id()),
         closed,
@@ -274,7 +292,7 @@ fn build_manifest(
         } else {
             format!("Point {branch} at a git commit")
         },
-        extensions: [(REF_EXTENSION.to_owned(), Vec::new())].into(),
+        extensions: [(REF_EXTENSION.to_owned(), extension_value)].into(),
         ..ManifestHeader::default()
     };
     Ok(parent.build_child_manifest(header, &[])?)

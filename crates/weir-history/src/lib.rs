@@ -43,7 +43,10 @@ pub use baseline::ATTRIBUTES_EXTENSION;
 pub use blame::BlamedLine;
 pub use content::{ContentChunks, hash_file};
 pub use error::{HistoryError, Result};
-pub use graph::{CopyIndex, CopyKey, KnownMergeBases, Log, LogFilter};
+pub use graph::{
+    CopyIndex, CopyKey, DELETED_REF_VALUE, KnownMergeBases, Log, LogFilter,
+    MAX_COMPARED_CLOSED_HEAD_COUNT, REF_EXTENSION,
+};
 pub use grouper::RecordGrouper;
 pub use history::History;
 pub use memory::MemoryRepository;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use weir_format::{Id, Manifest, Reference};
-use weir_history::{HistoryError, Repository};
+use weir_history::{HistoryError, MAX_COMPARED_CLOSED_HEAD_COUNT, Repository};
 use weir_store::{HeadQuery, ManifestInfo, Store};
 
 use crate::job::Context;
@@ -147,10 +147,14 @@ pub(crate) fn resolve_branch(context: &Context, branch: &str) -> Result<Option<I
         branch: Some(branch),
         ..HeadQuery::default()
     };
-    let Some(closed_head) = context.store.list_heads(query, 1)?.pop() else {
+    let heads = context
+        .store
+        .list_heads(query, MAX_COMPARED_CLOSED_HEAD_COUNT)?;
+    let ids = heads.iter().map(|head| head.id);
+    let Some(closed_head) = context.history.select_last_closed_head(ids)? else {
         return Ok(None);
     };
-    let manifest = context.history.read_manifest(closed_head.id)?;
+    let manifest = context.history.read_manifest(closed_head)?;
     Ok(manifest.header().get_landed_source())
 }
 

@@ -62,23 +62,23 @@ pub(crate) fn list_branch_heads(bridge: &Bridge<'_>, branches: &[String]) -> Res
             continue;
         }
         let heads = bridge.store.list_heads(Some(branch), false)?;
-        let newest_head = heads
-            .first()
-            .ok_or_else(|| GitError::UnknownBranch(branch.clone()))?;
-        if let Some(source) = find_landed_source(bridge, newest_head)? {
+        if heads.is_empty() {
+            return Err(GitError::UnknownBranch(branch.clone()));
+        }
+        if let Some(source) = find_landed_source(bridge, &heads)? {
             branch_heads.insert(branch.clone(), vec![source]);
         }
     }
     Ok(branch_heads)
 }
 
-/// Returns the commit whose landing the closed `head` records, if it records one.
-pub(crate) fn find_landed_source(bridge: &Bridge<'_>, head: &Head) -> Result<Option<Id>> {
-    Ok(bridge
-        .history
-        .read_manifest(head.id)?
-        .header()
-        .get_landed_source())
+/// Returns the commit whose landing ended the branch with the closed `heads`, if a landing did.
+pub(crate) fn find_landed_source(bridge: &Bridge<'_>, heads: &[Head]) -> Result<Option<Id>> {
+    let history = bridge.history;
+    let Some(id) = history.select_last_closed_head(heads.iter().map(|head| head.id))? else {
+        return Ok(None);
+    };
+    Ok(history.read_manifest(id)?.header().get_landed_source())
 }
 
 /// The first head of a branch becomes the git branch, if git can hold that beside `existing_ref_names`. Every other

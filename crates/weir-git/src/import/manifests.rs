@@ -27,6 +27,8 @@ pub(super) struct BuiltManifests {
     pub ids_without_lfs_objects: Vec<String>,
     /// A path at which a new commit has a pointer whose object is absent.
     pub absent_lfs_path: Option<Vec<u8>>,
+    /// The new manifests that have an abridged commit's false parents, each with the manifest that it names.
+    pub abridged_commits: Vec<(Manifest, Id)>,
 }
 
 /// Consumes the commits of `stream`, whose branches are `branches`.
@@ -235,6 +237,9 @@ impl Builder<'_> {
         });
         self.built.ids.push(manifest.id());
         if self.new_ids.insert(manifest.id()) {
+            if let Some(id) = commit.text.find_abridged_manifest() {
+                self.built.abridged_commits.push((manifest.clone(), id));
+            }
             self.built.new_manifests.push(manifest);
         }
         Ok(())

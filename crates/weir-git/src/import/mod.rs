@@ -33,6 +33,9 @@ pub struct ImportOptions {
     pub main_branch: Option<String>,
     /// Whether a Git LFS pointer whose object is absent is stored as the file. Otherwise it fails the import.
     pub allow_lfs_pointers: bool,
+    /// Whether an abridged commit of a tree's `.git` that equals no manifest is stored, with its false parents.
+    /// Otherwise it fails the import.
+    pub allow_abridged_commits: bool,
 }
 
 /// What an import did.
@@ -152,6 +155,18 @@ impl Bridge<'_> {
         {
             return Err(GitError::AbsentLfsObject(escape_path(&path).to_string()));
         }
+        if !options.allow_abridged_commits
+            && let Some(&(_, id)) = built.abridged_commits.last()
+        {
+            return Err(if self.is_visible(id)? {
+                GitError::AmendedAbridgedCommit(id)
+            } else {
+                GitError::AbsentAbridgedCommit(id)
+            });
+        }
+        let abridged_git_ids = (built.abridged_commits.iter())
+            .filter_map(|(manifest, _)| manifest.header().get_git_id().map(str::to_owned))
+            .collect();
         let get_id = |revision| match revision {
             Revision::Parsed(index) => built.ids[index],
             Revision::Existing(id) => id,
@@ -178,6 +193,7 @@ impl Bridge<'_> {
             trees: built.ids.into_iter().zip(built.trees).collect(),
             existing_ids: built.existing_ids,
             ids_without_lfs_objects: built.ids_without_lfs_objects,
+            abridged_git_ids,
         })
     }
 }
@@ -193,6 +209,8 @@ pub(crate) struct PreparedCommits {
     pub existing_ids: HashMap<String, Id>,
     /// The git id of each new commit with a pointer whose object is absent, unless `.lfsconfig` may name another server.
     pub ids_without_lfs_objects: Vec<String>,
+    /// The git id of each new commit that has an abridged commit's false parents.
+    pub abridged_git_ids: Vec<String>,
 }
 
 impl PreparedCommits {

@@ -213,9 +213,10 @@ impl PushImporter<'_> {
         updates: &[RefUpdate],
         outcomes: &mut [RefOutcome],
     ) -> Result<PreparedCommits> {
-        // An absent object refuses only the refs that reach it.
+        // An absent object or an abridged commit refuses only the refs that reach it.
         let options = ImportOptions {
             allow_lfs_pointers: true,
+            allow_abridged_commits: true,
             ..ImportOptions::default()
         };
         loop {

@@ -16,6 +16,7 @@ use crate::{Result, WarningKind};
 pub(super) const CHANGED_ID_REASON: &str =
     "weir would give this commit another git id; `weir git import` accepts that";
 const ABSENT_OBJECT_REASON: &str = "Git LFS objects are missing; run `git lfs push --all` first, or use `weir git import --allow-lfs-pointers` if they are lost";
+const ABRIDGED_COMMIT_REASON: &str = "it has a commit from a working tree's .git that lacks its real parents; run `weir commit --push` in that tree, or rebase onto a fetched commit";
 /// Bounds the arguments of one `git for-each-ref`. The caller repeats the search for the remaining updates.
 const MAX_SEARCHED_COMMIT_COUNT: usize = 256;
 
@@ -150,6 +151,10 @@ impl PushImporter<'_> {
         for (commit_ids, reason) in [
             (changed_ids, CHANGED_ID_REASON),
             (incomplete_ids, ABSENT_OBJECT_REASON),
+            (
+                Vec::from_iter(&prepared.abridged_git_ids),
+                ABRIDGED_COMMIT_REASON,
+            ),
         ] {
             for name in self.list_containing_refs(&commit_ids)? {
                 refusals.push((name, reason.to_owned()));

@@ -155,9 +155,8 @@ fn find_named_head(bridge: &Bridge<'_>, name: &str) -> Result<Option<Id>> {
         return Ok(None);
     };
     let heads = bridge.store.list_heads(Some(branch), false)?;
-    match (heads.iter().find(|head| !head.closed), heads.first()) {
-        (Some(open_head), _) => Ok(Some(open_head.id)),
-        (None, Some(closed_head)) => find_landed_source(bridge, closed_head),
-        (None, None) => Ok(None),
+    match heads.iter().find(|head| !head.closed) {
+        Some(open_head) => Ok(Some(open_head.id)),
+        None => find_landed_source(bridge, &heads),
     }
 }

@@ -1,6 +1,7 @@
 //! Walks over the history graph.
 
 mod ancestry;
+mod closed_heads;
 mod copies;
 mod known_bases;
 mod log;
@@ -9,6 +10,7 @@ mod spans;
 mod walk_trace;
 
 pub(crate) use self::ancestry::Ancestry;
+pub use self::closed_heads::{DELETED_REF_VALUE, MAX_COMPARED_CLOSED_HEAD_COUNT, REF_EXTENSION};
 pub use self::copies::{CopyIndex, CopyKey};
 pub use self::known_bases::KnownMergeBases;
 pub use self::log::{Log, LogFilter};

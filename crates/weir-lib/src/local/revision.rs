@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use weir_format::limits::MIN_ID_PREFIX_LENGTH;
 use weir_format::{Id, Reference};
+use weir_history::MAX_COMPARED_CLOSED_HEAD_COUNT;
 use weir_store::HeadQuery;
 
 use super::LocalQueries;
@@ -62,7 +63,7 @@ impl LocalQueries {
     }
 
     /// Returns what the name `branch` means: its tip, or else its newest open head by time and id, or else
-    /// its newest closed head. A head that was closed by its landing stands for the commit that landed.
+    /// its last closed head. A head that was closed by its landing stands for the commit that landed.
     pub fn find_branch_head(&self, branch: &str) -> ApiResult<Option<Revision>> {
         let record = weir_sync::read_branch_record(&self.store, branch)?;
         if let Some(record) = &record
@@ -89,15 +90,19 @@ impl LocalQueries {
             branch: Some(branch),
             ..HeadQuery::default()
         };
-        let Some(head) = self.store.list_heads(query, 1)?.pop() else {
+        let heads = self
+            .store
+            .list_heads(query, MAX_COMPARED_CLOSED_HEAD_COUNT)?;
+        let ids = heads.iter().map(|head| head.id);
+        let Some(head_id) = self.history.select_last_closed_head(ids)? else {
             return Ok(None);
         };
         let id = self
             .history
-            .read_manifest(head.id)?
+            .read_manifest(head_id)?
             .header()
             .get_landed_source()
-            .unwrap_or(head.id);
+            .unwrap_or(head_id);
         Ok(Some(Revision {
             id,
             head_count: None,

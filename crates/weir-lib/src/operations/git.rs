@@ -50,6 +50,8 @@ pub struct GitImportOptions {
     pub main_branch: Option<String>,
     /// Whether a Git LFS pointer whose object is absent is stored as the file.
     pub allow_lfs_pointers: bool,
+    /// Whether an abridged commit of a tree's `.git` that equals no manifest is stored, with its false parents.
+    pub allow_abridged_commits: bool,
 }
 
 /// Imports a git repository or a fast-import stream. Commits that are already here are skipped.
@@ -65,6 +67,7 @@ pub fn import_history(
     let options = ImportOptions {
         main_branch: options.main_branch.clone(),
         allow_lfs_pointers: options.allow_lfs_pointers,
+        allow_abridged_commits: options.allow_abridged_commits,
     };
     use_bridge(store, context, |bridge| {
         let result = if source != Path::new("-") && path.is_dir() {
@@ -252,6 +255,14 @@ impl From<GitError> for ApiError {
         GitError::ShallowBoundary(_) => invalid_input.with_hint("no commit was imported; run `git fetch --unshallow` first"),
         GitError::AbsentLfsObject(_) => invalid_input.with_hint(
             "no commit was imported; run `git lfs fetch --all` and import the repository, or pass --allow-lfs-pointers if the object is lost",
+        ),
+        GitError::AbsentAbridgedCommit(id) => ApiError::new(ErrorCode::HistoryMissing, error.to_string())
+            .with_hint(format!(
+                "no commit was imported; run `weir wait {id}` and import again, or pass --allow-abridged-commits if that tree belongs to another repository"
+            ))
+            .with_detail("id", id),
+        GitError::AmendedAbridgedCommit(_) => invalid_input.with_hint(
+            "no commit was imported; run `weir commit --push` in that working tree instead",
         ),
         GitError::Process { .. } | GitError::Request(_) => invalid_input,
         GitError::Interrupted(message) => {

@@ -49,6 +49,9 @@ pub(crate) struct ImportArguments {
     /// Store a Git LFS pointer whose object is absent as the file, for good, instead of failing
     #[arg(long)]
     allow_lfs_pointers: bool,
+    /// Store the commits that the .git of another repository's working tree has without their real parents
+    #[arg(long)]
+    allow_abridged_commits: bool,
     /// Wait until the import is acknowledged, and land what it adds to protected branches
     #[arg(long)]
     push: bool,
@@ -94,6 +97,7 @@ fn run_import(arguments: ImportArguments, client: &LeafClient, context: &Context
         source: arguments.source.into(),
         main_branch: arguments.main_branch,
         allow_lfs_pointers: arguments.allow_lfs_pointers,
+        allow_abridged_commits: arguments.allow_abridged_commits,
     };
     let mut report = client.use_store(|store| import_history(&options, store, context))?;
     for request in split_tag_requests(std::mem::take(&mut report.new_tags)) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use weir_format::Id;
 use weir_format::limits::MAX_MESSAGE_REFERENCE_COUNT;
-use weir_history::{History, HistoryError};
+use weir_history::{History, HistoryError, MAX_COMPARED_CLOSED_HEAD_COUNT};
 use weir_protocol::find_depth;
 use weir_store::{Head, HeadQuery, ManifestInfo, Store, StoreError};
 
@@ -113,8 +113,12 @@ fn list_branch(store: &Store, branch: &str) -> Result<Listing, StoreError> {
                 open_only: false,
                 ..query
             },
-            1,
+            MAX_COMPARED_CLOSED_HEAD_COUNT,
         )?;
+        let last_id = History::new(Arc::new(store.clone()))
+            .select_last_closed_head(heads.iter().map(|head| head.id))
+            .map_err(convert_history_error)?;
+        heads.retain(|head| Some(head.id) == last_id);
     }
     let mut listing = Listing::default();
     for head in heads {
@@ -166,13 +170,15 @@ fn list_merge_bases(store: &Store, [left, right]: [Id; 2]) -> Result<Listing, St
     match History::new(Arc::new(store.clone())).find_merge_bases(left, right) {
         Ok(bases) => listing.entries = bases.into_iter().map(|id| (id, 1)).collect(),
         Err(HistoryError::NotVisible(id)) => listing.last_id = Some(id),
-        Err(error) => {
-            return Err(StoreError::Failed {
-                reason: error.to_string(),
-            });
-        }
+        Err(error) => return Err(convert_history_error(error)),
     }
     Ok(listing)
+}
+
+fn convert_history_error(error: HistoryError) -> StoreError {
+    StoreError::Failed {
+        reason: error.to_string(),
+    }
 }
 
 /// Lists the `limit` nearest ancestors of `roots`, each with the depth that remains at it.

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use crate::support::{Agent, Cluster, CommandExt, get_string, run_git};
+use crate::git_directory::{GitUser, land_task, start_task};
+use crate::support::{Agent, Cluster, CommandExt, get_string, run_git, wait_until};
 
 const BASE_STREAM: &str = "commit refs/heads/main\ncommitter A <a> 1 +0000\ndata 0\n\
     M 644 inline base\ndata 0\n\n";
@@ -167,4 +168,117 @@ fn a_scoped_leaf_does_not_compare_every_pair_of_commits_with_one_time() {
     let start_time = std::time::Instant::now();
     scoped.run_json(&["merge-base", "left", "right"]);
     assert!(start_time.elapsed().as_secs() < 15);
+}
+
+/// Returns an agent on `feature`, which was imported without a commit of its own and has since gained the files `first`
+/// and `second`, and a scoped leaf that has stored copies of those commits on `branch`, one generation lower.
+fn start_task_at_empty_branch(branch: &str) -> (Cluster, Agent, Agent) {
+    let cluster = Cluster::start(2);
+    let agent = import_base(&cluster);
+    let source = cluster.get_root().join("source");
+    run_git(&source, &["branch", "feature", "main"], b"");
+    agent.run_json(&["git", "import", "../source", "--push"]);
+    agent.run_json(&["checkout", "feature"]);
+    for path in ["first", "second"] {
+        agent.write_file(path, path);
+        agent.commit_and_push(path);
+    }
+    agent.run_json(&["git", "export", "../source"]);
+    let importer = import_copies(&cluster, branch, 2);
+    (cluster, agent, importer)
+}
+
+#[test]
+fn landing_recognizes_the_copy_of_a_commit_that_continues_an_empty_imported_branch() {
+    let (_cluster, agent, _importer) = start_task_at_empty_branch("main");
+    push_deletion(&agent, "first");
+    agent.run_json(&["land"]);
+    agent.run_json(&["checkout", "main"]);
+    assert_eq!(list_present_files(&agent), ["base", "second"]);
+}
+
+#[test]
+fn landing_of_a_copy_recognizes_the_commit_that_continues_an_empty_imported_branch() {
+    let (_cluster, agent, importer) = start_task_at_empty_branch("other");
+    agent.run_json(&["land"]);
+    push_deletion(&importer, "first");
+    importer.run_json(&["land"]);
+    importer.run_json(&["checkout", "main"]);
+    assert_eq!(list_present_files(&importer), ["base", "second"]);
+}
+
+#[test]
+fn merge_recognizes_the_copy_of_a_commit_that_continues_an_empty_imported_branch() {
+    let (_cluster, agent, importer) = start_task_at_empty_branch("main");
+    let main_id = push_deletion(&importer, "first");
+    let feature_id = push_deletion(&agent, "second");
+    for (leaf, id) in [(&importer, &feature_id), (&agent, &main_id)] {
+        leaf.run_json(&["wait", id]);
+        leaf.run_json(&["merge", id]);
+        assert_eq!(list_present_files(leaf), ["base"]);
+    }
+}
+
+/// Returns an agent whose task has merged the landing of `flawed.txt`, which a later landing has deleted, and a leaf
+/// without a daemon that has none of this.
+fn start_task_with_abridged_landing() -> (Cluster, Agent, Agent) {
+    let cluster = Cluster::start(2);
+    let alice = import_base(&cluster);
+    let bob = cluster.clone_agent("bob", &[]);
+    let importer = cluster.clone_agent("importer", &["--no-daemon"]);
+    start_task(&bob, "task");
+    bob.write_file("task.txt", "task");
+    bob.commit_and_push("Task");
+    land_task(&alice, "first", &["first.txt"]);
+    land_task(&alice, "flawed", &["flawed.txt"]);
+    bob.run_json(&["pull"]);
+    bob.run_json(&["merge", "main", "--push"]);
+    start_task(&alice, "deletion");
+    push_deletion(&alice, "flawed.txt");
+    alice.run_json(&["land"]);
+    (cluster, bob, importer)
+}
+
+#[test]
+fn import_of_a_tree_on_a_leaf_that_lacks_its_landing_keeps_a_later_deletion() {
+    let (cluster, _bob, importer) = start_task_with_abridged_landing();
+    cluster.stop();
+    importer
+        .try_json(&["git", "import", "../bob"])
+        .expect_error(1, "history_missing");
+    cluster.restart();
+    wait_until("the tips are confirmed", || {
+        importer.run_json(&["pull"])["tips_confirmed"] == true
+    });
+    let report = importer.run_json(&["git", "import", "../bob", "--push"]);
+    assert_eq!(report["imported_count"], 0);
+    importer.run_json(&["pull"]);
+    importer.run_json(&["checkout", "main"]);
+    assert!(!importer.directory.join("flawed.txt").exists());
+}
+
+#[test]
+fn import_refuses_an_abridged_commit_that_was_amended() {
+    let (_cluster, bob, _importer) = start_task_with_abridged_landing();
+    bob.run_git("switch main");
+    bob.run_git("commit --amend -m Amended");
+    bob.try_json(&["git", "import", "."])
+        .expect_error(1, "invalid_input");
+}
+
+#[test]
+fn another_repository_imports_abridged_commits_if_they_are_allowed() {
+    let (_cluster, bob, _importer) = start_task_with_abridged_landing();
+    let other_cluster = Cluster::start(2);
+    let agent = other_cluster.clone_agent("agent", &[]);
+    let source = bob.directory.to_str().unwrap();
+    agent.run_json(&[
+        "git",
+        "import",
+        source,
+        "--allow-abridged-commits",
+        "--push",
+    ]);
+    agent.run_json(&["checkout", "task"]);
+    assert_eq!(agent.read_file("task.txt"), "task");
 }

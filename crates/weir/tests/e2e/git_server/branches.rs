@@ -4,7 +4,7 @@ use std::fs;
 
 use super::{Person, Server, read_file, start_repository};
 use crate::reclone::restored_hubs::{create_backup, restore_hubs};
-use crate::support::{Cluster, collect_field, wait_until};
+use crate::support::{Cluster, collect_field, run_git, wait_until};
 
 fn list_open_heads(agent: &crate::support::Agent, branch: &str) -> Vec<String> {
     agent.run_json(&["pull"]);
@@ -253,4 +253,42 @@ fn a_repeated_push_restores_branches_that_the_hubs_have_lost() {
     reader.run_json(&["checkout", "pointer"]);
     reader.run_json(&["checkout", "feature"]);
     assert_eq!(reader.read_file("first"), "first");
+}
+
+fn push_commit_with_time(person: &Person, path: &str, seconds: u32, parent: &str) -> String {
+    let stream = format!(
+        "commit refs/heads/task\ncommitter A <a> {seconds} +0000\ndata 0\nfrom {parent}\nM 644 inline {path}\ndata 0\n"
+    );
+    run_git(
+        &person.directory,
+        &["fast-import", "--force"],
+        stream.as_bytes(),
+    );
+    person.run_git(&["push", "--force", "origin", "task"]);
+    person.run_git(&["rev-parse", "task"])
+}
+
+#[test]
+fn landed_branch_means_its_last_landed_commit_whatever_the_times_of_the_others() {
+    let (cluster, agent, _server, person) = start_repository(2);
+    let mut parent = person.run_git(&["rev-parse", "main"]);
+    push_commit_with_time(&person, "dropped", 30, &parent);
+    for (path, seconds) in [("first", 20), ("second", 10)] {
+        parent = push_commit_with_time(&person, path, seconds, &parent);
+        agent.run_json(&["pull"]);
+        let expected = agent.run_json(&["checkout", "task"])["id"].clone();
+        agent.run_json(&["land"]);
+        wait_until("the task is closed", || {
+            list_open_heads(&agent, "task").is_empty()
+        });
+        let scoped = cluster.clone_agent(path, &["--branch", "main", "--depth", "1"]);
+        for leaf in [&agent, &scoped] {
+            assert_eq!(leaf.run_json(&["show", "task"])["id"], expected, "{path}");
+        }
+        person.run_git(&["fetch", "origin", "task"]);
+        assert_eq!(person.run_git(&["rev-parse", "FETCH_HEAD"]), parent);
+    }
+    push_commit_with_time(&person, "deleted", 5, &parent);
+    person.run_git(&["push", "origin", ":task"]);
+    person.expect_failure(&["fetch", "origin", "task"], "couldn't find remote ref");
 }

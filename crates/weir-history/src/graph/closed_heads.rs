@@ -1,0 +1,59 @@
+//! What the name of a branch without an open head means (journal/landed-branch-resolves-to-older-commit.md).
+
+use weir_format::Id;
+
+use crate::{History, Result};
+
+/// Marks a manifest that only gives a branch a head, or closes one. In git it is its parent.
+pub const REF_EXTENSION: &str = "git-ref";
+/// The value of [`REF_EXTENSION`] in a manifest that closes a head because git has deleted its branch. In any other
+/// closing manifest, git has moved the branch to another commit.
+pub const DELETED_REF_VALUE: &[u8] = b"deleted";
+/// How many of a branch's newest closed heads [`History::select_last_closed_head`] compares.
+pub const MAX_COMPARED_CLOSED_HEAD_COUNT: usize = 256;
+
+impl History {
+    /// Returns the one of a branch's closed `heads`, newest first, at which the branch ended. That is the newest that
+    /// git has not replaced, unless another such head continues its commit.
+    pub fn select_last_closed_head(
+        &self,
+        heads: impl IntoIterator<Item = Id>,
+    ) -> Result<Option<Id>> {
+        let heads = Vec::from_iter(heads.into_iter().take(MAX_COMPARED_CLOSED_HEAD_COUNT));
+        if heads.len() < 2 {
+            return Ok(heads.first().copied());
+        }
+        let mut last_head = None;
+        for &head in &heads {
+            let is_later = match last_head {
+                Some(last_head) => self.continues_closed_head(head, last_head)?,
+                None => true,
+            };
+            if is_later && !self.is_replaced_by_git(head)? {
+                last_head = Some(head);
+            }
+        }
+        Ok(last_head.or(heads.first().copied()))
+    }
+
+    fn is_replaced_by_git(&self, head: Id) -> Result<bool> {
+        let manifest = self.read_manifest(head)?;
+        let value = manifest.header().extensions.get(REF_EXTENSION);
+        Ok(value.is_some_and(|value| value != DELETED_REF_VALUE))
+    }
+
+    /// Whether `head` closes a proper descendant of the commit that `earlier_head` closes.
+    fn continues_closed_head(&self, head: Id, earlier_head: Id) -> Result<bool> {
+        let node = self.get_visible_node(head)?;
+        let earlier_node = self.get_visible_node(earlier_head)?;
+        let [commit] = earlier_node.parents[..] else {
+            return Ok(false);
+        };
+        Ok(
+            (!node.has_complete_history || node.generation > earlier_node.generation)
+                && node.parents != [commit]
+                && self.repository().get_graph_node(commit)?.is_some()
+                && self.find_independent_heads(&[commit, head])? == [head],
+        )
+    }
+}
