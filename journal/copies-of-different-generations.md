@@ -6,11 +6,12 @@
 
 **Cause.** Copies were looked up by generation and second. The manifest that gives such a branch a head is no commit in git, so the copy's generation was lower by 1.
 
-**Fix.** The index is ordered by time, and a lookup takes the candidates within 32 generations, nearest first. The leader labels 32 generations below a source's fork point, and a search for merge bases
-follows an unfinished side that much further. Each such manifest in the history of only one copy adds at most 1 to the difference, so the bound covers a task whose branch git has created or reset 32 times.
+**Fix.** The index is ordered by time, and a lookup takes the candidates within 32 generations, nearest first. The leader and a search for merge bases follow the other side's unfinished branches
+that far below the fork point. Each such manifest in the history of only one copy adds at most 1 to the difference, so the bound covers a task whose branch git has created or reset 32 times.
 
 **Rejected.** No bound: thousands of imported commits can have one second, and the leader would compare every pair. A generation that skips such manifests: it is stored in every node's index.
 
 **Cost.** Not measured. Up to 32 more generations are read for each search; the leader keeps them between landings.
 
-**Tests.** The three tests in crates/weir/tests/e2e/git/copies.rs whose names end in `continues_an_empty_imported_branch`.
+**Tests.** The three tests in crates/weir/tests/e2e/git/copies.rs whose names end in `continues_an_empty_imported_branch`, and
+`copies_are_bases_whichever_side_has_the_higher_generation` in crates/weir-landing/src/mainline/tests.rs.

@@ -72,6 +72,8 @@ pub(crate) struct MainlineIndex {
     labels: HashMap<Id, Label>,
     /// The manifests of `labels`, except the landings that were appended, which may not be stored yet.
     copies: CopyIndex,
+    /// What an exhaustive search has passed within [`CopyIndex::MAX_GENERATION_OFFSET`] of a source's commit.
+    skipped_labels: Vec<(CopyKey, Label)>,
     /// By generation: the manifests from which every ancestor without a label descends, each with the least label of
     /// its visited children.
     frontier: BTreeMap<(u64, Id), (Label, ManifestInfo)>,
@@ -86,6 +88,7 @@ impl MainlineIndex {
         let mut index = Self {
             labels: HashMap::default(),
             copies: CopyIndex::default(),
+            skipped_labels: Vec::new(),
             frontier: BTreeMap::new(),
             tip_number: 0,
             oldest_number: 0,
@@ -162,6 +165,25 @@ impl MainlineIndex {
         context.history.find_copy(commit.id, candidates)
     }
 
+    /// Returns each of `commits`, children first, of which the tip has a copy, with that copy. Leaves out their ancestors.
+    fn list_copies(
+        &self,
+        context: &Context,
+        commits: &[ManifestInfo],
+    ) -> Result<Vec<(Id, Id)>, HistoryError> {
+        let (mut copies, mut copied_ids) = (Vec::new(), HashSet::<Id>::default());
+        for commit in commits {
+            if !copied_ids.contains(&commit.id) {
+                let Some(copy) = self.find_copy(context, commit, i64::MIN)? else {
+                    continue;
+                };
+                copies.push((commit.id, copy));
+            }
+            copied_ids.extend(&commit.parents);
+        }
+        Ok(copies)
+    }
+
     /// Extends the mainline by `chain`, oldest first, which brings in `commits`.
     pub(crate) fn append(&mut self, chain: &[Id], commits: &[ManifestInfo]) {
         let mut inherited = HashMap::default();
@@ -228,27 +250,14 @@ impl MainlineIndex {
         let mut continued_landings = Vec::new();
         // The ancestors of common ancestors, which are no merge bases.
         let mut earlier_ids = HashSet::default();
-        // The commits of which the tip has a copy, and their ancestors.
-        let mut copied_ids = HashSet::default();
+        let mut min_generation = 0;
         while let Some((generation, id)) = queue.pop() {
+            min_generation = generation;
             if !effort.try_spend() || !self.extend_to(context, generation, &mut effort)? {
                 return Ok(None);
             }
             let info = queued_infos.remove(&id).expect("each id is queued once");
             let Some(&label) = self.labels.get(&id) else {
-                if !copied_ids.contains(&id)
-                    && let Some(copy) = self.find_copy(context, &info, i64::MIN)?
-                {
-                    let label = self.labels[&copy];
-                    common_ancestors.push((copy, label));
-                    if id != source && copy != label.id && !continued_landings.contains(&label.id) {
-                        continued_landings.push(label.id);
-                    }
-                    copied_ids.insert(id);
-                }
-                if copied_ids.contains(&id) {
-                    copied_ids.extend(&info.parents);
-                }
                 for &parent in &info.parents {
                     if seen_ids.insert(parent) {
                         let parent_info = context.read_info(parent)?;
@@ -290,6 +299,16 @@ impl MainlineIndex {
                 }
             }
         }
+        if !self.label_possible_copies(context, &commits, min_generation, &mut effort)? {
+            return Ok(None);
+        }
+        for (id, copy) in self.list_copies(context, &commits)?.into_iter().rev() {
+            let label = self.labels[&copy];
+            common_ancestors.push((copy, label));
+            if id != source && copy != label.id && !continued_landings.contains(&label.id) {
+                continued_landings.insert(0, label.id);
+            }
+        }
         let mut bases = remove_dominated_ancestors(&common_ancestors);
         if bases.len() > 1 {
             if matches!(effort, Effort::Limited(_)) {
@@ -304,16 +323,15 @@ impl MainlineIndex {
         })))
     }
 
-    /// Labels every ancestor of at least `generation`, and those that may be copies of a manifest of `generation`.
-    /// Returns false if `effort` runs out.
+    /// Labels every ancestor of at least `generation`. Returns false if `effort` runs out.
     fn extend_to(
         &mut self,
         context: &Context,
         generation: u64,
         effort: &mut Effort,
     ) -> Result<bool, HistoryError> {
-        while let Some((&(next_generation, id), (label, info))) = self.frontier.last_key_value()
-            && next_generation + CopyIndex::MAX_GENERATION_OFFSET >= generation
+        while let Some((&(next_generation, _), (label, info))) = self.frontier.last_key_value()
+            && next_generation >= generation
         {
             if !effort.try_spend() {
                 return Ok(false);
@@ -326,15 +344,50 @@ impl MainlineIndex {
             for (parent, parent_label) in parents {
                 self.add_to_frontier(parent, parent_label);
             }
-            if matches!(effort, Effort::Limited(_))
-                || next_generation <= generation + CopyIndex::MAX_GENERATION_OFFSET
-            {
-                self.labels.insert(id, label);
-                self.copies.insert(copy_key);
-                self.oldest_number = self.oldest_number.min(label.number);
+            if matches!(effort, Effort::Limited(_)) || next_generation == generation {
+                self.insert_label(copy_key, label);
+            } else if next_generation <= generation + CopyIndex::MAX_GENERATION_OFFSET {
+                self.skipped_labels.push((copy_key, label));
             }
         }
         Ok(true)
+    }
+
+    /// Labels every possible copy of `commits`, whose search has reached `min_generation`. Returns false if `effort` runs
+    /// out.
+    fn label_possible_copies(
+        &mut self,
+        context: &Context,
+        commits: &[ManifestInfo],
+        min_generation: u64,
+        effort: &mut Effort,
+    ) -> Result<bool, HistoryError> {
+        // A copy may lie below the fork point, but not once the frontier has only that one's ancestor.
+        for offset in 1..=CopyIndex::MAX_GENERATION_OFFSET.min(min_generation) {
+            if self.frontier.len() > 1
+                && !self.extend_to(context, min_generation - offset, effort)?
+            {
+                return Ok(false);
+            }
+        }
+        if !self.skipped_labels.is_empty() {
+            let mut index = CopyIndex::default();
+            for commit in commits {
+                index.insert(make_copy_key(commit));
+            }
+            for (key, label) in std::mem::take(&mut self.skipped_labels) {
+                if index.iterate_candidates(key).next().is_some() {
+                    self.insert_label(key, label);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn insert_label(&mut self, key: CopyKey, label: Label) {
+        self.labels.insert(key.id, label);
+        self.copies.insert(key);
+        self.oldest_number = self.oldest_number.min(label.number);
     }
 
     fn add_to_frontier(&mut self, info: ManifestInfo, label: Label) {

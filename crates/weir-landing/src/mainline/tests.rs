@@ -167,3 +167,39 @@ fn cost_follows_the_fork_point_and_not_the_age_of_the_branch() {
     );
     assert_eq!(private_index.labels.len(), 2);
 }
+
+#[test]
+fn copies_are_bases_whichever_side_has_the_higher_generation() {
+    for (is_source_higher, is_offset_shared) in [(true, false), (true, true), (false, false)] {
+        let mut graph = Graph::new();
+        let context = graph.context.clone();
+        let root = graph.commit("main", &[]);
+        let pointer = (0..5).fold(root, |parent, _| graph.commit("task", &[parent]));
+        let mut copies = [root, pointer].map(|parent| {
+            let header = ManifestHeader {
+                parents: vec![parent],
+                branch: "task".to_owned(),
+                time_microseconds: 1_000_000,
+                extensions: [(weir_format::GIT_HEADERS_EXTENSION.to_owned(), Vec::new())].into(),
+                ..ManifestHeader::default()
+            };
+            let manifest = Manifest::build(&header, []).unwrap();
+            graph.sink.write_manifest(&manifest).unwrap();
+            manifest.id()
+        });
+        if !is_source_higher {
+            copies.reverse();
+        }
+        let mut tip = (0..10).fold(copies[0], |parent, _| graph.commit("main", &[parent]));
+        if is_offset_shared {
+            tip = graph.commit("main", &[tip, pointer]);
+        }
+        let source = graph.commit("task", &[copies[1]]);
+        let relation = MainlineIndex::search_exhaustively(&context, tip, source).unwrap();
+        assert!(
+            matches!(relation, Relation::Diverged(divergence) if divergence.bases.contains(&copies[0]))
+        );
+        let bases = context.history.find_merge_bases(tip, source).unwrap();
+        assert!(matches!(bases[..], [base] if copies.contains(&base)));
+    }
+}
