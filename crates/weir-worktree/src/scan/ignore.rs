@@ -43,7 +43,17 @@ pub(crate) fn may_ignore_less(old_text: &[u8], new_text: &[u8]) -> bool {
 }
 
 fn parse_patterns(text: &[u8]) -> Vec<Pattern> {
-    gix_ignore::parse(&normalize_encoding(text), false)
+    let mut text = normalize_encoding(text);
+    if text.contains(&0) {
+        // git ends a rule at a NUL byte. The parser removes one carriage return, which must not be the rule's own.
+        let lines = text.split_inclusive(|&byte| byte == b'\n');
+        let parts = lines.flat_map(|line| match memchr::memchr(0, line) {
+            Some(length) => [&line[..length], b"\r\n"],
+            None => [line, b""],
+        });
+        text = Vec::from_iter(parts.flatten().copied()).into();
+    }
+    gix_ignore::parse(&text, false)
         .map(|(pattern, ..)| pattern)
         .collect()
 }

@@ -9,6 +9,7 @@ mod differential;
 mod fast_forwards;
 mod gaps;
 mod hooks;
+mod ignore_rules;
 mod index;
 mod lfs;
 mod model;
