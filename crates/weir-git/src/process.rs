@@ -171,15 +171,9 @@ impl GitRepository<'_> {
 
     /// Returns whether the commit `ancestor_id` is `descendant_id`, or in its history.
     pub(crate) fn is_ancestor(&self, ancestor_id: &str, descendant_id: &str) -> Result<bool> {
-        let arguments = [
-            "rev-list",
-            "--max-count=1",
-            ancestor_id,
-            "--not",
-            descendant_id,
-            "--",
-        ];
-        Ok(self.run(&arguments, b"")?.is_empty())
+        // `git rev-list A --not B` stops early if commit times are out of order.
+        let arguments = ["merge-base", "--independent", ancestor_id, descendant_id];
+        Ok(self.run(&arguments, b"")?.trim() == descendant_id.as_bytes())
     }
 
     /// Returns the object id of each ref.

@@ -201,3 +201,17 @@ fn forks_of_an_exported_stream_are_imported_on_the_same_branches_as_from_a_repos
     assert_eq!(branches, repository_leaf.list_open_branches());
     assert!(branches[2].starts_with("weir/heads/"), "{branches:?}");
 }
+
+#[test]
+fn a_branch_moves_forward_from_a_commit_that_is_dated_after_its_descendants() {
+    let first_commit = format_commit("main", 1000, "");
+    let git = Git::from_stream(&first_commit);
+    let later_commits = String::from_iter((1..=20).map(|number| format_commit("main", number, "")));
+    let source = Git::from_stream(first_commit + &later_commits);
+    let leaf = Leaf::new();
+    leaf.import_repository(&source);
+    leaf.get_bridge()
+        .export_repository(&[], git.0.path())
+        .unwrap();
+    assert_eq!(git.list_branches(), source.list_branches());
+}
