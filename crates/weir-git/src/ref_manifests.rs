@@ -261,6 +261,44 @@ impl RefManifestWriter<'_> {
     }
 }
 
+impl Bridge<'_> {
+    /// Points a fork of the protected `branch` at the first of `sources`, unless one of them is an open head. CI checks
+    /// only those. `sources` are those of a [`crate::RefChange::Landing`].
+    pub fn open_fork(&self, branch: &str, sources: &[Id], sink: &dyn RecordSink) -> Result<()> {
+        let &[commit] = sources else {
+            return Ok(());
+        };
+        let tree = self.history.load_tree(commit)?;
+        let writer = RefManifestWriter { bridge: self, sink };
+        if writer
+            .find_open_head(&get_header(&tree).branch, commit)?
+            .is_none()
+        {
+            sink.write_manifest(&writer.build_new_pointer(&tree, branch, get_time(&tree))?)?;
+            sink.flush()?;
+        }
+        Ok(())
+    }
+
+    /// Closes the forks of `branch` that [`Self::open_fork`] has added to `sources`, once `landed_source` has landed.
+    pub fn close_forks(
+        &self,
+        branch: &str,
+        sources: &[Id],
+        landed_source: Id,
+        sink: &dyn RecordSink,
+    ) -> Result<()> {
+        let writer = RefManifestWriter { bridge: self, sink };
+        for &id in sources.iter().skip(1).filter(|&&id| id != landed_source) {
+            if self.history.read_manifest(id)?.header().branch == branch {
+                sink.write_manifest(&writer.build_closing_manifest(id, branch)?)?;
+                sink.flush()?;
+            }
+        }
+        Ok(())
+    }
+}
+
 fn get_header(tree: &Tree) -> &ManifestHeader {
     tree.layers()[0].header()
 }

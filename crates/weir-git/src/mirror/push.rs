@@ -386,10 +386,10 @@ impl PushImporter<'_> {
     fn list_landing_sources(&self, id: Id, update: &RefUpdate) -> Result<Vec<Id>> {
         let mut sources = vec![id];
         let state = self.mirror.state.lock();
-        for name in state.refs.iterate_names(BRANCH_PREFIX) {
-            if state.refs.get_git_id(name) != update.new_id.as_ref() {
-                continue;
-            }
+        let names = state.refs.iterate_names(BRANCH_PREFIX).filter(|&name| {
+            *name != update.name && state.refs.get_git_id(name) == update.new_id.as_ref()
+        });
+        for name in names.chain([&update.name]) {
             for head in self
                 .bridge
                 .store

@@ -48,7 +48,8 @@ pub(super) fn receive_push(
         let outcome = match change {
             RefChange::Finished => Ok(()),
             RefChange::Landing { branch, sources } => {
-                land_commit(session, &branch, &sources).map(|message| messages.push(message))
+                land_commit(server, session, &branch, &sources)
+                    .map(|message| messages.push(message))
             }
             RefChange::Tag(tag) => create_tag(server, session, tag).map_err(describe_error),
             RefChange::Refused(reason) => Err(reason),
@@ -106,7 +107,14 @@ fn store_commits(
 }
 
 /// Lands the first of `sources` whose checks are not pending, and describes the outcome.
-fn land_commit(session: &HubSession<'_>, branch: &str, sources: &[Id]) -> Result<String, String> {
+fn land_commit(
+    server: &GitServer,
+    session: &HubSession<'_>,
+    branch: &str,
+    sources: &[Id],
+) -> Result<String, String> {
+    let bridge = server.leaf.get_bridge();
+    let sink = HubSink::new(session, &*server.leaf, None);
     let mut pending_reason = String::new();
     for &source in sources {
         let request = LandingRequest {
@@ -123,6 +131,14 @@ fn land_commit(session: &HubSession<'_>, branch: &str, sources: &[Id]) -> Result
             BranchResponse::Landing(outcome) => outcome,
             response => unreachable!("a landing was answered with {response:?}"),
         };
+        if let LandingOutcome::Landed {
+            already_landed: false,
+            ..
+        } = outcome
+            && let Err(error) = bridge.close_forks(branch, sources, source, &sink)
+        {
+            tracing::warn!(%error, branch, "a fork that points at a landed commit stays open");
+        }
         match outcome {
             LandingOutcome::Landed {
                 already_landed: true,
@@ -153,6 +169,9 @@ fn land_commit(session: &HubSession<'_>, branch: &str, sources: &[Id]) -> Result
             }
         }
     }
+    bridge
+        .open_fork(branch, sources, &sink)
+        .map_err(|error| describe_error(error.into()))?;
     Err(pending_reason)
 }
 

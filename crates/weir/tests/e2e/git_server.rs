@@ -478,6 +478,42 @@ fn a_team_moves_in_by_a_push_and_a_check_counts_on_a_branch_that_only_points_at_
 }
 
 #[test]
+fn pushed_commit_that_a_branch_continues_becomes_a_fork_until_its_check_passes() {
+    let (cluster, _agent, _server, person) = start_repository(2);
+    cluster
+        .run_admin_command(&["branch", "protect", "main", "--require-check", "unit"])
+        .expect_json();
+    let runner = cluster.clone_with_token("runner", &["--check", "unit"]);
+    let list_forks = || {
+        runner.run_json(&["pull"]);
+        let report = runner.run_json(&["leaves", "--branch", "main", "--open"]);
+        let heads = report["leaves"].as_array().unwrap().iter();
+        Vec::from_iter(
+            heads
+                .filter(|head| head["fork"] == true)
+                .map(|head| get_string(head, "id")),
+        )
+    };
+    let git_ids = ["one", "two", "three"].map(|text| person.commit_file("file", text));
+    person.run_git(&["push", "origin", "main:feature"]);
+    for (git_id, expected, checks_fork) in [(&git_ids[0], "one", true), (&git_ids[1], "two", false)]
+    {
+        let arguments = ["push", "origin", &format!("{git_id}:refs/heads/main")];
+        for _ in 0..2 {
+            person.expect_failure(&arguments, "unit");
+        }
+        let forks = list_forks();
+        assert_eq!(forks.len(), 1);
+        let commit_id = get_string(&runner.run_json(&["show", git_id]), "id");
+        let id = if checks_fork { &forks[0] } else { &commit_id };
+        runner.run_json(&["check", "set", id, "unit", "passed"]);
+        person.run_git(&arguments);
+        assert_eq!(read_file(&runner, "main", "file"), expected);
+        wait_until("no fork is left", || list_forks().is_empty());
+    }
+}
+
+#[test]
 #[ignore = "needs git-lfs on PATH"]
 fn external_tools_git_lfs_uploads_and_downloads_content() {
     let (cluster, agent, _server, person) = start_repository(2);
