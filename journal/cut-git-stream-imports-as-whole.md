@@ -15,7 +15,8 @@ then fails, or gives whole commits.
 no rule on the input tells the two apart. Importing the whole stream afterwards adds the rest.
 
 **Rejected.** Demanding `done` would end that too, but refuses what `git fast-export` writes by default, and the documented `fossil export --git |
-weir git import -`.
+weir git import -`. Nor does anything outside the bytes tell: a file has no writer, and a pipe ends alike whether its writer exits or is killed, whose status only the
+shell gets.
 
 **Cost.** A whole stream from git whose last blank line was stripped, as by a shell's `$(...)`, is refused until `done` is appended.
 

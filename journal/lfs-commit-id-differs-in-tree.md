@@ -24,8 +24,12 @@ That loss in plain use is worse than another id. A wider check for pointers woul
 
 **Rejected.** Two ways without a filter were tried with git 2.47. With a pointer in the tree, git lists the file as modified, and `git restore`
 overwrites it with the pointer, which `weir commit` would publish. With a replacement ref from the pointer to the content, `git restore` is right, and
-`git status` still lists the file as modified. Pointers in the index with a filter of weir's were not built. They would satisfy libgit2 while the
-stat data holds, but `git show`, `git diff` and merges would have pointers, and a copied `.git` would need the filter's program.
+`git status` still lists the file as modified.
+
+A filter was tried too, as two shell scripts inside a plain `.git`, so that a copy needs no other program. git 2.47 then had a clean status and restored the content. But libgit2 1.9 runs no such filter: after a `touch` it listed
+the file as modified, and its hard reset replaced 3 MB with the pointer. `git clone` of the tree also got pointers.
+
+An id is a hash of the tree, so every design with equal ids shows pointers to some reader. Each then trades another id for a lost file.
 
 **Tests.** `a_commit_with_an_lfs_file_has_its_export_id_in_the_git_directory_of_a_tree` in crates/weir/tests/e2e/known_issues/git.rs is expected to fail.
 crates/weir/tests/e2e/git_directory/lfs.rs has the pull from a clone.
