@@ -3,11 +3,11 @@
 **Found by** two independent testers (models).
 
 **Symptom.** A task landed a commit and then its child, within one second. `weir checkout TASK` gave the first. In the other case a forced git push dropped a commit, and the branch landed. `git fetch origin TASK`
-then failed, `weir checkout TASK` gave the dropped commit, and the next `land` put it on `main`.
+then failed, `weir checkout TASK` gave the dropped commit, and the next `land` put it on `main`. So it did if `weir close` had ended the newer of two heads, and the other had landed.
 
 **Cause.** The name meant the newest closed head, by time and id. A closing manifest has its parent's time, and stays a head when the branch goes on.
 
-**Fix.** One function chooses for leaves, the HTTP API, the leader, listings, exports and the git server. It passes over the heads that git replaced, and prefers a head that descends from the newest one's commit.
+**Fix.** One function chooses for leaves, the HTTP API, the leader, listings, exports and the git server. It starts at the newest landed head, or else the newest, and moves to any that descends from its commit. It passes over the heads that git replaced.
 The manifest of a deletion by git now has the value `deleted` in `git-ref`, which tells it from a replacement.
 
 **Rejected.** A later time for the closing manifest of a landing: two leaders must write the same one, and they can know different heads.
@@ -15,4 +15,4 @@ The manifest of a deletion by git now has the value `deleted` in `git-ref`, whic
 **Cost.** Up to 256 closed heads are looked up, and older ones are not compared. A scoped leaf that holds two of them, and not the history between, still goes by time.
 A name that landed, was used again and was deleted by git before this change means the landed commit.
 
-**Test.** `landed_branch_means_its_last_landed_commit_whatever_the_times_of_the_others` in crates/weir/tests/e2e/git_server/branches.rs.
+**Tests.** `landed_branch_does_not_mean_a_newer_head_that_was_abandoned` and `landed_branch_means_its_last_landed_commit_whatever_the_times_of_the_others` in crates/weir/tests/e2e/git_server/branches.rs.

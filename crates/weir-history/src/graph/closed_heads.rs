@@ -1,6 +1,6 @@
 //! What the name of a branch without an open head means (journal/landed-branch-resolves-to-older-commit.md).
 
-use weir_format::Id;
+use weir_format::{Id, ManifestHeader};
 
 use crate::{History, Result};
 
@@ -14,7 +14,7 @@ pub const MAX_COMPARED_CLOSED_HEAD_COUNT: usize = 256;
 
 impl History {
     /// Returns the one of a branch's closed `heads`, newest first, at which the branch ended. That is the newest that
-    /// git has not replaced, unless another such head continues its commit.
+    /// has landed, or else that git has not replaced, unless a head of either kind continues its commit.
     pub fn select_last_closed_head(
         &self,
         heads: impl IntoIterator<Item = Id>,
@@ -23,23 +23,23 @@ impl History {
         if heads.len() < 2 {
             return Ok(heads.first().copied());
         }
+        let is_landed = |header: &ManifestHeader| header.get_landed_source().is_some();
+        let is_kept_by_git = |header: &ManifestHeader| {
+            (header.extensions.get(REF_EXTENSION)).is_none_or(|value| value == DELETED_REF_VALUE)
+        };
         let mut last_head = None;
-        for &head in &heads {
-            let is_later = match last_head {
-                Some(last_head) => self.continues_closed_head(head, last_head)?,
-                None => true,
-            };
-            if is_later && !self.is_replaced_by_git(head)? {
-                last_head = Some(head);
+        for is_eligible in [is_landed, is_kept_by_git] {
+            for &head in &heads {
+                let is_later = match last_head {
+                    Some(last_head) => self.continues_closed_head(head, last_head)?,
+                    None => true,
+                };
+                if is_later && is_eligible(self.read_manifest(head)?.header()) {
+                    last_head = Some(head);
+                }
             }
         }
         Ok(last_head.or(heads.first().copied()))
-    }
-
-    fn is_replaced_by_git(&self, head: Id) -> Result<bool> {
-        let manifest = self.read_manifest(head)?;
-        let value = manifest.header().extensions.get(REF_EXTENSION);
-        Ok(value.is_some_and(|value| value != DELETED_REF_VALUE))
     }
 
     /// Whether `head` closes a proper descendant of the commit that `earlier_head` closes.

@@ -164,7 +164,7 @@ fn a_scoped_leaf_reverts_offline_if_gitmodules_describes_no_submodule() {
         for index in 0..80 {
             agent.write_file("file", index.to_string());
             // Only the revert of a new file needs the list of submodules.
-            agent.write_file(&format!("new-{index}"), "");
+            agent.write_file(format!("new-{index}"), "");
             agent.run_json(&["commit", "-m", "Count"]);
         }
         agent.run_json(&["push"]);

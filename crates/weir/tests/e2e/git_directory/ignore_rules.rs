@@ -60,7 +60,7 @@ fn generated_rules_ignore_the_same_files_as_in_git() {
     agent.run_git("init");
     for directory in DIRECTORIES {
         for name in FILE_NAMES {
-            agent.write_file(&format!("{directory}{name}"), "");
+            agent.write_file(format!("{directory}{name}"), "");
         }
     }
     for seed in 0..RULE_SET_COUNT {

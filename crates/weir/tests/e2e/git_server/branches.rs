@@ -292,3 +292,26 @@ fn landed_branch_means_its_last_landed_commit_whatever_the_times_of_the_others()
     person.run_git(&["push", "origin", ":task"]);
     person.expect_failure(&["fetch", "origin", "task"], "couldn't find remote ref");
 }
+
+#[test]
+fn landed_branch_does_not_mean_a_newer_head_that_was_abandoned() {
+    let (cluster, _agent, _server, person) = start_repository(2);
+    let agent = cluster.clone_agent("author", &[]);
+    agent.run_json(&["checkout", "main", "--new-branch", "task"]);
+    agent.write_file("work", "start");
+    let start_id = agent.commit_and_push("Start");
+    let [landed_id, abandoned_id] = ["landed", "abandoned"].map(|text| {
+        agent.run_json(&["checkout", &start_id]);
+        agent.write_file("work", text);
+        agent.commit_and_push(text)
+    });
+    agent.run_json(&["checkout", &landed_id]);
+    agent.run_json(&["close", &abandoned_id, "--push"]);
+    agent.run_json(&["land"]);
+    wait_until("the task is closed", || {
+        list_open_heads(&agent, "task").is_empty()
+    });
+    assert_eq!(read_file(&agent, "task", "work"), "landed");
+    person.run_git(&["fetch", "origin", "task"]);
+    assert_eq!(person.run_git(&["show", "FETCH_HEAD:work"]), "landed");
+}
