@@ -1,6 +1,6 @@
 //! The newest proposed tip of a branch, which exists only in memory, and the merge of one source into it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use weir_format::{Id, Manifest};
@@ -31,7 +31,7 @@ pub(crate) struct Tip {
     pins: BTreeMap<u64, i64>,
     /// For each landing that repeats a slow merge, the paths that younger ones must leave alone, so that it ends.
     /// The empty path stands for all paths.
-    reservations: BTreeMap<u64, Vec<Vec<u8>>>,
+    reservations: BTreeMap<u64, BTreeSet<Vec<u8>>>,
 }
 
 impl Tip {
@@ -75,6 +75,9 @@ impl Tip {
         landing: &mut Landing,
         run: &mut Run,
     ) -> Result<Progress, LandingError> {
+        if self.has_older_reservation(landing.number) {
+            return Ok(Progress::Blocked);
+        }
         self.index
             .trim(context, self.pins.values().min().copied())?;
         let pinned_number = self
@@ -138,6 +141,9 @@ impl Tip {
                     .or_default()
                     .extend(paths);
             }
+            if self.has_older_reservation(landing.number) {
+                return Ok(Progress::Blocked);
+            }
             return Ok(Progress::Slow(SlowWork::Merge {
                 tip: self.tree.clone(),
                 bases: bases.clone(),
@@ -148,7 +154,8 @@ impl Tip {
         match history.merge_landing_submodules(bases, &self.tree, &commit_ids, &mut merge.tree) {
             // A search starts once the tip is stored.
             Err(HistoryError::HistoryMissing { missing }) if missing == [tip.id()] => {
-                self.reservations.insert(landing.number, vec![Vec::new()]);
+                self.reservations
+                    .insert(landing.number, BTreeSet::from([Vec::new()]));
                 return Ok(Progress::Slow(SlowWork::Search { tip: missing[0] }));
             }
             result => result?,
@@ -293,6 +300,14 @@ impl Tip {
             return Ok(None);
         }
         Ok(Some((source.manifest, result?)))
+    }
+
+    /// Whether an older landing has reserved a path that the landing `number` has. It would outdate the next merge.
+    fn has_older_reservation(&self, number: u64) -> bool {
+        self.reservations.get(&number).is_some_and(|own_paths| {
+            let mut older = self.reservations.range(..number);
+            older.any(|(_, paths)| !paths.is_disjoint(own_paths))
+        })
     }
 
     /// Whether a landing older than `number` has reserved a path of `changes`. Waiting only for older ones cannot

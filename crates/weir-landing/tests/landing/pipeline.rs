@@ -397,30 +397,38 @@ fn overload_does_not_lower_the_rate_of_landings() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a small landing waits for another client's large merges")]
-fn small_landing_overtakes_a_backlog_of_large_merges() {
-    let text = make_text(LARGE_LINE_COUNT, &[]);
-    let paths = Vec::from_iter((0..200).map(|index| format!("large-{index}")));
-    let list_files = |text| Vec::from_iter(paths.iter().map(|path| (path.as_str(), text)));
-    let (mut fixture, root) = Fixture::with_root(&list_files(&*text));
-    let [first_edit, second_edit] =
-        [0, 10].map(|index| make_text(LARGE_LINE_COUNT, &[(index, "edit")]));
-    let source = fixture.commit("first", &[root], &list_files(&*first_edit));
-    let tip = fixture.land_cleanly(source);
-    fixture.token_name = Some("flood");
-    for path in &paths {
-        let source = fixture.commit(path, &[root], &[(path, &second_edit)]);
+fn landings_of_one_large_file_repeat_few_merges_and_let_a_small_landing_pass() {
+    const LANDING_COUNT: usize = 200;
+    let (mut fixture, root) = Fixture::with_root(&[("large", &make_text(LARGE_LINE_COUNT, &[]))]);
+    let edits = Vec::from_iter((0..LANDING_COUNT).map(|index| (10 * index, "edit")));
+    for edit in &edits {
+        let text = make_text(LARGE_LINE_COUNT, &[*edit]);
+        let source = fixture.commit(&format!("task-{}", edit.0), &[root], &[("large", &text)]);
         fixture.submit(source, "main");
     }
-    fixture.token_name = Some("other");
-    let source = fixture.commit("small", &[tip], &[("small", "small")]);
+    let source = fixture.commit("small", &[root], &[("small", "small")]);
     let ticket = fixture.submit(source, "main");
-    fixture.run_until_idle();
-    let changes = fixture
-        .history
-        .diff(Some(tip), Some(fixture.get_landing(ticket).0));
+    let (mut job_count, mut earlier_count) = (0, 0);
+    while fixture.host.answers.len() <= LANDING_COUNT {
+        if !fixture.host.answers.contains_key(&ticket) {
+            earlier_count = fixture.host.answers.len();
+        }
+        fixture.flush();
+        fixture.poll();
+        while fixture.commit_entry() {}
+        if let Some(job) = fixture.host.jobs.pop_front() {
+            fixture.run_job(job);
+        }
+        job_count += 1;
+        assert!(
+            job_count < 10 * LANDING_COUNT,
+            "{earlier_count} have landed"
+        );
+    }
+    fixture.drain();
     assert!(
-        changes.unwrap().len() <= paths.len() / 2,
-        "known issue: a small landing waits for another client's large merges"
+        earlier_count < LANDING_COUNT / 10,
+        "{earlier_count} landed first"
     );
+    assert!(fixture.read_text("large") == make_text(LARGE_LINE_COUNT, &edits));
 }
