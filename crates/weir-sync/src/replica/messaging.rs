@@ -166,6 +166,7 @@ impl Replica {
     }
 
     pub(crate) fn send_progress(&mut self, id: ConnectionId) {
+        let is_stalled = self.is_flush_stalled();
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
@@ -174,12 +175,10 @@ impl Replica {
             Lag::ClusterWide => connection.role == Role::Peer,
             Lag::BehindPeers => true,
         };
-        let flush_start_time = self.storage.get_flush_start_time();
         let mut progress = Progress {
             state: self.state,
             is_lagging,
-            is_stalled: flush_start_time
-                .is_some_and(|time| self.now >= time + weir_consensus::STALL_TIMEOUT),
+            is_stalled,
             consumed_bytes: connection.record_progress(self.now),
             ..Progress::default()
         };

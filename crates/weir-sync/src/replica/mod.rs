@@ -419,6 +419,11 @@ impl Replica {
         }
     }
 
+    pub(crate) fn is_flush_stalled(&self) -> bool {
+        let start_time = self.storage.get_flush_start_time();
+        start_time.is_some_and(|time| self.get_age(time) >= weir_consensus::STALL_TIMEOUT)
+    }
+
     /// Whether data of `lane` may be appended now.
     pub(crate) fn can_append(&self, lane: Lane) -> bool {
         self.storage.can_append(lane, self.state, &self.tuning)

@@ -108,11 +108,10 @@ impl HeldReplies {
                     *stored_by = records.list_holders(record, &replica.name);
                 }
                 reply.caller.reply(replica, Ok(reply.response));
-            } else if !is_replicated && replica.get_age(reply.start_time) >= REPLICATION_TIMEOUT {
-                let message = format!(
-                    "{} knows of no two hubs that have stored the newest tip",
-                    replica.name
-                );
+            } else if replica.get_age(reply.start_time) >= REPLICATION_TIMEOUT
+                && let Some(cause) = describe_failure(replica, is_replicated)
+            {
+                let message = format!("{} {cause}", replica.name);
                 reply.caller.reply(
                     replica,
                     Err(SyncError::new(ErrorCode::Unavailable, message)),
@@ -128,4 +127,18 @@ impl HeldReplies {
             }
         }
     }
+}
+
+/// Says why a response that is still held should fail, unless this hub is only behind.
+fn describe_failure(replica: &Replica, is_replicated: bool) -> Option<String> {
+    if !is_replicated {
+        return Some("knows of no two hubs that have stored the newest tip".to_owned());
+    }
+    let stall = replica
+        .is_flush_stalled()
+        .then(|| "its disk is stalled".to_owned());
+    let fault = replica.storage.describe_fault().or(stall)?;
+    Some(format!(
+        "cannot store the newest tip: {fault}; repeat the request at another hub"
+    ))
 }

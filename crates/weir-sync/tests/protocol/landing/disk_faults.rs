@@ -263,3 +263,26 @@ fn landing_succeeds_although_one_of_its_reads_never_returns() {
     node.hung_job_kind = None;
     cluster.land_during_pushes(&followers[0], source, 120.0);
 }
+
+#[test]
+fn landing_through_a_hub_that_cannot_store_the_tip_fails_retryably() {
+    for is_full in [true, false] {
+        let (mut cluster, root) = Cluster::start_with_root(3);
+        let (leader, followers) = cluster.find_roles("hub-a");
+        let source = cluster.push_task(&leader, root);
+        let node = cluster.network.get_node(&followers[0]);
+        if is_full {
+            node.disk.set_capacity(Some(0));
+            cluster.begin_hub_push(&leader, &[make_blob(0, 60_000), make_blob(1, 60_000)]);
+            cluster.wait_for_state(&followers[0], NodeState::DiskFull);
+        } else {
+            node.hung_job_kind = Some(JobKind::StoreFlush);
+        }
+        let request_id = cluster.begin_landing(&followers[0], source);
+        cluster.run_for(seconds(if is_full { 2.0 } else { 5.5 }));
+        assert!(cluster.has_reply(&followers[0], request_id), "{is_full}");
+        let result = cluster.wait_for_reply(&followers[0], request_id);
+        assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+        cluster.land_during_pushes(&followers[1], source, 1.0);
+    }
+}
