@@ -10,6 +10,7 @@ use weir_format::FormatError;
 use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::limits::MAX_NAME_BYTES;
 use weir_store::disk::Disk;
+use weir_store::read_unless_damaged;
 
 use super::Log;
 use crate::state::{ReplicatedState, read_counter, read_entries, read_raft_id, write_entries};
@@ -28,7 +29,7 @@ pub(crate) enum LoadedLog {
     /// The hub has no log, because an operator restored its store from a backup.
     Restored,
     /// The file cannot be used, for the given reason. The hub must join under a new Raft id.
-    Invalid(FormatError),
+    Invalid(String),
     Valid(Box<Log>),
 }
 
@@ -41,7 +42,9 @@ pub(crate) fn load_log(disk: &dyn Disk, name: &str) -> io::Result<LoadedLog> {
         result => result?,
     };
     let mut content = vec![0; file.get_size()? as usize];
-    file.read_exact_at(&mut content, 0)?;
+    if read_unless_damaged(|| file.read_exact_at(&mut content, 0))?.is_none() {
+        return Ok(LoadedLog::Invalid("the disk cannot read it".to_owned()));
+    }
     let first_payload = read_frame(&content, 0);
     if first_payload == Some(RESTORED_PAYLOAD) {
         return Ok(LoadedLog::Restored);
@@ -55,7 +58,7 @@ pub(crate) fn load_log(disk: &dyn Disk, name: &str) -> io::Result<LoadedLog> {
     }
     Ok(match decode_file(&content, name) {
         Ok(log) => LoadedLog::Valid(Box::new(log)),
-        Err(error) => LoadedLog::Invalid(error),
+        Err(error) => LoadedLog::Invalid(error.to_string()),
     })
 }
 

@@ -82,6 +82,18 @@ fn test_damage_to_any_byte_loses_no_entry_unnoticed() {
 }
 
 #[test]
+fn test_hub_with_an_unreadable_log_joins_under_a_new_id() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    let disk = cluster.get_hub('b').disk.clone();
+    disk.make_unreadable(weir_consensus::LOG_FILE_NAME, 0..512)
+        .unwrap();
+    cluster.restart_hub('b');
+    assert_eq!(cluster.get_status('b').role, Role::Joining);
+    cluster.wait_for_voters("abc", "abc");
+    cluster.assert_progress("abc");
+}
+
+#[test]
 fn test_copy_of_another_hubs_log_is_not_used() {
     let mut cluster = Cluster::form_group("abc", 0);
     let image = cluster.copy_disk('a');

@@ -17,9 +17,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use weir_format::Id;
+use weir_os::files::{allow_absence, sync_directory};
 use weir_protocol::{ErrorCode, LandingKind, LandingOutcome, LandingRequest, NodeState, SyncError};
 use weir_store::disk::{Disk, FileDisk};
-use weir_store::{ManifestInfo, Store};
+use weir_store::{ManifestInfo, Store, read_unless_damaged};
 
 use self::refusals::Refusals;
 use self::replication::Replication;
@@ -73,6 +74,7 @@ impl State {
 impl DeferredLandings {
     pub(super) fn open(directory: &Path) -> Result<Self, NodeError> {
         let open = || {
+            remove_unreadable_files(directory)?;
             let mut state = State::default();
             for [id, token_hash] in read_entries(&directory.join(FILE_NAME))? {
                 state.add_entry(id, token_hash);
@@ -239,6 +241,25 @@ impl DeferredLandings {
             .with_operation(|| format!("write {FILE_NAME}"))?;
         self.refusals.lock().remove_oldest(refusal_count)
     }
+}
+
+/// Removes the entries and the refusals if either file has a bad sector, since entries without their refusals would be
+/// requested again. The peers then send both, as after the loss of the disk.
+fn remove_unreadable_files(directory: &Path) -> io::Result<()> {
+    let paths = [FILE_NAME, refusals::FILE_NAME].map(|name| directory.join(name));
+    let read_files = || {
+        paths
+            .iter()
+            .try_for_each(|path| read_entries(path).map(drop))
+    };
+    if read_unless_damaged(read_files)?.is_none() {
+        tracing::warn!("discarding the deferred landings, which the disk cannot read");
+        for path in paths {
+            allow_absence(std::fs::remove_file(path))?;
+            sync_directory(directory)?;
+        }
+    }
+    Ok(())
 }
 
 /// Reads the whole entries of the file at `path`, which may be absent.

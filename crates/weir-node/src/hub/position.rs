@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use weir_os::files::allow_absence;
-use weir_store::LogPosition;
+use weir_store::{LogPosition, read_unless_damaged};
 use weir_sync::Hub;
 
 use crate::error::{IoContext, NodeError};
@@ -50,8 +50,10 @@ impl PositionFile {
     /// then run without protection against a rollback.
     pub(super) fn open(path: &Path) -> Result<(Self, Option<Bytes>), NodeError> {
         check_writable(path)?;
-        let content =
-            allow_absence(fs::read(path)).with_operation(|| format!("read {}", path.display()))?;
+        // Empty content is damaged, and so counts as a loss.
+        let content = read_unless_damaged(|| allow_absence(fs::read(path)))
+            .with_operation(|| format!("read {}", path.display()))?
+            .unwrap_or(Some(Vec::new()));
         let upgraded_content = Hub::add_position_header(content.as_deref());
         let open_file = || File::options().write(true).open(path);
         let current_file = match open_file() {

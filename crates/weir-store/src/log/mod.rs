@@ -19,6 +19,7 @@ pub(crate) use self::entry::{BatchSummary, Entry, RecordSummary};
 pub(crate) use self::frame::{Frame, LogCursor, Part};
 pub use self::integrity::IntactFrames;
 pub(crate) use self::scanner::{LogScanner, TailCondition};
+pub use self::segments::read_unless_damaged;
 pub(crate) use self::segments::{Segments, is_absence, is_media_error, sync_summary_file};
 pub use self::tail::{FlushJob, FlushResult};
 pub(crate) use self::tail::{PrewriteJob, Tail};

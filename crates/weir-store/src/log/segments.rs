@@ -31,6 +31,17 @@ pub(crate) fn is_media_error(error: &io::Error) -> bool {
         )
 }
 
+/// Runs `read`, and returns `None` if it fails repeatedly as on a bad sector.
+pub fn read_unless_damaged<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+    for _ in 0..BAD_PAGE_ATTEMPT_COUNT {
+        match read() {
+            Err(error) if is_media_error(&error) && !is_absence(&error) => {}
+            result => return result.map(Some),
+        }
+    }
+    Ok(None)
+}
+
 /// Whether `error` means that the file, or that part of it, does not exist.
 pub(crate) fn is_absence(error: &io::Error) -> bool {
     matches!(

@@ -63,6 +63,25 @@ fn hubs_whose_log_pipe_is_full_acknowledge_pushes() {
     cluster.assert_converged(&names, &[cluster.push_check_in("hub-1", "unlogged")]);
 }
 
+#[test]
+fn a_hub_starts_although_a_small_file_is_unreadable() {
+    let cluster = Cluster::start(3);
+    for name in [
+        "position",
+        "data/deferred-landings",
+        "data/refused-landings",
+    ] {
+        cluster.kill_hub("hub-1");
+        let path = cluster.get_directory().join(format!("hub-1.{name}"));
+        assert!(std::fs::remove_file(&path).is_ok() || name != "position");
+        // A read at its offset 0 fails with EIO, as on a bad sector.
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        cluster.restart();
+        cluster.run_cluster_command(&["wait"]).expect_success();
+        assert!(!path.is_symlink(), "{name} was not replaced");
+    }
+}
+
 fn is_first_hub_healthy(cluster: &Cluster) -> bool {
     let output = run_curl(cluster, "127.0.0.1", "/healthz", &[]);
     output.status.success()

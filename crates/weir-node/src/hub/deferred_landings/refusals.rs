@@ -12,7 +12,7 @@ use crate::error::{IoContext, NodeError};
 
 /// How many of its latest refusals a hub keeps although every peer has them.
 pub(super) const RETAINED_REFUSAL_COUNT: usize = 4096;
-const FILE_NAME: &str = "refused-landings";
+pub(super) const FILE_NAME: &str = "refused-landings";
 
 /// Its methods block on the disk.
 pub(super) struct Refusals {
