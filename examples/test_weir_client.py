@@ -36,6 +36,22 @@ class ClientTest(unittest.TestCase):
         files = self.client.list_records(f"/v1/manifests/{manifest_id}/files", "files", limit="1")
         self.assertEqual([file["path"] for file in files], ["a", "b"])
 
+    def test_push_does_not_take_its_parent_from_a_hub_that_is_not_serving(self) -> None:
+        first_id = self.client.push_files({"a": b"1"}, "stale", "First")["id"]
+        replace(self.client, hub_index=1).read_file(first_id, "a")
+        send_once = self.client.send_once
+
+        def send_request(method: str, target: str, body: bytes | None) -> http.client.HTTPResponse:
+            if self.client.hub_index != 0:
+                return send_once(method, target, body)
+            if method != "GET" or target == "/healthz":
+                raise WeirError({"code": "unavailable", "message": "full", "retryable": True})
+            return send_once(method, target.replace("stale", "absent"), body)
+
+        with patch.object(self.client, "send_once", send_request):
+            second_id = self.client.push_files({"b": b"2"}, "stale", "Second")["id"]
+        self.assertEqual(self.client.read_file(second_id, "a"), b"1")
+
     def test_push_to_a_landed_branch_continues_from_its_commit(self) -> None:
         root_id = self.client.push_files({"base": b""}, "main", "Root")["id"]
         task = {"parents": [root_id], "baseline": root_id, "branch": "task", "author": "agent"}

@@ -126,9 +126,18 @@ class Client:
                 raise
             return None
 
+    def resolve_on_serving_hub(self, branch: str) -> str | None:
+        """As `resolve_branch`, but not on a full or isolated hub, whose heads may be stale."""
+        while True:
+            self.request_bytes("GET", "/healthz")
+            serving_index = self.hub_index
+            head = self.resolve_branch(branch)
+            if self.hub_index == serving_index:
+                return head
+
     def push_files(self, files: Mapping[str, bytes], branch: str, message: str) -> JsonObject:
         """Pushes a check-in that writes `files` on top of the commit that `branch` names."""
-        parent = self.resolve_branch(branch)
+        parent = self.resolve_on_serving_hub(branch)
         entries = []
         for path, content in files.items():
             blob = self.request_json("POST", "/v1/blobs", content)

@@ -14,7 +14,8 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use weir_lib::{ApiResult, LocalQueries, TimelinePosition};
+use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries, TimelinePosition};
+use weir_sync::NodeState;
 
 use super::branch_events::BranchPosition;
 use super::context::Context;
@@ -27,6 +28,9 @@ const EVENT_BATCH_SIZE: usize = 256;
 const EVENT_BATCH_BYTES: usize = 64 << 10;
 /// The longest silence. A comment then keeps proxies from closing the connection.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
+/// An isolation shorter than this ends no stream, since it is usually a burst of load.
+const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
+const STATE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,6 +54,7 @@ pub(super) async fn stream_events(
     let (position, cursor) = context
         .run_blocking(move |queries| find_start_position(queries, branch, cursor.as_deref()))
         .await?;
+    require_event_source(&context, &position).await?;
 
     let mut ready_event = Vec::new();
     write_event(
@@ -68,6 +73,30 @@ pub(super) async fn stream_events(
     });
     let body = Body::from_stream(stream::iter([Ok(Bytes::from(ready_event))]).chain(events));
     Ok(create_response("text/event-stream", body))
+}
+
+/// Fails if the hub has no event after `position` and cannot receive one, so that the client moves to another hub.
+async fn require_event_source(context: &Context, position: &Position) -> ApiResult<()> {
+    let start_time = tokio::time::Instant::now();
+    loop {
+        let cause = match context.hub().shared().get_state() {
+            NodeState::DiskFull => Some("its disk is full"),
+            NodeState::Isolated => {
+                (start_time.elapsed() >= ISOLATION_TIMEOUT).then_some("it has lost its peers")
+            }
+            _ => return Ok(()),
+        };
+        if position.may_have_events(context.queries())? {
+            return Ok(());
+        }
+        if let Some(cause) = cause {
+            let message = format!("{} gets no new events: {cause}", context.hub().name());
+            return Err(
+                ApiError::new(ErrorCode::Unavailable, message).with_hint("retry at another hub")
+            );
+        }
+        tokio::time::sleep(STATE_POLL_INTERVAL).await;
+    }
 }
 
 enum Position {
@@ -149,6 +178,7 @@ impl Subscription {
             .is_ok_and(|count| count.is_ok());
         context.check_caught_up()?;
         if is_idle {
+            require_event_source(&context, &self.position).await?;
             return Ok((Bytes::from_static(b": keep-alive\n\n"), self));
         }
         context

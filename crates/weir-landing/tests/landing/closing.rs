@@ -222,3 +222,25 @@ fn source_is_closed_although_a_refused_request_named_its_branch_meanwhile() {
     fixture.run_until_idle();
     assert!(!fixture.list_open_heads().contains(&source));
 }
+
+#[test]
+#[should_panic(expected = "known issue: an uncommitted landing is an open head")]
+fn uncommitted_landing_that_arrives_after_the_end_of_its_protection_is_closed() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let source = fixture.commit("task", &[root], &[("task", "task")]);
+    fixture.elect_leader();
+    fixture.set_protection("main", false);
+    let mut header = ManifestHeader {
+        parents: vec![root, source],
+        baseline: Some(root),
+        branch: "main".to_owned(),
+        ..ManifestHeader::default()
+    };
+    header.mark_landing(LandingTerm { epoch: 1, term: 1 });
+    let proposal = fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap());
+    fixture.run_until_idle();
+    assert!(
+        !fixture.list_open_heads().contains(&proposal),
+        "known issue: an uncommitted landing is an open head"
+    );
+}

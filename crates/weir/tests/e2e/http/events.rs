@@ -114,3 +114,20 @@ fn a_client_that_reads_late_gets_every_event_once() {
     actual.sort();
     assert!(actual == expected);
 }
+
+#[test]
+fn an_isolated_hub_ends_and_refuses_streams_for_which_it_has_no_events() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    api.push_manifest(&build_manifest(&[], "before", json!([])));
+    cluster.kill_hub("hub-2");
+    cluster.wait_for_state("hub-1", weir_sync::NodeState::Isolated);
+    let mut events = EventStream::open(&api, "?cursor=start", "");
+    assert_eq!(events.read_messages(1), ["before"]);
+    let response = api.start_request("GET", "/v1/events", &[], ()).unwrap();
+    assert_eq!(response.status(), 503);
+    let start_time = std::time::Instant::now();
+    assert!(events.read_event().is_none());
+    // The client's own timeout would end the stream too.
+    assert!(start_time.elapsed().as_secs() < 40);
+}
