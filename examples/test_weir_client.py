@@ -52,6 +52,10 @@ class ClientTest(unittest.TestCase):
             second_id = self.client.push_files({"b": b"2"}, "stale", "Second")["id"]
         self.assertEqual(self.client.read_file(second_id, "a"), b"1")
 
+    def test_branch_that_has_only_a_fork_names_no_commit(self) -> None:
+        with patch.object(self.client, "list_records", return_value=[{"id": "", "fork": True}]):
+            self.assertIsNone(self.client.resolve_branch("refused"))
+
     def test_push_to_a_landed_branch_continues_from_its_commit(self) -> None:
         root_id = self.client.push_files({"base": b""}, "main", "Root")["id"]
         task = {"parents": [root_id], "baseline": root_id, "branch": "task", "author": "agent"}

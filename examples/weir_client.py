@@ -118,7 +118,8 @@ class Client:
     def resolve_branch(self, branch: str) -> str | None:
         """Returns an open head of `branch`, or its landed commit, or None if it has no commit."""
         for head in self.list_records("/v1/leaves", "leaves", branch=branch, open="true"):
-            return str(head["id"])
+            if not head["fork"]:
+                return str(head["id"])
         try:
             return str(self.request_json("GET", f"/v1/revision?name={quote(branch)}")["id"])
         except WeirError as error:

@@ -129,7 +129,7 @@ fn get_info(queries: &LocalQueries, id: Id) -> ApiResult<ManifestInfo> {
     })
 }
 
-fn create_cursor_error(cursor: &str, branch: &str) -> ApiError {
+pub(super) fn create_cursor_error(cursor: &str, branch: &str) -> ApiError {
     ApiError::new(
         ErrorCode::InvalidCursor,
         format!("\"{cursor:.80}\" is not in the mainline of {branch}"),

@@ -15,9 +15,10 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries, TimelinePosition};
+use weir_protocol::BranchRequest;
 use weir_sync::NodeState;
 
-use super::branch_events::BranchPosition;
+use super::branch_events::{BranchPosition, create_cursor_error};
 use super::context::Context;
 use super::request::Parameters;
 use super::response::{HttpResult, create_response};
@@ -30,6 +31,8 @@ const EVENT_BATCH_BYTES: usize = 64 << 10;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 /// An isolation shorter than this ends no stream, since it is usually a burst of load.
 const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
+/// How long a branch cursor that the hub lacks waits for confirmed tips.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 const STATE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
@@ -51,9 +54,7 @@ pub(super) async fn stream_events(
         .map(|value| String::from_utf8_lossy(value.as_bytes()).into());
     let cursor = last_event_id.or(cursor);
     let visible_count = context.hub().subscribe_visible_count();
-    let (position, cursor) = context
-        .run_blocking(move |queries| find_start_position(queries, branch, cursor.as_deref()))
-        .await?;
+    let (position, cursor) = resolve_cursor(&context, branch, cursor).await?;
     require_event_source(&context, &position).await?;
 
     let mut ready_event = Vec::new();
@@ -73,6 +74,38 @@ pub(super) async fn stream_events(
     });
     let body = Body::from_stream(stream::iter([Ok(Bytes::from(ready_event))]).chain(events));
     Ok(create_response("text/event-stream", body))
+}
+
+/// Runs [`find_start_position`]. A branch's cursor that the hub lacks although it shows the confirmed tips is invalid.
+async fn resolve_cursor(
+    context: &Context,
+    branch: Option<String>,
+    cursor: Option<String>,
+) -> ApiResult<(Position, String)> {
+    let find_position = || {
+        let (branch, cursor) = (branch.clone(), cursor.clone());
+        context.run_blocking(move |queries| find_start_position(queries, branch, cursor.as_deref()))
+    };
+    let result = find_position().await;
+    let cursor_id = cursor.as_deref().and_then(|cursor| cursor.parse().ok());
+    let (Some(name), Some(id), Err(error)) = (&branch, cursor_id, &result) else {
+        return result;
+    };
+    let confirm_tips = || {
+        context
+            .hub()
+            .ask_leader(BranchRequest::ConfirmTips, CONFIRMATION_TIMEOUT)
+    };
+    if error.code != ErrorCode::Unavailable || confirm_tips().await.is_err() {
+        return result;
+    }
+    if !context
+        .run_blocking(move |queries| Ok(queries.store().is_visible(id)?))
+        .await?
+    {
+        return Err(create_cursor_error(&id.to_string(), name));
+    }
+    find_position().await
 }
 
 /// Fails if the hub has no event after `position` and cannot receive one, so that the client moves to another hub.

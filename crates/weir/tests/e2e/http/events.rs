@@ -131,3 +131,14 @@ fn an_isolated_hub_ends_and_refuses_streams_for_which_it_has_no_events() {
     // The client's own timeout would end the stream too.
     assert!(start_time.elapsed().as_secs() < 40);
 }
+
+#[test]
+fn a_branch_cursor_that_the_confirmed_tips_lack_is_invalid() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    let target = format!("/v1/events?branch=main&cursor={}", hash_blob("lost"));
+    api.get(&target).expect_error(400, "invalid_cursor");
+    cluster.kill_hub("hub-2");
+    api.get(&target).expect_error(503, "unavailable");
+}
