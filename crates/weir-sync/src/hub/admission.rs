@@ -171,6 +171,19 @@ impl Hub {
     /// Tells everything that depends on the membership that it may have changed.
     fn apply_membership(&mut self, previous_changes: &[AdminChange]) {
         let membership = self.administration.membership.clone();
+        let previous = self.replica.shared.get_membership();
+        let revoked_names = membership
+            .list_tokens()
+            .filter(|(token, is_revoked)| {
+                *is_revoked
+                    && previous
+                        .check_token(token.hash, self.replica.unix_time)
+                        .is_ok()
+            })
+            .map(|(token, _)| token.name.as_str())
+            .collect();
+        self.pushes
+            .reject_revoked(&mut self.replica, &revoked_names);
         self.replica.shared.set_membership(membership.clone());
         self.branches.set_membership(&membership);
         self.peers.apply_membership(&self.replica, &membership);

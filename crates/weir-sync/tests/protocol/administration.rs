@@ -9,7 +9,7 @@ use weir_sync::{
 
 use crate::support::*;
 
-fn make_token(secret: &str, expiry_time: Option<u64>) -> AdminChange {
+pub(crate) fn make_token(secret: &str, expiry_time: Option<u64>) -> AdminChange {
     AdminChange::AddToken(Token {
         name: secret.to_owned(),
         hash: hash_token(secret),

@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_format::Id;
-use weir_sync::{ErrorCode, JobKind, NodeState, Tuning};
+use weir_sync::{AdminChange, ErrorCode, JobKind, NodeState, Tuning, hash_token};
 
+use crate::administration::{apply_change, make_token};
 use crate::support::*;
 
 const SLOW_HUB: &str = "hub-c";
@@ -240,4 +241,56 @@ fn a_hub_that_is_far_behind_limits_its_own_pushes() {
         .iter()
         .filter(|&&id| workload.cluster.is_visible(SLOW_HUB, id));
     assert!((1..=6).contains(&visible_ids.count()));
+}
+
+#[test]
+fn a_push_of_many_records_does_not_hold_up_other_senders() {
+    let mut workload = Workload::start(3, true);
+    workload.run_writers(&["hub-a"], 10);
+    let blobs = Vec::from_iter((1_000_000..1_008_000).map(|seed| make_blob(seed, 16)));
+    let request_id = workload.cluster.begin_hub_push("hub-a", &blobs);
+    workload.run_writers(&[], 3);
+    assert!(workload.cluster.network.nodes["hub-a"].replies[&request_id].is_ok());
+    assert!((3..40).contains(&workload.run_writers(&["hub-a"], 8)));
+}
+
+#[test]
+fn a_revocation_rejects_the_delayed_pushes_of_its_token() {
+    let mut workload = Workload::start(3, true);
+    apply_change(&mut workload.cluster, "hub-a", &make_token("agent", None));
+    workload.run_writers(&["hub-a"], 10);
+    let request_ids = [1_000_001, 1_000_002, 1_000_003].map(|seed| {
+        let store = workload.cluster.get_store("hub-a");
+        let request = weir_sync::Request::Push {
+            records: store
+                .verify_records(&[make_blob(seed, PUSH_BYTES)])
+                .unwrap(),
+            require_visible: false,
+            sender: "agent".to_owned(),
+        };
+        workload.cluster.begin_request("hub-a", request)
+    });
+    let hash = hash_token("agent");
+    apply_change(
+        &mut workload.cluster,
+        "hub-a",
+        &AdminChange::RevokeToken { hash },
+    );
+    workload.run_writers(&[], 6);
+    let reply = workload.cluster.wait_for_reply("hub-a", request_ids[2]);
+    assert!(reply.unwrap_err().message.contains("revoked"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a hub whose flushes take 6 s falls behind")]
+fn a_hub_whose_flushes_exceed_the_stall_timeout_converges() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster = Cluster::start(3);
+    workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(6.0);
+    workload.run_writers(&["hub-a"], 30);
+    workload.run_writers(&[], 60);
+    assert!(
+        workload.count_missing() == 0,
+        "known issue: a hub whose flushes take 6 s falls behind"
+    );
 }

@@ -8,7 +8,7 @@ mod rate_limiter;
 mod throttle;
 mod unresolvable;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -261,6 +261,22 @@ impl Pushes {
         self.confirmations.tick(replica, peers);
     }
 
+    /// Rejects the pushes that wait for a rate limit, if their token has one of `token_names`.
+    pub(super) fn reject_revoked(&mut self, replica: &mut Replica, token_names: &BTreeSet<&str>) {
+        for throttle in &mut self.throttles {
+            for admitted in throttle
+                .extract_pushes(|admitted| token_names.contains(get_token_name(&admitted.sender)))
+            {
+                // The error is retryable, since the sender may have a newer token of that name.
+                let message = format!(
+                    "a token named {:?} was revoked during the push",
+                    get_token_name(&admitted.sender)
+                );
+                admitted.reject(replica, SyncError::new(ErrorCode::Unavailable, message));
+            }
+        }
+    }
+
     /// Updates the rate limits, and rejects the pushes that have waited too long for them.
     pub(super) fn update_throttles(
         &mut self,
@@ -275,7 +291,7 @@ impl Pushes {
             self.throttles[lane].release_pushes(&mut self.queues[lane]);
         }
         let throttle = &mut self.throttles[Lane::Small];
-        let Some(name) = throttle.limiter.get_awaited_hub().cloned() else {
+        let Some(name) = throttle.limiter.get_slowest_hub().cloned() else {
             return;
         };
         for admitted in throttle

@@ -32,23 +32,34 @@ pub(super) struct RateLimiter {
     /// Decaying sums of the costs of this hub's pushes, and of all batches.
     own_cost: f64,
     total_cost: f64,
-    /// The hub for which the rate is limited, if it is.
     slowest_hub: Option<Arc<str>>,
-    /// The cost that may be appended now. A large push makes it negative.
+    /// The cost a second that this hub may append, while there is a `slowest_hub`.
+    rate: f64,
+    /// The cost that may be appended now. The last push may make it negative.
     credit: f64,
+    /// What a push cost beyond a second's worth. It takes half of the rate, so that smaller pushes continue.
+    debt: f64,
     next_warning_time: Time,
 }
 
 impl RateLimiter {
-    /// Returns the hub for which the next push must wait, if it must.
-    pub(super) fn get_awaited_hub(&self) -> Option<&Arc<str>> {
-        self.slowest_hub.as_ref().filter(|_| self.credit <= 0.0)
+    /// Returns the hub for which the rate is limited, if it is.
+    pub(super) fn get_slowest_hub(&self) -> Option<&Arc<str>> {
+        self.slowest_hub.as_ref()
+    }
+
+    /// Whether a push of `cost` may be appended now.
+    pub(super) fn allows_push(&self, cost: u64) -> bool {
+        self.slowest_hub.is_none()
+            || (self.credit > 0.0 && (self.debt <= 0.0 || cost as f64 <= self.rate))
     }
 
     pub(super) fn charge_push(&mut self, cost: u64) {
-        self.own_cost += cost as f64;
+        let cost = cost as f64;
+        self.own_cost += cost;
         if self.slowest_hub.is_some() {
-            self.credit -= cost as f64;
+            self.credit -= cost.min(self.rate);
+            self.debt += (cost - self.rate).max(0.0);
         }
     }
 
@@ -64,7 +75,7 @@ impl RateLimiter {
         let peer_limit = self.update_backlogs(replica, peers, lane, recent_cost);
         let own_limit = is_far_behind.then(|| (replica.name.clone(), 0.0));
         let Some((name, cluster_rate)) = own_limit.or(peer_limit) else {
-            (self.slowest_hub, self.credit) = (None, 0.0);
+            (self.slowest_hub, self.credit, self.debt) = (None, 0.0, 0.0);
             return;
         };
         let share = (1.0 - EQUAL_FRACTION) * (self.own_cost / self.total_cost.max(1.0)).min(1.0)
@@ -73,13 +84,18 @@ impl RateLimiter {
             Lane::Small => MIN_SMALL_RATE,
             Lane::Bulk => replica.tuning.min_bulk_rate,
         });
-        if self.credit < 0.0 && replica.now >= self.next_warning_time {
+        if self.credit < self.debt && replica.now >= self.next_warning_time {
             self.next_warning_time = replica.now + WARNING_INTERVAL;
             replica.log_warning(format!(
                 "limiting pushes to about {rate:.0} bytes a second, because {name} does not keep up with them"
             ));
         }
-        self.credit = (self.credit + rate * elapsed_seconds).min(rate);
+        let increment = rate * elapsed_seconds;
+        let excess = self.credit + increment - rate;
+        let repayment = self.debt.min(excess.max(increment / 2.0));
+        self.debt -= repayment;
+        self.credit = (self.credit + increment - repayment).min(rate);
+        self.rate = rate;
         self.slowest_hub = Some(name);
     }
 

@@ -31,10 +31,13 @@ impl Throttle {
 
     /// Moves as many pushes to `output` as the limiter allows.
     pub(super) fn release_pushes(&mut self, output: &mut PushQueue) {
-        while self.limiter.get_awaited_hub().is_none() {
+        while self.limiter.allows_push(0) {
             let later = (Bound::Excluded(&*self.last_sender), Bound::Unbounded);
             let mut senders = self.by_sender.range::<str, _>(later).chain(&self.by_sender);
-            let Some((sender, _)) = senders.next() else {
+            let Some((sender, _)) = senders.find(|(_, queue)| {
+                self.limiter
+                    .allows_push(compute_cost(&queue[0].1.new_records))
+            }) else {
                 return;
             };
             self.last_sender = sender.clone();
