@@ -53,7 +53,7 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | 52669bc3: a merge rule was undone, and its case replaced an expected failure | Weaker, since one wrong merge was left without a test | Both are expected failures |
 | Assertions that build directories are bind mounts | The mounts are gone, and every assertion on behaviour stayed | Kept |
 | Aborts, retried reverts, a repeated `branch protect`, absent LFS objects, streams without their last line, unidentified file systems, backups | The old tests asserted the bugs, or relied on them. The new ones assert the right results | Kept |
-| `a_hub_that_is_short_of_cpu_converges_within_a_minute` runs the slow hub once a second, not once in ten pushes | The old test paused the hub for as long as a push waited, so under any delay it became a dead hub. The pushes, the window and the 60 s are the same, no push may fail any more, and it fails without the fix | Not yet judged by another model |
+| `a_hub_that_is_short_of_cpu_converges_within_a_minute` runs the slow hub once a second, not once in ten pushes | The old test paused the hub for as long as a push waited, so under any delay it became a dead hub. The pushes, the window and the 60 s are the same, no push may fail any more, and it fails without the fix | Kept. A tester (a model) found it no weaker |
 | Two tests in `former_members` remove their first dead hub with `--force` | They need a push with one copy, which a plain removal [no longer leaves](removal-leaves-one-copy.md). Their assertions are the same | Awaits a check |
 | The expected failure for a restore's epoch moved from weir-consensus to weir-sync | It required rising epochs from hubs with no memory and no clock. The new one keeps the position files, and a second test covers their loss | Awaits a check |
 | `verification_reports_a_log_that_ends_before_its_checkpoint` flushes before its last verification | A start that writes nothing used to erase the evidence. The test now asserts that it does not | Awaits a check |

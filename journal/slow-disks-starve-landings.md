@@ -13,7 +13,7 @@ A longer fixed timeout was rejected: it delays the transfer from a hung disk, an
 
 The tester's five landings then took 32 s, with no change of leader (one run of a development build on a loaded machine).
 
-**Cost.** One more field in each Raft message. Where the other voters have lately had slow flushes, a hung leader is replaced after up to 5 s and an election instead of 0.7 s.
+**Cost.** One more field in each Raft message. Where the other voters have lately had slow flushes, a hung leader is replaced after 5 s, or [more](slow-flushes-stop-landings.md), and an election instead of 0.7 s.
 
 **Tests.** In `crates/weir-sync/tests/protocol/landing/disk_faults.rs`: `hubs_on_equally_slow_disks_keep_their_leader` and `leader_is_replaced_if_its_disk_hangs_while_all_are_slow`.
 `leader_hands_over_if_its_disk_alone_is_slow` guards what was right before.
