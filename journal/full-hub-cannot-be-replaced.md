@@ -6,7 +6,7 @@
 
 **Cause.** They wait for the state `removed`, which `disk_full` overrode.
 
-**Fix.** `draining` and `removed` take precedence. Such a hub also stops answering reads, as any removed one does.
+**Fix.** `draining` and `removed` take precedence. Such a hub also stops answering reads, as any removed one does. One that has restarted stays `recovering`, and is removed like one that is cut off: once it has no last copy.
 
 **Cost.** None.
 

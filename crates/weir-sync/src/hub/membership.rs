@@ -24,6 +24,8 @@ pub(super) struct Administration {
     token_revocations: BTreeSet<Bytes>,
     /// The members of those two sets that the connected peers have not been sent.
     unsent_records: Vec<Bytes>,
+    /// The members of `token_revocations` that the store lacks, as on a full disk.
+    unstored_revocations: BTreeSet<Bytes>,
     /// For each revoked hub, the record that revokes it.
     hub_revocations: BTreeMap<String, Bytes>,
     drain: Drain,
@@ -50,6 +52,7 @@ impl Administration {
             hub_records: BTreeSet::new(),
             token_revocations: BTreeSet::new(),
             unsent_records: Vec::new(),
+            unstored_revocations: BTreeSet::new(),
             hub_revocations: BTreeMap::new(),
             drain: Drain::NotRemoved,
         }
@@ -81,6 +84,7 @@ impl Administration {
             if let Err(error) = self.apply_record(artifact.content()) {
                 replica.log_warning(format!("ignoring the admin record {id}: {error}"));
             }
+            self.unstored_revocations.remove(&artifact.content()[..]);
         }
     }
 
@@ -101,6 +105,7 @@ impl Administration {
         let records = match change {
             AdminChange::AddToken(_) => None,
             AdminChange::RevokeToken { hash } if !self.configured_tokens.contains(&hash) => {
+                self.unstored_revocations.insert(content.clone());
                 Some(&mut self.token_revocations)
             }
             _ => Some(&mut self.hub_records),
@@ -113,8 +118,10 @@ impl Administration {
         Ok(())
     }
 
+    /// Returns the records that a start cannot take from the configuration, and may not find in the store.
     pub(crate) fn list_hub_records(&self) -> Vec<Bytes> {
-        self.hub_records.iter().cloned().collect()
+        let records = self.hub_records.iter().chain(&self.unstored_revocations);
+        records.cloned().collect()
     }
 
     /// Tells the revoked hub `name` of its revocation, which it may have missed.

@@ -388,6 +388,21 @@ fn a_hub_that_cannot_write_applies_a_revocation_from_its_peers() {
 }
 
 #[test]
+fn a_revocation_that_a_hub_could_not_store_survives_its_restart() {
+    let mut cluster = Cluster::start(3);
+    apply_change(&mut cluster, "hub-c", &make_token("leaked", None));
+    cluster.network.get_node("hub-c").hung_job_kind = Some(JobKind::StoreFlush);
+    let hash = hash_token("leaked");
+    apply_change(&mut cluster, "hub-a", &AdminChange::RevokeToken { hash });
+    cluster.run_for(seconds(0.5));
+    cluster.network.kill("hub-c");
+    cluster.partition("hub-c", &["hub-a", "hub-b"]);
+    cluster.start_hub("hub-c");
+    let answer = cluster.connect_client("client", "hub-c", "leaked");
+    assert!(matches!(&answer, Message::Refused(_)), "{answer:?}");
+}
+
+#[test]
 fn a_hub_that_misses_a_new_token_refuses_it_retryably() {
     for state in [NodeState::DiskFull, NodeState::Isolated] {
         let mut cluster = Cluster::start(3);

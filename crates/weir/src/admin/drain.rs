@@ -103,8 +103,10 @@ pub(super) fn wait_until_drained(
     let mut has_last_copy = !force;
     loop {
         let status = fetch_status(cluster, hub);
+        // A hub that has restarted on a full disk recovers for ever, so it never reports the end of its drain.
         let is_connected = status
             .iter()
+            .filter(|status| status.state != NodeState::Recovering)
             .flat_map(|status| &status.peers)
             .any(|peer| peer.connected);
         if let Some(status) = &status {

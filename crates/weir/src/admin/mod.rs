@@ -12,6 +12,7 @@ mod membership;
 mod process;
 mod protection;
 mod reconfigure;
+mod removal_lock;
 mod status;
 mod store_copy;
 mod token;

@@ -20,6 +20,7 @@ use super::directory::{ClusterDirectory, check_file_name};
 use super::drain::{publish_removal, wait_until_drained, wait_until_replicated};
 use super::membership::{ClusterView, apply_changes, publish_changes};
 use super::process::find_free_addresses;
+use super::removal_lock::RemovalLock;
 use super::status::ClusterStatus;
 use crate::context::Context;
 
@@ -76,12 +77,30 @@ impl Reconfiguration {
                 added: Some(added.clone()),
                 ..Self::default()
             };
-            addition.apply_step(&mut cluster, &view, context)?;
+            addition.apply_step(&mut cluster, &view, None, context)?;
             let hub = cluster.admin.client.find_hub(&hub.name)?;
             wait_until_serving(&cluster, slice::from_ref(hub), Vec::new(), context)?;
             view = ClusterView::fetch(&cluster)?;
         }
-        self.apply_step(&mut cluster, &view, context)?;
+        // Two removals of live hubs could each count the other's hub as one that remains.
+        let mut lock = None;
+        if let (Some(name), None, false) = (&self.removed_name, &self.added, self.force)
+            && view.states.contains_key(name)
+            && view.membership.is_member(name)
+        {
+            let members = cluster.list_members(&view.membership);
+            let remaining_hubs =
+                Vec::from_iter(members.iter().filter(|hub| hub.name != *name).cloned());
+            // A refusal needs no leader.
+            self.check_removal(name, &cluster, &view, &remaining_hubs)?;
+            lock = Some(RemovalLock::acquire(
+                cluster.admin.client.clone(),
+                members,
+                context,
+            )?);
+            view = ClusterView::fetch(&cluster)?;
+        }
+        self.apply_step(&mut cluster, &view, lock, context)?;
         let mut status = wait_for_leader(&cluster, context)?;
         // A hub may still list the removed one as a peer.
         status
@@ -94,6 +113,7 @@ impl Reconfiguration {
         &self,
         cluster: &mut ClusterDirectory,
         view: &ClusterView,
+        lock: Option<RemovalLock>,
         context: &Context,
     ) -> ApiResult<()> {
         let added = self
@@ -200,6 +220,7 @@ impl Reconfiguration {
             }
             None => drop(publish_changes(cluster, &listed_hubs, &changes, context)?),
         }
+        drop(lock);
         cluster.update_configs(&members)?;
         wait_for_second_copies()?;
         if let Some(hub) = &draining {

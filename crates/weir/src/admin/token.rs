@@ -14,10 +14,11 @@ use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{ADMIN_TOKEN_NAME, generate_token};
 use weir_node::{ClientConfig, get_unix_time};
-use weir_sync::{Access, AdminChange, Token};
+use weir_sync::{Access, AdminChange, NodeState, Token};
 
 use super::directory::{ClusterDirectory, DirectoryOption};
-use super::membership::{ClusterView, publish_changes};
+use super::membership::{ClusterView, connect_as_admin, publish_changes};
+use super::status::map_hubs;
 use crate::context::Context;
 use crate::output::{escape_local_path, format_variant};
 
@@ -268,12 +269,22 @@ fn revoke_token(name: &str, path: &Path, context: &Context) -> ApiResult<()> {
                 .with_hint("run `weir token list`"),
         );
     }
-    let pending_hubs = publish_changes(
-        &cluster,
-        &cluster.list_members(&view.membership),
-        &changes,
-        context,
-    )?;
+    let hubs = cluster.list_members(&view.membership);
+    let unapplied_names = publish_changes(&cluster, &hubs, &changes, context)?;
+    // A hub that is full or recovering may have the revocation only in memory, and lose it in a restart.
+    let results = map_hubs(&hubs, |hub| {
+        let is_stored = !unapplied_names.contains(&hub.name)
+            && connect_as_admin(&cluster, hub)
+                .and_then(|client| client.get_status())
+                .is_ok_and(|status| {
+                    !matches!(
+                        status.node.state,
+                        NodeState::DiskFull | NodeState::Recovering
+                    )
+                });
+        (!is_stored).then(|| hub.name.clone())
+    });
+    let pending_hubs = Vec::from_iter(results.into_iter().flatten());
     // A leaked token must not wait for absent hubs, so this check comes after the revocation.
     view.check_complete().map_err(|error| {
         error.with_context(format!(

@@ -135,6 +135,14 @@ fn hub_with_a_full_disk_is_removed_and_does_not_count_as_a_remaining_one() {
     agent.write_file("large", generate_bytes("large", 6 << 20));
     agent.run_json(&["commit", "-m", "Large", "--branch", "large", "--push"]);
     cluster.wait_for_state("hub-3", weir_sync::NodeState::DiskFull);
+    let revocation = cluster.run_admin_command(&["token", "revoke", "default"]);
+    assert_eq!(
+        revocation.expect_json()["pending_hubs"]
+            .as_array()
+            .unwrap()
+            .last(),
+        Some(&"hub-3".into())
+    );
     cluster
         .run_cluster_command(&["remove-hub", "hub-1", "--timeout", "10"])
         .expect_error(4, "unavailable");

@@ -276,6 +276,34 @@ fn old_copy_of_the_directory_waits_for_added_hubs_and_not_for_removed_ones() {
 }
 
 #[test]
+fn concurrent_removals_from_two_copies_of_the_directory_leave_two_hubs() {
+    let cluster = Cluster::start(3);
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let copy = cluster.get_root().join("copy");
+    fs::create_dir(&copy).unwrap();
+    fs::copy(
+        cluster.get_directory().join("admin.toml"),
+        copy.join("admin.toml"),
+    )
+    .unwrap();
+    // Both commands wait for these locks, and so start together.
+    let locks = [cluster.get_directory(), copy]
+        .map(|path| weir_node::lock_directory(&path, TEST_TIMEOUT).unwrap());
+    let mut exit_statuses = std::thread::scope(|scope| {
+        let removals = [
+            scope.spawn(|| cluster.run_cluster_command(&["remove-hub", "hub-1"])),
+            scope.spawn(|| run_in_copy(&cluster, &["remove-hub", "hub-2"])),
+        ];
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        drop(locks);
+        removals.map(|removal| removal.join().unwrap().exit_status)
+    });
+    exit_statuses.sort();
+    assert_eq!(exit_statuses, [Some(0), Some(1)]);
+    cluster.push_check_in("hub-3", "after");
+}
+
+#[test]
 fn old_copy_of_the_directory_protects_a_branch_through_an_added_leader() {
     let cluster = Cluster::start(3);
     let status = cluster.run_cluster_command(&["wait"]).expect_json();
