@@ -7,7 +7,7 @@ use std::process::{ExitStatus, Stdio};
 
 use weir_node::LEAF_DIRECTORY;
 use weir_os::process::build_detached_command;
-use weir_worktree::mount::{detach_dead_mount, is_served};
+use weir_worktree::mount::{detach_dead_mount, is_served, was_mounted_in_other_namespace};
 
 use crate::{ApiError, ApiResult, ErrorCode, ErrorDocument, PathContext};
 
@@ -60,6 +60,21 @@ pub fn start_mount_server(root: &Path) -> ApiResult<()> {
         &log_path,
         "the mount's server",
     )
+}
+
+/// As [`start_mount_server`], for a client that finds a dead mount at `root`. A server in a sandbox would hide the tree
+/// from the daemon, so there it first gives the daemon time to start one.
+pub fn restart_mount_server(root: &Path) -> ApiResult<()> {
+    const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);
+    const MAX_POLL_COUNT: usize = 200;
+    detach_dead_mount(root)?;
+    for _ in 0..MAX_POLL_COUNT {
+        if is_served(root) || !was_mounted_in_other_namespace(root) {
+            break;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    start_mount_server(root)
 }
 
 /// Returns the code for a background process that has ended with `exit_status` while it was starting: `failure_code`

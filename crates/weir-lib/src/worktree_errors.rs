@@ -164,6 +164,10 @@ impl From<Error> for ApiError {
                 "a mounted tree needs /dev/fuse and CAP_SYS_ADMIN; a tree made without `--mount` needs neither",
             ),
             Error::MountDisconnected(_) => create_error(ErrorCode::Unavailable, "run the command again"),
+            Error::MountedInOtherNamespace => create_error(
+                ErrorCode::Forbidden,
+                "run `weir worktree unmount`, which keeps the edits, and then `weir worktree mount` where the daemon runs",
+            ),
             Error::MountPointNotEmpty(_) => create_error(
                 ErrorCode::InvalidState,
                 "move them out of the directory, and run the command again",

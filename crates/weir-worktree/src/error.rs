@@ -126,6 +126,9 @@ pub enum Error {
     /// The server of a mounted tree is not running. An update or a commit may have been applied.
     #[error("the server of the mounted tree does not answer: {0}")]
     MountDisconnected(io::Error),
+    /// A server has mounted the tree where this process cannot see it.
+    #[error("the tree is mounted only in another mount namespace than that of the leaf's daemon")]
+    MountedInOtherNamespace,
     /// These entries were created in the root of a mounted tree while it was not mounted.
     #[error("mounting the tree would hide files that were created while it was not mounted: {}", list_paths(.0))]
     MountPointNotEmpty(Vec<Vec<u8>>),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
-use weir_lib::background::start_mount_server;
+use weir_lib::background::restart_mount_server;
 use weir_lib::location::FileIdentity;
 use weir_lib::{ApiError, ApiResult, Environment, ErrorCode};
 use weir_worktree::mount::{find_dead_mount, is_mounted_tree};
@@ -46,7 +46,7 @@ fn replace_dead_mount(directory: &Path) -> ApiResult<()> {
         && let Some(root) = find_dead_mount(&directory)
     {
         let current_directory = std::env::current_dir();
-        start_mount_server(root)?;
+        restart_mount_server(root)?;
         // The current directory may have been in the dead mount.
         if let Ok(path) = current_directory {
             std::env::set_current_dir(path)?;

@@ -122,6 +122,12 @@ impl TreeKind for MountedFiles {
 impl MountedFiles {
     pub(crate) fn connect(root: &Path) -> Result<Self> {
         let connection = ServerConnection::open(root).map_err(Error::MountDisconnected)?;
+        // The directory beneath the mount is empty, so each edit would count as a deletion.
+        if !super::server::is_attached(root).map_err(Error::MountDisconnected)? {
+            // A stopping server closes its socket before it unmounts.
+            ServerConnection::open(root).map_err(Error::MountDisconnected)?;
+            return Err(Error::MountedInOtherNamespace);
+        }
         Ok(Self {
             connection: Arc::new(connection),
         })

@@ -27,6 +27,8 @@ use crate::error::IoContext;
 const MOUNT_DIRECTORY: &str = ".weir/mount";
 /// The server's socket, in [`MOUNT_DIRECTORY`].
 const CONTROL_SOCKET: &str = "control.sock";
+/// Names the mount namespace of the last server, in [`MOUNT_DIRECTORY`].
+const NAMESPACE_FILE: &str = "server.namespace";
 /// The socket of the [`ContentService`], in the leaf's directory.
 const CONTENT_SOCKET: &str = "content.sock";
 
@@ -45,9 +47,15 @@ pub fn is_mounted_tree(root: &Path) -> Result<bool> {
     path.try_exists().at_path("stat", &path)
 }
 
-/// Returns whether a server has mounted the tree at `root`.
+/// Returns whether a server has mounted the tree at `root`, in any mount namespace.
 pub fn is_served(root: &Path) -> bool {
     ServerConnection::open(root).is_ok()
+}
+
+/// Returns whether the last server of the tree at `root` is known to have run in another mount namespace.
+pub fn was_mounted_in_other_namespace(root: &Path) -> bool {
+    let recorded = std::fs::read(root.join(MOUNT_DIRECTORY).join(NAMESPACE_FILE));
+    recorded.is_ok_and(|recorded| server::read_namespace().is_ok_and(|own| own != recorded))
 }
 
 /// Returns whether the mount point `path` is the `.weir` of a mounted tree at `root`.

@@ -6,6 +6,7 @@
 //! | `files/NUMBER` | The [`backing`] file of an edit |
 //! | `control.sock` | The socket of [`control`] |
 //! | `server.pid` | The process id of the last server |
+//! | `server.namespace` | Its mount namespace |
 //! | `staging` | The mount while it is being assembled |
 
 mod backing;
@@ -41,9 +42,9 @@ use weir_os::files::sync_directory;
 use self::backing::{BACKING_DIRECTORY, get_descriptor_path, to_attributes};
 use self::fuse::{RequestHandler, THREAD_COUNT};
 use self::log::NodeLog;
-pub(super) use self::mounting::detach_dead_mount;
 use self::mounting::{StagedMount, open_path, read_mount_id, run_isolated};
 pub use self::mounting::{check_mounting_is_permitted, find_dead_mount};
+pub(super) use self::mounting::{detach_dead_mount, is_attached, read_namespace};
 use self::nodes::{Content, METADATA_NODE, Operation, ROOT};
 use self::read_ahead::ReadAhead;
 use self::state::State;
@@ -51,7 +52,7 @@ use self::store_client::StoreClient;
 use self::volume::Volume;
 use self::writeback::{MappableFiles, collect_dirty_pages};
 use super::listener::Listener;
-use super::{CONTROL_SOCKET, MOUNT_DIRECTORY, is_served};
+use super::{CONTROL_SOCKET, MOUNT_DIRECTORY, NAMESPACE_FILE, is_served};
 use crate::error::IoContext;
 use crate::{Error, Result, find_linked_leaf};
 
@@ -109,11 +110,13 @@ impl MountServer {
         check_has_no_files(root)?;
         let (state, files) = State::load(&get_descriptor_path(&directory))
             .at_path("load", &root.join(MOUNT_DIRECTORY))?;
-        // Only operators read it, and a tree must mount on a full disk.
+        // Both files are optional, and a tree must mount on a full disk.
         let _ = fs::write(
             get_descriptor_path(&directory).join("server.pid"),
             format!("{}\n", std::process::id()),
         );
+        let _ = read_namespace()
+            .and_then(|name| fs::write(get_descriptor_path(&directory).join(NAMESPACE_FILE), name));
         let leaf_path = find_linked_leaf(root)?.unwrap_or_else(|| root.join(METADATA_DIRECTORY));
         let leaf_directory = File::open(&leaf_path).at_path("open", &leaf_path)?;
         let (stop_sender, stop_receiver) = mpsc::channel();

@@ -24,6 +24,7 @@ use crate::{Error, Result};
 
 const DEVICE_PATH: &str = "/dev/fuse";
 const FILE_SYSTEM_TYPE: &str = "fuse.weir";
+const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
 
 /// The ids of the threads of [`run_isolated`].
 static ISOLATED_THREAD_IDS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
@@ -129,6 +130,25 @@ pub(super) fn open_path(path: &Path) -> io::Result<OwnedFd> {
 pub(super) fn read_mount_id(directory: &impl AsFd) -> io::Result<u64> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     Ok(rustix::fs::statx(directory, "", flags, StatxFlags::MNT_ID)?.stx_mnt_id)
+}
+
+/// Returns whether this thread's mount namespace has a tree's mounts at `root`: FUSE, and `.weir` bound into it.
+pub(in crate::mount) fn is_attached(root: &Path) -> io::Result<bool> {
+    let read_id = |path: &Path| {
+        read_mount_id(&rustix::fs::open(
+            path,
+            OFlags::PATH | OFlags::CLOEXEC,
+            Mode::empty(),
+        )?)
+    };
+    Ok(rustix::fs::statfs(root)?.f_type == FUSE_MAGIC
+        && read_id(root)? != read_id(&root.join(super::METADATA_DIRECTORY))?)
+}
+
+/// Returns the name of this thread's mount namespace.
+pub(in crate::mount) fn read_namespace() -> io::Result<Vec<u8>> {
+    let name = fs::read_link("/proc/thread-self/ns/mnt")?;
+    Ok(name.into_os_string().into_encoded_bytes())
 }
 
 /// Returns the root of the tree at or above the absolute path `directory` whose server has ended without unmounting.

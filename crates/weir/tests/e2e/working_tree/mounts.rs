@@ -334,3 +334,91 @@ fn writers_that_never_stop_storing_through_mappings_block_no_commit() {
         assert_eq!(content.expect_success(), text);
     }
 }
+
+/// Returns a leaf, and its mounted tree, which has the committed `file`.
+fn add_mounted_tree(cluster: &Cluster) -> (Agent, Agent) {
+    let leaf = cluster.clone_agent("leaf", &[]);
+    leaf.write_file("file", "old");
+    leaf.commit_and_push("Start");
+    leaf.run_json(&["worktree", "add", "--mount", "../agent"]);
+    (leaf, Agent::new(cluster.get_root().join("agent"), "agent"))
+}
+
+/// Runs `script` in a new mount namespace, in the cluster's root. Its `$0` is weir.
+fn run_in_sandbox(cluster: &Cluster, script: &str) {
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "--propagation", "slave", "sh", "-ec", script]);
+    command
+        .arg(env!("CARGO_BIN_EXE_weir"))
+        .current_dir(cluster.get_root());
+    command.run().expect_success();
+}
+
+#[test]
+fn edit_in_a_tree_that_only_a_sandbox_has_mounted_is_no_deletion() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (_leaf, agent) = add_mounted_tree(&cluster);
+    agent.run_json(&["worktree", "unmount"]);
+    run_in_sandbox(
+        &cluster,
+        "\"$0\" -C agent worktree mount; printf new > agent/file",
+    );
+    let outcome = agent.try_json(&["commit", "-m", "Edit"]);
+    agent.run_json(&["worktree", "unmount"]);
+    outcome.expect_error(1, "forbidden");
+    agent.run_json(&["commit", "-m", "Edit"]);
+    assert_eq!(agent.run_json(&["cat", "HEAD", "file"])["content"], "new");
+}
+
+#[test]
+fn sandbox_leaves_it_to_the_daemon_to_replace_a_killed_server() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (_leaf, agent) = add_mounted_tree(&cluster);
+    agent.write_file("file", "new");
+    run_in_sandbox(
+        &cluster,
+        "kill -KILL $(cat agent/.weir/mount/server.pid); sleep 0.05; \"$0\" -C agent status || true",
+    );
+    wait_until("the tree is mounted", || {
+        agent.run(&["status"]).exit_status == Some(0)
+    });
+    assert_eq!(agent.read_file("file"), "new");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a killed server loses a store through a mapping")]
+fn store_through_a_mapping_survives_a_killed_server() {
+    const MESSAGE: &str = "known issue: a killed server loses a store through a mapping";
+    assert!(can_mount_trees(), "{MESSAGE}, which needs a mount to show");
+    let cluster = Cluster::start(2);
+    let (_leaf, agent) = add_mounted_tree(&cluster);
+    // A process that another test starts can write the page back, so one round may lose nothing.
+    for text in ["001", "002", "003", "004", "005", "006", "007", "008"] {
+        let pid = agent
+            .read_file(".weir/mount/server.pid")
+            .trim()
+            .parse()
+            .unwrap();
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .open(agent.directory.join("file"))
+            .unwrap();
+        // SAFETY: nothing else changes the file.
+        let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
+        drop(file);
+        mapping.copy_from_slice(text.as_bytes());
+        send_signal(pid, Signal::KILL);
+        wait_until("the server has exited", || !is_process_running(pid));
+        wait_until("the tree is mounted", || {
+            agent.run(&["status"]).exit_status == Some(0)
+        });
+        assert_eq!(agent.read_file("file"), text, "{MESSAGE}");
+    }
+}
