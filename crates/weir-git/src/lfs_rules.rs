@@ -84,6 +84,18 @@ impl<'a> LfsRules<'a> {
             files.extend(list_files_changing_filter(
                 history, attributes, trees, changes, false,
             )?);
+            // The side that moved a file to LFS has no pointer for what the other side made of it.
+            if header.parents.len() > 1 {
+                let parent_trees = header.parents.iter().map(|&id| history.load_tree(id));
+                let parent_trees = parent_trees.collect::<Result<Vec<_>, _>>()?;
+                let mut new_files =
+                    list_files_changing_filter(history, attributes, trees, changes, true)?;
+                new_files.retain(|(path, file)| {
+                    let has_file = |parent: &&Tree| parent.find_file(path) == Some(*file);
+                    parent_trees.iter().filter(has_file).count() < 2
+                });
+                files.extend(new_files);
+            }
         }
         let mut written_files = Vec::new();
         for (path, file) in files {

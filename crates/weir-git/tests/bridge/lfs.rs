@@ -206,3 +206,34 @@ fn a_pointer_that_a_parent_has_is_merged_and_renamed_without_its_object() {
     git.import_stream(format_commit("task", 7, &merge) + &format_commit("task", 8, &rename));
     assert_eq!(leaf.import_repository(&git).imported_count, 2);
 }
+
+#[test]
+fn a_merge_has_a_pointer_for_a_file_that_only_the_side_without_the_attribute_has() {
+    let (leaf, git) = (Leaf::new(), Git::from_stream(format_commit("main", 1, "")));
+    let commands =
+        "from refs/heads/main^0\nM 644 inline .gitattributes\ndata 17\n*.bin filter=lfs\n";
+    git.import_stream(format_commit("task", 2, commands));
+    let branches = leaf.import_repository(&git).branches;
+    let tip = commit_file(&leaf, "main", &[branches[0].id], "new.bin");
+    let header = ManifestHeader {
+        parents: vec![tip, branches[1].id],
+        branch: "main".to_owned(),
+        ..ManifestHeader::default()
+    };
+    let changes = leaf
+        .history
+        .diff(Some(branches[0].id), Some(branches[1].id))
+        .unwrap();
+    let entries = changes.iter().map(|change| change.to_entry());
+    let merge = leaf
+        .history
+        .build_manifest(header, Some(tip), entries)
+        .unwrap();
+    leaf.sink.write_manifest(&merge).unwrap();
+    leaf.sink.flush().unwrap();
+    let (exported, _) = leaf.export_repository();
+    assert_eq!(
+        exported.run(&["show", "main:new.bin"], ""),
+        format_pointer("new.bin").trim()
+    );
+}
