@@ -110,10 +110,23 @@ impl Bridge<'_> {
         Ok(fs::remove_file(path.join(INCOMPLETE_MARKER))?)
     }
 
-    /// Returns whether the history was imported from a repository of SHA-256.
+    /// Returns whether the history was imported from a repository of SHA-256. If both hash functions were imported, the
+    /// oldest imported commit on the mainline of `main` decides.
     pub(crate) fn uses_sha256(&self) -> Result<bool> {
         let roots = self.store.list_imported_roots()?;
-        Ok(roots.first().map(String::len) == Some(SHA256_ID_LENGTH))
+        let mut id_length = roots.first().map(String::len);
+        if roots.iter().any(|root| Some(root.len()) != id_length) {
+            let heads = refs::list_branch_heads(self, &[])?;
+            let mut next_id = heads.get("main").map(|heads| heads[0]);
+            while let Some(id) = next_id
+                && self.is_visible(id)?
+            {
+                let manifest = self.history.read_manifest(id)?;
+                id_length = manifest.header().get_git_id().map(str::len).or(id_length);
+                next_id = manifest.header().parents.first().copied();
+            }
+        }
+        Ok(id_length == Some(SHA256_ID_LENGTH))
     }
 }
 

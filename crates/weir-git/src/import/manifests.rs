@@ -3,7 +3,9 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
-use weir_history::{GitAttributes, HistoryError, SubmoduleCache, Tree, find_submodules};
+use weir_history::{
+    GitAttributes, HistoryError, SubmoduleCache, Submodules, Tree, find_submodules,
+};
 
 use super::tree_builder::{Snapshot, TreeBuilder};
 use super::{Commit, Item, Operation, ParsedStream, Revision};
@@ -149,6 +151,7 @@ impl Builder<'_> {
             ));
         }
 
+        let has_sha1_id = commit.git_id.as_deref().is_some_and(is_sha1_id);
         // The parents of an abridged commit are false, so as a new manifest it would hide the true merge bases.
         let abridged_id = self.existing.find_abridged(&commit.text);
         for &id in abridged_id
@@ -168,14 +171,18 @@ impl Builder<'_> {
                 stored_parents == parents
                     && header.extensions.get(TREES_EXTENSION) == commit.irregular_trees.as_ref()
                     && stored_tree.diff(&tree).is_empty()
-                    && self
-                        .submodules
-                        .load_present_submodules(self.bridge.history, id)?
-                        == submodules
+                    && self.has_same_submodules(&stored_tree, &submodules, has_sha1_id)?
                     && (commit.git_id.is_none()
                         || self.has_same_pointers(&stored_tree, &base.tree, &lfs_changes)?)
             };
             if is_same_commit {
+                // Its children keep the submodules that a tree's `.git` leaves out.
+                let history = self.bridge.history;
+                let submodules = if abridged_id == Some(id) {
+                    history.load_inherited_submodules(&[id], None)?.into()
+                } else {
+                    self.submodules.load_present_submodules(history, id)?
+                };
                 self.built.ids.push(id);
                 self.built
                     .existing_ids
@@ -245,6 +252,28 @@ impl Builder<'_> {
         Ok(())
     }
 
+    /// Returns whether a commit of the manifest of `tree` has `submodules`, in an export or, if it `has_sha1_id`, in a
+    /// working tree's `.git`. That has only those which the manifest itself lists with SHA-1 ids.
+    fn has_same_submodules(
+        &mut self,
+        tree: &Tree,
+        submodules: &Submodules,
+        has_sha1_id: bool,
+    ) -> Result<bool> {
+        let manifest = &tree.layers()[0];
+        let stored = self
+            .submodules
+            .load_present_submodules(self.bridge.history, manifest.id())?;
+        let is_listed = find_submodules(manifest.header()).is_some();
+        let expected = stored.iter().filter(|(_, id)| is_listed && is_sha1_id(id));
+        let actual = submodules.iter().filter(|(_, id)| is_sha1_id(id));
+        // Without a list, the commit has inherited whatever its parent's manifest has.
+        let is_inherited =
+            |&(path, id): &(&Vec<u8>, &String)| !is_listed && stored.get(path) == Some(id);
+        Ok(*stored == *submodules
+            || has_sha1_id && actual.filter(|entry| !is_inherited(entry)).eq(expected))
+    }
+
     /// Returns whether an export of the manifest of `tree` has the pointers of a commit with the same files, whose
     /// first parent has `base_tree`.
     fn has_same_pointers(
@@ -285,6 +314,10 @@ impl Builder<'_> {
             submodules: self.submodules.load_present_submodules(history, id)?,
         })
     }
+}
+
+fn is_sha1_id(git_id: &str) -> bool {
+    git_id.len() == 40
 }
 
 /// Returns one of the pointers at `paths` of `tree` that is neither taken from a parent nor renamed.

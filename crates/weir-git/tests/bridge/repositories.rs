@@ -365,3 +365,25 @@ fn the_store_finds_an_imported_commit_by_its_git_id() {
     assert_eq!(store.find_imported(&tip.to_string()).unwrap(), None);
     assert_eq!(store.list_imported_roots().unwrap(), [root_git_id]);
 }
+
+#[test]
+fn a_new_repository_has_the_hash_function_of_main_after_both_were_imported() {
+    for formats in [["sha1", "sha256"], ["sha256", "sha1"]] {
+        let leaf = Leaf::new();
+        let sources = [("main", formats[0]), ("vendor", formats[1])].map(|(branch, format)| {
+            let git = Git(tempfile::tempdir().unwrap());
+            git.run(
+                &["init", "--quiet", "--bare", "--object-format", format],
+                "",
+            );
+            git.import_stream(format_commit(branch, format.len(), ""));
+            leaf.import_repository(&git);
+            git
+        });
+        let read_main = |git: &Git| git.run(&["rev-parse", "main"], "");
+        assert_eq!(
+            read_main(&leaf.export_repository().0),
+            read_main(&sources[0])
+        );
+    }
+}

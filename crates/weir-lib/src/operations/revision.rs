@@ -17,6 +17,9 @@ use crate::{
 /// Names the checked-out manifest, even if someone has pushed a branch with this name.
 pub(crate) const CURRENT_REVISION: &str = "HEAD";
 
+/// How long a scoped leaf waits for a manifest before it asks a hub whether the id is a git commit's.
+const GIT_ID_LOOKUP_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// Resolves `text` without waiting for a push, with a notice if it is a branch that has several open heads. A scoped
 /// leaf with a daemon fetches a manifest that a hub shows.
 pub(crate) fn resolve_revision(
@@ -28,10 +31,7 @@ pub(crate) fn resolve_revision(
     let wait_for_id = &|id: Id| {
         if queries.is_local()
             && !session.leaf.queries.store().is_visible(id)?
-            && ask_beyond_scope(session, context, |hub| {
-                hub.resolve_revision(&id.to_string())
-            })
-            .is_some_and(|result| result.is_ok())
+            && let Some(id) = resolve_id_on_hub(id, session, context)
         {
             session.leaf.wait_until_visible(id, context)?;
         }
@@ -52,7 +52,22 @@ pub(crate) fn wait_for_revision(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Revision> {
-    let wait_for_id = &|id| session.leaf.wait_until_visible(id, context);
+    let leaf = session.leaf;
+    let wait_for_id = &|mut id| {
+        // A manifest's id needs no question to a hub, so the fetch comes first.
+        if can_fetch_beyond_scope(session)
+            && let delay = GIT_ID_LOOKUP_DELAY.min(context.get_timeout() / 4)
+            && leaf.node.wait_until_visible(id, delay).is_err()
+            && leaf
+                .node
+                .store()
+                .get_deferred(weir_format::Reference::manifest(id))
+                .is_none()
+        {
+            id = resolve_id_on_hub(id, session, context).unwrap_or(id);
+        }
+        leaf.wait_until_visible(id, context)
+    };
     Resolver {
         queries: &session.leaf.queries,
         wait_for_id,
@@ -84,10 +99,20 @@ fn ask_beyond_scope<T>(
     context: &Context,
     query: impl Fn(&HubClient) -> ApiResult<T>,
 ) -> Option<ApiResult<T>> {
+    can_fetch_beyond_scope(session).then(|| ask_hubs(session, context, HUB_TIMEOUT, query))
+}
+
+fn can_fetch_beyond_scope(session: &Session) -> bool {
     let leaf = session.leaf;
-    let can_fetch =
-        leaf.connectivity != Connectivity::Offline && !leaf.node.get_config().scope.is_full();
-    can_fetch.then(|| ask_hubs(session, context, HUB_TIMEOUT, query))
+    leaf.connectivity != Connectivity::Offline && !leaf.node.get_config().scope.is_full()
+}
+
+/// Returns the manifest that a hub shows for `id`, which may also be the SHA-256 id of a git commit.
+fn resolve_id_on_hub(id: Id, session: &Session, context: &Context) -> Option<Id> {
+    let result = ask_beyond_scope(session, context, |hub| {
+        hub.resolve_revision(&id.to_string())
+    });
+    Some(result?.ok()?.id)
 }
 
 struct Resolver<'a> {
