@@ -14,5 +14,6 @@ not have helped the landings that are already stored.
 **Cost.** A search for a merge base for each such pair. A scoped leaf asks a hub, and without one git finds no merge base.
 
 **Replaced.** [No header orders two landings any more](former-tip-is-false-git-ancestor.md), which also covers a leader whose clock is set back.
+On real hubs, with the leader's clock set back an hour amid six landings, tips, checks, `log` and git's ancestry on a full and a scoped leaf stayed right. Only the landings' `time` went back.
 
 **Test.** `landing_with_an_earlier_time_than_its_predecessor_stays_its_descendant` in `crates/weir/tests/e2e/git_directory/ancestry.rs`.

@@ -22,5 +22,8 @@ answer hold it, since a majority must suffice to land, or if it was pushed with 
 have received the same messages as in a run without the close, in which they must land. Either a close would need a majority, or a landing all hubs but one.
 `delayed_landing_does_not_land_a_commit_that_only_dead_hubs_know_to_be_closed` is the expected failure.
 
+**A second attempt** made a delayed landing wait for all hubs but one, by dropping `has_reachable_pushes` from the result of a partial `CatchUp`. The closed commit then did not land. But while any two hubs
+were down, no `push` and no deferred write landed, and three tests of that failed. That takes an ordinary fault, where the bug takes two hubs that fail before they pass one push on, so it was undone.
+
 **Tests:** `unintended_landings::implied::push_does_not_land_a_fork_that_another_agent_has_closed`, and
 `push_lands_a_fork_although_another_agent_has_closed_a_merge_of_it`; the tests `landing::protection::delayed_landing*` in weir-sync.
