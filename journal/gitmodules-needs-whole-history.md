@@ -15,7 +15,8 @@ Nor does a revert or cherry-pick of a commit without a list start one, if it add
 Where `.gitmodules` was not empty and no recent commit had a list, because an earlier release wrote them or an agent added the file, merges and other picks
 still searched. Now a working tree's commit whose parent is such a commit makes that search once, if its leaf has the history, and records the list.
 
-**Limit.** Until a commit or a landing's merge has done so, a scoped leaf needs a hub. Whether a new file replaces a submodule is recorded only in the missing history, so treating that as having no submodules
+**Open.** Until a commit or a landing's merge has done so, a scoped leaf needs a hub: `scoped_leaf_that_added_gitmodules_reverts_a_new_file_offline` is expected to fail.
+Whether a new file replaces a submodule is recorded only in the missing history, so treating that as having no submodules
 was rejected: it would hide conflicts. So was trusting the paths in `.gitmodules`, since git does not require a submodule to be named there.
 
 **Cost.** An empty extension header in the commits of such a repository. Speed was not measured.

@@ -16,6 +16,10 @@ fanotify's permission events block such a reader, and they need `CAP_SYS_ADMIN`.
 A lease on a file outside the tree, which `config` includes, was also rejected, by reasoning: `tar` would then succeed with placeholders, and so would `cp -r`, which now waits and gets a whole `.git`.
 A reader that cannot wait is right only if the objects exist before it starts. So the one fix is the first option, whose cost in a mounted tree is a fetch of every file.
 
+**Built and undone.** Each command updated the `.git` of a plain tree of up to 5,000 files. `tar` then read such a tree. But larger and mounted trees still failed, and every small tree got a copy of its files and an
+update in each command, whether or not git ever ran there. That breaks the guarantee that nothing is written without a reader, and `no_reader_sees_the_previous_checkout` and
+`git_fails_after_the_daemon_is_killed_and_works_after_it_is_stopped` failed.
+
 **Cost.** In a tree in which git has run, the update moves from the next reader into each command that changes the tree: about 240 ms at 60,000 files,
 by the earlier measurement of that wait.
 

@@ -326,3 +326,28 @@ fn task_whose_landed_submodule_was_updated_or_renamed_lands_again() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the revert searches the history for submodules")]
+fn scoped_leaf_that_added_gitmodules_reverts_a_new_file_offline() {
+    let (cluster, agent) = start_repository("");
+    agent.run_json(&["checkout", "main"]);
+    for index in 0..80 {
+        agent.write_file("file", index.to_string());
+        agent.run_json(&["commit", "-m", "Count"]);
+    }
+    agent.run_json(&["push"]);
+    let options = ["--branch", "main", "--depth", "3", "--no-daemon"];
+    let scoped = cluster.clone_agent("scoped", &options);
+    for path in [".gitmodules", "new"] {
+        scoped.write_file(path, "[submodule \"removed\"]\n");
+        scoped.run_json(&["commit", "-m", path]);
+    }
+    cluster.stop();
+    let outcome = scoped.run(&["--timeout", "10", "revert", "HEAD"]);
+    assert_eq!(
+        outcome.exit_status,
+        Some(0),
+        "known issue: the revert searches the history for submodules"
+    );
+}
