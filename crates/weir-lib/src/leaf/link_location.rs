@@ -40,7 +40,8 @@ impl LinkLocation {
     /// `.weir`, as a mounted tree's is.
     pub(super) fn list(root: &Path) -> Vec<Self> {
         let git_directory = root.join(".git");
-        if GitDirectory::exists(&git_directory).unwrap_or(false) {
+        // An error is reported by the first use of the location.
+        if GitDirectory::exists(&git_directory).unwrap_or(true) {
             return Vec::from_iter((!git_directory.is_symlink()).then(|| Self {
                 path: git_directory.join("weir"),
                 is_external: false,
