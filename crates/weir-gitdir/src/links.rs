@@ -13,6 +13,9 @@ use crate::plan::{is_fork_point, is_landed};
 use crate::record::{Ancestry, CommitRecord};
 use crate::{Result, Target};
 
+/// Bounds the merge-base queries of an update, which grow with the square of the boundaries. Further ones get no parents.
+const MAX_ANSWER_COUNT: usize = 4096;
+
 /// Proper ancestors of each manifest that has a commit, from which all known ones are reachable.
 pub(crate) struct KnownAncestry {
     ancestors: BTreeMap<Id, Vec<Id>>,
@@ -60,6 +63,11 @@ impl KnownAncestry {
                 .iter()
                 .map(|record| (record.git_id, record.manifest_id)),
         );
+        // A manifest with a complete commit needs no query, also if a later cut has given it another commit.
+        let complete_records = records
+            .iter()
+            .filter(|record| record.ancestry == Ancestry::Complete);
+        let mut seen_ids = HashSet::from_iter(complete_records.map(|record| record.manifest_id));
         let mut boundary_ids = Vec::new();
         for record in records {
             let parents = record.iterate_known_ancestors();
@@ -69,8 +77,7 @@ impl KnownAncestry {
             for &parent in parents.filter_map(|parent| manifest_ids.get(parent)) {
                 known.add_ancestor(record.manifest_id, parent);
             }
-            if record.ancestry != Ancestry::Complete && !boundary_ids.contains(&record.manifest_id)
-            {
+            if seen_ids.insert(record.manifest_id) {
                 boundary_ids.push(record.manifest_id);
             }
         }
@@ -184,6 +191,13 @@ impl KnownAncestry {
             let mut queue = VecDeque::from(self.remove_ancestors(head_ids));
             while let Some(head_id) = queue.pop_front() {
                 let is_used = used_ids.contains(&head_id) && used_ids.contains(&boundary_id);
+                if answers.len() >= MAX_ANSWER_COUNT {
+                    self.uncertain_ids
+                        .entry(boundary_id)
+                        .or_default()
+                        .push(head_id);
+                    break;
+                }
                 if is_used {
                     used_pairs.push([head_id, boundary_id]);
                 }

@@ -37,6 +37,7 @@ impl Plan {
     pub(crate) fn build(target: &Target<'_>, head_ids: &[Id]) -> Result<Self> {
         let mut parents_by_id = HashMap::default();
         let mut queue = VecDeque::from_iter(head_ids.iter().copied());
+        let mut queued_ids = HashSet::from_iter(head_ids.iter().copied());
         let mut lacks_history = false;
         while let Some(id) = queue.pop_front() {
             if parents_by_id.contains_key(&id) {
@@ -50,7 +51,10 @@ impl Plan {
                 MAX_COMMIT_COUNT
             };
             let mut parents = None;
-            if header.parents.is_empty() || !is_landed(header) && parents_by_id.len() < max_count {
+            let adds_commits = !header.parents.iter().all(|id| queued_ids.contains(id));
+            if header.parents.is_empty()
+                || !is_landed(header) && (parents_by_id.len() < max_count || !adds_commits)
+            {
                 if !is_fork_point(header) && !lacks_history {
                     lacks_history = !header
                         .parents
@@ -60,6 +64,7 @@ impl Plan {
                 parents = allow_missing_history(list_git_parents(target.history, header))?;
             }
             queue.extend(parents.iter().flatten());
+            queued_ids.extend(parents.iter().flatten());
             parents_by_id.insert(id, parents);
         }
         Ok(Self {

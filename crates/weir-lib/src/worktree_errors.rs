@@ -125,6 +125,7 @@ impl From<Error> for ApiError {
                 ErrorCode::InvalidState,
                 "add its path to `.weirignore`, or move the files out of the tree",
             ),
+            Error::MaskedDirectory(_) => create_error(ErrorCode::InvalidState, "run the command outside the sandbox, or unmount that directory"),
             Error::UntrackedByGit(paths) => create_error(
                 ErrorCode::InvalidState,
                 "to commit their deletion, move them out of the tree for that commit; to keep them tracked, run \

@@ -85,6 +85,9 @@ pub enum Error {
     /// The commit was to take the submodule at this path from git, and has files that replace it.
     #[error("the commit has files at the path of the submodule {}, which would replace it", escape_path(.0))]
     SubmoduleReplacedByFiles(Vec<u8>),
+    /// An update would change files in this directory, whose tracked files a mount hides.
+    #[error("this would change files in {}, which a mount hides", escape_path(.0))]
+    MaskedDirectory(Vec<u8>),
     /// The ignore file at the path has this size, and its rules are needed.
     #[error("{}: ignore file size is {}, over the limit of {MAX_IGNORE_FILE_BYTES}", escape_path(.0), .1)]
     IgnoreFileTooLarge(Vec<u8>, u64),

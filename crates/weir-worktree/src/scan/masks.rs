@@ -7,10 +7,10 @@ use std::collections::{BTreeSet, HashSet};
 use weir_format::path::{iterate_ancestors, split_path, to_prefix};
 
 use super::{Candidate, Scanner};
-use crate::Result;
 use crate::disk::{DirectoryCursor, is_mount_point};
 use crate::error::IoContext;
 use crate::index::Index;
+use crate::{Error, Result};
 
 /// Returns the masked files and directories among and above `candidates`.
 pub(crate) fn list_masked_paths(
@@ -31,16 +31,41 @@ pub(crate) fn list_masked_paths(
             continue;
         }
         for directory in iterate_ancestors(path) {
-            // A volume that shows some of its tracked files is the user's, and so are its deletions.
             if examined_directories.insert(directory)
-                && has_mount(&mut cursor, directory)?
-                && !shows_tracked_file(&mut cursor, scanner.index, directory)?
+                && is_masked_directory(&mut cursor, scanner.index, directory)?
             {
                 masked_paths.insert(directory.to_vec());
             }
         }
     }
     Ok(masked_paths)
+}
+
+/// Fails if one of `paths` is in a masked directory. An update would change the mask, and not the files behind it.
+pub(crate) fn check_is_unmasked<'a>(
+    scanner: Scanner<'_>,
+    paths: impl Iterator<Item = &'a [u8]>,
+) -> Result<()> {
+    let mut cursor = scanner.disk.create_cursor();
+    let mut examined_directories = HashSet::new();
+    for directory in paths.flat_map(iterate_ancestors) {
+        if examined_directories.insert(directory)
+            && scanner.index.is_tracked(directory)
+            && is_masked_directory(&mut cursor, scanner.index, directory)?
+        {
+            return Err(Error::MaskedDirectory(directory.to_vec()));
+        }
+    }
+    Ok(())
+}
+
+/// A volume that shows some of its tracked files is the user's, and so are its deletions.
+fn is_masked_directory(
+    cursor: &mut DirectoryCursor<'_>,
+    index: &Index,
+    directory: &[u8],
+) -> Result<bool> {
+    Ok(has_mount(cursor, directory)? && !shows_tracked_file(cursor, index, directory)?)
 }
 
 fn has_mount(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<bool> {

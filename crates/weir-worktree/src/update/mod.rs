@@ -44,7 +44,7 @@ use crate::disk::FileSystem;
 use crate::flush::UnsyncedFile;
 use crate::journal::{Journal, Phase, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
-use crate::scan::Exception;
+use crate::scan::{Exception, check_is_unmasked};
 use crate::state_directory::UpdateTag;
 use crate::{Context, Error, Result};
 
@@ -154,6 +154,7 @@ pub(crate) fn apply_update(
         }
     }
     drop(cursor);
+    check_is_unmasked(tree.create_scanner().0, steps.iter().map(|step| step.path))?;
     let (plan, prefetched) = context.measure("plan", || -> Result<_> {
         let dirty_paths = tree.kind.list_dirty_paths(tree)?;
         let plan = create_planner(tree, &history)?.plan_update(&steps, &dirty_paths)?;

@@ -45,8 +45,24 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
     client.release_leaf();
 
     let scratch_directory = tempfile::tempdir()?;
+    let mut variables = Vec::new();
+    let object_directory = git_directory.join("objects");
+    // A sandbox may have `.git` read-only.
+    if rustix::fs::access(&object_directory, Access::WRITE_OK).is_err() {
+        let path = scratch_directory.path().join("objects");
+        fs::create_dir_all(path.join("info"))
+            .and_then(|()| {
+                fs::write(
+                    path.join("info/alternates"),
+                    object_directory.as_os_str().as_encoded_bytes(),
+                )
+            })
+            .with_path(&path)?;
+        variables.push(("GIT_OBJECT_DIRECTORY", path));
+    }
     let runner = HookRunner {
         tree_root,
+        variables: &variables,
         index_path: scratch_directory.path().join("index"),
     };
     runner.stage_changes(&git_directory.join("index"), &preview.changes)?;
@@ -54,8 +70,8 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
         let merge_head_path = git_directory.join("MERGE_HEAD");
         let merge_head = allow_absence(fs::read(&merge_head_path)).with_path(&merge_head_path)?;
         let original_index = HookRunner {
-            tree_root,
             index_path: scratch_directory.path().join("original-index"),
+            ..runner
         };
         // git never writes an index in place.
         fs::hard_link(&runner.index_path, &original_index.index_path)
@@ -142,6 +158,7 @@ fn find_hook(path: PathBuf) -> ApiResult<Option<PathBuf>> {
 struct HookRunner<'a> {
     tree_root: &'a Path,
     index_path: PathBuf,
+    variables: &'a [(&'static str, PathBuf)],
 }
 
 impl HookRunner<'_> {
@@ -202,6 +219,7 @@ impl HookRunner<'_> {
             .env_remove("GIT_DIR")
             .env_remove("GIT_WORK_TREE")
             .env("GIT_INDEX_FILE", &self.index_path)
+            .envs(self.variables.iter().cloned())
             .env("GIT_EDITOR", ":")
             .stdin(Stdio::piped())
             .stdout(io::stderr());

@@ -201,7 +201,13 @@ impl PipeStream {
         let directory = leaf_directory.join(PIPE_DIRECTORY);
         let daemon_lock = File::open(&directory)?;
         let client_lock = File::open(directory.join(CLIENT_LOCK_FILE))?;
-        client_lock.lock()?;
+        // The client that holds the lock may be paused.
+        while let Err(error) = client_lock.try_lock() {
+            if !matches!(error, TryLockError::WouldBlock) || start_time.elapsed() >= timeout {
+                return Err(error.into());
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
         client_lock.read_exact_at(&mut [0], 0)?;
         let requests = loop {
             match open_writer(&directory.join(REQUEST_PIPE)) {
