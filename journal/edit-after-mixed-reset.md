@@ -8,9 +8,10 @@
 
 **Fix.** A hard reset creates the file anew, and gives its index entry stat data. If the entry has none, or the file is older than weir's last move of the tree, a file without any of the added lines is refused.
 
-**Open** if the file has been created anew, as by `sed -i`, and staged. Nothing then differs from the same edit after a hard reset.
+**Open** if the file has been created anew, as by `sed -i` or an earlier `git switch`, and staged. A mounted tree has no birth times. Nothing then differs from the same edit after a hard reset.
 `staged_rewrite_of_the_lines_that_a_mixed_reset_left_behind_is_refused` in `known_issues/git.rs` is expected to fail.
 
-**Cost.** After a hard reset, such an edit that was staged and unstaged needs `--allow`.
+**Cost.** After a hard reset, such an edit needs `--allow` if `git restore --staged` has unstaged it. A tester (a model) found that `git stash` had the same effect, so a logged
+reset to `HEAD` now voids that evidence (`edit_after_a_hard_reset_is_committed_after_a_stash`).
 
 **Test.** `edit_of_the_lines_that_a_mixed_reset_left_behind_is_refused` in `crates/weir/tests/e2e/git_directory/index.rs`.

@@ -13,3 +13,5 @@
 **Cost.** A hidden directory beside such a repository while it has unpushed commits.
 
 **Tests.** `unpushed_commit_survives_a_clean_in_another_repository_without_a_state_directory` in `crates/weir/tests/e2e/git_directory/deletion.rs`, and an expected failure in `known_issues/git.rs`.
+
+The test of failing calls then showed that one failed `stat` made weir's own `.git` count as another's. It no longer does.

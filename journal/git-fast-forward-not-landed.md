@@ -14,3 +14,5 @@ Nothing is stored until a push, so a reset cancels it.
 **Cost.** Once git has moved any branch in a tree, `push` opens that tree, and so waits for a running checkout.
 
 **Tests.** `crates/weir/tests/e2e/git_directory/fast_forwards.rs`.
+
+**A fault of the first fix,** found by a tester (a model): a push that timed out had stored the commit, so a reset no longer cancelled it. It is now never stored.

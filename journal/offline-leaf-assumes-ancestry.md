@@ -20,3 +20,5 @@ Restoring all deleted files by hand in such a tree needs `--allow`.
 
 **Tests.** In `crates/weir/tests/e2e/git_directory/ancestry.rs`: `scoped_leaf_without_a_hub_does_not_order_landings_by_their_headers`, `offline_scoped_leaf_replays_only_private_commits`,
 `git_replays_no_landing_across_an_unknown_link` and `uncommitted_cherry_pick_without_a_merge_base_brings_no_deleted_file_back`.
+
+A tester (a model) reported that `weir commit` refuses an offline rebase of a pushed task. The task may have landed and been undone, which only a hub knows, so the hint now names `weir pull`.

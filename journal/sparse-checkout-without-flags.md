@@ -14,3 +14,6 @@ and git commits it as one too. `weir git init` now says how many files the next 
 **Cost.** A scan that finds a deletion reads git's configuration. `weir git init` scans the tree.
 
 **Test.** `sparse_checkout_without_flags_in_the_index_deletes_only_what_git_does` in `crates/weir/tests/e2e/git_directory/settings.rs`.
+
+**A fault of the first fix,** found by a tester (a model): a file that the tree had added outside the patterns could not be deleted. The patterns now apply only if the index has no flag at all
+(`file_that_was_added_outside_a_sparse_checkout_can_be_deleted`).

@@ -6,10 +6,10 @@
 
 **Cause.** The stash deletes `MERGE_HEAD`, which weir takes for an abort.
 
-**Fix.** After the hook, also a failed one, `MERGE_HEAD` is written again if the files are as before. If they are not, or a weir command in the hook has dropped the landing, the commit fails.
+**Fix.** After the hook, also a failed one, `MERGE_HEAD` is written again if no staged change has been undone. If one has, or a weir command in the hook has dropped the landing, the commit fails.
 
-**Rejected.** Always writing it again: after `git reset --hard`, the merge would undo the other side.
+**Rejected.** Always writing it again: after `git reset --hard`, the merge would undo the other side. The first fix required unchanged files, and a tester (a model) showed that a hook that also formats then lost the merge.
 
-**Cost.** A hook that both stashes and edits files fails a merge commit. `commit --dry-run --json` gains `landing_branch`.
+**Cost.** `commit --dry-run --json` gains `landing_branch`.
 
 **Tests.** `resolution_lands_although_a_hook_stashes` and `commit_fails_if_a_hook_aborts_the_merge` in `crates/weir/tests/e2e/git_directory/hooks.rs`.

@@ -16,3 +16,5 @@ them to the set. A commit below a lost landing is no head and cannot be closed, 
 Landings from before the upgrade are not in the log.
 
 **Tests.** `crates/weir/tests/e2e/reclone/lost_landings.rs`.
+
+**A fault of the first fix,** found by a tester (a model): a scoped leaf sees no closed fork, and landed the commit. A hub's landing status now applies the same rule.

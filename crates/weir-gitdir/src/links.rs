@@ -21,6 +21,8 @@ pub(crate) struct KnownAncestry {
     ancestors: BTreeMap<Id, Vec<Id>>,
     /// Each boundary with each parent in its header.
     direct_links: HashSet<(Id, Id)>,
+    /// The first of those parents.
+    first_parent_ids: HashMap<Id, Id>,
     /// The manifests that are certain to be in a protected branch.
     pub landed_ids: HashSet<Id>,
     fork_point_ids: HashSet<Id>,
@@ -50,6 +52,7 @@ impl KnownAncestry {
                 .map(|record| (record.manifest_id, Vec::new()))
                 .collect(),
             direct_links: HashSet::default(),
+            first_parent_ids: HashMap::default(),
             landed_ids: HashSet::default(),
             fork_point_ids: HashSet::default(),
             compared_ids: HashMap::default(),
@@ -143,6 +146,7 @@ impl KnownAncestry {
         for (id, parent) in parents {
             self.add_ancestor(id, parent);
             self.direct_links.insert((id, parent));
+            self.first_parent_ids.entry(id).or_insert(parent);
         }
         landings.sort_by_key(|(header, id)| (header.time_microseconds, *id));
         for (index, (later, later_id)) in landings.iter().enumerate() {
@@ -351,6 +355,11 @@ impl KnownAncestry {
                     let mut nearest_ids = self.remove_ancestors(mainline_ids);
                     let other_ids = self.remove_ancestors(ancestor_ids.clone()).into_iter();
                     nearest_ids.extend(other_ids.filter(|id| !self.fork_point_ids.contains(id)));
+                    let first_id = self
+                        .first_parent_ids
+                        .get(&id)
+                        .filter(|id| nearest_ids.contains(id));
+                    nearest_ids.sort_by_key(|id| Some(id) != first_id);
                     let real_ids = Vec::from_iter(
                         record
                             .parents
@@ -364,6 +373,7 @@ impl KnownAncestry {
                     }
                     if !record.has_unverified_parents
                         && !real_ids.contains(&&id)
+                        && first_id.is_none_or(|id| real_ids.first() == Some(&id))
                         && nearest_ids.iter().all(|id| real_ids.contains(&id))
                     {
                         record.parents.clone()

@@ -216,12 +216,21 @@ pub(crate) fn prepare_update(
             ancestry.base_ids.contains(&commit.manifest_id) || commit.gap_child_id.is_some()
         });
         let base_lines = encode_id_lines(bases.map(|commit| commit.git_id));
-        let live_ids = find_live_ids(
+        let mut live_ids = find_live_ids(
             files,
             record,
             [&content.head, &packed_refs, &base_lines],
             &index,
         )?;
+        // Without its real parent, a landing's changes would include earlier ones.
+        let live_commits = record
+            .commits
+            .iter()
+            .filter(|commit| live_ids.contains(&commit.git_id));
+        let parent_ids = live_commits
+            .flat_map(|commit| commit.direct_parents.clone())
+            .collect();
+        live_ids.extend(CommitGraph::open(files, record)?.find_reachable_ids(parent_ids)?);
         packs = prune_packs(files, target.shared_pack_directory, packs, &live_ids)?;
         let gaps = remove_gap_commits(&mut record.commits, |_| false);
         record

@@ -100,7 +100,8 @@ impl From<Error> for ApiError {
             .with_detail("paths", escape_paths(&paths)),
             Error::StaleAfterGitReset(paths) => create_error(
                 ErrorCode::InvalidState,
-                "go back in git, since `weir commit` squashes git's commits itself, and use `weir merge` or `weir revert`. \
+                "if git ran while no hub was in reach, run `weir pull` and try again. Otherwise \
+                 go back in git, since `weir commit` squashes git's commits itself, and use `weir merge` or `weir revert`. \
                  Or run `weir restore PATH`, or `weir commit --allow PATH` if undoing them is intended",
             )
             .with_detail("paths", escape_paths(&paths)),

@@ -1,12 +1,13 @@
 //! Merge bases and blame, which both a leaf and a hub's HTTP API answer.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use weir_format::limits::{MAX_JSON_CONTENT_BYTES, MAX_TEXT_LINE_COUNT, MAX_TEXT_MERGE_BYTES};
 use weir_format::{FormatError, Id, escape_path};
+use weir_store::HeadQuery;
 use weir_sync::{is_abandoned, select_landed_manifests};
 
 use super::{LocalQueries, RECORD_BYTES};
@@ -62,11 +63,61 @@ impl LocalQueries {
             && !select_landed_manifests(&self.store, tip, &[&info])?.is_empty()
         {
             Ok(LandingStatus::Landed)
-        } else if is_abandoned(&self.store, source, tip)? {
+        } else if is_abandoned(&self.store, source, tip)?
+            || self.is_in_closed_landing(source, branch)?
+        {
             Ok(LandingStatus::Closed)
         } else {
             Ok(LandingStatus::Unlanded)
         }
+    }
+
+    /// Whether a user has closed a fork with a landing that contains `source`. After a restore the commit is then no head,
+    /// so that is the only way to abandon it.
+    pub(crate) fn is_in_closed_landing(&self, source: Id, branch: &str) -> ApiResult<bool> {
+        let (store, history) = (self.store(), self.history());
+        let info = match store.get_manifest_info(source)? {
+            Some(info) if !store.is_head(source)? => info,
+            _ => return Ok(false),
+        };
+        let query = HeadQuery {
+            branch: Some(branch),
+            ..HeadQuery::default()
+        };
+        let heads = store.list_heads(query, usize::MAX)?;
+        let mut ids = Vec::new();
+        for head in heads.iter().filter(|head| head.closed) {
+            if store
+                .get_manifest_info(head.id)?
+                .is_none_or(|head| head.generation <= info.generation)
+            {
+                continue;
+            }
+            let manifest = history.read_manifest(head.id)?;
+            let header = manifest.header();
+            if header.get_landing_term().is_none() && header.get_landed_source().is_none() {
+                ids.extend(&header.parents);
+            }
+        }
+        let mut visited_ids = HashSet::new();
+        while let Some(id) = ids.pop() {
+            if visited_ids.insert(id)
+                && let Some(ancestor) = store.get_manifest_info(id)?
+                && ancestor.generation > info.generation
+            {
+                if history
+                    .read_manifest(id)?
+                    .header()
+                    .get_landing_term()
+                    .is_none()
+                {
+                    ids.extend(ancestor.parents);
+                } else if !select_landed_manifests(store, id, &[&info])?.is_empty() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Describes `bases`, the merge bases of `heads`, and fails if there is none.

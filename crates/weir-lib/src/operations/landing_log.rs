@@ -14,7 +14,6 @@ use weir_format::{Id, Kind};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, create_directory, replace_file};
 use weir_protocol::LandingOutcome;
-use weir_store::HeadQuery;
 use weir_sync::{read_branch_record, select_landed_manifests};
 
 use super::unlanded::{UnlandedCommit, UnlandedSet, build_hub_context};
@@ -217,52 +216,4 @@ pub(super) fn queue_lost_landings(
             .with_path(&log.path)?;
     }
     Ok(commits)
-}
-
-/// Whether a user has closed a fork with a landing that contains `commit`. After a restore the commit is then no head,
-/// so that is the only way to abandon it.
-pub(super) fn is_in_closed_landing(commit: &UnlandedCommit, session: &Session) -> ApiResult<bool> {
-    let (store, history) = (session.leaf.queries.store(), session.leaf.queries.history());
-    let info = match store.get_manifest_info(commit.id)? {
-        Some(info) if !store.is_head(commit.id)? => info,
-        _ => return Ok(false),
-    };
-    let query = HeadQuery {
-        branch: Some(&commit.branch),
-        ..HeadQuery::default()
-    };
-    let heads = store.list_heads(query, usize::MAX)?;
-    let mut ids = Vec::new();
-    for head in heads.iter().filter(|head| head.closed) {
-        if store
-            .get_manifest_info(head.id)?
-            .is_none_or(|head| head.generation <= info.generation)
-        {
-            continue;
-        }
-        let manifest = history.read_manifest(head.id)?;
-        let header = manifest.header();
-        if header.get_landing_term().is_none() && header.get_landed_source().is_none() {
-            ids.extend(&header.parents);
-        }
-    }
-    let mut visited_ids = HashSet::new();
-    while let Some(id) = ids.pop() {
-        if visited_ids.insert(id)
-            && let Some(ancestor) = store.get_manifest_info(id)?
-            && ancestor.generation > info.generation
-        {
-            if history
-                .read_manifest(id)?
-                .header()
-                .get_landing_term()
-                .is_none()
-            {
-                ids.extend(ancestor.parents);
-            } else if !select_landed_manifests(store, id, &[&info])?.is_empty() {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
 }

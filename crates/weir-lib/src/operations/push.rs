@@ -8,7 +8,7 @@ use super::imported_tags::create_queued_tags;
 use super::landing_log::{log_landing, queue_lost_landings};
 use super::landing_message::find_landing_message;
 use super::record::OperationRecord;
-use super::unlanded::{UnlandedCommit, UnlandedSet, queue_git_fast_forward};
+use super::unlanded::{UnlandedCommit, UnlandedSet, find_unlanded_fast_forward};
 use super::{Access, Operation};
 use crate::leaf::WithoutMajority;
 use crate::text::{escape_text, format_count};
@@ -68,8 +68,6 @@ impl Operation for PushRequest {
         let sets = UnlandedSet::list_sets(session);
         let records = OperationRecord::list_awaiting_push(session.tree_root)?;
         let was_dropped = push_dropped_commit(session, context)?;
-        // A tree that cannot be opened must not keep its commits from the hubs.
-        let queue_result = queue_git_fast_forward(session, context);
         let result = push_and_land(&sets, session, context)?;
         // Another tree's push may have got the report meanwhile.
         if !was_dropped {
@@ -78,7 +76,7 @@ impl Operation for PushRequest {
         for record in records {
             record.remove_attempt()?;
         }
-        queue_result.map(|()| result)
+        Ok(result)
     }
 }
 
@@ -106,19 +104,24 @@ pub(super) fn push_and_land(
         commits.extend(set.list()?.into_iter().map(|commit| (set, commit)));
     }
     let acknowledged_by = session.leaf.push(context)?;
+    let mut fast_forward = None;
     if let Some(set) = sets
         .iter()
         .find(|&set| *set == UnlandedSet::of_tree(session))
     {
-        let lost_commits = queue_lost_landings(set, session, context)?;
-        commits.retain(|(_, commit)| !lost_commits.contains(commit));
-        commits.splice(..0, lost_commits.into_iter().map(|commit| (set, commit)));
+        let mut other_commits = queue_lost_landings(set, session, context)?;
+        fast_forward = find_unlanded_fast_forward(session, context)?;
+        other_commits.extend(fast_forward.clone());
+        commits.retain(|(_, commit)| !other_commits.contains(commit));
+        commits.splice(..0, other_commits.into_iter().map(|commit| (set, commit)));
     }
     let unresolvable_ids = session.leaf.list_unresolvable_commits()?;
     let mut landings = Vec::new();
     for (set, commit) in commits {
         if set.is_obsolete(&commit, session)? {
-            if set.remove(commit.id)? && !set.is_provisional() {
+            if set.remove(commit.id)? && !set.is_provisional()
+                || fast_forward.as_ref() == Some(&commit)
+            {
                 context.report_notice(&format!(
                     "{:.12} is not landed: it has been closed",
                     commit.id

@@ -18,7 +18,7 @@ use weir_sync::{NodeState, is_abandoned, read_branch_record};
 
 use super::DEFAULT_BRANCH;
 use super::hub_queries::ask_hubs;
-use super::landing_log::{is_in_closed_landing, list_lost_landings};
+use super::landing_log::list_lost_landings;
 use crate::leaf::find_git_fast_forward;
 use crate::{ApiResult, Context, HubClient, LandingStatus, PathContext, Session};
 
@@ -51,7 +51,7 @@ impl UnlandedCommit {
         let queries = &session.leaf.queries;
         Ok(
             is_abandoned(queries.store(), self.id, queries.find_tip(&self.branch)?)?
-                || is_in_closed_landing(self, session)?
+                || queries.is_in_closed_landing(self.id, &self.branch)?
                     && queries.get_landing_status(self.id, &self.branch)? != LandingStatus::Landed,
         )
     }
@@ -82,9 +82,6 @@ impl UnlandedCommit {
         {
             let query = |hub: &HubClient| hub.get_landing_status(self.id, &self.branch);
             status = ask_hubs(session, context, Duration::ZERO, query).unwrap_or(status);
-        }
-        if status == LandingStatus::Unlanded && is_in_closed_landing(self, session)? {
-            status = LandingStatus::Closed;
         }
         Ok(status)
     }
@@ -124,15 +121,16 @@ pub(super) fn list_unlanded_commits(
     Ok(commits)
 }
 
-/// Adds the commit of [`find_git_fast_forward`] to the tree's set, unless it has landed.
-pub(super) fn queue_git_fast_forward(session: &Session, context: &Context) -> ApiResult<()> {
-    let set = UnlandedSet::of_tree(session);
-    if let Some(commit) = find_git_fast_forward(session, context)?
-        && commit.get_landing_status(session, &build_hub_context(context))? != LandingStatus::Landed
-    {
-        set.insert(commit.id, &commit.branch)?;
-    }
-    Ok(())
+/// Returns the commit of [`find_git_fast_forward`], unless it has landed. No set stores it, so that a reset cancels it.
+pub(super) fn find_unlanded_fast_forward(
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<UnlandedCommit>> {
+    let Some(commit) = find_git_fast_forward(session, context)? else {
+        return Ok(None);
+    };
+    let status = commit.get_landing_status(session, &build_hub_context(context))?;
+    Ok((status != LandingStatus::Landed).then_some(commit))
 }
 
 /// Returns `context` with a timeout of at most [`STATUS_HUB_TIMEOUT`].
@@ -249,7 +247,9 @@ impl UnlandedSet {
     }
 
     pub(super) fn sync(&self) -> ApiResult<()> {
-        sync_directory(&self.0).with_path(&self.0)
+        allow_absence(sync_directory(&self.0))
+            .map(drop)
+            .with_path(&self.0)
     }
 
     /// Returns the branch that `id` is meant for, if the set has it.

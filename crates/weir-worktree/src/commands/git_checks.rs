@@ -154,6 +154,10 @@ pub(super) fn remove_hidden_files(
     // `git read-tree` drops the flags, and `git add` still skips the absent files outside the patterns.
     if is_sparse
         && has_deletions
+        && git
+            .hidden_paths
+            .values()
+            .all(|&kind| kind != HiddenKind::SkipWorktree)
         && let Some(text) = read_sparse_patterns(&tree.disk.root_path)?
     {
         let is_included = build_sparse_matcher(&text);

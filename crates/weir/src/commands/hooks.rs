@@ -1,7 +1,10 @@
 //! git's `pre-commit` and `commit-msg` hooks. They run in the caller's process, with its sandbox and its environment.
 
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -204,11 +207,34 @@ impl HookRunner<'_> {
         Ok(())
     }
 
-    /// Fails unless the files equal the index, since a merge without its files would undo the other side.
+    /// Fails if a staged change has been undone, since a merge without its files would undo the other side.
     fn restore_merge_head(&self, path: &Path, content: &[u8]) -> ApiResult<()> {
-        let arguments = ["diff", "--quiet", "--no-ext-diff"];
-        self.run_program("`git diff`", Command::new("git").args(arguments), &[])
-            .map_err(|_| build_aborted_merge_error())?;
+        let list_changed_paths = |options: &[&str]| -> ApiResult<BTreeSet<Vec<u8>>> {
+            let output_path = self.index_path.with_extension("paths");
+            let mut command = Command::new("git");
+            command.args(["diff", "--name-only", "--no-renames", "-z", "--output"]);
+            command.arg(&output_path).args(options).args(["HEAD", "--"]);
+            self.run_program("`git diff` for the hooks", &mut command, &[])?;
+            let output = fs::read(&output_path).with_path(&output_path)?;
+            let paths = output
+                .split(|&byte| byte == 0)
+                .filter(|path| !path.is_empty());
+            Ok(paths.map(<[u8]>::to_vec).collect())
+        };
+        let is_file = |path: &Vec<u8>| {
+            let metadata = self
+                .tree_root
+                .join(OsStr::from_bytes(path))
+                .symlink_metadata();
+            metadata.is_ok_and(|metadata| !metadata.is_dir())
+        };
+        if !list_changed_paths(&["--cached"])?.is_subset(&list_changed_paths(&[])?)
+            || list_changed_paths(&["--cached", "--diff-filter=D"])?
+                .iter()
+                .any(is_file)
+        {
+            return Err(build_aborted_merge_error());
+        }
         fs::write(path, content).with_path(path)
     }
 

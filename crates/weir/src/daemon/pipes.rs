@@ -269,3 +269,37 @@ impl Write for PipeStream {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Connects while another client holds the lock and makes no progress.
+    fn connect_beside_paused_client() -> io::Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut listener = PipeListener::create(directory.path()).unwrap();
+        let lock = File::open(listener.directory.join(CLIENT_LOCK_FILE)).unwrap();
+        lock.lock().unwrap();
+        listener.update_pair().unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let path = directory.path().to_owned();
+        std::thread::spawn(move || {
+            sender.send(PipeStream::connect(&path, Duration::from_millis(100)).map(drop))
+        });
+        receiver.recv_timeout(Duration::from_secs(60)).unwrap()
+    }
+
+    #[test]
+    fn connection_beside_a_paused_client_times_out() {
+        assert_eq!(
+            connect_beside_paused_client().unwrap_err().kind(),
+            ErrorKind::WouldBlock
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a paused client blocks the others")]
+    fn connection_beside_a_paused_client_succeeds() {
+        connect_beside_paused_client().expect("known issue: a paused client blocks the others");
+    }
+}

@@ -50,3 +50,18 @@ fn task_is_unlanded_only_while_git_has_main_at_it() {
         assert_nothing_lands();
     }
 }
+
+#[test]
+fn reset_cancels_a_fast_forward_whose_push_timed_out() {
+    let (cluster, alice) = start_project();
+    start_task(&alice, "task");
+    cluster.stop();
+    alice.write_file("task.txt", "task");
+    alice.run_json(&["commit", "-m", "Task"]);
+    alice.run_git("switch main");
+    alice.run_git("merge task");
+    assert_eq!(alice.run(&["--timeout", "1", "push"]).exit_status, Some(4));
+    alice.run_git("reset --hard origin/main");
+    cluster.restart();
+    assert!(alice.run_json(&["push"]).get("landed").is_none());
+}

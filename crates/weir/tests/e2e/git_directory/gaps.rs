@@ -105,3 +105,35 @@ fn git_revert_of_the_landing_of_a_commit_on_main_keeps_earlier_landings() {
     bob.run_git("revert --no-edit -m 1 HEAD");
     assert_eq!(list_changed_paths(&bob), ["mistake.txt"]);
 }
+
+#[test]
+fn previous_tip_is_the_first_parent_also_if_git_has_a_branch_on_it() {
+    let (cluster, alice) = super::start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.run_git("status");
+    land_task(&alice, "other", &["other.txt"]);
+    bob.write_file("mistake.txt", "mistake\n");
+    bob.commit_and_push("Mistake");
+    bob.run_json(&["checkout", "main"]);
+    bob.run_git("branch previous HEAD~1");
+    start_task(&bob, "undo");
+    assert_eq!(bob.run_git("diff --name-only HEAD~1"), "mistake.txt");
+}
+
+#[test]
+fn deletion_of_the_file_that_a_gap_commit_adds_is_committed() {
+    let (_cluster, _alice, bob) = start_task_after_omitted_landing();
+    bob.run_git("rm other.txt");
+    bob.commit_and_push("Delete");
+}
+
+#[test]
+fn pruning_keeps_the_previous_tip() {
+    let (_cluster, alice) = super::start_project();
+    alice.run_git("branch release");
+    for round in 0..30 {
+        let name = format!("task-{round}");
+        land_task(&alice, &name, &[&name]);
+        assert_eq!(alice.run_git("diff --name-only HEAD~1"), name);
+    }
+}

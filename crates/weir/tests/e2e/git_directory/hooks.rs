@@ -118,3 +118,11 @@ fn message_hook_edits_the_default_message_of_a_merge() {
     assert!(bob.run_git("log -1 --format=%B").ends_with(" Reviewed"));
     assert_eq!(bob.run_json(&["commit", "--push"])["id"], id);
 }
+
+#[test]
+fn resolution_lands_although_a_hook_stashes_and_formats() {
+    let script = "git stash -q --keep-index && git stash pop -q && echo formatted >library.txt";
+    let (_cluster, bob) = resolve_conflict_with_hook("pre-commit", script);
+    bob.commit_and_push("Resolve");
+    assert_eq!(super::read_from_main(&bob, "library.txt"), "formatted\n");
+}

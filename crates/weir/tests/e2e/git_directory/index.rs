@@ -470,3 +470,13 @@ fn edit_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
         );
     }
 }
+
+#[test]
+fn edit_after_a_hard_reset_is_committed_after_a_stash() {
+    let (_cluster, alice) = start_diverged_task("task.txt");
+    alice.run_git("reset --hard newest");
+    alice.write_file("library.txt", "changed again\n");
+    alice.run_git("stash");
+    alice.run_git("stash pop");
+    alice.run_json(&["commit", "-m", "Edit"]);
+}

@@ -11,6 +11,7 @@ mod gaps;
 mod hooks;
 mod ignore_rules;
 mod index;
+mod large_histories;
 mod lfs;
 mod model;
 mod reads;

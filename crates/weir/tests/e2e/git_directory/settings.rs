@@ -90,3 +90,13 @@ fn merge_with_an_autostash_is_left_for_git_to_finish() {
         alice.run_json(&["commit", "-m", "Merge"]);
     }
 }
+
+#[test]
+fn file_that_was_added_outside_a_sparse_checkout_can_be_deleted() {
+    let (_cluster, alice) = start_project();
+    alice.run_git("sparse-checkout set elsewhere");
+    alice.write_file("tools/debug", "debug");
+    alice.commit_and_push("Add");
+    fs::remove_file(alice.directory.join("tools/debug")).unwrap();
+    assert_eq!(list_changed_paths(&alice), ["tools/debug"]);
+}

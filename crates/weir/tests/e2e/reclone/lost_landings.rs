@@ -73,3 +73,21 @@ fn closing_a_lost_landing_abandons_its_source() {
     assert!(collect_field(&agent.run_json(&["status"])["unlanded"], "id").is_empty());
     assert!(agent.run_json(&["push"]).get("landed").is_none());
 }
+
+#[test]
+fn scoped_leaf_does_not_land_the_source_of_a_lost_landing_that_another_has_closed() {
+    let cluster = start_cluster();
+    let other = cluster.clone_agent("other", &[]);
+    let agent = cluster.clone_agent("agent", &[&SCOPE[..], &["--no-daemon"]].concat());
+    other.write_file("other", "content");
+    other.commit_and_push("Other");
+    create_backup(&cluster);
+    agent.write_file("work", "content");
+    let result = agent.run_json(&["commit", "-m", "Work", "--push"]);
+    other.run_json(&["pull"]);
+    restore_hubs(&cluster);
+    other.run_json(&["pull"]);
+    other.run_json(&["close", &get_string(&result, "landing_id"), "--push"]);
+    agent.run_json(&["pull"]);
+    assert!(agent.run_json(&["push"]).get("landed").is_none());
+}

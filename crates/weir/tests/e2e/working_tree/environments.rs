@@ -213,3 +213,30 @@ fn leaves_that_were_copied_with_hard_links_are_independent() {
         tree.run_json(&["verify"]);
     }
 }
+
+#[test]
+fn checkout_into_a_masked_directory_is_refused() {
+    let (_cluster, agent) = create_leaf(&[("hidden/file", "base")]);
+    agent.write_file("hidden/added", "new");
+    agent.commit_and_push("Add");
+    agent.run_json(&["checkout", "HEAD~1"]);
+    let script = "mount -t tmpfs tmpfs hidden
+        $WEIR checkout main --json";
+    run_script(&agent, &MOUNT_NAMESPACE, script).expect_error(1, "invalid_state");
+    assert_eq!(agent.run_json(&["status"])["changes"], json!([]));
+}
+
+#[test]
+fn hook_runs_in_a_sandbox_with_a_read_only_git_directory() {
+    let (_cluster, agent) = create_leaf(&[("file", "base")]);
+    agent.run_json(&["daemon", "start"]);
+    agent.write_file("file", "edited");
+    agent.write_file(
+        ".git/hooks/pre-commit",
+        "#!/bin/sh\ngit diff --cached | grep edited\n",
+    );
+    let script = "chmod +x .git/hooks/pre-commit
+        mount --bind -o ro .git .git
+        $WEIR commit -m Edit";
+    run_script(&agent, &MOUNT_NAMESPACE, script).expect_success();
+}

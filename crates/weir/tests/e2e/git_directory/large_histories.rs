@@ -1,0 +1,29 @@
+//! Tasks with more commits than `.git` takes.
+
+use serde_json::json;
+
+use super::{GitUser, start_project};
+use crate::http::{Api, build_manifest};
+use crate::support::get_string;
+
+#[test]
+fn merge_of_over_a_thousand_heads_has_one_root() {
+    let (cluster, alice) = start_project();
+    let base_id = get_string(&alice.run_json(&["status"]), "id");
+    let manifests = Vec::from_iter((0..1500).map(|index| {
+        let mut manifest = build_manifest(&[&base_id], &index.to_string(), json!([]));
+        manifest["branch"] = "shared".into();
+        manifest
+    }));
+    Api::connect(&cluster, "hub-1")
+        .post_json("/v1/push", &json!({"manifests": manifests}))
+        .expect_json();
+    alice.run_json(&["pull"]);
+    alice.run_json(&["checkout", "shared"]);
+    alice.run_git("status");
+    alice.run_json(&["merge", "--all-heads"]);
+    assert_eq!(
+        alice.run_git("--no-replace-objects rev-list --count --max-parents=0 HEAD"),
+        "1"
+    );
+}

@@ -1,0 +1,13 @@
+# A checkout into a masked directory landed deletions
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A sandbox with a tmpfs over a directory checked out a commit that added a file there. Its next commit deleted the directory's other files.
+
+**Cause.** The update wrote to the mask, which then showed a tracked file and counted as a volume. The real directory stayed outdated.
+
+**Fix.** An update that would change a file in a masked directory fails, since no process in the sandbox can write the real one.
+
+**Cost.** One `statx` for each directory of an update.
+
+**Test.** `checkout_into_a_masked_directory_is_refused` in `crates/weir/tests/e2e/working_tree/environments.rs`.
