@@ -20,4 +20,4 @@ Making the landing a merge, so that git refuses: `-m 1` gets past that.
 **Tests.** `crates/weir/tests/e2e/git_directory/gaps.rs`.
 
 **Three faults that a tester (a model) found in this fix,** each with a test there. If the previous tip had an ordinary commit, it could be the second parent, so `git revert -m 1` undid others' work: the header now
-gives the order. Pruning dropped that commit: it now keeps the real parents of live landings. `git rm` of the only file that a gap commit adds was taken for its revert: only a revert that names it counts.
+gives the order. Pruning dropped that commit: it now keeps the real parents of the landings in use. `git rm` of the only file that a gap commit adds was taken for its revert: only a revert that names it counts.

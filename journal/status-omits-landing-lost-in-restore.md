@@ -18,3 +18,4 @@ Landings from before the upgrade are not in the log.
 **Tests.** `crates/weir/tests/e2e/reclone/lost_landings.rs`.
 
 **A fault of the first fix,** found by a tester (a model): a scoped leaf sees no closed fork, and landed the commit. A hub's landing status now applies the same rule.
+A test that failed once under load showed a second: a push could end before the leaf had the new epoch. A push from a tree with a log now reads it, asks a hub about its last entry for up to 2 s, and pulls if that is unlanded.

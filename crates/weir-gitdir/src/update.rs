@@ -223,11 +223,11 @@ pub(crate) fn prepare_update(
             &index,
         )?;
         // Without its real parent, a landing's changes would include earlier ones.
-        let live_commits = record
-            .commits
-            .iter()
-            .filter(|commit| live_ids.contains(&commit.git_id));
-        let parent_ids = live_commits
+        let landings = record.commits.iter().filter(|commit| {
+            used_git_ids.contains(&commit.git_id)
+                || written.git_ids.contains_key(&commit.manifest_id)
+        });
+        let parent_ids = landings
             .flat_map(|commit| commit.direct_parents.clone())
             .collect();
         live_ids.extend(CommitGraph::open(files, record)?.find_reachable_ids(parent_ids)?);

@@ -1,12 +1,13 @@
 //! The commits that a working tree's pushes have landed. A restore or a rebuild of the hubs starts a new epoch, in
 //! which some of them may be unlanded again.
 //!
-//! Each branch has a file with one line of JSON for each landing, oldest first. Within an epoch only the first is read.
+//! Each branch has a file with one line of JSON for each landing, oldest first. Within an epoch, `status` reads only the first.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,8 +17,11 @@ use weir_os::files::{allow_absence, create_directory, replace_file};
 use weir_protocol::LandingOutcome;
 use weir_sync::{read_branch_record, select_landed_manifests};
 
+use super::Operation;
+use super::hub_queries::ask_hubs;
+use super::pull::PullRequest;
 use super::unlanded::{UnlandedCommit, UnlandedSet, build_hub_context};
-use crate::{ApiResult, Context, LandingStatus, PathContext, Session};
+use crate::{ApiResult, Context, HubClient, LandingStatus, PathContext, Session};
 
 /// The directory of the logs, in a tree's `.weir`.
 const LOG_DIRECTORY: &str = "landed";
@@ -182,18 +186,7 @@ pub(super) fn queue_lost_landings(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Vec<UnlandedCommit>> {
-    let leaf = session.leaf;
-    // Without a daemon, a leaf hears of a new tip when it connects, and shows it only after a download.
-    for (_, oldest) in list_logs(session)? {
-        let branch = &oldest.commit.branch;
-        let records = leaf.list_known_records(Some(branch), context)?;
-        if records
-            .iter()
-            .any(|record| record.is_protected() && record.position.epoch > oldest.epoch)
-        {
-            leaf.fetch_branch(branch, context)?;
-        }
-    }
+    pull_if_landing_is_lost(session, context)?;
     let mut commits = Vec::new();
     for log in list_outdated_logs(session, &build_hub_context(context))? {
         for commit in log.list_sources(session)? {
@@ -216,4 +209,24 @@ pub(super) fn queue_lost_landings(
             .with_path(&log.path)?;
     }
     Ok(commits)
+}
+
+/// Pulls if a hub's branch lacks the latest landing of a log. A leaf that has just connected may not know the epoch yet.
+fn pull_if_landing_is_lost(session: &Session, context: &Context) -> ApiResult<()> {
+    let hub_context = build_hub_context(context);
+    for (path, _) in list_logs(session)? {
+        let Some(entry) = iterate_entries(&path)?.last() else {
+            continue;
+        };
+        let UnlandedCommit { id, branch } = entry?.commit;
+        let query = |hub: &HubClient| hub.get_landing_status(id, &branch);
+        if session.leaf.is_protected(&branch, context)?
+            && let Ok(LandingStatus::Unlanded) =
+                ask_hubs(session, &hub_context, Duration::ZERO, query)
+        {
+            PullRequest {}.run(session, context)?;
+            session.leaf.fetch_branch(&branch, context)?;
+        }
+    }
+    Ok(())
 }
