@@ -94,11 +94,13 @@ fn truncate_reflog(files: &Files, path: &Path, text: Vec<u8>) -> io::Result<Vec<
 }
 
 /// Replaces those of `packs` that are small or mostly unused with one pack of their `live_ids`, and returns all packs.
+/// The rest of `temporary_ids` gets a pack of its own, so that the next pruning can drop it.
 pub(crate) fn prune_packs(
     files: &Files,
     shared_directory: &Path,
     packs: Vec<Pack>,
     live_ids: &HashSet<ObjectId>,
+    temporary_ids: &HashSet<ObjectId>,
 ) -> io::Result<Vec<Pack>> {
     let mut objects = ObjectCache::new(files, shared_directory);
     let mut old_packs = Vec::new();
@@ -120,6 +122,14 @@ pub(crate) fn prune_packs(
     objects.link_shared_pack(missing_rows.iter().map(|(id, _)| *id))?;
     for pack in &old_packs {
         copy_live_entries(pack, live_ids, &mut objects)?;
+    }
+    let packs = objects.finish()?;
+    let mut objects = ObjectCache::new(files, shared_directory);
+    for pack in packs {
+        objects.add_pack(pack);
+    }
+    for pack in &old_packs {
+        copy_live_entries(pack, temporary_ids, &mut objects)?;
     }
     let packs = objects.finish()?;
     // `git gc` lists commits in these caches, and `git fsck` fails if one of them is gone.

@@ -216,7 +216,7 @@ pub(crate) fn prepare_update(
             ancestry.base_ids.contains(&commit.manifest_id) || commit.gap_child_id.is_some()
         });
         let base_lines = encode_id_lines(bases.map(|commit| commit.git_id));
-        let mut live_ids = find_live_ids(
+        let live_ids = find_live_ids(
             files,
             record,
             [&content.head, &packed_refs, &base_lines],
@@ -230,12 +230,18 @@ pub(crate) fn prepare_update(
         let parent_ids = landings
             .flat_map(|commit| commit.direct_parents.clone())
             .collect();
-        live_ids.extend(CommitGraph::open(files, record)?.find_reachable_ids(parent_ids)?);
-        packs = prune_packs(files, target.shared_pack_directory, packs, &live_ids)?;
+        let parent_ids = CommitGraph::open(files, record)?.find_reachable_ids(parent_ids)?;
+        packs = prune_packs(
+            files,
+            target.shared_pack_directory,
+            packs,
+            &live_ids,
+            &parent_ids,
+        )?;
         let gaps = remove_gap_commits(&mut record.commits, |_| false);
-        record
-            .commits
-            .retain(|commit| live_ids.contains(&commit.git_id));
+        record.commits.retain(|commit| {
+            live_ids.contains(&commit.git_id) || parent_ids.contains(&commit.git_id)
+        });
         let mut objects = ObjectCache::new(files, target.shared_pack_directory);
         for pack in packs {
             objects.add_pack(pack);
