@@ -13,3 +13,5 @@
 **Cost.** Such a tree needs a `chmod` or `--allow`, also for a new executable file.
 
 **Test.** `mode_that_git_would_not_commit_is_refused` in `crates/weir/tests/e2e/git_directory/settings.rs`.
+
+**A fault of the first fix,** found by a tester (a model): the daemon read the setting from its own environment. The caller now sends it (`file_mode_setting_is_that_of_the_caller_and_not_the_daemon`).

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_os::process::get_umask;
 
 use crate::Result;
-use crate::git::read_global_excludes;
+use crate::git::{ignores_file_modes, read_global_excludes};
 
 /// The process that asked for a command. A field that is `None` stands for that of the process that runs it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub struct Caller {
     pub current_directory: Option<(u64, u64)>,
     /// The text of git's global excludes file.
     pub global_excludes: Option<String>,
+    /// Whether git's `core.fileMode` is false.
+    pub ignores_file_modes: Option<bool>,
 }
 
 impl Caller {
@@ -28,6 +30,7 @@ impl Caller {
     pub fn read(tree_root: &Path) -> Result<Self> {
         Ok(Self {
             global_excludes: Some(read_global_excludes(tree_root)?),
+            ignores_file_modes: ignores_file_modes(tree_root).ok(),
             ..Self::read_without_excludes()
         })
     }
@@ -40,6 +43,7 @@ impl Caller {
             umask: Some(get_umask()),
             current_directory: directory.map(|metadata| (metadata.dev(), metadata.ino())),
             global_excludes: None,
+            ignores_file_modes: None,
         }
     }
 

@@ -238,7 +238,8 @@ pub(super) fn check_file_modes(
             paths.push(path.clone());
         }
     }
-    if paths.is_empty() || !ignores_file_modes(&tree.disk.root_path)? {
+    let setting = context.caller.and_then(|caller| caller.ignores_file_modes);
+    if paths.is_empty() || !setting.map_or_else(|| ignores_file_modes(&tree.disk.root_path), Ok)? {
         return Ok(());
     }
     paths.sort_unstable();

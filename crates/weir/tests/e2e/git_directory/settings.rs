@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use super::{GitUser, land_task, list_changed_paths, start_project};
+use crate::support::CommandExt;
 
 #[test]
 fn sparse_checkout_without_flags_in_the_index_deletes_only_what_git_does() {
@@ -99,4 +100,28 @@ fn file_that_was_added_outside_a_sparse_checkout_can_be_deleted() {
     alice.commit_and_push("Add");
     fs::remove_file(alice.directory.join("tools/debug")).unwrap();
     assert_eq!(list_changed_paths(&alice), ["tools/debug"]);
+}
+
+#[test]
+fn file_mode_setting_is_that_of_the_caller_and_not_the_daemon() {
+    let (_cluster, alice) = start_project();
+    fs::set_permissions(
+        alice.directory.join("library.txt"),
+        PermissionsExt::from_mode(0o755),
+    )
+    .unwrap();
+    let variables = [
+        ("GIT_CONFIG_COUNT", "1"),
+        ("GIT_CONFIG_KEY_0", "core.fileMode"),
+        ("GIT_CONFIG_VALUE_0", "false"),
+    ];
+    let outcome = alice
+        .build_command(&["commit", "-m", "Mode"])
+        .envs(variables)
+        .run();
+    assert!(
+        outcome.stderr.contains("core.fileMode"),
+        "{}",
+        outcome.stderr
+    );
 }

@@ -3,3 +3,4 @@
 
 mod git;
 mod landing;
+mod working_tree;
