@@ -59,6 +59,7 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | `verification_reports_a_log_that_ends_before_its_checkpoint` flushes before its last verification | A start that writes nothing used to erase the evidence. The test now asserts that it does not | Awaits a check |
 | `position_files_of_every_release_decode` expects a checksum after a header | The format of 0.5.0 changed; the cases of earlier releases did not | Awaits a check |
 | Two former expected failures expect a refusal first: the import of a tree's `.git`, and the upgrade of a submodule in a private commit | Each then follows the error's hint, and makes its old assertion | Awaits a check |
+| `dead_hub_is_replaced_beside_a_draining_one` reads the draining state from `cluster status` | It failed 3 of 104 runs although the hub was draining. It looked that hub up in `client.toml`, which drops it if the removal is acknowledged. The assertion is the same | Awaits a check |
 
 ## New tests
 

@@ -453,7 +453,11 @@ fn dead_hub_is_replaced_beside_a_draining_one() {
     let check_in = cluster.push_check_in("hub-1", "before");
     cluster.kill_hub("hub-3");
     cluster.run_cluster_command(&["remove-hub", "hub-1", "--force", "--timeout", "2"]);
-    cluster.wait_for_state("hub-1", weir_sync::NodeState::Draining);
+    // If hub-1 has acknowledged its own removal, only `admin.toml` still lists it.
+    wait_until("hub-1 is draining", || {
+        let status = cluster.run_cluster_command(&["status"]).expect_json();
+        get_hub_states(&status).contains(&"hub-1 draining".to_owned())
+    });
     // No second member can acknowledge the first step of this removal.
     cluster.run_cluster_command(&["replace-hub", "hub-3", "hub-4", "--timeout", "6"]);
     cluster
