@@ -13,6 +13,9 @@ Its merge is still checked against the tip on which it lands.
 
 **Result.** In one run of a development build, the 400 took 2.8 s and the small landing under 0.1 s. A release build without the fix, run next, had not finished after 100 s, and the small landing took 3.1 s.
 
-**Cost.** Such a landing learns of its conflict only after the older ones are decided. Each landing's first merge still takes a job in order of arrival.
+**Cost.** Such a landing learns of its conflict only after the older ones are decided.
+
+**Left.** Each landing's first merge still takes a job in order of arrival, so a small one waits for a backlog of merges of different large files, as a second tester (a model) showed. Turns between tokens were not built:
+a fleet often shares one, and the leader does not learn a request's client. `small_landing_overtakes_a_backlog_of_large_merges` is expected to fail.
 
 **Test.** `landings_of_one_large_file_repeat_few_merges_and_let_a_small_landing_pass` in weir-landing. Without the fix it exceeds its limit of ten jobs for each landing.

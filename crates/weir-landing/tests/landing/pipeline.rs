@@ -432,3 +432,32 @@ fn landings_of_one_large_file_repeat_few_merges_and_let_a_small_landing_pass() {
     );
     assert!(fixture.read_text("large") == make_text(LARGE_LINE_COUNT, &edits));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a small landing waits for another client's large merges")]
+fn small_landing_overtakes_a_backlog_of_large_merges() {
+    let text = make_text(LARGE_LINE_COUNT, &[]);
+    let paths = Vec::from_iter((0..200).map(|index| format!("large-{index}")));
+    let list_files = |text| Vec::from_iter(paths.iter().map(|path| (path.as_str(), text)));
+    let (mut fixture, root) = Fixture::with_root(&list_files(&*text));
+    let [first_edit, second_edit] =
+        [0, 10].map(|index| make_text(LARGE_LINE_COUNT, &[(index, "edit")]));
+    let source = fixture.commit("first", &[root], &list_files(&*first_edit));
+    let tip = fixture.land_cleanly(source);
+    fixture.token_name = Some("flood");
+    for path in &paths {
+        let source = fixture.commit(path, &[root], &[(path, &second_edit)]);
+        fixture.submit(source, "main");
+    }
+    fixture.token_name = Some("other");
+    let source = fixture.commit("small", &[tip], &[("small", "small")]);
+    let ticket = fixture.submit(source, "main");
+    fixture.run_until_idle();
+    let changes = fixture
+        .history
+        .diff(Some(tip), Some(fixture.get_landing(ticket).0));
+    assert!(
+        changes.unwrap().len() <= paths.len() / 2,
+        "known issue: a small landing waits for another client's large merges"
+    );
+}

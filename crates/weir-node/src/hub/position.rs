@@ -50,15 +50,17 @@ impl PositionFile {
     /// then run without protection against a rollback.
     pub(super) fn open(path: &Path) -> Result<(Self, Option<Bytes>), NodeError> {
         check_writable(path)?;
-        // Empty content is damaged, and so counts as a loss.
         let content = read_unless_damaged(|| allow_absence(fs::read(path)))
-            .with_operation(|| format!("read {}", path.display()))?
-            .unwrap_or(Some(Vec::new()));
+            .with_operation(|| format!("read {}", path.display()))?;
+        let is_readable = content.is_some();
+        // An unreadable file is ahead of every log, so it counts as a loss until the hub has recovered.
+        let content =
+            content.unwrap_or_else(|| Some(Hub::encode_position_header(LogPosition::MAX)));
         let upgraded_content = Hub::add_position_header(content.as_deref());
         let open_file = || File::options().write(true).open(path);
         let current_file = match open_file() {
-            Ok(file) if content.as_deref() == Some(&upgraded_content) => Ok(file),
-            // The file is absent, has no header, or was restored by another user and is read-only.
+            Ok(file) if is_readable && content.as_deref() == Some(&upgraded_content) => Ok(file),
+            // The file is absent or unreadable, has no header, or was restored by another user and is read-only.
             _ => replace_private_file(path, |file| file.write_all(&upgraded_content))
                 .and_then(|()| open_file()),
         };
@@ -211,5 +213,20 @@ mod tests {
         file.headers.lock().current_file = File::options().write(true).open("/dev/null").ok();
         let error = file.record_log_position(1).unwrap_err();
         assert!(error.to_string().contains("Invalid argument"), "{error}");
+    }
+
+    #[test]
+    fn an_unreadable_file_is_ahead_of_every_log() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("hub.position");
+        // A read at its offset 0 fails with EIO, as on a bad sector.
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        for _ in 0..2 {
+            let (_, content) = PositionFile::open(&path).unwrap();
+            assert_eq!(
+                content.unwrap(),
+                Hub::encode_position_header(LogPosition::MAX)
+            );
+        }
     }
 }
