@@ -11,3 +11,5 @@
 **Cost.** Such a hub answers a mistyped token with 503.
 
 **Test:** `a_hub_that_misses_a_new_token_refuses_it_retryably` in weir-sync.
+
+Another tester (a model) found the same on a hub whose flush hangs, which now counts after 5 s (`a_hub_whose_flush_hangs_refuses_a_new_token_retryably`).

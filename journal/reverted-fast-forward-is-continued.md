@@ -1,4 +1,4 @@
-# A child of a reverted fast-forward landed
+# A child of a reverted fast-forward lands (open)
 
 **Found by** an independent tester (a model).
 
@@ -6,9 +6,11 @@
 
 **Cause.** After a fast-forward the commit is itself a tip. Its author's next commit has the same parent and branch as that of any agent who checked out that tip.
 
-**Fix.** A commit on the branch continues the last 16 commits before it there that have its author and its pusher. If the merge is clean and the tip has undone one of them, the landing is refused.
-Agents may share an author and a token, so a commit counts only if each of its files was reverted, and a root commit never does. Refusing every child of a reverted tip was rejected: that would refuse unrelated work after each revert.
+**Why it is open.** The manifests do not tell the two apart. Refusing every child of a reverted tip would refuse unrelated work after each revert, and
+agents may share an author and a token. Landing every commit as a merge would tell them apart, but changes the documented outcome of a push.
 
-**Cost.** An agent that shares both with the reverted commit, and built on it, must merge the tip first. A merge of such a commit computes up to 16 more diffs, which was not measured.
+**Failed attempt** (7568c69b). A commit on the branch was refused if the tip had undone every file of one of the 16 commits before it with its author and pusher. Another tester (a model) broke that in three ways, and it was undone.
+With the default author and token, an unrelated commit was refused because someone had replaced a recent file. The comparisons of a 2 MB file stalled the branch's queue. And one commit of another author in between hid the revert.
+`commit_on_main_lands_although_a_recent_file_of_its_author_was_deleted` has the first case.
 
-**Tests:** `child_of_a_reverted_fast_forward_is_refused` and `only_its_pusher_continues_a_fast_forward_that_was_wholly_reverted`.
+**Test:** the expected failure `child_of_a_reverted_fast_forward_is_refused`.

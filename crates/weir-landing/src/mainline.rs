@@ -17,7 +17,7 @@ const RETAINED_TIP_COUNT: i64 = 16_384;
 /// The manifests that one search may look up on the sequencer's thread: about 10 ms.
 const MAX_INLINE_LOOKUP_COUNT: usize = 4096;
 /// How many landings the search for a source's earlier ones finds before it stops.
-pub(crate) const MAX_CONTINUED_LANDING_COUNT: usize = 16;
+const MAX_CONTINUED_LANDING_COUNT: usize = 16;
 
 /// How a source is related to a tip.
 #[derive(Clone, Debug, PartialEq, Eq)]

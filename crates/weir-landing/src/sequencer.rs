@@ -332,7 +332,22 @@ impl Sequencer {
             {
                 return Err(LandingError::from_unrelated_source(source.id, &self.branch));
             }
-            head = select_valid_commit(&self.context, &[other_head])?.or(own_head);
+            head = select_valid_commit(&self.context, &[other_head])?;
+            if head.is_none() {
+                let mut heads = Vec::new();
+                for id in list_open_heads(&self.context, &self.branch)? {
+                    // A descendant of the source is no part of this request.
+                    if self
+                        .context
+                        .history
+                        .find_independent_heads(&[id, source.id])?
+                        != [id]
+                    {
+                        heads.push(id);
+                    }
+                }
+                head = select_valid_commit(&self.context, &heads)?.or(own_head);
+            }
         }
         let id = match head {
             Some(head) if head != source.id => {

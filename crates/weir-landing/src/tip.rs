@@ -15,7 +15,7 @@ use crate::landing::{Landing, SlowWork, list_checked_changes, validate_new_files
 use crate::mainline::{Divergence, MainlineIndex, Relation};
 use crate::policy::enforce_policy;
 use crate::prepared::SourceTree;
-use crate::reverted::{refuse_reverted_commits, refuse_reverted_work};
+use crate::reverted::refuse_reverted_work;
 use crate::submodules::refuse_unresolved_submodules;
 use crate::view::MeteredView;
 
@@ -171,8 +171,6 @@ impl Tip {
                 });
             return Ok(Progress::Decided(Decision::Conflicted(conflicts.collect())));
         }
-        let recent_trees = self.recent_trees.make_contiguous();
-        refuse_reverted_commits(context, &history, recent_trees, branch, divergence)?;
         let changes = list_checked_changes(&self.tree, &merge)?;
         validate_new_files(&history.with_local_blobs(&merge.records), &changes)?;
         if self.is_reserved(landing.number, &changes) {

@@ -85,49 +85,18 @@ impl History {
         [old, new]: [&Tree; 2],
         query: UndoneQuery<'_>,
     ) -> Result<Option<Vec<u8>>> {
-        match self.find_path_by_state(&old.diff(new), new, query, true)? {
-            Some(path) => Ok(Some(path)),
-            None => self.find_undone_submodule([old, new], query),
-        }
-    }
-
-    /// As [`Self::find_undone_path`], but only if a part of each changed file has been undone.
-    pub fn find_wholly_undone_path(
-        &self,
-        [old, new]: [&Tree; 2],
-        query: UndoneQuery<'_>,
-    ) -> Result<Option<Vec<u8>>> {
-        let changes = old.diff(new);
-        Ok(
-            match self.find_path_by_state(&changes, new, query, false)? {
-                Some(_) => None,
-                None => changes.into_iter().next().map(|change| change.path),
-            },
-        )
-    }
-
-    /// Returns the first path of `changes`, which led to `new`, that has an undone part or, without `is_undone`, none.
-    fn find_path_by_state(
-        &self,
-        changes: &[Change],
-        new: &Tree,
-        query: UndoneQuery<'_>,
-        is_undone: bool,
-    ) -> Result<Option<Vec<u8>>> {
         let (tree, other_trees) = (query.get_tree(), query.other_trees);
+        let changes = old.diff(new);
         let trees = [tree].into_iter().chain(other_trees);
         let mut later_trees = Vec::from_iter(trees.map(|tree| LaterTree {
             tree,
             renames: None,
         }));
-        for change in changes {
+        for change in &changes {
             // This settles nearly every change without reading content.
             let file = tree.find_file(&change.path);
             if file == change.new || query.has_other_tree_file(&change.path, file) {
-                if is_undone {
-                    continue;
-                }
-                return Ok(Some(change.path.clone()));
+                continue;
             }
             let mut parts = BTreeSet::new();
             for (index, later) in later_trees.iter_mut().enumerate() {
@@ -136,7 +105,7 @@ impl History {
                     if later.renames.is_none() {
                         let query = (index == 0).then_some(query);
                         later.renames =
-                            Some(self.find_renames_of(changes, new, later.tree, query)?);
+                            Some(self.find_renames_of(&changes, new, later.tree, query)?);
                     }
                     path = later
                         .renames
@@ -154,11 +123,11 @@ impl History {
                     break;
                 }
             }
-            if parts.is_empty() != is_undone {
+            if !parts.is_empty() {
                 return Ok(Some(change.path.clone()));
             }
         }
-        Ok(None)
+        self.find_undone_submodule([old, new], query)
     }
 
     /// Iterates over the trees before and after each change of `path` in the query's history, newest first.

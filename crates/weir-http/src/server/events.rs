@@ -117,6 +117,7 @@ async fn require_event_source(context: &Context, position: &Position) -> ApiResu
             NodeState::Isolated => {
                 (start_time.elapsed() >= ISOLATION_TIMEOUT).then_some("it has lost its peers")
             }
+            _ if context.hub().check_stall().is_err() => Some("it is waiting for its disk"),
             _ => return Ok(()),
         };
         if position.may_have_events(context.queries())? {

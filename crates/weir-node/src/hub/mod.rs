@@ -241,8 +241,12 @@ impl HubHandle {
     pub fn authenticate_token(&self, secret: &str) -> Result<Token, NodeError> {
         let may_lack_revocations = self.shared().may_lack_revocations();
         let membership = self.shared().get_membership();
-        let token =
-            membership.authenticate_on_hub(secret, get_unix_time(), self.shared().get_state())?;
+        let token = membership.authenticate_on_hub(
+            secret,
+            get_unix_time(),
+            self.shared().get_state(),
+            self.check_stall().is_err(),
+        )?;
         let cause = if token.name == ADMIN_TOKEN_NAME {
             return Ok(token.clone());
         } else if may_lack_revocations {

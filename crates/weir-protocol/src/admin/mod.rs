@@ -191,12 +191,13 @@ impl Membership {
         secret: &str,
         unix_time: u64,
         state: NodeState,
+        is_stalled: bool,
     ) -> Result<&Token, SyncError> {
         let hash = hash_token(secret);
-        if matches!(state, NodeState::DiskFull | NodeState::Isolated)
+        if (is_stalled || matches!(state, NodeState::DiskFull | NodeState::Isolated))
             && !self.tokens.contains_key(&hash)
         {
-            let message = "the token is not known to this hub, which misses new ones while it has no peer or a full disk";
+            let message = "the token is not known to this hub, which misses new ones while it has no peer or cannot write";
             return Err(SyncError::new(ErrorCode::Unavailable, message));
         }
         self.check_token(hash, unix_time)

@@ -102,6 +102,12 @@ impl Hub {
             secret,
             self.replica.unix_time,
             self.replica.get_state(),
+            self.replica
+                .storage
+                .get_flush_start_time()
+                .is_some_and(|time| {
+                    self.replica.get_age(time) >= self.replica.tuning.connection_timeout
+                }),
         );
         let token = match (self.replica.get_state(), token) {
             (NodeState::Recovering, Ok(token)) => token,

@@ -403,6 +403,19 @@ fn a_revocation_that_a_hub_could_not_store_survives_its_restart() {
 }
 
 #[test]
+fn a_hub_whose_flush_hangs_refuses_a_new_token_retryably() {
+    let mut cluster = Cluster::start(3);
+    cluster.network.get_node("hub-c").hung_job_kind = Some(JobKind::StoreFlush);
+    apply_change(&mut cluster, "hub-a", &make_token("new", None));
+    cluster.run_for(seconds(6.0));
+    let answer = cluster.connect_client("client", "hub-c", "new");
+    assert!(
+        matches!(&answer, Message::Refused(error) if error.code.is_retryable()),
+        "{answer:?}"
+    );
+}
+
+#[test]
 fn a_hub_that_misses_a_new_token_refuses_it_retryably() {
     for state in [NodeState::DiskFull, NodeState::Isolated] {
         let mut cluster = Cluster::start(3);

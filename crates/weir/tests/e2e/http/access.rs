@@ -305,3 +305,27 @@ fn a_recovering_hub_gives_no_final_answer_about_a_read_only_token() {
         .send("POST", "/v1/blobs", b"")
         .expect_error(503, "recovering");
 }
+
+#[test]
+#[should_panic(expected = "known issue: unread responses outlive their token")]
+fn a_revocation_closes_the_connections_whose_responses_are_not_read() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let leaked = connect_with_new_token(&cluster, &api);
+    let content = crate::support::hubs::generate_bytes("large", 48 << 20);
+    let blob_id = get_string(&api.send("POST", "/v1/blobs", &content).expect_json(), "id");
+    let target = format!("/v1/blobs/{blob_id}");
+    let _downloads = [(); 20].map(|()| leaked.start_request("GET", &target, &[], ()).unwrap());
+    let directory = format!("/proc/{}/fd", cluster.get_hub("hub-1").pid.unwrap());
+    let count_descriptors = || {
+        // The socket buffers fill meanwhile, or the hub checks the token again.
+        thread::sleep(std::time::Duration::from_secs(5));
+        fs::read_dir(&directory).unwrap().count()
+    };
+    let open_count = count_descriptors();
+    run_token_command(&cluster, &["revoke", "leaked"]);
+    assert!(
+        count_descriptors() + 20 <= open_count,
+        "known issue: unread responses outlive their token"
+    );
+}

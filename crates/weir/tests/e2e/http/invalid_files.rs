@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use weir_format::limits::MAX_IGNORE_FILE_BYTES;
+use weir_format::{Artifact, Manifest, ManifestHeader, Record};
 
 use super::{Api, build_manifest, hash_blob};
 use crate::support::{Cluster, CommandExt, build_command, get_string, wait_until};
@@ -169,4 +170,27 @@ fn no_protection_makes_an_invalid_symlink_the_first_tip() {
             branch,
         );
     }
+}
+
+#[test]
+fn a_first_landing_starts_at_the_next_head_if_the_newest_is_invalid() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    // A push over the wire protocol requests no landing.
+    let header = ManifestHeader {
+        branch: "main".to_owned(),
+        ..ManifestHeader::default()
+    };
+    let record = Record::from_artifact(&Artifact::Manifest(Manifest::build(&header, []).unwrap()));
+    let valid_id = record.id.to_string();
+    cluster.push("hub-1", &[record], true);
+    push_invalid_root(&api, "main");
+    let source = api.push_manifest(&build_task(&valid_id, "task", json!([])));
+    let reply = api.post_json("/v1/landings", &json!({"source": source, "branch": "main"}));
+    let target = format!("/v1/manifests/{}", get_string(&reply.expect_json(), "id"));
+    assert_eq!(
+        api.get(&target).expect_json()["parents"],
+        json!([valid_id, source])
+    );
 }
