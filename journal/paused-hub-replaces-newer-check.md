@@ -11,6 +11,8 @@ A request that is older than the value and than 250 ms gets 503 if the present r
 
 **By nature.** A request that is delayed before it reaches the hub's kernel, as in a proxy, looks like a new one.
 
+**Open, without a test.** Another tester (a model) showed that a later request on the same connection hides the delay, since `TCP_INFO` dates only the last bytes. It was found too late for an attempt.
+
 **Cost.** One more number in a fence. A `PUT` that changes a result during an election must be repeated.
 
 **Test:** `policy::a_result_that_waited_at_a_paused_hub_does_not_replace_a_later_one`, with the leader and a follower paused.
