@@ -15,7 +15,8 @@ A lost majority lost a push that the backup held. After `cluster rebuild` one up
 A second tester (a model) found two more cases. If 0.4.0 made the first update, nothing was saved, and updates are refused, as they are if `waived-vector` is damaged.
 And if both holders of a push lost it without a rebuild, the update was refused too. The backup now reads the batches that the hubs lack, and goes on if each is a client's push, which has
 a token and a time, and if the hub has all its tips. A batch of 0.4.0 has no time and cannot be told from a landing, so its loss still needs `cluster rebuild --force`, as the hint says.
-The test is `backup_is_updated_after_both_holders_of_a_push_have_lost_it`.
+The test is `backup_is_updated_after_both_holders_of_a_push_have_lost_it`. A tester (a model) found that this also accepted the loss of a revocation, so a batch with an admin
+record is no such push: `backup_refuses_hubs_that_have_lost_a_revocation`.
 
 **Undone** (cff7933c, 759c5da8). A backup of 0.4.0, or one with a damaged `waived-vector`, was updated from any hubs that had its tips and ledger heads. A third tester (a model) showed that
 rolled-back hubs then overwrote its only copy of a policy. That loss is worse than a refusal that names its remedy. `hubs_that_are_rolled_back_with_their_position_files_replace_no_policy_of_the_backup` now has that case.

@@ -11,3 +11,5 @@
 **Cost.** 32 bytes. A flipped bit in the header can still make that hub itself wait for every peer.
 
 **Test:** `a_flipped_bit_in_a_position_file_stops_no_hub` in weir-sync.
+
+A second tester (a model) found that this dropped the revocations and the last commit in the files of unreleased builds, which have a header and no hash. That part is now kept if it parses.

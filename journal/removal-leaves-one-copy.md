@@ -14,3 +14,6 @@ A draining hub counts as absent, now also in the removal of another.
 
 **Test:** `removals::holders_of_a_push_that_die_in_turn_are_neither_removed_nor_omitted_from_a_backup`. The first version also made a sole survivor wait before its
 replacement had been added, which two existing tests caught.
+
+An independent tester (a model) then found that the wait left out a holder that was itself draining. It now includes those:
+`dead_hub_is_not_revoked_while_a_draining_one_has_the_last_copy`.

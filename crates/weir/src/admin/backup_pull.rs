@@ -6,7 +6,7 @@ use std::slice;
 use std::time::Duration;
 
 use weir_format::codec::Reader;
-use weir_format::{Id, Pusher, Reference, VersionVector};
+use weir_format::{Id, Kind, Pusher, Reference, VersionVector};
 use weir_lib::progress::{Progress, ProgressDeadline};
 use weir_lib::secrets::{IGNORE_FILE, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode, HubClient};
@@ -227,6 +227,14 @@ fn lacks_only_pushes(
                 Err(StoreError::Damaged(_) | StoreError::UnreadableBatch { .. }) => None,
                 result => result?,
             };
+            let records = batch.as_ref().and_then(|batch| batch.parse_records().ok());
+            if records
+                .iter()
+                .flatten()
+                .any(|record| record.kind == Kind::Admin)
+            {
+                return Ok(false);
+            }
             let pushed_by = batch.and_then(|batch| batch.pushed_by).unwrap_or_default();
             // A landing has no time, and neither has any batch of 0.4.0, whose entries may have no batch.
             let pusher = Pusher::parse(&pushed_by);

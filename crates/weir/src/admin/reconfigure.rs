@@ -205,8 +205,16 @@ impl Reconfiguration {
             !self.force && (view.membership.is_member(name) || view.membership.is_draining(name))
         });
         let holders = self.list_holders(&members, view);
+        let mut draining_peers = weir_node::keep_known_addresses(
+            view.membership.list_peers().collect(),
+            cluster.get_hubs(),
+        );
+        draining_peers.retain(|hub| {
+            view.membership.is_draining(&hub.name) && view.states.contains_key(&hub.name)
+        });
+        let live_peers = [&holders[..], &draining_peers].concat();
         let wait_for_second_copies = || match guarded_name.filter(|_| !is_live) {
-            Some(name) => wait_until_replicated(cluster, name, &holders, &members, context),
+            Some(name) => wait_until_replicated(cluster, name, &live_peers, &members, context),
             None => Ok(()),
         };
         // Until its revocation, backups and other removals count a dead hub as absent. A sole survivor has a peer

@@ -5,9 +5,10 @@ use crate::support::Cluster;
 use crate::support::hubs::generate_bytes;
 use crate::support::proxy::Network;
 
-#[test]
-fn holders_of_a_push_that_die_in_turn_are_neither_removed_nor_omitted_from_a_backup() {
-    const HOLDERS: [&str; 2] = ["hub-1", "hub-2"];
+const HOLDERS: [&str; 2] = ["hub-1", "hub-2"];
+
+/// Returns a cluster with an acknowledged push that only [`HOLDERS`] have for minutes.
+fn push_behind_slow_link() -> (Cluster, Network) {
     let cluster = Cluster::start(5);
     let network = Network::interpose(&cluster);
     cluster.run_cluster_command(&["wait"]).expect_success();
@@ -17,6 +18,12 @@ fn holders_of_a_push_that_die_in_turn_are_neither_removed_nor_omitted_from_a_bac
     let agent = cluster.clone_agent("agent", &["--no-daemon", "--hub", "hub-1"]);
     agent.write_file("large", generate_bytes("large", 3 << 20));
     agent.run_json(&["commit", "-m", "Add a file", "--branch", "task", "--push"]);
+    (cluster, network)
+}
+
+#[test]
+fn holders_of_a_push_that_die_in_turn_are_neither_removed_nor_omitted_from_a_backup() {
+    let (cluster, network) = push_behind_slow_link();
     let remove_hub = |name| cluster.run_cluster_command(&["remove-hub", name, "--timeout", "6"]);
     cluster.kill_hub("hub-1");
     for _ in 0..2 {
@@ -36,4 +43,15 @@ fn holders_of_a_push_that_die_in_turn_are_neither_removed_nor_omitted_from_a_bac
         .expect_success();
     cluster.kill_hub("hub-2");
     assert_eq!(create_backup(&cluster).expect_json()["visible_count"], 1);
+}
+
+#[test]
+fn dead_hub_is_not_revoked_while_a_draining_one_has_the_last_copy() {
+    let (cluster, _network) = push_behind_slow_link();
+    let remove_hub = |name| cluster.run_cluster_command(&["remove-hub", name, "--timeout", "8"]);
+    assert_eq!(remove_hub("hub-2").exit_status, Some(4));
+    cluster.kill_hub("hub-1");
+    assert_eq!(remove_hub("hub-1").exit_status, Some(4));
+    cluster.kill_hub("hub-2");
+    create_backup(&cluster).expect_error(4, "unavailable");
 }

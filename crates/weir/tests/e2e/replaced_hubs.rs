@@ -151,3 +151,24 @@ fn backup_is_updated_after_both_holders_of_a_push_have_lost_it() {
         "a backup is refused although no landing was lost"
     );
 }
+
+#[test]
+fn backup_refuses_hubs_that_have_lost_a_revocation() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.write_file("base", "base");
+    agent.commit_and_push("Base");
+    cluster
+        .run_admin_command(&["token", "create", "leaked"])
+        .expect_success();
+    run_while_stopped(
+        &cluster,
+        "mkdir snapshot && cp -a cluster/*.data cluster/*.position snapshot",
+    );
+    cluster
+        .run_admin_command(&["token", "revoke", "leaked"])
+        .expect_success();
+    create_backup(&cluster).expect_success();
+    run_while_stopped(&cluster, "rm -r cluster/*.data && cp -a snapshot/* cluster");
+    create_backup(&cluster).expect_error(1, "invalid_state");
+}

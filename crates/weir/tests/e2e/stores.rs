@@ -407,3 +407,26 @@ fn scoped_leaf_recovers_from_the_loss_of_the_frame_with_its_tip() {
         agent.run_json(&["checkout", &tip]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: push succeeds without the lost commit")]
+fn push_fails_if_the_last_frame_had_an_unpushed_commit_and_is_destroyed() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.write_file("file", "pushed");
+    agent.run_json(&["commit", "-m", "Pushed", "--branch", "task", "--push"]);
+    run_script(&cluster, "cp -a agent/.weir/store snapshot").expect_success();
+    agent.write_file("file", "lost");
+    agent.run_json(&["commit", "-m", "Lost"]);
+    run_script(
+        &cluster,
+        "cp snapshot/*.log snapshot/*.summary agent/.weir/store",
+    )
+    .expect_success();
+    agent.run_json(&["pull"]);
+    assert_ne!(
+        agent.try_json(&["push"]).exit_status,
+        Some(0),
+        "known issue: push succeeds without the lost commit"
+    );
+}

@@ -151,6 +151,12 @@ impl RecordedPosition {
             });
         }
         let Some((header_position, rest)) = Hub::decode_position_header(bytes) else {
+            if bytes.len() > HEADER_MAGIC.len() && bytes.starts_with(&[0; HEADER_MAGIC.len()]) {
+                return Err(FormatError::malformed(
+                    "position file",
+                    "it starts with zeros",
+                ));
+            }
             return Self::decode_body(bytes);
         };
         let mut position = match rest.split_last_chunk() {
@@ -158,7 +164,11 @@ impl RecordedPosition {
                 Self::decode_body(body)?
             }
             // A damaged vector would accuse a peer of a rollback. The header alone reveals this hub's own.
-            _ => Self::default(),
+            _ => Self {
+                // Builds before the release of 0.5.0 wrote a header and no checksum.
+                cluster: Self::decode_body(rest).ok().and_then(|body| body.cluster),
+                ..Self::default()
+            },
         };
         position.log_position = position.log_position.max(header_position);
         Ok(position)
@@ -261,6 +271,12 @@ mod tests {
         assert_eq!(RecordedCluster::decode(Some(&bytes), "id"), Some(expected));
         assert_eq!(RecordedCluster::decode(Some(&bytes), "other"), None);
         assert_eq!(position.encode(), encode_file(9, &bytes));
+        let without_checksum = [Hub::encode_position_header(9), bytes.clone()].concat();
+        assert_eq!(
+            RecordedPosition::decode(&without_checksum).unwrap().cluster,
+            position.cluster
+        );
+        assert!(RecordedPosition::decode(&[0; 100]).is_err());
         for (header_position, expected_position) in [(0, 9), (12, 12)] {
             let position = RecordedPosition::decode(&encode_file(header_position, &bytes)).unwrap();
             assert_eq!(position.log_position, expected_position);
