@@ -16,3 +16,9 @@ The manifest of a deletion by git now has the value `deleted` in `git-ref`, whic
 A name that landed, was used again and was deleted by git before this change means the landed commit.
 
 **Tests.** `landed_branch_does_not_mean_a_newer_head_that_was_abandoned` and `landed_branch_means_its_last_landed_commit_whatever_the_times_of_the_others` in crates/weir/tests/e2e/git_server/branches.rs.
+
+**A fault of this fix,** which another tester (a model) found: a branch that landed, was amended and was deleted meant the landed commit. A deletion now ranks with a landing, as
+`deleted_branch_does_not_mean_its_earlier_landing` shows.
+
+**Open.** If a commit lands after its child was closed, it is no head, so no manifest on the branch records the landing, and the name means the child. No fix was tried.
+`landed_branch_does_not_mean_a_closed_child_of_its_commit` is expected to fail.

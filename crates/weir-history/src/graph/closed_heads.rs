@@ -14,7 +14,7 @@ pub const MAX_COMPARED_CLOSED_HEAD_COUNT: usize = 256;
 
 impl History {
     /// Returns the one of a branch's closed `heads`, newest first, at which the branch ended. That is the newest that
-    /// has landed, or else that git has not replaced, unless a head of either kind continues its commit.
+    /// has landed or was deleted, or else that git has not replaced, unless a head of either kind continues its commit.
     pub fn select_last_closed_head(
         &self,
         heads: impl IntoIterator<Item = Id>,
@@ -23,12 +23,16 @@ impl History {
         if heads.len() < 2 {
             return Ok(heads.first().copied());
         }
-        let is_landed = |header: &ManifestHeader| header.get_landed_source().is_some();
+        let is_landed_or_deleted = |header: &ManifestHeader| {
+            header.get_landed_source().is_some()
+                || (header.extensions.get(REF_EXTENSION))
+                    .is_some_and(|value| value == DELETED_REF_VALUE)
+        };
         let is_kept_by_git = |header: &ManifestHeader| {
             (header.extensions.get(REF_EXTENSION)).is_none_or(|value| value == DELETED_REF_VALUE)
         };
         let mut last_head = None;
-        for is_eligible in [is_landed, is_kept_by_git] {
+        for is_eligible in [is_landed_or_deleted, is_kept_by_git] {
             for &head in &heads {
                 let is_later = match last_head {
                     Some(last_head) => self.continues_closed_head(head, last_head)?,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use weir_format::{GIT_HEADERS_EXTENSION, Id};
 
-use crate::{History, Result, find_submodules};
+use crate::{History, REF_EXTENSION, Result, find_submodules};
 
 const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
 
@@ -87,7 +87,51 @@ impl History {
             && are_equal_if_present(headers.map(|header| header.get_git_id()))
             && headers[0].message.trim_end() == headers[1].message.trim_end()
             && are_equal_if_present(headers.map(find_submodules))
-            && self.diff(Some(left), Some(right))?.is_empty())
+            && self.diff(Some(left), Some(right))?.is_empty()
+            && self.have_matching_ancestry([left, right])?)
+    }
+
+    /// Whether the generations of `ids` differ only by manifests that stand for a git ref, if they are exact.
+    fn have_matching_ancestry(&self, mut ids: [Id; 2]) -> Result<bool> {
+        loop {
+            let nodes = [
+                self.get_visible_node(ids[0])?,
+                self.get_visible_node(ids[1])?,
+            ];
+            let seconds = (nodes.each_ref())
+                .map(|node| node.time_microseconds.max(0) / MICROSECONDS_PER_SECOND);
+            if seconds[0] != seconds[1] {
+                return Ok(false);
+            }
+            if nodes[0].generation == nodes[1].generation
+                || nodes.iter().any(|node| !node.has_complete_history)
+            {
+                return Ok(true);
+            }
+            match (self.find_git_parent(ids[0])?, self.find_git_parent(ids[1])?) {
+                (Some(left), Some(right)) => ids = [left, right],
+                _ => return Ok(false),
+            }
+        }
+    }
+
+    /// Returns the first parent that `id` has in git.
+    fn find_git_parent(&self, mut id: Id) -> Result<Option<Id>> {
+        while let Some(&parent) = self
+            .order_parents(self.read_manifest(id)?.header())?
+            .first()
+        {
+            if !self
+                .read_manifest(parent)?
+                .header()
+                .extensions
+                .contains_key(REF_EXTENSION)
+            {
+                return Ok(Some(parent));
+            }
+            id = parent;
+        }
+        Ok(None)
     }
 }
 

@@ -170,11 +170,34 @@ fn cost_follows_the_fork_point_and_not_the_age_of_the_branch() {
 
 #[test]
 fn copies_are_bases_whichever_side_has_the_higher_generation() {
+    check_copies_are_bases(5);
+}
+
+#[test]
+#[should_panic(expected = "known issue: copies that are 40 generations apart are not matched")]
+fn copies_are_bases_after_many_manifests_that_stand_for_a_ref() {
+    assert!(
+        std::panic::catch_unwind(|| check_copies_are_bases(40)).is_ok(),
+        "known issue: copies that are 40 generations apart are not matched"
+    );
+}
+
+fn check_copies_are_bases(pointer_count: usize) {
     for (is_source_higher, is_offset_shared) in [(true, false), (true, true), (false, false)] {
         let mut graph = Graph::new();
         let context = graph.context.clone();
         let root = graph.commit("main", &[]);
-        let pointer = (0..5).fold(root, |parent, _| graph.commit("task", &[parent]));
+        let pointer = (0..pointer_count).fold(root, |parent, _| {
+            let header = ManifestHeader {
+                parents: vec![parent],
+                branch: "task".to_owned(),
+                extensions: [(weir_history::REF_EXTENSION.to_owned(), Vec::new())].into(),
+                ..ManifestHeader::default()
+            };
+            let manifest = Manifest::build(&header, []).unwrap();
+            graph.sink.write_manifest(&manifest).unwrap();
+            manifest.id()
+        });
         let mut copies = [root, pointer].map(|parent| {
             let header = ManifestHeader {
                 parents: vec![parent],

@@ -282,3 +282,23 @@ fn another_repository_imports_abridged_commits_if_they_are_allowed() {
     agent.run_json(&["checkout", "task"]);
     assert_eq!(agent.read_file("task.txt"), "task");
 }
+
+#[test]
+fn commits_with_one_time_message_and_tree_but_other_parents_are_no_copies() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    for (branch, parent, path, text) in [
+        ("main", None, "flag", "0"),
+        ("task", Some("main"), "flag", "2"),
+        ("main", Some("main"), "flag", "1"),
+        ("main", Some("main"), "flag", "0"),
+        ("task", Some("task"), "flag", "1"),
+        ("task", Some("task"), "work", "1"),
+    ] {
+        let commands = format!("M 644 inline {path}\ndata 1\n{text}\n");
+        crate::submodules::import_commit(&agent, branch, parent, &commands);
+    }
+    agent.run_json(&["checkout", "task"]);
+    agent.run_json(&["land"]);
+    assert_eq!(agent.run_json(&["cat", "main", "flag"])["content"], "1");
+}

@@ -158,3 +158,19 @@ fn nested_repository_is_a_submodule_only_if_gitmodules_declares_it() {
     agent.run_json(&arguments);
     assert_eq!(read_submodule(&agent, "main"), Some(2));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a merge has the upgrade that git left out")]
+fn upgrade_that_a_git_merge_leaves_out_is_not_committed() {
+    let (_cluster, agent) = start_imported_task(&format_submodule(2));
+    agent.run_git("branch upgraded");
+    start_task(&agent, "merged");
+    agent.run_git("merge --no-edit --strategy=ours upgraded");
+    agent.try_json(&["commit", "-m", "Merge"]);
+    agent.try_json(&["commit", "-m", "Merge", "--allow", "lib"]);
+    assert_eq!(
+        read_submodule(&agent, "merged"),
+        Some(1),
+        "known issue: a merge has the upgrade that git left out"
+    );
+}

@@ -315,3 +315,15 @@ fn landed_branch_does_not_mean_a_newer_head_that_was_abandoned() {
     person.run_git(&["fetch", "origin", "task"]);
     assert_eq!(person.run_git(&["show", "FETCH_HEAD:work"]), "landed");
 }
+
+#[test]
+fn deleted_branch_does_not_mean_its_earlier_landing() {
+    let (_cluster, agent, _server, person) = start_repository(2);
+    let parent = person.run_git(&["rev-parse", "main"]);
+    push_commit_with_time(&person, "landed", 10, &parent);
+    agent.run_json(&["checkout", "task"]);
+    agent.run_json(&["land"]);
+    push_commit_with_time(&person, "amended", 20, &parent);
+    person.run_git(&["push", "origin", ":task"]);
+    person.expect_failure(&["fetch", "origin", "task"], "couldn't find remote ref");
+}
