@@ -176,7 +176,7 @@ impl NodeTable {
         (id, true)
     }
 
-    /// Returns the path of a node that has one entry.
+    /// Returns the path of the latest entry of a node, unless that was removed.
     pub(super) fn find_path(&self, mut id: NodeId) -> Option<Vec<u8>> {
         let mut names = Vec::new();
         while id != ROOT {

@@ -144,6 +144,9 @@ impl State {
                 Some(name) => [&to_prefix(&path), name].concat(),
                 None => path,
             });
+        } else if self.table.get(id).is_ok_and(|node| node.link_count > 0) {
+            // The latest entry of the node was removed, and an earlier one may be anywhere.
+            self.unreported_paths.insert(b"");
         }
     }
 

@@ -270,3 +270,30 @@ fn a_replaced_file_is_changed_and_reopened_through_its_descriptor() {
         assert_eq!(fs::read_to_string(path).unwrap(), "edit");
     });
 }
+
+#[test]
+fn a_file_that_once_had_a_second_name_is_committed_after_a_remount() {
+    run_mounted(|| {
+        for changes_mode in [false, true] {
+            let mut fixture = Fixture::with_files(false, &[("d/file", "first")]);
+            fs::hard_link(fixture.get_path("d/file"), fixture.get_path("link")).unwrap();
+            fs::write(fixture.get_path("link"), "next").unwrap();
+            fixture.remove(b"link");
+            fixture.commit(&[]).unwrap();
+            fixture.mount = None;
+            fixture.reopen();
+            // The first scan of a connection examines every file.
+            assert!(fixture.get_status_lines().is_empty());
+            let path = fixture.get_path("d/file");
+            if changes_mode {
+                rustix::fs::chmod(path, 0o755.into()).unwrap();
+            } else {
+                fs::write(path, "last").unwrap();
+            }
+            fixture.write("other", "");
+            let id = fixture.commit(&[]).unwrap();
+            let files = fixture.read_manifest_files(Some(id));
+            assert_same_files(&files, &fixture.read_disk(), "the commit");
+        }
+    });
+}
