@@ -84,3 +84,4 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
 - `status_lists_a_commit_whose_landing_the_hubs_have_lost` expects `push` to land the commit, in place of the manual remedy.
   `scoped_leaf_lists_the_source_of_a_lost_landing_that_it_holds` deletes the log of landings, so that its source stays a fork.
 - `a_tree_in_the_lower_layer_of_an_overlay_is_used_and_removed` commits on a task branch, so that its removal still needs no `--force`.
+- [The simulated watch limit](simulated-watch-limit.md) no longer counts a watch that exists, as the kernel's does not. No assertion changed.

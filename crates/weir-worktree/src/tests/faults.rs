@@ -255,8 +255,16 @@ impl System for SimulatedSystem {
         flags: WatchFlags,
     ) -> Result<i32> {
         FAULTS.with_borrow_mut(|faults| {
-            if let Some(count) = &mut faults.remaining_watch_count {
-                *count = count.checked_sub(1).ok_or(Errno::NOSPC)?;
+            // As in the kernel, adding a watch that exists does not count towards the limit.
+            if let Some(count) = &mut faults.remaining_watch_count
+                && let Ok(id) = Linux.add_watch(inotify, target, flags | WatchFlags::MASK_CREATE)
+            {
+                if *count == 0 {
+                    rustix::fs::inotify::remove_watch(inotify, id)?;
+                    return Err(Errno::NOSPC);
+                }
+                *count -= 1;
+                return Ok(id);
             }
             Linux.add_watch(inotify, target, flags)
         })

@@ -202,9 +202,22 @@ fn recently_changed_files_are_left_unwatched_unless_they_are_many() {
 
 #[test]
 fn files_that_get_no_watch_are_examined_by_every_command() {
+    check_files_without_watches(false);
+}
+
+/// A mount anywhere in the namespace causes such a scan.
+#[test]
+fn files_that_get_no_watch_after_a_full_scan_are_examined_by_every_command() {
+    check_files_without_watches(true);
+}
+
+fn check_files_without_watches(should_scan_all: bool) {
     let paths = ["a", "b", "c", "d", "e", "f"];
     let mut fixture = Fixture::with_files(true, &paths.map(|path| (path, "old")));
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);
+    if should_scan_all {
+        fixture.tree.detector.mark_dirty(b"");
+    }
     FAULTS.with_borrow_mut(|faults| faults.remaining_watch_count = Some(4));
     refresh_watcher(&mut fixture);
     FAULTS.with_borrow_mut(|faults| faults.remaining_watch_count = None);
