@@ -1,11 +1,16 @@
-# A tree cannot leave a commit that its store has lost (open)
+# A tree could not leave a commit that its store had lost
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A leaf's last frame, with an unpushed commit, is lost in both files. `weir checkout main --force` then always times out. The files are intact.
+**How it showed.** A leaf's last frame, with an unpushed commit, was lost in both files. `weir checkout main --force` then always timed out. The files were intact.
 
-**Cause,** from reading. An update and its recovery start from the difference between two manifests, and the command waits for the old one.
+**Cause.** An update and its recovery start from the difference between two manifests, and the command waited for the old one.
 
-**Not fixed,** and not tried for lack of time. A fix needs the old files from the tree's index, and must tell a lost commit from one that a hub has.
+**Fix.** If the commit has not arrived after half the timeout and a pull, the files that differ from the target move to `.weir/lost-ID`. The journal then forgets
+the commit, and an ordinary first checkout follows. Rejected on paper: a diff from the index, which may be stale, and would destroy the only copy of the work.
 
-**Test** (expected to fail). `forced_checkout_leaves_a_lost_commit` in `crates/weir/tests/e2e/known_issues/working_tree.rs`.
+**Open** in a mounted tree, where nothing was tried: it has no copy of a committed file, and its server still lists the lost ones. The error names the way out.
+
+**Cost.** A forced checkout reads the journal once more.
+
+**Tests.** `stores::forced_checkout_leaves_a_lost_commit_and_saves_its_files`, and the expected failure `forced_checkout_of_a_mounted_tree_leaves_a_lost_commit`.

@@ -1,11 +1,14 @@
-# `push` succeeds without a commit whose frame is lost (open)
+# `push` succeeded without a commit whose frame was lost
 
 **Found by** an independent tester (a model), on the real programs.
 
-**How it shows.** A leaf's last frame, with an unpushed commit, is destroyed in both files. `push` succeeds, no hub has the tree's commit, and `checkout --force` times out.
+**How it showed.** A leaf's last frame, with an unpushed commit, was destroyed in both files. `push` succeeded, and no hub had the tree's commit.
 
-**Cause,** from reading. The outbox reports only a lost batch that it still lists, and `push` does not check that the tree's commit is stored.
+**Cause.** The outbox reports only a lost batch that it still lists, and `push` did not check that the tree's commit is stored.
 
-**Why it is open.** It was found too late, and no fix was tried. `push` should fail if the tree's commit is not visible after the leaf's recovery.
+**Fix.** `push` reads the commit's id from the tree's journal, without opening the tree. It fails if that commit is not visible after half the timeout and a pull.
+The first attempt waited for the whole timeout, and so left the pull no time.
 
-**Test:** the expected failure `stores::push_fails_if_the_last_frame_had_an_unpushed_commit_and_is_destroyed`.
+**Cost.** Each `push` reads two small files.
+
+**Test.** `stores::push_fails_if_the_last_frame_had_an_unpushed_commit_and_is_destroyed`.

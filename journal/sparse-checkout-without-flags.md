@@ -9,7 +9,8 @@
 **Fix.** An absent file outside the patterns is unchanged while git's index has it.
 
 **A variant,** `rm -rf .git && weir git init`, deletes the only record of the patterns, possibly before any weir command has seen it. The tree is then that of a deliberate deletion,
-and git commits it as one too. `weir git init` now says how many files the next commit deletes.
+and git commits it as one too. A notice was no fix. `weir git init` now records the absent files as ambiguous, so a commit of their deletion needs `--allow`, also if it is deliberate
+(`files_outside_the_sparse_checkout_of_a_deleted_git_directory_are_not_deleted`). A commit without `weir git init` still deletes them.
 
 **Cost.** A scan that finds a deletion reads git's configuration. `weir git init` scans the tree.
 

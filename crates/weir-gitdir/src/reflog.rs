@@ -59,13 +59,18 @@ pub(crate) fn read_last_reflog_entry(files: &Files) -> io::Result<Option<String>
     Ok(line.map(|line| line.to_str_lossy().into()))
 }
 
-/// Lists the commits to which git has moved the existing `branch`.
+/// Lists the commits to which git has moved the existing `branch`, or at which another branch got its name.
 pub(crate) fn list_branch_targets(files: &Files, branch: &str) -> io::Result<Vec<ObjectId>> {
     let reflog = files.read_file(format!("logs/{BRANCH_PREFIX}{branch}"))?;
     let reflog = reflog.unwrap_or_default();
     let text = reflog.to_str_lossy();
     let entries = text.lines().filter_map(parse_reflog_entry);
-    let moves = entries.filter(|entry| !entry.old_id.is_null() && entry.old_id != entry.new_id);
+    let moves = entries.filter(|entry| {
+        !entry.old_id.is_null() && entry.old_id != entry.new_id
+            || ["Branch: renamed ", "Branch: copied "]
+                .iter()
+                .any(|prefix| entry.message.starts_with(prefix))
+    });
     Ok(moves.map(|entry| entry.new_id).collect())
 }
 

@@ -127,6 +127,11 @@ impl From<Error> for ApiError {
                 "add its path to `.weirignore`, or move the files out of the tree",
             ),
             Error::MaskedDirectory(_) => create_error(ErrorCode::InvalidState, "run the command outside the sandbox, or unmount that directory"),
+            Error::UnreadableIgnoreRules(paths) => create_error(
+                ErrorCode::InvalidState,
+                "make the rules readable, or take each new file with `weir commit --allow PATH`",
+            )
+            .with_detail("paths", escape_paths(&paths)),
             Error::UntrackedByGit(paths) => create_error(
                 ErrorCode::InvalidState,
                 "to commit their deletion, move them out of the tree for that commit; to keep them tracked, run \
@@ -225,7 +230,9 @@ pub(crate) fn format_warnings(warnings: &[Warning]) -> String {
             format!("tracked files seem to have moved to ignored paths: {paths}; {MOVE_HINT}")
         }
         WarningKind::PossiblyDamaged => {
-            format!("a power loss or a failed write may have damaged {paths}; {DAMAGE_HINT}")
+            format!(
+                "the removal of a sparse checkout's .git, a power loss or a failed write may have damaged {paths}; {DAMAGE_HINT}"
+            )
         }
     }
 }

@@ -41,8 +41,8 @@ pub enum Error {
     /// These files hold credentials that the repository does not. Each path comes with a description of one.
     #[error("the commit would publish credentials: {}", describe_credentials(.0))]
     Credentials(Vec<(Vec<u8>, &'static str)>),
-    /// A lost write may be the cause of the changes at these paths.
-    #[error("a power loss or a failed write may have damaged {}", list_paths(.0))]
+    /// A lost write, or a sparse checkout whose `.git` is gone, may be the cause of the changes at these paths.
+    #[error("the removal of a sparse checkout's .git, a power loss or a failed write may have damaged {}", list_paths(.0))]
     PossiblyDamaged(Vec<Vec<u8>>),
     /// Restoring a directory from a revision would replace the merge's result at these paths, which have no conflict.
     #[error("the restore would discard changes that merged without a conflict: {}", list_paths(.0))]
@@ -88,6 +88,9 @@ pub enum Error {
     /// An update would change files in this directory, whose tracked files a mount hides.
     #[error("this would change files in {}, which a mount hides", escape_path(.0))]
     MaskedDirectory(Vec<u8>),
+    /// The commit has new files, which these masked or forbidden ignore files may match.
+    #[error("cannot tell whether the new files are ignored, since a mask or a permission hides {}", list_paths(.0))]
+    UnreadableIgnoreRules(Vec<Vec<u8>>),
     /// The ignore file at the path has this size, and its rules are needed.
     #[error("{}: ignore file size is {}, over the limit of {MAX_IGNORE_FILE_BYTES}", escape_path(.0), .1)]
     IgnoreFileTooLarge(Vec<u8>, u64),

@@ -5,13 +5,14 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{OpenOptionsExt, symlink};
+use std::os::unix::fs::{FileTypeExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use gix_config::Source;
 use gix_config::file::{Metadata, includes, init};
 use gix_config::path::interpolate;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{Access, AtFlags, CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use weir_format::limits::MAX_IGNORE_FILE_BYTES;
 use weir_format::{FormatError, normalize_encoding};
 use weir_os::files::allow_absence;
@@ -44,6 +45,18 @@ pub(crate) fn read_global_excludes(tree_root: &Path) -> Result<String> {
 pub(crate) fn read_local_excludes(directory: &Path) -> Result<Vec<u8>> {
     let path = find_common_directory(directory)?.join("info/exclude");
     Ok(read_optional_file(&path)?.unwrap_or_default())
+}
+
+/// Whether this process is forbidden to read `info/exclude` of the git working tree at `directory`, or a device hides it.
+pub(crate) fn has_inaccessible_excludes(directory: &Path) -> Result<bool> {
+    let path = find_common_directory(directory)?.join("info/exclude");
+    Ok(
+        rustix::fs::accessat(CWD, &path, Access::READ_OK, AtFlags::EACCESS) == Err(Errno::ACCESS)
+            || path
+                .metadata()
+                .is_ok_and(|metadata| metadata.file_type().is_char_device())
+                && !path.is_symlink(),
+    )
 }
 
 /// Whether the git working tree at `directory` has a stash.

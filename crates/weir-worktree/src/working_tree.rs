@@ -14,6 +14,7 @@ use weir_os::files::allow_absence;
 use crate::disk::{FileSystem, open_file};
 use crate::error::IoContext;
 use crate::flush::{FlushJob, FlushPriority};
+use crate::journal::{Journal, Phase};
 use crate::maintenance::{Schedule, run_maintenance};
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
@@ -101,6 +102,15 @@ impl WorkingTree {
         let path = root.join(STATE_DIRECTORY);
         let metadata = allow_absence(path.metadata()).at_path("stat", &path)?;
         Ok(metadata.is_some_and(|metadata| metadata.is_dir()))
+    }
+
+    /// Returns the manifest that the tree at `root` is at, unless a commit or an update is unfinished. It needs no handle.
+    pub fn read_current_id(root: &Path) -> Result<Option<Id>> {
+        let journal = Journal::open(&root.join(STATE_DIRECTORY), true, &Linux)?;
+        Ok(journal
+            .state()
+            .id
+            .filter(|_| *journal.phase() == Phase::Finished))
     }
 
     /// Loads the state and the stat cache of the working tree at `root`.
@@ -197,6 +207,31 @@ impl WorkingTree {
         staged: StagedCheckout,
     ) -> Result<Option<usize>> {
         self.run_command(context, |tree| adopt_checkout(tree, context, staged))
+    }
+
+    /// Makes a commit refuse the deletion of each tracked file that is absent now, unless that is allowed. Returns their count.
+    pub fn mark_deletions_ambiguous(&self, context: Context<'_>) -> Result<usize> {
+        self.run_command(context, |tree| {
+            commands::mark_deletions_ambiguous(tree, context)
+        })
+    }
+
+    /// Leaves a plain tree that is at `lost_id` with nothing checked out, so that a forced checkout of `target_id` can
+    /// follow. The files that differ from that manifest go to `backup_directory`, since they may have no other copy.
+    pub fn leave_lost_commit(
+        &self,
+        context: Context<'_>,
+        lost_id: Id,
+        target_id: Id,
+        backup_directory: &Path,
+    ) -> Result<()> {
+        let _flush_guard = self.shared.flush_lock.lock();
+        // A recovery would read the lost manifest.
+        let mut guard = CommandGuard(self.shared.tree.lock());
+        if guard.0.state().id != Some(lost_id) {
+            return Ok(());
+        }
+        commands::leave_lost_commit(&mut guard.0, context, target_id, backup_directory)
     }
 
     /// Durably sets the branch of the next commit.

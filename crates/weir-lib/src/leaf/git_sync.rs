@@ -31,9 +31,17 @@ use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 pub(crate) enum TreeAccess {
     /// It changes neither the files nor what is checked out.
     Read,
+    /// As `Read`, but it makes the checks of `Write`.
+    Preview,
     Write,
     /// It discards all uncommitted work, and so whatever git has checked out.
     Overwrite,
+}
+
+impl TreeAccess {
+    fn changes_tree(self) -> bool {
+        matches!(self, Self::Write | Self::Overwrite)
+    }
 }
 
 /// Gives the session's new tree a `.git`, unless it has one. Nothing is written for its files until a tool reads it.
@@ -114,7 +122,7 @@ pub(super) fn run_synchronized<T>(
             reset_index_state(directory, access, tree, tree_context, session)?;
         }
         // The positions differ if a release that knows no `.git` has changed the tree.
-        if access != TreeAccess::Read
+        if access.changes_tree()
             || !directory.is_pending()
                 && session.leaf.write_access.is_ok()
                 && (directory.needs_rebuild()?
@@ -146,7 +154,7 @@ pub(super) fn run_synchronized<T>(
     });
     drop(git);
     if let Some(directory) = &mut *guard
-        && access != TreeAccess::Read
+        && access.changes_tree()
         && result.is_ok()
         && let position = build_position(&tree.get_last_state())
         && (access == TreeAccess::Overwrite
@@ -164,7 +172,7 @@ pub(super) fn run_synchronized<T>(
     result
 }
 
-/// Finds [`GitState::stale_paths`] only for [`TreeAccess::Write`], since that reads files.
+/// Finds [`GitState::stale_paths`] only for [`TreeAccess::Write`] and its preview, since that reads files.
 fn build_git_state<'a>(
     directory: &'a GitDirectory,
     access: TreeAccess,
@@ -187,7 +195,7 @@ fn build_git_state<'a>(
         })),
         ..GitState::default()
     };
-    if access == TreeAccess::Write {
+    if matches!(access, TreeAccess::Write | TreeAccess::Preview) {
         let stale_paths = directory.list_stale_paths(session.tree_root);
         state.stale_paths =
             stale_paths.map_err(|error| convert_git_error(error, session.tree_root))?;

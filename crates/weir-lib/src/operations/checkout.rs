@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use super::branch::check_branch_choice;
+use super::lost_commit::leave_lost_commit;
 use super::record::OperationRecord;
 use super::revision::{CURRENT_REVISION, is_relative_to_current, wait_for_revision};
 use super::unlanded::list_unlanded_commits;
@@ -79,6 +80,9 @@ impl Operation for CheckoutRequest {
         };
         if let Some(branch) = new_branch {
             check_branch_choice(branch, Some(revision.id), session, context)?;
+        }
+        if self.force {
+            leave_lost_commit(revision.id, session, context)?;
         }
         let previous_id = session.get_current_id(context)?;
         let wait_duration = start_time.elapsed();

@@ -16,7 +16,7 @@ use super::repeat::{is_result_in_use, load_outcome};
 use super::status::ChangeRecord;
 use super::{Access, Operation, check_message};
 use crate::context::Context;
-use crate::leaf::Session;
+use crate::leaf::{Session, TreeAccess};
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
 
 /// Lists what a [`CommitRequest`] would commit, and stores nothing.
@@ -52,9 +52,12 @@ impl Operation for PreviewCommitRequest {
         }
         let paths = session.to_tree_paths(&request.paths, context)?;
         let allowed_paths = session.convert_paths(&request.allowed_paths, context)?;
-        let changes = session.read_tree(context, |tree, tree_context| {
-            tree.preview_commit(tree_context, &paths, &allowed_paths)
-        })?;
+        let changes = session.access_tree(
+            context,
+            "Reading files",
+            TreeAccess::Preview,
+            |tree, tree_context| tree.preview_commit(tree_context, &paths, &allowed_paths),
+        )?;
         let state = session.get_tree_state(context)?;
         let description = state
             .merge

@@ -22,6 +22,7 @@ pub mod land;
 mod landing_log;
 mod landing_message;
 pub mod log;
+mod lost_commit;
 pub mod merge;
 pub mod merge_base;
 mod new_directory;

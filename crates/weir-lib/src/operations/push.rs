@@ -7,6 +7,7 @@ use weir_protocol::{LandingKind, LandingOutcome, LandingRequest};
 use super::imported_tags::create_queued_tags;
 use super::landing_log::{log_landing, queue_lost_landings};
 use super::landing_message::find_landing_message;
+use super::lost_commit::check_commit_is_stored;
 use super::record::OperationRecord;
 use super::unlanded::{UnlandedCommit, UnlandedSet, find_unlanded_fast_forward};
 use super::{Access, Operation};
@@ -69,6 +70,7 @@ impl Operation for PushRequest {
         let records = OperationRecord::list_awaiting_push(session.tree_root)?;
         let was_dropped = push_dropped_commit(session, context)?;
         let result = push_and_land(&sets, session, context)?;
+        check_commit_is_stored(session, context)?;
         // Another tree's push may have got the report meanwhile.
         if !was_dropped {
             push_dropped_commit(session, context)?;

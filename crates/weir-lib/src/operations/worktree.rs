@@ -8,9 +8,7 @@ use weir_format::Id;
 use weir_gitdir::GitDirectory;
 use weir_os::files::allow_absence;
 use weir_worktree::mount::{check_mounting_is_permitted, unmount_tree};
-use weir_worktree::{
-    ChangeKind, NestedContent, TreeRegistry, WorkingTree, is_partly_removed, remove_tree,
-};
+use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed, remove_tree};
 
 use super::branch::find_start_revision;
 use super::checkout::update_tree;
@@ -93,26 +91,29 @@ impl Operation for InitializeGitRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<InitializeGitResult> {
         context.get_caller().check_tree_access(session.tree_root)?;
-        create_git_directory(session, context)?;
         let path = session.tree_root.join(".git");
+        // A deleted `.git` had the only record of the files that its sparse checkout hid.
+        if allow_absence(path.symlink_metadata())
+            .with_path(&path)?
+            .is_none()
+            && let file_count @ 1.. = session.use_tree(
+                context,
+                "Reading files",
+                WorkingTree::mark_deletions_ambiguous,
+            )?
+        {
+            context.report_notice(&format!(
+                "a commit that deletes {} needs `--allow PATH`; after a sparse checkout, run `weir restore PATH`",
+                format_count(file_count, "absent file")
+            ));
+        }
+        create_git_directory(session, context)?;
         if !GitDirectory::exists(&weir_worktree::find_git_directory(session.tree_root)?)
             .with_path(&path)?
         {
             let message = format!("{} exists, and weir did not make it", path.display());
             return Err(ApiError::new(ErrorCode::AlreadyExists, message)
                 .with_hint("move or delete it first"));
-        }
-        let status =
-            session.read_tree(context, |tree, tree_context| tree.get_status(tree_context))?;
-        let deletions = status
-            .changes
-            .iter()
-            .filter(|change| change.kind == ChangeKind::Deleted);
-        if let deleted_count @ 1.. = deletions.count() {
-            context.report_notice(&format!(
-                "the next commit deletes {}; if that is from a former sparse checkout, run `weir restore PATH`",
-                format_count(deleted_count, "absent file")
-            ));
         }
         Ok(InitializeGitResult {
             git_directory: path.into(),

@@ -7,6 +7,7 @@ use weir_format::path::{is_reserved, iterate_ancestors, split_path, to_prefix};
 use weir_format::validate_path;
 
 use super::git_checks::{list_forced_files, remove_hidden_files};
+use super::hidden_rules::apply_masked_rules;
 use crate::disk::list_subtree;
 use crate::git::has_stash;
 use crate::open_tree::OpenTree;
@@ -47,6 +48,7 @@ pub(crate) fn find_candidates(
     let forced_files = list_forced_files(tree, context, scope)?;
     let (scanner, _) = tree.create_scanner();
 
+    apply_masked_rules(scanner, context.history, &mut candidates)?;
     let mut masked_paths = list_masked_paths(scanner, &candidates)?;
     masked_paths.retain(|path| !allowed.contains(path));
     for path in &masked_paths {

@@ -14,6 +14,7 @@ use super::git_checks::{check_file_modes, check_git_state};
 use super::git_submodules::{
     apply_submodule_changes, check_submodules_are_kept, select_submodule_changes,
 };
+use super::hidden_rules::check_rules_are_known;
 use super::status::{classify_candidates, get_cached_file_state, record_observations};
 use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, read_path};
 use crate::open_tree::OpenTree;
@@ -179,7 +180,7 @@ fn select_candidates<'a>(
     for path in allowed.iterate_paths().filter(|path| !path.is_empty()) {
         scope.insert(path);
     }
-    let mut ambiguous_paths = list_ambiguous_paths(tree, context.history)?;
+    let mut ambiguous_paths = list_ambiguous_paths(tree, context)?;
     ambiguous_paths.retain(|path| scope.contains(path) && !allowed.contains(path));
     if !ambiguous_paths.is_empty() {
         return Err(Error::PossiblyDamaged(ambiguous_paths));
@@ -201,6 +202,12 @@ fn select_candidates<'a>(
     if !moved_paths.is_empty() {
         return Err(Error::IgnoredAfterMove(moved_paths));
     }
+    check_rules_are_known(
+        tree.create_scanner().0,
+        context.history,
+        &candidates,
+        allowed,
+    )?;
     let added_paths = candidates
         .iter()
         .map(|candidate| &candidate.path)

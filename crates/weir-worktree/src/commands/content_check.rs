@@ -201,7 +201,10 @@ fn refuse_problems<'a>(problems: impl Iterator<Item = (&'a [u8], Option<Problem>
 }
 
 /// Returns the paths at which a recovery could not tell damage from an edit, and where that is still so.
-pub(crate) fn list_ambiguous_paths(tree: &OpenTree, history: &History) -> Result<Vec<Vec<u8>>> {
+pub(crate) fn list_ambiguous_paths(
+    tree: &OpenTree,
+    context: crate::Context<'_>,
+) -> Result<Vec<Vec<u8>>> {
     let mut paths = Vec::new();
     let mut cursor = tree.disk.create_cursor();
     for (path, &ambiguous) in tree.journal.ambiguous_files() {
@@ -213,10 +216,15 @@ pub(crate) fn list_ambiguous_paths(tree: &OpenTree, history: &History) -> Result
         let found = hash_path(&mut cursor, path, Timestamp::MIN)?.map(|(file, _)| file);
         let is_ambiguous = match expected {
             Some(expected) if found == expected => false,
+            _ if found.is_none() && context.is_hidden_by_git(path) => false,
             _ if found == ambiguous => true,
-            Some(Some(file)) => {
-                has_zeroed_sector(history, &mut cursor, path, file, ZeroCheck::AnyContent)?
-            }
+            Some(Some(file)) => has_zeroed_sector(
+                context.history,
+                &mut cursor,
+                path,
+                file,
+                ZeroCheck::AnyContent,
+            )?,
             _ => false,
         };
         if is_ambiguous {

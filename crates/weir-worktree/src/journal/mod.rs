@@ -149,6 +149,28 @@ impl Journal {
         self.save_durably()
     }
 
+    /// Durably records that the absence of `paths` may be no deletion by the agent.
+    pub(crate) fn record_ambiguous_deletions(
+        &mut self,
+        paths: impl Iterator<Item = Vec<u8>>,
+    ) -> Result<()> {
+        self.record
+            .ambiguous_files
+            .extend(paths.map(|path| (path, None)));
+        self.save_durably()
+    }
+
+    /// Durably forgets the checked-out manifest and every transition. The tree must then be opened again.
+    pub(crate) fn clear_state(&mut self) -> Result<()> {
+        self.record = JournalRecord {
+            state: TreeState::new(None, self.record.state.branch.clone()),
+            ..JournalRecord::default()
+        };
+        self.save_durably()?;
+        self.mark_stale();
+        Ok(())
+    }
+
     /// Durably records `transition`, which leads to `state`, before any file changes.
     /// From here until [`Self::finish_transition`], an early return leaves the rest to the next command's recovery.
     pub(crate) fn begin_transition(

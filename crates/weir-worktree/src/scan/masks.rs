@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 use weir_format::path::{iterate_ancestors, split_path, to_prefix};
 
 use super::{Candidate, Scanner};
-use crate::disk::{DirectoryCursor, is_mount_point};
+use crate::disk::{DirectoryCursor, FileStat, is_mount_point};
 use crate::error::IoContext;
 use crate::index::Index;
 use crate::{Error, Result};
@@ -25,7 +25,7 @@ pub(crate) fn list_masked_paths(
             continue;
         }
         if let Some(stat) = cursor.stat(path)? {
-            if stat.is_device() || has_mount(&mut cursor, path)? {
+            if is_mask(&mut cursor, path, &stat)? {
                 masked_paths.insert(path.clone());
             }
             continue;
@@ -57,6 +57,15 @@ pub(crate) fn check_is_unmasked<'a>(
         }
     }
     Ok(())
+}
+
+/// Whether `path`, which has `stat` and is no file with content, hides a file.
+pub(crate) fn is_mask(
+    cursor: &mut DirectoryCursor<'_>,
+    path: &[u8],
+    stat: &FileStat,
+) -> Result<bool> {
+    Ok(stat.is_device() || has_mount(cursor, path)?)
 }
 
 /// A volume that shows some of its tracked files is the user's, and so are its deletions.

@@ -409,7 +409,6 @@ fn scoped_leaf_recovers_from_the_loss_of_the_frame_with_its_tip() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: push succeeds without the lost commit")]
 fn push_fails_if_the_last_frame_had_an_unpushed_commit_and_is_destroyed() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
@@ -424,9 +423,50 @@ fn push_fails_if_the_last_frame_had_an_unpushed_commit_and_is_destroyed() {
     )
     .expect_success();
     agent.run_json(&["pull"]);
-    assert_ne!(
-        agent.try_json(&["push"]).exit_status,
-        Some(0),
-        "known issue: push succeeds without the lost commit"
+    agent
+        .try_json(&["push", "--timeout", "10"])
+        .expect_error(1, "invalid_state");
+}
+
+#[test]
+fn forced_checkout_leaves_a_lost_commit_and_saves_its_files() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    for path in ["deleted", "edited", "kept"] {
+        agent.write_file(path, "base");
+    }
+    agent.commit_and_push("Base");
+    run_script(
+        &cluster,
+        "cp -aL agent/.weir/store snapshot && rm agent/deleted",
+    )
+    .expect_success();
+    for path in ["added/file", "edited"] {
+        agent.write_file(path, "lost");
+    }
+    let commit = agent.run_json(&["commit", "-m", "Lost"]);
+    run_script(
+        &cluster,
+        "cp snapshot/*.log snapshot/*.summary agent/.weir/store",
+    )
+    .expect_success();
+    agent.run_json(&["checkout", "main", "--force", "--timeout", "10"]);
+    assert_eq!(
+        agent.run_json(&["status"])["changes"],
+        serde_json::json!([])
     );
+    assert_eq!(
+        run_script(&cluster, "git -C agent status --short").expect_success(),
+        ""
+    );
+    let script = format!(
+        "cp -r agent/.weir/lost-{:.12}/. agent",
+        commit["id"].as_str().unwrap()
+    );
+    run_script(&cluster, &script).expect_success();
+    agent.run_json(&["commit", "-m", "Again"]);
+    assert_eq!(agent.run_json(&["push"])["landed"], true);
+    for path in ["added/file", "edited"] {
+        assert_eq!(agent.run(&["cat", "main", path]).expect_success(), "lost");
+    }
 }

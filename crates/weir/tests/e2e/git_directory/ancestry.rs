@@ -374,10 +374,12 @@ fn scoped_leaf_learns_from_a_hub_that_a_task_has_landed() {
 
 #[track_caller]
 fn assert_commit_is_refused(agent: &Agent, path: &str) {
-    let error = agent
-        .try_json(&["commit", "-m", "Refused"])
-        .expect_error(1, "invalid_state");
-    assert!(get_string(&error, "message").contains(path), "{error}");
+    for option in ["--dry-run", "-mRefused"] {
+        let error = agent
+            .try_json(&["commit", option])
+            .expect_error(1, "invalid_state");
+        assert!(get_string(&error, "message").contains(path), "{error}");
+    }
 }
 
 #[test]

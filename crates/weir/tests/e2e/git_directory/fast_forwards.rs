@@ -65,3 +65,25 @@ fn reset_cancels_a_fast_forward_whose_push_timed_out() {
     cluster.restart();
     assert!(alice.run_json(&["push"]).get("landed").is_none());
 }
+
+#[test]
+fn push_lands_a_task_that_git_has_renamed_or_copied_to_main() {
+    let (cluster, _alice) = start_project();
+    for (name, option, clone_options) in [
+        ("renamed", "-M", &[][..]),
+        ("copied", "-C", &["--no-daemon"]),
+    ] {
+        let agent = cluster.clone_agent(name, clone_options);
+        start_task(&agent, name);
+        agent.write_file(name, "task");
+        let id = agent.commit_and_push("Task");
+        agent.run_git(&format!("branch {option} main"));
+        agent.run_git("switch main");
+        assert_eq!(
+            collect_field(&agent.run_json(&["status"])["unlanded"], "id"),
+            [id]
+        );
+        assert_eq!(agent.run_json(&["push"])["landed"], true);
+        assert!(agent.run_json(&["push"]).get("landed").is_none());
+    }
+}

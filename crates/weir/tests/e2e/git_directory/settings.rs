@@ -125,3 +125,34 @@ fn file_mode_setting_is_that_of_the_caller_and_not_the_daemon() {
         outcome.stderr
     );
 }
+
+#[test]
+fn files_outside_the_sparse_checkout_of_a_deleted_git_directory_are_not_deleted() {
+    let (_cluster, alice) = start_project();
+    land_task(
+        &alice,
+        "base",
+        &["hidden/file", "removed/file", "restored/file"],
+    );
+    alice.run_git("sparse-checkout set source");
+    fs::remove_dir_all(alice.directory.join(".git")).unwrap();
+    alice.run_json(&["git", "init"]);
+    alice.write_file("source/main.txt", "edited");
+    alice
+        .try_json(&["commit", "-m", "Edit"])
+        .expect_error(1, "invalid_state");
+    alice.run_json(&["restore", "restored"]);
+    alice.run_json(&["commit", "-m", "Remove", "removed", "--allow", "removed"]);
+    alice.run_git("sparse-checkout set source restored");
+    alice.commit_and_push("Edit");
+    for (path, exit_status) in [
+        ("hidden/file", 0),
+        ("removed/file", 1),
+        ("restored/file", 0),
+    ] {
+        assert_eq!(
+            alice.run(&["cat", "main", path]).exit_status,
+            Some(exit_status)
+        );
+    }
+}

@@ -3,14 +3,23 @@
 use std::fs;
 
 use crate::git_directory::start_project;
+use crate::support::{Agent, can_mount_trees};
 
 #[test]
-#[should_panic(expected = "known issue: a tree cannot leave a commit that its store has lost")]
-fn forced_checkout_leaves_a_lost_commit() {
+#[should_panic(
+    expected = "known issue: a mounted tree cannot leave a commit that its store has lost"
+)]
+fn forced_checkout_of_a_mounted_tree_leaves_a_lost_commit() {
+    const MESSAGE: &str =
+        "known issue: a mounted tree cannot leave a commit that its store has lost";
+    assert!(can_mount_trees(), "{MESSAGE}, which needs a mount to show");
     let (cluster, _alice) = start_project();
-    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    let leaf = cluster.clone_agent("leaf", &[]);
+    leaf.run_json(&["worktree", "add", "--mount", "../agent"]);
+    leaf.run_json(&["daemon", "stop"]);
+    let agent = Agent::new(cluster.get_root().join("agent"), "agent");
     let mut old_files = Vec::new();
-    for entry in agent.directory.join(".weir/store").read_dir().unwrap() {
+    for entry in leaf.directory.join(".weir/store").read_dir().unwrap() {
         let path = entry.unwrap().path();
         if path
             .extension()
@@ -30,6 +39,6 @@ fn forced_checkout_leaves_a_lost_commit() {
             .run(&["checkout", "main", "--force", "--timeout", "4"])
             .exit_status,
         Some(0),
-        "known issue: a tree cannot leave a commit that its store has lost"
+        "{MESSAGE}"
     );
 }

@@ -240,3 +240,43 @@ fn hook_runs_in_a_sandbox_with_a_read_only_git_directory() {
         $WEIR commit -m Edit";
     run_script(&agent, &MOUNT_NAMESPACE, script).expect_success();
 }
+
+#[test]
+fn masked_ignore_file_applies_as_it_is_checked_out() {
+    let (_cluster, agent) = create_leaf(&[(".gitignore", "*.log"), ("deep/.weirignore", "cache")]);
+    for path in ["deep/build.log", "deep/cache/file", "deep/new"] {
+        agent.write_file(path, "text");
+    }
+    for arguments in ["--dry-run deep", "--dry-run"] {
+        let script = format!(
+            "touch ../empty
+            mount --bind /dev/null .gitignore
+            mount --bind ../empty deep/.weirignore
+            $WEIR commit --json {arguments}"
+        );
+        let preview = run_script(&agent, &MOUNT_NAMESPACE, &script).expect_json();
+        assert_eq!(collect_field(&preview["changes"], "path"), ["deep/new"]);
+    }
+}
+
+#[test]
+fn new_files_below_unreadable_rules_are_committed_only_if_they_are_allowed() {
+    let (_cluster, agent) = create_leaf(&[("file", "base")]);
+    agent.write_file(".git/info/exclude", "/.weir\nprivate\n");
+    for path in ["file", "new", "private"] {
+        agent.write_file(path, "text");
+    }
+    let script = "chmod 0 .git/info
+        $WEIR commit -m Add --json";
+    run_script(&agent, &NO_CAPABILITIES, script).expect_error(1, "invalid_state");
+    let script = "$WEIR commit -m Add --json file --allow new
+        chmod 755 .git/info";
+    let commit = run_script(&agent, &NO_CAPABILITIES, script).expect_json();
+    assert_eq!(commit["changed_file_count"], 2);
+
+    agent.write_file("cache/.gitignore", "*");
+    agent.write_file("cache/file", "text");
+    let script = "mount --bind /dev/null cache/.gitignore
+        $WEIR commit -m Add --json";
+    run_script(&agent, &MOUNT_NAMESPACE, script).expect_error(1, "invalid_state");
+}

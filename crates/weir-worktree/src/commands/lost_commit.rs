@@ -1,0 +1,74 @@
+//! Leaves a commit that no store has. An update cannot, since it starts from the diff of two manifests.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use weir_format::Id;
+use weir_format::path::split_path;
+use weir_os::files::sync_directory;
+
+use crate::disk::{Timestamp, hash_path};
+use crate::error::IoContext;
+use crate::index::Index;
+use crate::open_tree::OpenTree;
+use crate::scan::{Scanner, Scope, is_ignore_file_name};
+use crate::{Context, Result};
+
+/// The journal changes last, so that after a kill no commit can take the old files for edits.
+pub(crate) fn leave_lost_commit(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    target_id: Id,
+    backup_directory: &Path,
+) -> Result<()> {
+    let target_tree = context.history.load_tree(target_id)?;
+    tree.load_global_excludes(context)?;
+    let scanner = Scanner {
+        index: &Index::default(),
+        ..tree.create_scanner().0
+    };
+    let candidates = scanner.scan(&Scope::all())?.candidates;
+    let mut paths = Vec::from_iter(candidates.into_iter().map(|file| file.path));
+    // The checkout overwrites these even if they are ignored.
+    paths.extend(
+        context
+            .history
+            .diff(None, Some(target_id))?
+            .into_iter()
+            .map(|change| change.path),
+    );
+    paths.sort_unstable();
+    paths.dedup();
+    paths
+        .iter()
+        .try_for_each(|path| context.check_is_shared(path))?;
+    let mut cursor = tree.disk.create_cursor();
+    for path in paths {
+        if let Some((file, _)) = hash_path(&mut cursor, &path, Timestamp::MIN)?
+            && Some(file) != target_tree.find_file(&path)
+        {
+            back_up_file(&tree.disk.root_path, &path, backup_directory)
+                .in_operation("back up", &path)?;
+        }
+    }
+    drop(cursor);
+    tree.journal.clear_state()
+}
+
+/// Moves `path`, or copies it if it is an ignore file, whose absence would expose ignored files.
+fn back_up_file(root: &Path, path: &[u8], backup_directory: &Path) -> io::Result<()> {
+    let [source, destination] =
+        [root, backup_directory].map(|base| base.join(OsStr::from_bytes(path)));
+    let directory = destination.parent().unwrap_or(backup_directory);
+    fs::create_dir_all(directory)?;
+    if is_ignore_file_name(split_path(path).1) && !source.is_symlink() {
+        fs::copy(&source, &destination)?;
+        File::open(&destination)?.sync_all()?;
+    } else {
+        fs::rename(&source, &destination)?;
+    }
+    sync_directory(directory)
+}
