@@ -7,7 +7,7 @@ use crate::codec::{read_choice, read_flag, read_name, read_state};
 use crate::{ErrorCode, NodeState, SyncError};
 
 /// The version of the wire protocol. Nodes refuse any other, so additions use [`Capabilities`].
-pub const PROTOCOL_VERSION: u64 = 3;
+pub const PROTOCOL_VERSION: u64 = 4;
 
 const MAGIC: [u8; 4] = *b"weir";
 

@@ -270,7 +270,7 @@ fn a_handshake_of_a_later_release_decodes() {
 
 #[test]
 fn a_refusal_has_the_bytes_that_protocol_1_reads_and_writes() {
-    let text = "protocol version 3 is not supported: this node speaks 1";
+    let text = "protocol version 4 is not supported: this node speaks 1";
     let refusal = SyncError::new(ErrorCode::UnsupportedVersion, text);
     let body = [&[2, 0, text.len() as u8], text.as_bytes()].concat();
     assert_eq!(
