@@ -11,8 +11,9 @@ adopting branches was rejected: that log may be older than another hub's stored 
 
 **Cost.** One more list in a consent, within the unreleased protocol version 3. As after a change of leader, the resumed adoption also lands heads that were pushed meanwhile.
 
-**Left, from reading.** If no surviving log has the tip, as after a restore from a backup that was made during the adoption, the heads stay listed as forks. A head that an uncommitted landing of the old
-epoch had retired is landed through that manifest, which has no check results, so under required checks that manifest stays a fork.
+**Still open.** If no surviving log has the tip, as after a restore from a backup that was made during the adoption, the heads stay listed as forks. A backup has only branch records, so a fix needs a flag in their format.
+No code was tried. Adopting after every restore would land refused forks. The expected failure is `formation::test_restore_keeps_an_unfinished_adoption`.
+A head that an uncommitted landing had retired was [a bug of its own](rebuild-hides-checked-head.md).
 
 **Test:** `formation::test_rebuild_keeps_only_the_unfinished_adoptions` in weir-consensus. `test_rebuild_after_a_lost_majority_keeps_the_newest_surviving_tip` had asserted the bug: it
 expected no adoption after a rebuild, and had never ended that of `main`. It now ends it first, and keeps its assertions.

@@ -110,36 +110,44 @@ pub struct Batch {
     pub body: Bytes,
 }
 
-/// Who pushed a batch. Of several pushers of one manifest, the least is the first. Its text is `TOKEN[/TIME]`.
+/// Who pushed a batch. Of several pushers of one manifest, the least is the first. Its text is `TOKEN[/TIME[/REVOCATIONS]]`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pusher<'a> {
     /// The clock of the hub that took the push, in Unix seconds. It is 0 for a landing, and in the batches of 0.4.0.
     pub unix_time: u64,
     /// The name of the token, which has no slash. It is empty in the batch of a tip log entry without a new artifact.
     pub token_name: &'a str,
+    /// How many earlier tokens of that name had been revoked. The token is revoked if more are now.
+    pub revocation_count: u64,
 }
 
 impl<'a> Pusher<'a> {
     /// The greatest length of the text.
-    pub const MAX_BYTES: usize = crate::limits::MAX_NAME_BYTES + "/18446744073709551615".len();
+    pub const MAX_BYTES: usize = crate::limits::MAX_NAME_BYTES + 2 * "/18446744073709551615".len();
 
     /// Reads the text of a pusher.
     pub fn parse(text: &'a str) -> Self {
         let parse_parts = || {
-            let (name, time) = text.rsplit_once('/')?;
-            Some((name, time.parse().ok()?))
+            let (name, numbers) = text.split_once('/')?;
+            let (time, count) = numbers.split_once('/').unwrap_or((numbers, "0"));
+            Some((name, time.parse().ok()?, count.parse().ok()?))
         };
-        let (token_name, unix_time) = parse_parts().unwrap_or((text, 0));
+        let (token_name, unix_time, revocation_count) = parse_parts().unwrap_or((text, 0, 0));
         Self {
             unix_time,
             token_name,
+            revocation_count,
         }
     }
 }
 
 impl std::fmt::Display for Pusher<'_> {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{}/{}", self.token_name, self.unix_time)
+        write!(formatter, "{}/{}", self.token_name, self.unix_time)?;
+        if self.revocation_count > 0 {
+            write!(formatter, "/{}", self.revocation_count)?;
+        }
+        Ok(())
     }
 }
 

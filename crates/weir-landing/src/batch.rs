@@ -98,4 +98,6 @@ pub(crate) struct AdoptedHead {
     pub(crate) id: Id,
     /// The name of the token that pushed it.
     pub(crate) pusher: Option<Arc<str>>,
+    /// The [`weir_format::Pusher::revocation_count`], unless a leader wrote the head.
+    pub(crate) revocation_count: Option<u64>,
 }

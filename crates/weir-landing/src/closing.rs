@@ -99,6 +99,17 @@ pub(crate) struct BranchSnapshot {
     pub(crate) undecided: BTreeSet<String>,
     /// The committed tip of each branch whose earlier heads have been adopted.
     pub(crate) tips: BTreeMap<String, Id>,
+    /// The last tip of each branch whose protection this leader has ended.
+    pub(crate) former_tips: BTreeMap<String, Id>,
+}
+
+impl BranchSnapshot {
+    fn find_last_tip(&self, branch: &str) -> Option<Id> {
+        self.tips
+            .get(branch)
+            .or(self.former_tips.get(branch))
+            .copied()
+    }
 }
 
 /// What remains to be inspected.
@@ -199,6 +210,7 @@ impl Closer {
                 || !backlog.landed_sources.is_empty()
                 || !self.recovered_forks.is_empty()
                 || !backlog.recovered_forks.is_empty()
+                || (!branches.former_tips.is_empty() && backlog.ordinal < visible_count)
                 || branches.tips.keys().any(|branch| {
                     backlog.ordinal < visible_count || !backlog.recovered_branches.contains(branch)
                 })
@@ -211,7 +223,7 @@ impl Closer {
             .extend(sources.iter().map(|source| source.id));
         backlog.merged_ids.append(&mut self.merged_ids);
         backlog.recovered_forks.append(&mut self.recovered_forks);
-        if backlog.recovered_branches.is_empty() {
+        if backlog.recovered_branches.is_empty() && branches.former_tips.is_empty() {
             backlog.ordinal = visible_count;
         }
         let context = self.context.clone();
@@ -276,7 +288,7 @@ impl Closer {
                 let mut forks = Vec::new();
                 for (fork, pusher) in retired_forks {
                     // Nothing lands for a token after its revocation, so its commit becomes a fork again.
-                    if pusher.is_some_and(|name| host.is_token_revoked(&name)) {
+                    if pusher.is_some_and(|name| host.count_revocations(&name) > 0) {
                         self.recovered_forks.push(RecoveredFork {
                             id: fork.id,
                             is_landed: false,
@@ -490,7 +502,7 @@ impl Search<'_> {
     /// if the first tip descends from it through another branch.
     fn is_mainline_landing(&self, head: &ManifestInfo) -> Result<bool, HistoryError> {
         let context = self.context;
-        let Some(&tip) = self.branches.tips.get(&head.branch) else {
+        let Some(tip) = self.branches.find_last_tip(&head.branch) else {
             return Ok(false);
         };
         let manifest = context.history.read_manifest(head.id)?;
@@ -507,7 +519,7 @@ impl Search<'_> {
         backlog: &mut Backlog,
     ) -> Result<(), HistoryError> {
         let context = self.context;
-        let Some(&tip) = self.branches.tips.get(&head.branch) else {
+        let Some(tip) = self.branches.find_last_tip(&head.branch) else {
             return Ok(());
         };
         if head.id == tip
@@ -521,7 +533,9 @@ impl Search<'_> {
             return Ok(());
         }
         let forks = self.list_retired_forks(tip, head)?;
-        if forks.is_empty() {
+        if self.branches.former_tips.contains_key(&head.branch) {
+            self.replace_proposal(head, tip, &forks)?;
+        } else if forks.is_empty() {
             self.close_head(head, false)?;
         } else {
             let fork_ids = forks.iter().map(|fork| fork.id).collect();
@@ -532,6 +546,46 @@ impl Search<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Closes `proposal` on an unprotected branch, which consists only of its heads. So the `forks` that it retired get
+    /// empty children, and so does the last `tip` unless another head contains it.
+    fn replace_proposal(
+        &mut self,
+        proposal: &ManifestInfo,
+        tip: Id,
+        forks: &[ManifestInfo],
+    ) -> Result<(), HistoryError> {
+        let context = self.context;
+        let mut heads = list_open_heads(context, &proposal.branch)?;
+        heads.retain(|id| *id != proposal.id && !self.closing_ids.contains_key(id));
+        let is_in_any = |id: Id, descendants: &[Id]| -> Result<bool, HistoryError> {
+            for &descendant in descendants {
+                if descendant == id
+                    || context.history.find_independent_heads(&[id, descendant])? == [descendant]
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        let mut children = Vec::new();
+        for fork in forks.iter().rev() {
+            if !is_in_any(fork.id, &heads)? {
+                children.push(build_restoring_manifest(fork)?);
+                heads.push(fork.id);
+            }
+        }
+        if !is_in_any(tip, &heads)? && !is_abandoned(&context.store, tip, None)? {
+            children.push(build_reopening_manifest(&context.read_info(tip)?)?);
+        }
+        for child in children {
+            if self.records.iter().all(|record| record.id != child.id()) {
+                self.records
+                    .push(Record::from_artifact(&Artifact::Manifest(child)));
+            }
+        }
+        self.close_head(proposal, false)
     }
 
     /// Returns the open commits on the branch of `tip` that the uncommitted proposals up to `head` retired, oldest first.

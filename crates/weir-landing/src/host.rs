@@ -18,8 +18,8 @@ pub trait Host {
     /// Returns whether the manifest `id` is visible. If that is not known without waiting for the disk, it returns
     /// false, and the host polls again later.
     fn is_visible(&self, id: Id) -> Result<bool, StoreError>;
-    /// Returns whether a token of this name has been revoked.
-    fn is_token_revoked(&self, name: &str) -> bool;
+    /// Returns how many tokens of this name have been revoked.
+    fn count_revocations(&mut self, name: &str) -> u64;
     /// Returns whether a token of this name has been revoked, and none is valid or the request `ticket` is older.
     fn is_name_revoked(&mut self, name: &str, ticket: Option<u64>) -> bool;
     /// Runs `job` on another thread, and passes its output to [`crate::Leader::finish_job`].

@@ -21,8 +21,9 @@ use crate::view::ProposalView;
 pub(crate) enum Requester {
     /// The host's request with this ticket.
     Client(u64),
-    /// The leader, for a head that the branch had when it became protected.
-    Adoption(Id),
+    /// The leader, for a head that the branch had when it became protected, with its
+    /// [`crate::batch::AdoptedHead::revocation_count`].
+    Adoption(Id, Option<u64>),
     /// The leader, for a fork that a deposed leader's proposal retired.
     Recovery(Id),
 }
@@ -31,7 +32,7 @@ impl Requester {
     pub(crate) fn get_ticket(self) -> Option<u64> {
         match self {
             Self::Client(ticket) => Some(ticket),
-            Self::Adoption(_) | Self::Recovery(_) => None,
+            Self::Adoption(..) | Self::Recovery(_) => None,
         }
     }
 }

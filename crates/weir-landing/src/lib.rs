@@ -5,6 +5,7 @@
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
+mod adoption;
 mod batch;
 mod closing;
 mod error;

@@ -299,9 +299,14 @@ impl Queue {
         match batch.adopted_heads {
             None => {}
             Some(Ok(heads)) => {
-                for AdoptedHead { id, pusher } in &heads {
+                for AdoptedHead {
+                    id,
+                    pusher,
+                    revocation_count,
+                } in &heads
+                {
                     self.add_landing(
-                        Requester::Adoption(*id),
+                        Requester::Adoption(*id, *revocation_count),
                         *id,
                         pusher.clone(),
                         None,
@@ -366,7 +371,8 @@ impl Queue {
         for task in &mut tasks {
             if let Task::Land(landing) = task
                 && let Some(name) = &landing.token_name
-                && host.is_name_revoked(name, landing.requester.get_ticket())
+                && (host.is_name_revoked(name, landing.requester.get_ticket())
+                    || matches!(landing.requester, Requester::Adoption(_, Some(count)) if count < host.count_revocations(name)))
             {
                 let message = format!("the token {name:?} is revoked");
                 landing.failure = Some(LandingError::Refused(RefusalReason::Forbidden, message));
@@ -502,7 +508,7 @@ impl Queue {
     ) {
         let source = match requester {
             Requester::Client(ticket) => return host.answer(ticket, answer),
-            Requester::Adoption(source) | Requester::Recovery(source) => source,
+            Requester::Adoption(source, _) | Requester::Recovery(source) => source,
         };
         let failure = describe_failure(&answer);
         if matches!(requester, Requester::Recovery(_)) {
@@ -518,7 +524,7 @@ impl Queue {
             ));
         }
         if let (
-            Requester::Adoption(_),
+            Requester::Adoption(..),
             Adoption::Landing {
                 head_count,
                 has_failed,

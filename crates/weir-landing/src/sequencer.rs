@@ -9,6 +9,7 @@ use weir_history::{HistoryError, Tree};
 use weir_protocol::{BranchRecord, BranchState, LandingKind, Policy, RefusalReason};
 use weir_store::ManifestInfo;
 
+use crate::adoption::{list_retired_heads, read_adopted_head};
 use crate::batch::{AdoptedHead, Batch, Decision, Progress, Run, Step, Task};
 use crate::closing::{build_reopening_manifest, build_restoring_manifest};
 use crate::error::LandingError;
@@ -204,12 +205,18 @@ impl Sequencer {
             self.propose(BranchState::Tip(newest), run);
         }
         heads.retain(|&head| self.state != BranchState::Tip(head));
-        let mut adopted_heads = Vec::new();
-        for id in heads {
-            let pusher = self.context.store.find_pusher(id)?.map(Arc::from);
-            adopted_heads.push(AdoptedHead { id, pusher });
+        // A landing manifest has no check results, so its sources must land by their own.
+        if let BranchState::Tip(tip) = self.state
+            && !self.policy.required_checks().is_empty()
+        {
+            for head in heads.clone() {
+                heads.extend(list_retired_heads(&self.context, tip, head)?);
+            }
         }
-        Ok(adopted_heads)
+        let heads = heads
+            .into_iter()
+            .map(|id| read_adopted_head(&self.context, id));
+        Ok(heads.collect::<Result<_, _>>()?)
     }
 
     fn run_landing(&mut self, mut landing: Box<Landing>, run: &mut Run) {

@@ -301,3 +301,41 @@ fn test_rebuild_keeps_only_the_unfinished_adoptions() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a later restore has a lower epoch")]
+fn test_later_restore_of_one_backup_has_a_higher_epoch_although_the_clock_stands_still() {
+    let backup = Cluster::form_group("ab", 0).get_hub('a').store.clone();
+    let epochs = Vec::from_iter((1..=8).map(|seed| {
+        let mut cluster = Cluster::start_hubs("ab", seed);
+        cluster.get_hub('b').store = backup.clone();
+        mark_restored(&cluster.get_hub('b').disk).unwrap();
+        cluster.restart_hub('b');
+        cluster.wait_for_leader("ab");
+        cluster.get_status('a').epoch
+    }));
+    assert!(
+        epochs.is_sorted(),
+        "known issue: a later restore has a lower epoch: {epochs:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restore drops an unfinished adoption")]
+fn test_restore_keeps_an_unfinished_adoption() {
+    let mut original = Cluster::form_group("ab", 0);
+    assert_eq!(
+        original.get_hub('b').consensus.list_adopting_branches(),
+        ["main"]
+    );
+    let mut cluster = Cluster::start_hubs("ab", 1);
+    cluster.get_hub('b').store = original.get_hub('b').store.clone();
+    mark_restored(&cluster.get_hub('b').disk).unwrap();
+    cluster.restart_hub('b');
+    let leader = cluster.wait_for_leader("ab");
+    assert_eq!(
+        cluster.get_hub(leader).consensus.list_adopting_branches(),
+        ["main"],
+        "known issue: a restore drops an unfinished adoption"
+    );
+}

@@ -1,6 +1,6 @@
 //! Which heads a leader closes.
 
-use weir_format::{LandingTerm, Manifest, ManifestHeader};
+use weir_format::{Id, LandingTerm, Manifest, ManifestHeader};
 use weir_landing::build_closing_manifest;
 
 use crate::support::Fixture;
@@ -223,21 +223,52 @@ fn source_is_closed_although_a_refused_request_named_its_branch_meanwhile() {
     assert!(!fixture.list_open_heads().contains(&source));
 }
 
-#[test]
-#[should_panic(expected = "known issue: an uncommitted landing is an open head")]
-fn uncommitted_landing_that_arrives_after_the_end_of_its_protection_is_closed() {
-    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
-    let source = fixture.commit("task", &[root], &[("task", "task")]);
-    fixture.elect_leader();
-    fixture.set_protection("main", false);
+/// Stores a landing on `main` that the leader of the first term wrote.
+fn write_proposal(fixture: &mut Fixture, tip: Id, source: Id) -> Id {
     let mut header = ManifestHeader {
-        parents: vec![root, source],
-        baseline: Some(root),
+        parents: vec![tip, source],
+        baseline: Some(tip),
         branch: "main".to_owned(),
         ..ManifestHeader::default()
     };
     header.mark_landing(LandingTerm { epoch: 1, term: 1 });
-    let proposal = fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap());
+    fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap())
+}
+
+#[test]
+fn uncommitted_landing_that_arrives_after_the_end_of_its_protection_is_closed() {
+    for source_branch in ["task", "main"] {
+        let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+        let other = fixture.commit("other", &[root], &[("other", "other")]);
+        let tip = fixture.land_cleanly(other);
+        let source = fixture.commit(source_branch, &[root], &[("task", "task")]);
+        fixture.elect_leader();
+        fixture.set_protection("main", false);
+        assert!(fixture.store.is_head(tip).unwrap());
+        let proposal = write_proposal(&mut fixture, tip, source);
+        fixture.run_until_idle();
+        let mut heads = fixture.list_open_heads();
+        assert!(!heads.contains(&proposal));
+        // An empty child represents each head that the proposal retired.
+        for head in heads.iter_mut().filter(|head| **head != source) {
+            *head = fixture.read_header(*head).parents[0];
+        }
+        assert!(
+            heads == [tip, source] || heads == [source, tip],
+            "{heads:?}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an uncommitted landing is an open head")]
+fn uncommitted_landing_is_closed_although_an_earlier_leader_ended_its_protection() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let source = fixture.commit("task", &[root], &[("task", "task")]);
+    fixture.elect_leader();
+    fixture.set_protection("main", false);
+    fixture.elect_leader();
+    let proposal = write_proposal(&mut fixture, root, source);
     fixture.run_until_idle();
     assert!(
         !fixture.list_open_heads().contains(&proposal),

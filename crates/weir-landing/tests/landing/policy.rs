@@ -193,3 +193,32 @@ fn a_revocation_applies_to_a_landing_whose_merge_began_before_it() {
     }
     assert_eq!(fixture.get_tip("main"), root);
 }
+
+#[test]
+fn an_adoption_lands_the_checked_heads_that_landings_of_an_earlier_epoch_retired() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    fixture.set_policy("main", &[], &["unit"]);
+    let mut previous_tip = root;
+    for (nonce, name, state) in [
+        (0, "a", CheckState::Passed),
+        (1, "b", CheckState::Failed),
+        (2, "c", CheckState::Passed),
+    ] {
+        let head = fixture.commit("main", &[root], &[(name, name)]);
+        fixture
+            .run_ledger_task(make_check_task(head, "unit", state, nonce))
+            .unwrap();
+        let mut header = ManifestHeader {
+            parents: vec![previous_tip, head],
+            baseline: Some(head),
+            branch: "main".to_owned(),
+            ..ManifestHeader::default()
+        };
+        header.mark_landing(LandingTerm { epoch: 0, term: 1 });
+        previous_tip = fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap());
+    }
+    fixture.adopting_branches.push("main".to_owned());
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_paths("main"), ["a", "base", "c"]);
+}

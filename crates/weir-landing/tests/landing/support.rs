@@ -41,8 +41,8 @@ impl Host for TestHost {
         UNIX_TIME
     }
 
-    fn is_token_revoked(&self, name: &str) -> bool {
-        name == REVOKED_TOKEN_NAME
+    fn count_revocations(&mut self, name: &str) -> u64 {
+        u64::from(name == REVOKED_TOKEN_NAME)
     }
 
     fn is_name_revoked(&mut self, _name: &str, _ticket: Option<u64>) -> bool {

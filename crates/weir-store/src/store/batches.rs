@@ -85,10 +85,7 @@ impl Store {
     }
 
     /// Returns the text of the least [`Pusher`] of the manifest `id`.
-    pub(crate) fn find_pusher_text(
-        &self,
-        id: weir_format::Id,
-    ) -> Result<Option<String>, StoreError> {
+    pub fn find_pusher_text(&self, id: weir_format::Id) -> Result<Option<String>, StoreError> {
         let decode = |value: &[u8]| String::from_utf8_lossy(value).into_owned();
         self.get_manifest_value(id, Table::Scope, &ScopeKey::Pusher(id).encode(), decode)
     }

@@ -18,6 +18,7 @@ mod quotas;
 mod read_probe;
 mod rebuild;
 mod recovery;
+mod revocations;
 mod slots;
 mod sources;
 

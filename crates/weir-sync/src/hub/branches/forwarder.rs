@@ -7,10 +7,10 @@ use rand::Rng;
 use weir_consensus::Consensus;
 use weir_protocol::{BranchRequest, BranchResponse, OrderingMessage, Tag};
 
-use super::leading::RevokedNames;
 use super::mesh::{Mesh, Route};
 use super::replies::Caller;
 use super::sources::request_early_reports;
+use crate::hub::revocations::RevokedNames;
 use crate::replica::Replica;
 use crate::{ConnectionId, ErrorCode, SyncError, Time};
 

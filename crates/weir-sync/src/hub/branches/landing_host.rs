@@ -11,8 +11,9 @@ use weir_store::VerifiedRecords;
 
 use super::BranchJobOutput;
 use super::job_timer::RunningJobs;
-use super::leading::{PendingLanding, RevokedNames};
+use super::leading::PendingLanding;
 use super::sources::{Continuation, SourceQuorum};
+use crate::hub::revocations::RevokedNames;
 use crate::job::Output;
 use crate::replica::Replica;
 use crate::{ErrorCode, SyncError};
@@ -39,10 +40,9 @@ impl weir_landing::Host for LandingHost<'_> {
             .is_known_closed(weir_format::Reference::manifest(id))
     }
 
-    fn is_token_revoked(&self, name: &str) -> bool {
-        let membership = self.replica.shared.get_membership();
-        let mut tokens = membership.list_tokens();
-        tokens.any(|(token, is_revoked)| is_revoked && token.name == name)
+    fn count_revocations(&mut self, name: &str) -> u64 {
+        self.revoked_names
+            .count_revocations(self.replica, Some(name))
     }
 
     fn is_name_revoked(&mut self, name: &str, ticket: Option<u64>) -> bool {
@@ -89,6 +89,7 @@ impl weir_landing::Host for LandingHost<'_> {
             let pusher = Pusher {
                 unix_time: self.replica.unix_time,
                 token_name: "",
+                revocation_count: 0,
             };
             let pushed_by = Some(pusher.to_string().into());
             if let Err(error) = self.append_records(VerifiedRecords::default(), pushed_by) {

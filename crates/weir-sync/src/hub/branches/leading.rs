@@ -1,7 +1,6 @@
 //! The requests that this hub serves while it is the leader.
 
 mod fences;
-mod revocations;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -17,12 +16,12 @@ use weir_protocol::{
 };
 
 use self::fences::Fences;
-pub(super) use self::revocations::RevokedNames;
 use super::catch_up::{CatchUp, FinishedRound};
 use super::job_timer::RunningJobs;
 use super::landing_host::LandingHost;
 use super::mesh::Mesh;
 use super::sources::{Continuation, SourceQuorum};
+use crate::hub::revocations::RevokedNames;
 use crate::replica::Replica;
 use crate::{ErrorCode, SyncError};
 

@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use weir_format::limits::MAX_PENDING_PUSH_COUNT;
 use weir_format::{Lane, PerLane};
 
+use crate::hub::quotas::get_token_name;
+use crate::hub::revocations::RevokedNames;
 use crate::replica::Replica;
 use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
 
@@ -51,6 +53,8 @@ pub(in crate::hub) struct Caller {
 pub(crate) struct AdmittedPush {
     pub(super) caller: Caller,
     pub(in crate::hub) sender: Arc<str>,
+    /// The [`weir_format::Pusher::revocation_count`] when the push arrived.
+    pub(super) revocation_count: u64,
     pub(super) lane: Lane,
     pub(super) start_time: Time,
     /// Whether the push holds only admin records, which a hub takes even while it can acknowledge nothing.
@@ -62,6 +66,7 @@ pub(crate) struct AdmittedPush {
 /// The totals of the unanswered pushes.
 #[derive(Default)]
 pub(in crate::hub) struct PushLimits {
+    revoked_names: RevokedNames,
     lane_bytes: PerLane<Arc<AtomicUsize>>,
     connection_counts: BTreeMap<ConnectionId, Arc<AtomicUsize>>,
 }
@@ -83,6 +88,9 @@ impl PushLimits {
         };
         AdmittedPush {
             caller,
+            revocation_count: self
+                .revoked_names
+                .count_revocations(replica, Some(get_token_name(&sender))),
             sender,
             lane,
             start_time: replica.now,

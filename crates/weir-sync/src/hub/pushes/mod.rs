@@ -76,6 +76,7 @@ fn plan_batch(
         decoded_bytes += push.new_records.get_decoded_bytes();
         if (has_records && (total_bytes > max_bytes || decoded_bytes > MAX_DECODED_BATCH_BYTES))
             || get_token_name(&admitted.sender) != get_token_name(first_sender)
+            || admitted.revocation_count != queue[0].0.revocation_count
             || (!push.is_complete
                 && *incomplete_sender.get_or_insert(&admitted.sender) != &admitted.sender)
         {
@@ -96,6 +97,7 @@ fn append_records(
     lane: Lane,
     parts: Vec<VerifiedRecords>,
     sender: Arc<str>,
+    revocation_count: u64,
 ) -> Result<Option<BatchIdentity>, SyncError> {
     if parts.is_empty() {
         return Ok(None);
@@ -104,6 +106,7 @@ fn append_records(
     let pusher = Pusher {
         unix_time: replica.unix_time,
         token_name: get_token_name(&sender),
+        revocation_count,
     };
     let pushed_by = Some(pusher.to_string().into());
     let sequence = replica.append_pushed(
@@ -194,6 +197,7 @@ impl Pushes {
 
     fn append_batch(&mut self, replica: &mut Replica, lane: Lane) {
         let (push_count, sender) = plan_batch(&self.queues[lane], replica.tuning.batch_bytes);
+        let revocation_count = self.queues[lane][0].0.revocation_count;
         let (mut pushes, mut parts) = (Vec::new(), Vec::new());
         for (admitted, push) in self.queues[lane].drain(..push_count) {
             let has_records = !push.new_records.records().is_empty();
@@ -202,7 +206,7 @@ impl Pushes {
             }
             pushes.push((admitted, push.condition, has_records));
         }
-        let result = append_records(replica, lane, parts, sender);
+        let result = append_records(replica, lane, parts, sender, revocation_count);
         for (admitted, mut condition, has_records) in pushes {
             match &result {
                 Ok(batch) => {

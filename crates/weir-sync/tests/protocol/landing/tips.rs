@@ -213,14 +213,24 @@ fn repeated_check_request_does_not_replace_a_later_result() {
 
 #[test]
 fn later_restore_of_one_backup_has_a_higher_epoch_although_the_clock_stands_still() {
+    for restored_hubs in [&["hub-a", "hub-b"][..], &["hub-a"], &["hub-b"]] {
+        assert_restores_raise_epoch(restored_hubs);
+    }
+}
+
+/// Each hub that is not among `restored_hubs` starts with an empty disk.
+fn assert_restores_raise_epoch(restored_hubs: &[&str]) {
     const HUBS: [&str; 2] = ["hub-a", "hub-b"];
     let (mut cluster, _) = Cluster::start_with_root(2);
     let backup = cluster.network.get_node("hub-a").disk.snapshot(1);
     let epochs = Vec::from_iter((1..=8).map(|seed| {
         for hub in HUBS {
             cluster.network.kill(hub);
-            let disk = backup.snapshot(seed);
-            weir_consensus::mark_restored(&disk).unwrap();
+            let mut disk = weir_store::disk::MemoryDisk::new(seed);
+            if restored_hubs.contains(&hub) {
+                disk = backup.snapshot(seed);
+                weir_consensus::mark_restored(&disk).unwrap();
+            }
             cluster.network.get_node(hub).disk = disk;
         }
         for hub in HUBS {

@@ -1,4 +1,4 @@
-//! The leader's check of a forwarded request's token, of which the request has only the name.
+//! The revocations of a token of which a forwarded request or a batch has only the name.
 //!
 //! A revocation covers every token of a name. So the number of its revoked tokens tells an old token from a new one.
 
@@ -10,7 +10,7 @@ use crate::{ErrorCode, Membership, SyncError};
 
 /// The names that have a revoked token.
 #[derive(Default)]
-pub(in crate::hub::branches) struct RevokedNames {
+pub(super) struct RevokedNames {
     /// Those that have no valid token.
     names: BTreeSet<String>,
     revocation_counts: BTreeMap<String, u64>,
@@ -20,11 +20,7 @@ pub(in crate::hub::branches) struct RevokedNames {
 
 impl RevokedNames {
     /// Returns how many tokens named `token_name` are revoked.
-    pub(in crate::hub::branches) fn count_revocations(
-        &mut self,
-        replica: &Replica,
-        token_name: Option<&str>,
-    ) -> u64 {
+    pub(super) fn count_revocations(&mut self, replica: &Replica, token_name: Option<&str>) -> u64 {
         let Some(name) = token_name else { return 0 };
         self.update_names(replica);
         self.revocation_counts.get(name).copied().unwrap_or(0)
@@ -32,7 +28,7 @@ impl RevokedNames {
 
     /// Fails if `token_name` is revoked, or has been since it had `revocation_count` revoked tokens. The error is
     /// retryable, since this hub may lack a new token of that name, or the sender an old revocation.
-    pub(in crate::hub::branches) fn check_name(
+    pub(super) fn check_name(
         &mut self,
         replica: &Replica,
         token_name: Option<&str>,
