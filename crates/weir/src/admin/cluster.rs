@@ -358,11 +358,10 @@ pub(super) fn wait_until_serving(
                 .iter()
                 .map(|report| report.describe_state())
                 .collect();
-            return Err(ApiError::new(
-                ErrorCode::Timeout,
-                format!("timed out while {}", states.join(", ")),
-            )
-            .with_hint(CONTINUE_HINT));
+            return Err(create_timeout_error(format!(
+                "timed out while {}",
+                states.join(", ")
+            )));
         }
         std::thread::sleep(if backlog > 0 {
             CATCH_UP_POLL_INTERVAL
@@ -370,4 +369,14 @@ pub(super) fn wait_until_serving(
             POLL_INTERVAL
         });
     }
+}
+
+/// Returns the error of a wait for the hubs. `message` has their reports, which name a rebuild if they wait for one.
+pub(super) fn create_timeout_error(message: String) -> ApiError {
+    let hint = if message.contains("`weir cluster rebuild") {
+        "waiting may not suffice: start the missing hubs, or take a step that the message names"
+    } else {
+        CONTINUE_HINT
+    };
+    ApiError::new(ErrorCode::Timeout, message).with_hint(hint)
 }

@@ -11,7 +11,7 @@ use weir_node::NodeError;
 use weir_protocol::{BranchRequest, BranchResponse};
 use weir_sync::{AdminChange, HubAddress, Membership, NodeState};
 
-use super::cluster::CONTINUE_HINT;
+use super::cluster::create_timeout_error;
 use super::directory::ClusterDirectory;
 use super::membership::{ClusterView, call_any_hub, publish_changes};
 use super::status::{ClusterStatus, HubReport, HubState};
@@ -104,10 +104,7 @@ pub(super) fn wait_until_stable(
     )?;
     match find_obstacle(&status) {
         None => Ok(status),
-        Some(obstacle) => Err(
-            ApiError::new(ErrorCode::Timeout, format!("timed out: {obstacle}"))
-                .with_hint(CONTINUE_HINT),
-        ),
+        Some(obstacle) => Err(create_timeout_error(format!("timed out: {obstacle}"))),
     }
 }
 

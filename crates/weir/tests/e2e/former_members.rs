@@ -135,6 +135,15 @@ fn rebuild_starts_a_new_cluster_from_old_configurations() {
     set_creation_time(&cluster, None);
     let _hubs = FIRST_HUBS.map(|name| cluster.spawn_hub(name));
     wait_for_first_hubs(&cluster, "weir cluster rebuild");
+    for command in ["up", "wait"] {
+        let error = cluster
+            .run_cluster_command(&[command, "--timeout", "3"])
+            .expect_error(4, "timeout");
+        assert!(
+            error.to_string().contains("waiting may not suffice"),
+            "{error}"
+        );
+    }
     cluster.run_cluster_command(&["rebuild"]).expect_success();
     let tip = land_commit(&cluster, "first");
     assert_eq!(get_confirmed_tip(&cluster), tip);
