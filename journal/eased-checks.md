@@ -55,7 +55,7 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | Aborts, retried reverts, a repeated `branch protect`, absent LFS objects, streams without their last line, unidentified file systems, backups | The old tests asserted the bugs, or relied on them. The new ones assert the right results | Kept |
 | `a_hub_that_is_short_of_cpu_converges_within_a_minute` runs the slow hub once a second, not once in ten pushes | The old test paused the hub for as long as a push waited, so under any delay it became a dead hub. The pushes, the window and the 60 s are the same, no push may fail any more, and it fails without the fix | Kept. A tester (a model) found it no weaker |
 | Two tests in `former_members` remove their first dead hub with `--force` | They need a push with one copy, which a plain removal [no longer leaves](removal-leaves-one-copy.md). Their assertions are the same | Awaits a check |
-| The expected failure for a restore's epoch moved from weir-consensus to weir-sync | It required rising epochs from hubs with no memory and no clock. The new one keeps the position files, and a second test covers their loss | Awaits a check |
+| The expected failure for a restore's epoch moved from weir-consensus to weir-sync | It required rising epochs from hubs with no memory and no clock. The new one keeps the position files, and a second test covers their loss | A tester found it weaker. The old test is back unchanged, with a known issue, and the new one also restores each hub alone |
 | `verification_reports_a_log_that_ends_before_its_checkpoint` flushes before its last verification | A start that writes nothing used to erase the evidence. The test now asserts that it does not | Awaits a check |
 | `position_files_of_every_release_decode` expects a checksum after a header | The format of 0.5.0 changed; the cases of earlier releases did not | Awaits a check |
 | Two former expected failures expect a refusal first: the import of a tree's `.git`, and the upgrade of a submodule in a private commit | Each then follows the error's hint, and makes its old assertion | Awaits a check |
@@ -85,3 +85,5 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
   `scoped_leaf_lists_the_source_of_a_lost_landing_that_it_holds` deletes the log of landings, so that its source stays a fork.
 - `a_tree_in_the_lower_layer_of_an_overlay_is_used_and_removed` commits on a task branch, so that its removal still needs no `--force`.
 - [The simulated watch limit](simulated-watch-limit.md) no longer counts a watch that exists, as the kernel's does not. No assertion changed.
+- `a_result_that_waited_at_a_paused_hub_does_not_replace_a_later_one` waits until `SIGSTOP` has stopped every thread. In 5 of 400 runs under load its request got 200, and the later result
+  still stood, as when a hub answers before it stops. With the wait, 400 of 400 passed. Its assertions are unchanged. This awaits a check.

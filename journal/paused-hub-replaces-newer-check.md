@@ -11,7 +11,7 @@ A request that is older than the value and than 250 ms gets 503 if the present r
 
 **By nature.** A request that is delayed before it reaches the hub's kernel, as in a proxy, looks like a new one.
 
-**Open, without a test.** Another tester (a model) showed that a later request on the same connection hides the delay, since `TCP_INFO` dates only the last bytes. It was found too late for an attempt.
+A later request on the same connection [hid the delay](pipelined-bytes-hide-age-of-check.md).
 
 **Cost.** One more number in a fence. A `PUT` that changes a result during an election must be repeated.
 

@@ -1,11 +1,13 @@
-# A connection whose response is not read outlives its token (open)
+# A connection whose response was not read outlived its token
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A client fills a hub's connection limit with streams that it does not read. After `token revoke` they stay open, and other clients are still refused.
+**How it showed.** A client fills a hub's connection limit with streams that it does not read. After `token revoke` they stay open, and other clients are still refused.
 
 **Cause.** The token is checked when the response's body is polled, and nothing polls it while the socket's buffer is full. The kernel ends such a connection after 15 minutes.
 
-**Why it is open.** It was found too late for an attempt. The check belongs beside the connection's own future, where it must not cut off a 401 that is being sent.
+**Fix.** A connection keeps the token of its latest response. While a write is blocked, it checks that token each second, and fails if it is revoked or has expired. A 401 to a client that reads is not blocked, so it still arrives.
 
-**Test:** the expected failure `http::access::a_revocation_closes_the_connections_whose_responses_are_not_read`.
+**Cost.** One timer for each blocked response.
+
+**Test:** `http::access::a_revocation_closes_the_connections_whose_responses_are_not_read`.

@@ -25,3 +25,13 @@ pub fn get_last_data_age(socket: RawFd) -> io::Result<Duration> {
     }
     Ok(Duration::from_millis(info.tcpi_last_data_recv.into()))
 }
+
+/// Returns whether the kernel holds data of `socket` that this process has not read.
+pub fn has_unread_data(socket: RawFd) -> io::Result<bool> {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: `FIONREAD` writes one `c_int`.
+    if unsafe { libc::ioctl(socket, libc::FIONREAD, &raw mut byte_count) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(byte_count > 0)
+}

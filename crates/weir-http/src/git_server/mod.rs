@@ -98,7 +98,12 @@ impl GitServer {
         let server = Arc::new(self);
         let router = routes::create_router(server.clone());
         tokio::join!(
-            listener.accept_connections(move |stream| serve_connection(router.clone(), stream)),
+            listener.accept_connections(move |stream| serve_connection(
+                router.clone(),
+                stream,
+                Arc::default(),
+                std::time::Instant::now()
+            )),
             server.repeat_job(UPDATE_INTERVAL, |server| server
                 .mirror
                 .update(&server.leaf.get_bridge())),

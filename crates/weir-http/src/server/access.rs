@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::task::{self, Poll, ready};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -15,6 +16,7 @@ use futures_util::{StreamExt, stream};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_sync::Access;
 
+use super::connection::CONNECTION;
 use super::context::Context;
 use super::response::{HttpError, HttpResult};
 
@@ -89,6 +91,12 @@ async fn run_while_authenticated(
         result
     })
     .await?;
+    let token = ResponseToken {
+        context: context.clone(),
+        secret: secret.clone(),
+        timer: None,
+    };
+    CONNECTION.with(|state| state.lock().token = Some(token));
     Ok(response.map(|body| {
         if body.size_hint().exact().is_some() {
             return body;
@@ -104,6 +112,31 @@ async fn run_while_authenticated(
             result
         }))
     }))
+}
+
+/// The token for which a response is sent. Nothing polls the body while its client does not read.
+pub(super) struct ResponseToken {
+    context: Context,
+    secret: String,
+    timer: Option<tokio::time::Interval>,
+}
+
+impl ResponseToken {
+    /// Is ready once the token is revoked or has expired.
+    pub(super) fn poll_invalidation(&mut self, task: &mut task::Context<'_>) -> Poll<ApiError> {
+        let timer = self
+            .timer
+            .get_or_insert_with(|| create_timer(STREAM_CHECK_INTERVAL));
+        loop {
+            ready!(timer.poll_tick(task));
+            timer.reset();
+            if let Err(error) = self.context.authenticate_token(&self.secret)
+                && error.code == ErrorCode::Unauthenticated
+            {
+                return Poll::Ready(error);
+            }
+        }
+    }
 }
 
 fn create_timer(period: Duration) -> tokio::time::Interval {

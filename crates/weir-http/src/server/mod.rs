@@ -5,6 +5,7 @@ mod archive;
 mod arrival;
 mod body;
 mod branch_events;
+mod connection;
 mod content;
 mod context;
 mod events;
@@ -21,7 +22,7 @@ mod writes;
 
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::http::{HeaderValue, Method, Uri, header};
@@ -38,6 +39,8 @@ use weir_node::tls::ServerStream;
 use weir_node::{HttpHandler, HubHandle};
 
 pub(crate) use self::access::{BASIC_CHALLENGE, find_token};
+use self::arrival::{ArrivalTracker, PauseDetector};
+use self::connection::{CONNECTION, ConnectionState, TrackedStream};
 use self::context::Context;
 pub(crate) use self::context::convert_join_error;
 use self::request::{NoParameters, Parameters};
@@ -55,16 +58,22 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
 
-/// Returns the function that serves a hub's HTTPS connections.
+/// Returns the function that serves a hub's HTTPS connections. Call it on the runtime that serves them.
 pub fn create_handler() -> HttpHandler {
     let current: Mutex<Option<(HubHandle, Router)>> = Mutex::new(None);
-    Arc::new(move |hub, stream| {
+    let pauses = PauseDetector::start();
+    Arc::new(move |hub, stream, accept_time| {
         let mut current = current.lock();
         // Connections share caches and limits, until the hub reopens its store after a failed write.
         current.take_if(|(cached_hub, _)| !std::ptr::eq(cached_hub.store(), hub.store()));
         let (_, router) =
             current.get_or_insert_with(|| (hub.clone(), create_router(Context::new(hub))));
-        Box::pin(serve_connection(router.clone(), stream))
+        Box::pin(serve_connection(
+            router.clone(),
+            stream,
+            pauses.clone(),
+            accept_time,
+        ))
     })
 }
 
@@ -177,15 +186,27 @@ async fn add_security_headers(mut response: Response) -> Response {
     response
 }
 
-pub(crate) async fn serve_connection(router: Router, mut stream: ServerStream) {
+pub(crate) async fn serve_connection(
+    router: Router,
+    mut stream: ServerStream,
+    pauses: Arc<PauseDetector>,
+    accept_time: Instant,
+) {
     let socket = stream.get_ref().0.as_raw_fd();
     let address = stream.get_ref().0.peer_addr();
     let address = address.map(|address| address.ip().to_canonical().to_string());
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
-        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router));
-    let connection = arrival::SOCKET.scope(socket, connection);
+        .serve_connection(
+            TokioIo::new(TrackedStream(&mut stream)),
+            TowerToHyperService::new(router),
+        );
+    let state = ConnectionState {
+        arrivals: ArrivalTracker::new(socket, pauses, accept_time),
+        token: None,
+    };
+    let connection = CONNECTION.scope(Mutex::new(state), connection);
     if let Err(error) = fairness::serve_peer(address.unwrap_or_default(), connection).await {
         // No TLS close_notify is sent, so even an HTTP/1.0 client can tell an aborted body from a whole one.
         tracing::debug!(%error, "an HTTP connection failed");

@@ -127,6 +127,7 @@ struct Admission {
 
 struct AdmittedConnection {
     stream: ServerStream,
+    start_time: Instant,
     certified_hub: Option<String>,
     _client_permit: Option<OwnedSemaphorePermit>,
 }
@@ -169,6 +170,7 @@ impl Admission {
         }
         Some(AdmittedConnection {
             stream,
+            start_time,
             certified_hub,
             _client_permit: client_permit,
         })
@@ -189,13 +191,14 @@ async fn count_blocking_reads(hub: HubHandle, task: impl Future<Output = ()>) {
 async fn serve_connection(hub: HubHandle, admitted: AdmittedConnection, http_handler: HttpHandler) {
     let AdmittedConnection {
         stream,
+        start_time,
         certified_hub,
         _client_permit,
     } = admitted;
     if is_wire_protocol(&stream) {
         hub.driver.serve_connection(stream, certified_hub).await;
     } else if allow_long_pauses(&stream).is_ok() {
-        http_handler(hub, stream).await;
+        http_handler(hub, stream, start_time).await;
     }
 }
 

@@ -41,8 +41,12 @@ pub const TIP_LOG_DIRECTORY: &str = "consensus";
 const REOPEN_DELAYS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
 
 /// Serves one HTTPS connection. The future is dropped when the hub stops.
-pub type HttpHandler =
-    Arc<dyn Fn(HubHandle, ServerStream) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
+/// The last argument is the time at which its handshake began.
+pub type HttpHandler = Arc<
+    dyn Fn(HubHandle, ServerStream, std::time::Instant) -> Pin<Box<dyn Future<Output = ()> + Send>>
+        + Send
+        + Sync,
+>;
 
 /// Runs a hub until `shutdown` completes. After a failed write or fsync, it closes its connections and
 /// recovers its store as after a crash, again and again if need be.

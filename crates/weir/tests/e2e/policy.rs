@@ -1,11 +1,12 @@
 //! Allowed tokens and required checks, through each interface.
 
+use std::io::{Read, Write};
 use std::time::Duration;
 use std::{fs, thread};
 
 use serde_json::json;
 
-use crate::http::{Api, build_manifest, hash_blob};
+use crate::http::{Api, build_manifest, connect_tls, hash_blob};
 use crate::support::{Agent, Cluster, Signal, get_string, run_git, wait_until};
 
 /// Returns a cluster whose `main` has one commit and the policy `options`, with an agent of the token `default`.
@@ -213,6 +214,18 @@ fn tag_is_refused_the_name_of_a_branch_that_the_leaf_has_not_pulled() {
     outcome.expect_error(1, "already_exists");
 }
 
+/// Returns once every thread of the hub has stopped. They all run until one of them has taken the signal.
+fn pause_hub(cluster: &Cluster, name: &str) {
+    let directory = format!("/proc/{}/task", cluster.get_hub(name).pid.unwrap());
+    cluster.signal_hub(name, Signal::STOP);
+    wait_until("every thread of the hub has stopped", || {
+        fs::read_dir(&directory).unwrap().all(|entry| {
+            fs::read_to_string(entry.unwrap().path().join("status"))
+                .is_ok_and(|status| status.contains("State:\tT"))
+        })
+    });
+}
+
 #[test]
 fn a_result_that_waited_at_a_paused_hub_does_not_replace_a_later_one() {
     for is_leader_paused in [false, true] {
@@ -236,7 +249,7 @@ fn a_result_that_waited_at_a_paused_hub_does_not_replace_a_later_one() {
             let body = json!({"state": state}).to_string();
             api.send("PUT", &format!("{target}/unit"), body.as_bytes())
         };
-        cluster.signal_hub(&names[0], Signal::STOP);
+        pause_hub(&cluster, &names[0]);
         let reply = thread::scope(|scope| {
             let request = scope.spawn(|| put_result(&paused_api, "passed"));
             thread::sleep(Duration::from_secs(1));
@@ -254,6 +267,62 @@ fn a_result_that_waited_at_a_paused_hub_does_not_replace_a_later_one() {
             put_result(&paused_api, "passed").parse_json()["checks"][0]["state"] == "passed"
         });
     }
+}
+
+#[test]
+fn a_pipelined_request_does_not_hide_the_age_of_a_result() {
+    let cluster = Cluster::start(3);
+    let arguments = ["token", "create", "ci", "--check", "unit"];
+    let token = get_string(
+        &cluster.run_admin_command(&arguments).expect_json(),
+        "token",
+    );
+    let api = Api::connect(&cluster, "hub-1").with_authorization(&format!("Bearer {token}"));
+    let id = api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    let target = format!("/v1/manifests/{id}/checks/unit");
+    let body = r#"{"state":"passed"}"#;
+    let request = format!(
+        "PUT {target} HTTP/1.1\r\nhost: hub\r\nauthorization: Bearer {token}\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let mut stream = connect_tls(&cluster, "hub-3");
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    pause_hub(&cluster, "hub-3");
+    stream.write_all(request.as_bytes()).unwrap();
+    thread::sleep(Duration::from_secs(1));
+    wait_until("the later result is recorded", || {
+        api.send("PUT", &target, br#"{"state":"failed"}"#).status == 200
+    });
+    thread::sleep(Duration::from_secs(1));
+    stream
+        .write_all(b"GET /healthz HTTP/1.1\r\nhost: hub\r\nconnection: close\r\n\r\n")
+        .unwrap();
+    cluster.signal_hub("hub-3", Signal::CONT);
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).unwrap();
+    assert_eq!(String::from_utf8_lossy(&status_line), "HTTP/1.1 503");
+}
+
+#[test]
+fn protecting_a_branch_tells_the_heads_of_a_revoked_token_from_those_of_its_successor() {
+    let (cluster, _agent, root) = start_with_policy(&[]);
+    let push_head = |api: &Api, day: u32| {
+        let entries = json!([{"path": format!("file-{day}"), "mode": "file", "text": "text"}]);
+        let mut manifest = build_manifest(&[&root], "Head", entries);
+        manifest["branch"] = "release".into();
+        manifest["time"] = format!("2027-01-0{day}T00:00:00Z").into();
+        api.push_manifest(&manifest)
+    };
+    let leaked_id = push_head(&connect_with_token(&cluster, &["rotated"]), 2);
+    cluster
+        .run_admin_command(&["token", "revoke", "rotated"])
+        .expect_success();
+    let api = connect_with_token(&cluster, &["rotated"]);
+    let [valid_id, _] = [1, 3].map(|day| push_head(&api, day));
+    cluster
+        .run_admin_command(&["branch", "protect", "release"])
+        .expect_success();
+    assert_adoption(&cluster, &api, &valid_id, &leaked_id);
 }
 
 #[test]
@@ -275,6 +344,11 @@ fn protecting_a_branch_does_not_land_a_head_of_a_revoked_token() {
     ] {
         cluster.run_admin_command(&arguments).expect_success();
     }
+    assert_adoption(&cluster, &api, &oldest_id, &leaked_id);
+}
+
+/// Asserts that the leader lands `valid_id` on `release`, and refuses `leaked_id`.
+fn assert_adoption(cluster: &Cluster, api: &Api, valid_id: &str, leaked_id: &str) {
     let get_status = |id: &str| {
         let target = format!("/v1/landing-status?source={id}&branch=release");
         get_string(&api.get(&target).expect_json(), "status")
@@ -285,9 +359,9 @@ fn protecting_a_branch_does_not_land_a_head_of_a_revoked_token() {
             .contains(&format!("{leaked_id} of release was not landed"))
     };
     wait_until("the leader has decided on both heads", || {
-        get_status(&oldest_id) == "landed"
-            && (get_status(&leaked_id) == "landed"
+        get_status(valid_id) == "landed"
+            && (get_status(leaked_id) == "landed"
                 || cluster.list_hub_names().iter().any(is_refusal_logged))
     });
-    assert_eq!(get_status(&leaked_id), "unlanded");
+    assert_eq!(get_status(leaked_id), "unlanded");
 }

@@ -10,6 +10,7 @@ use weir_format::{Kind, Lane, Record};
 use weir_node::WireClient;
 use weir_sync::NodeState;
 
+use crate::http::{Api, EventStream};
 use crate::support::hubs::{ChildProcess, block_on, generate_bytes, push_records};
 use crate::support::{Cluster, build_command, wait_until};
 use crate::tls::run_curl;
@@ -161,6 +162,8 @@ fn external_tools_show_that_a_hub_whose_fsync_blocks_is_unhealthy() {
     let cluster = Cluster::start(3);
     let is_healthy = || is_first_hub_healthy(&cluster);
     assert!(is_healthy());
+    let api = Api::connect(&cluster, "hub-1");
+    let mut events = EventStream::open(&api, "", "");
     let tracer = inject_fault(&cluster, "fdatasync", "delay_enter=120s");
     let mut push_count = 0;
     wait_until("hub-1 is unhealthy", || {
@@ -171,6 +174,20 @@ fn external_tools_show_that_a_hub_whose_fsync_blocks_is_unhealthy() {
     let metrics = run_curl(&cluster, "127.0.0.1", "/metrics", &[]).stdout;
     let metrics = String::from_utf8(metrics).unwrap();
     assert!(metrics.contains("\nweir_stalled 1\n") && metrics.contains("\nweir_serving 0\n"));
+    let get_status = |api: &Api| {
+        api.start_request("GET", "/v1/events", &[], ())
+            .unwrap()
+            .status()
+    };
+    // The unknown token may be a new one, which the hub cannot store.
+    assert_eq!(
+        [&api, &api.with_authorization("Bearer unknown")].map(get_status),
+        [503, 503]
+    );
+    let start_time = Instant::now();
+    while events.read_event().is_some() {}
+    // The client's own timeout would end the stream too.
+    assert!(start_time.elapsed() < Duration::from_secs(40));
     drop(tracer);
     wait_until("hub-1 is healthy", is_healthy);
     cluster.wait_for_state("hub-1", NodeState::Serving);

@@ -307,7 +307,6 @@ fn a_recovering_hub_gives_no_final_answer_about_a_read_only_token() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: unread responses outlive their token")]
 fn a_revocation_closes_the_connections_whose_responses_are_not_read() {
     let cluster = Cluster::start(2);
     let api = Api::connect(&cluster, "hub-1");
@@ -326,6 +325,6 @@ fn a_revocation_closes_the_connections_whose_responses_are_not_read() {
     run_token_command(&cluster, &["revoke", "leaked"]);
     assert!(
         count_descriptors() + 20 <= open_count,
-        "known issue: unread responses outlive their token"
+        "unread responses outlive their token"
     );
 }

@@ -1,6 +1,8 @@
 //! An HTTPS client that knows only what `client.toml` says.
 
-use std::io::Read;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
 
 use serde_json::Value;
 use ureq::http::{HeaderMap, Request, Response};
@@ -176,4 +178,27 @@ impl Reply {
         assert_eq!(error["retryable"], self.headers.contains_key("retry-after"));
         error
     }
+}
+
+/// Returns a TLS connection to `hub_name` whose handshake is complete, for bytes that a stock client does not send.
+#[allow(deprecated, reason = "the hubs use the ring provider too")]
+pub fn connect_tls(cluster: &Cluster, hub_name: &str) -> impl Read + Write + use<> {
+    let authority =
+        Certificate::from_pem(cluster.read_client_setting("ca_certificate").as_bytes()).unwrap();
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(authority.der().into()).unwrap();
+    let config = rustls::ClientConfig::builder_with_provider(
+        rustls::crypto::ring::default_provider().into(),
+    )
+    .with_safe_default_protocol_versions()
+    .unwrap()
+    .with_root_certificates(roots)
+    .with_no_client_auth();
+    let server_name = "127.0.0.1".try_into().unwrap();
+    let mut connection = rustls::ClientConnection::new(Arc::new(config), server_name).unwrap();
+    let url = cluster.get_hub(hub_name).api_url;
+    let mut socket = TcpStream::connect(url.trim_start_matches("https://")).unwrap();
+    socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
+    connection.complete_io(&mut socket).unwrap();
+    rustls::StreamOwned::new(connection, socket)
 }

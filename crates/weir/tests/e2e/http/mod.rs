@@ -17,7 +17,8 @@ mod transfers;
 use serde_json::{Value, json};
 use weir_format::{Id, Kind};
 
-pub use client::Api;
+pub use client::{Api, connect_tls};
+pub use events::EventStream;
 
 /// Returns a manifest document that is a delta on its first parent.
 pub fn build_manifest(parents: &[&str], message: &str, entries: Value) -> Value {
