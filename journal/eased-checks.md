@@ -54,12 +54,12 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | Assertions that build directories are bind mounts | The mounts are gone, and every assertion on behaviour stayed | Kept |
 | Aborts, retried reverts, a repeated `branch protect`, absent LFS objects, streams without their last line, unidentified file systems, backups | The old tests asserted the bugs, or relied on them. The new ones assert the right results | Kept |
 | `a_hub_that_is_short_of_cpu_converges_within_a_minute` runs the slow hub once a second, not once in ten pushes | The old test paused the hub for as long as a push waited, so under any delay it became a dead hub. The pushes, the window and the 60 s are the same, no push may fail any more, and it fails without the fix | Kept. A tester (a model) found it no weaker |
-| Two tests in `former_members` remove their first dead hub with `--force` | They need a push with one copy, which a plain removal [no longer leaves](removal-leaves-one-copy.md). Their assertions are the same | Awaits a check |
+| Two tests in `former_members` remove their first dead hub with `--force` | They need a push with one copy, which a plain removal [no longer leaves](removal-leaves-one-copy.md). Their assertions are the same | Kept. A tester (a model) found it as strict |
 | The expected failure for a restore's epoch moved from weir-consensus to weir-sync | It required rising epochs from hubs with no memory and no clock. The new one keeps the position files, and a second test covers their loss | A tester found it weaker. The old test is back unchanged, with a known issue, and the new one also restores each hub alone |
-| `verification_reports_a_log_that_ends_before_its_checkpoint` flushes before its last verification | A start that writes nothing used to erase the evidence. The test now asserts that it does not | Awaits a check |
-| `position_files_of_every_release_decode` expects a checksum after a header | The format of 0.5.0 changed; the cases of earlier releases did not | Awaits a check |
-| Two former expected failures expect a refusal first: the import of a tree's `.git`, and the upgrade of a submodule in a private commit | Each then follows the error's hint, and makes its old assertion | Awaits a check |
-| `dead_hub_is_replaced_beside_a_draining_one` reads the draining state from `cluster status` | It failed 3 of 104 runs although the hub was draining. It looked that hub up in `client.toml`, which drops it if the removal is acknowledged. The assertion is the same | Awaits a check |
+| `verification_reports_a_log_that_ends_before_its_checkpoint` flushes before its last verification | A start that writes nothing used to erase the evidence. The test now asserts that it does not | Kept. A tester (a model) found it as strict |
+| `position_files_of_every_release_decode` expects a checksum after a header | The format of 0.5.0 changed; the cases of earlier releases did not | Kept. A tester (a model) found it as strict |
+| Two former expected failures expect a refusal first: the import of a tree's `.git`, and the upgrade of a submodule in a private commit | Each then follows the error's hint, and makes its old assertion | Kept. A tester (a model) found it as strict |
+| `dead_hub_is_replaced_beside_a_draining_one` reads the draining state from `cluster status` | It failed 3 of 104 runs although the hub was draining. It looked that hub up in `client.toml`, which drops it if the removal is acknowledged. The assertion is the same | Kept. A tester (a model) found it as strict |
 
 ## New tests
 

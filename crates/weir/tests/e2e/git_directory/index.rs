@@ -480,3 +480,19 @@ fn edit_after_a_hard_reset_is_committed_after_a_stash() {
     alice.run_git("stash pop");
     alice.run_json(&["commit", "-m", "Edit"]);
 }
+
+#[test]
+fn in_place_edit_after_a_mixed_reset_is_refused_after_one_checkout() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "");
+    alice.commit_and_push("Task");
+    land_task(&alice, "landed", &["library.txt"]);
+    alice.run_git("branch newest");
+    alice.run_json(&["checkout", "task"]);
+    alice.run_git("reset newest");
+    alice.write_file("library.txt", "edited\n");
+    alice
+        .try_json(&["commit", "-m", "Squashed"])
+        .expect_error(1, "invalid_state");
+}
