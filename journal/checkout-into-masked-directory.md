@@ -11,3 +11,7 @@
 **Cost.** One `statx` for each directory of an update.
 
 **Test.** `checkout_into_a_masked_directory_is_refused` in `crates/weir/tests/e2e/working_tree/environments.rs`.
+
+**Two faults of that fix,** found by a tester (a model). A tmpfs over a directory without tracked files took a checkout's new files, which then counted as deleted outside the sandbox.
+That checkout now fails (`checkout_into_a_mask_without_tracked_files_is_refused`); an untracked mount on a disk still counts as a volume. And a volume whose tracked files were all deleted could
+never be written again. A `restore` that names all of them now refills it, unless it is a tmpfs (`emptied_volume_is_restored_only_whole`).

@@ -15,3 +15,6 @@
 reset to `HEAD` now voids that evidence (`edit_after_a_hard_reset_is_committed_after_a_stash`).
 
 **Test.** `edit_of_the_lines_that_a_mixed_reset_left_behind_is_refused` in `crates/weir/tests/e2e/git_directory/index.rs`.
+
+**That exception is undone.** A tester (a model) showed that a stash or a plain reset then let the edit after a mixed reset through, which is worse. Its test is now an
+expected failure, and `edit_after_a_mixed_reset_is_refused_after_a_stash_or_a_plain_reset` covers the loss.

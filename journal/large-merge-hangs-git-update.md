@@ -12,3 +12,4 @@ On a loaded machine the large merge takes 1 s, or 10 s with two commits for each
 **Cost.** Past 4,096 answers git finds no merge base. Past 1,000 commits, each update still writes them all again.
 
 **Test.** `crates/weir/tests/e2e/git_directory/large_histories.rs`. The repeated merges differ only in time, and have none.
+With the fix reverted, that test hung for 150 s in place of failing, so its merge now has the tests' usual timeout.

@@ -13,3 +13,4 @@
 **Cost.** The lock is polled.
 
 **Test.** Two in `crates/weir/src/daemon/pipes.rs`, of which one is expected to fail.
+With the fix reverted, `connection_beside_a_paused_client_times_out` fails after 60 s.

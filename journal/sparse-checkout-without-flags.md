@@ -18,3 +18,6 @@ and git commits it as one too. A notice was no fix. `weir git init` now records 
 
 **A fault of the first fix,** found by a tester (a model): a file that the tree had added outside the patterns could not be deleted. The patterns now apply only if the index has no flag at all
 (`file_that_was_added_outside_a_sparse_checkout_can_be_deleted`).
+
+**A fault of the second,** found by a tester (a model): one flag set after `read-tree` made all other absent files deletions. The flags do not tell the two cases apart, so such a
+deletion now needs `--allow` (`file_outside_a_sparse_checkout_is_not_deleted_if_only_others_have_flags`).

@@ -13,3 +13,7 @@
 **Cost.** `commit --dry-run --json` gains `landing_branch`.
 
 **Tests.** `resolution_lands_although_a_hook_stashes` and `commit_fails_if_a_hook_aborts_the_merge` in `crates/weir/tests/e2e/git_directory/hooks.rs`.
+
+**Two faults of that fix,** found by a tester (a model). If the hook's `stash pop` failed, its edit of the task's version passed for the resolution, and undid the other side. And after a refusal
+the merge stayed aborted, so a repeat landed nothing. If the hook leaves a stash, any edit of a staged file now counts as undoing it. Undone files and `MERGE_HEAD` are put back before the commit
+fails, which discards the hook's edits of those files (`merge_stays_pending_if_a_hook_undoes_its_changes`).

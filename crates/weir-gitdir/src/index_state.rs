@@ -184,20 +184,14 @@ impl IndexState {
         let reflog = Reflog::read(files, record)?;
         let resets = list_resets(&reflog, record, &graph, &mut state.unrelated_rebases)?;
         let sides = [&base_files, &staged_files];
-        // `git stash` and a plain `git reset` drop stat data too.
-        let has_unstaged = reflog
-            .get_new_entries()
-            .iter()
-            .any(|entry| entry.old_id == entry.new_id && entry.message.starts_with("reset"));
         // git replaces each file that it writes, and records its stat data. `git add` records that too.
         let is_unwritten = |path: &[u8]| {
             let full_path = files.path.with_file_name(OsStr::from_bytes(path));
             let birth_time = full_path.symlink_metadata().and_then(|file| file.created());
             birth_time.is_ok_and(|time| Some(time) < record.move_time)
-                || !has_unstaged
-                    && index
-                        .entry_by_path(path.into())
-                        .is_some_and(|entry| entry.stat == Default::default())
+                || index
+                    .entry_by_path(path.into())
+                    .is_some_and(|entry| entry.stat == Default::default())
         };
         state.reset_files = list_reset_files(
             files,

@@ -98,6 +98,11 @@ impl From<Error> for ApiError {
                  with `--no-skip-worktree PATH` or `--no-assume-unchanged PATH`",
             )
             .with_detail("paths", escape_paths(&paths)),
+            Error::AbsentOutsideSparseCheckout(paths) => create_error(
+                ErrorCode::InvalidState,
+                "keep them with `git sparse-checkout reapply`, or delete them with `weir commit --allow PATH`",
+            )
+            .with_detail("paths", escape_paths(&paths)),
             Error::StaleAfterGitReset(paths) => create_error(
                 ErrorCode::InvalidState,
                 "if git ran while no hub was in reach, run `weir pull` and try again. Otherwise \
@@ -126,7 +131,7 @@ impl From<Error> for ApiError {
                 ErrorCode::InvalidState,
                 "add its path to `.weirignore`, or move the files out of the tree",
             ),
-            Error::MaskedDirectory(_) => create_error(ErrorCode::InvalidState, "run the command outside the sandbox, or unmount that directory"),
+            Error::MaskedDirectory(_) => create_error(ErrorCode::InvalidState, "run the command outside the sandbox, or unmount that directory; if it is a volume whose files you deleted, name it to `weir restore`"),
             Error::UnreadableIgnoreRules(paths) => create_error(
                 ErrorCode::InvalidState,
                 "make the rules readable, or take each new file with `weir commit --allow PATH`",

@@ -70,6 +70,9 @@ pub enum Error {
     /// git does not compare these paths with its index, and they have or would get a change.
     #[error("a sparse checkout, `--skip-worktree` or `--assume-unchanged` would hide changes to {}", list_paths(.0))]
     HiddenByGit(Vec<Vec<u8>>),
+    /// These tracked files are absent and outside the sparse checkout's patterns, and have no flag in git's index.
+    #[error("the commit would delete files outside the sparse checkout: {}", list_paths(.0))]
+    AbsentOutsideSparseCheckout(Vec<Vec<u8>>),
     /// git moved `HEAD` without the files, or reverted more than one commit, so these paths lack earlier changes.
     #[error("after a reset, rebase or revert in git, a commit would undo the changes of earlier commits to {}", list_paths(.0))]
     StaleAfterGitReset(Vec<Vec<u8>>),

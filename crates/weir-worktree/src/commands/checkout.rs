@@ -9,7 +9,7 @@ use weir_history::Change;
 use super::candidates::find_candidates;
 use super::git_checks::{check_git_state, list_ignored_files};
 use crate::open_tree::OpenTree;
-use crate::scan::{Exception, RuleSource, Scope};
+use crate::scan::{Exception, RuleSource, Scope, list_emptied_volumes};
 use crate::update::{Overwrite, Update, apply_update};
 use crate::{Context, Error, PendingMerge, Result, TreeState};
 
@@ -125,10 +125,12 @@ pub(crate) fn restore(
 ) -> Result<usize> {
     let scope = Scope::from_arguments(paths);
     let hidden_paths = paths.iter().filter(|path| context.is_hidden_by_git(path));
-    let mut modified_paths =
-        list_modified_paths(tree, context, &scope, &hidden_paths.cloned().collect())?;
+    let volume_paths = list_emptied_volumes(tree.create_scanner().0, paths)?;
+    let hidden_paths = hidden_paths.chain(&volume_paths).cloned().collect();
+    let mut modified_paths = list_modified_paths(tree, context, &scope, &hidden_paths)?;
     modified_paths.retain(|path| scope.contains(path));
     let mut update = Update::new(tree.state().clone());
+    update.emptied_volumes = Scope::from_iter(volume_paths);
     let index = tree.cache.index();
     for path in modified_paths {
         let tracked = index.get_file(&path);

@@ -10,7 +10,7 @@ use weir_history::Change;
 use super::candidates::find_candidates;
 use super::conflicts::{check_git_merge_markers, check_moved_conflicts, list_unresolved_conflicts};
 use super::content_check::{ContentChecker, list_ambiguous_paths};
-use super::git_checks::{check_file_modes, check_git_state};
+use super::git_checks::{check_file_modes, check_git_state, check_sparse_deletions};
 use super::git_submodules::{
     apply_submodule_changes, check_submodules_are_kept, select_submodule_changes,
 };
@@ -213,6 +213,7 @@ fn select_candidates<'a>(
         .map(|candidate| &candidate.path)
         .filter(|path| tree.cache.index().get(path).is_none());
     check_moved_conflicts(tree, context.history, added_paths)?;
+    check_sparse_deletions(tree, context, &candidates, allowed)?;
     check_file_modes(tree, context, &candidates, &scope, allowed)?;
     check_git_merge_markers(tree, context.history, &candidates, allowed)?;
     let allowed_paths = allowed

@@ -158,31 +158,9 @@ pub(super) fn remove_hidden_files(
             .hidden_paths
             .values()
             .all(|&kind| kind != HiddenKind::SkipWorktree)
-        && let Some(text) = read_sparse_patterns(&tree.disk.root_path)?
     {
-        let is_included = build_sparse_matcher(&text);
-        let present_paths = Scope::from_iter(
-            candidates
-                .iter()
-                .filter(|file| file.stat.is_some())
-                .map(|file| file.path.clone()),
-        );
-        let merged_paths = Scope::from_iter(
-            tree.state()
-                .merge
-                .iter()
-                .flat_map(|merge| merge.paths.iter().cloned()),
-        );
-        let mut cursor = tree.disk.create_cursor();
-        candidates.retain(|Candidate { path, .. }| {
-            git.hidden_paths.contains_key(&**path)
-                || is_included(path)
-                || git.removed_paths.binary_search(&&**path).is_ok()
-                || allowed.iterate_paths().any(|other| other == path)
-                || merged_paths.contains(path)
-                || present_paths.contains(path)
-                || !matches!(cursor.stat(path), Ok(None))
-        });
+        let paths = list_unflagged_sparse_paths(tree, context, candidates, allowed)?;
+        candidates.retain(|file| paths.binary_search(&file.path).is_err());
     }
     candidates.retain(|file| match git.hidden_paths.get(&*file.path) {
         Some(HiddenKind::SkipWorktree) if is_sparse && file.stat.is_some() => true,
@@ -192,6 +170,58 @@ pub(super) fn remove_hidden_files(
         _ => true,
     });
     Ok(())
+}
+
+/// Fails if `candidates` delete a file outside a sparse checkout. While other files have flags, that may be the agent's
+/// deletion, or a file that has lost its flag.
+pub(super) fn check_sparse_deletions(
+    tree: &OpenTree,
+    context: Context<'_>,
+    candidates: &[Candidate],
+    allowed: &Scope,
+) -> Result<()> {
+    let mut paths = list_unflagged_sparse_paths(tree, context, candidates, allowed)?;
+    paths.retain(|path| !allowed.contains(path));
+    if paths.is_empty() {
+        Ok(())
+    } else {
+        Err(Error::AbsentOutsideSparseCheckout(paths))
+    }
+}
+
+/// Returns the paths of the absent `candidates` that git's index has without a flag, outside a sparse checkout's patterns.
+fn list_unflagged_sparse_paths(
+    tree: &OpenTree,
+    context: Context<'_>,
+    candidates: &[Candidate],
+    allowed: &Scope,
+) -> Result<Vec<Vec<u8>>> {
+    let mut paths = Vec::new();
+    if let Some(git) = context.git
+        && candidates.iter().any(|file| file.stat.is_none())
+        && let Some(text) = read_sparse_patterns(&tree.disk.root_path)?
+        && is_sparse_checkout(&tree.disk.root_path)?
+    {
+        let is_included = build_sparse_matcher(&text);
+        let present_files = candidates.iter().filter(|file| file.stat.is_some());
+        let present_paths = Scope::from_iter(present_files.map(|file| file.path.clone()));
+        let merges = tree.state().merge.iter();
+        let merged_paths = Scope::from_iter(merges.flat_map(|merge| merge.paths.iter().cloned()));
+        let mut cursor = tree.disk.create_cursor();
+        for Candidate { path, .. } in candidates {
+            if !git.hidden_paths.contains_key(&**path)
+                && !is_included(path)
+                && git.removed_paths.binary_search(&&**path).is_err()
+                && allowed.iterate_paths().all(|other| other != path)
+                && !merged_paths.contains(path)
+                && !present_paths.contains(path)
+                && matches!(cursor.stat(path), Ok(None))
+            {
+                paths.push(path.clone());
+            }
+        }
+    }
+    Ok(paths)
 }
 
 /// Fails if `core.fileMode` is false, and git would give a file another mode than a commit of `candidates`, which are

@@ -4,10 +4,10 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use weir_format::path::{iterate_ancestors, split_path, to_prefix};
+use weir_format::path::{is_within, iterate_ancestors, split_path, to_prefix};
 
-use super::{Candidate, Scanner};
-use crate::disk::{DirectoryCursor, FileStat, is_mount_point};
+use super::{Candidate, Scanner, Scope};
+use crate::disk::{DirectoryCursor, FileStat, FileSystem, is_mount_point};
 use crate::error::IoContext;
 use crate::index::Index;
 use crate::{Error, Result};
@@ -50,13 +50,57 @@ pub(crate) fn check_is_unmasked<'a>(
     let mut examined_directories = HashSet::new();
     for directory in paths.flat_map(iterate_ancestors) {
         if examined_directories.insert(directory)
-            && scanner.index.is_tracked(directory)
             && is_masked_directory(&mut cursor, scanner.index, directory)?
+            && (scanner.index.is_tracked(directory) || is_in_memory(&mut cursor, directory)?)
         {
             return Err(Error::MaskedDirectory(directory.to_vec()));
         }
     }
     Ok(())
+}
+
+/// Returns the masked directories on a disk whose tracked files are all at or below `paths` within them. Naming them
+/// says that such a directory is an emptied volume.
+pub(crate) fn list_emptied_volumes(
+    scanner: Scanner<'_>,
+    paths: &[Vec<u8>],
+) -> Result<Vec<Vec<u8>>> {
+    let mut cursor = scanner.disk.create_cursor();
+    let directories = paths
+        .iter()
+        .filter(|path| !path.is_empty())
+        .flat_map(|path| iterate_ancestors(path).chain([&path[..]]));
+    let mut volume_paths = Vec::new();
+    for directory in BTreeSet::from_iter(directories) {
+        if scanner.index.has_files_below(&to_prefix(directory))
+            && is_masked_directory(&mut cursor, scanner.index, directory)?
+            && !is_in_memory(&mut cursor, directory)?
+            && let scope = Scope::from_iter(
+                paths
+                    .iter()
+                    .filter(|path| is_within(path, directory))
+                    .cloned(),
+            )
+            && iterate_tracked_paths(scanner.index, &to_prefix(directory))
+                .all(|path| scope.contains(&path))
+        {
+            volume_paths.push(directory.to_vec());
+        }
+    }
+    Ok(volume_paths)
+}
+
+/// Whether `directory` is a tmpfs other than the tree's. The build directories of a mounted tree are mounts of its own.
+fn is_in_memory(cursor: &mut DirectoryCursor<'_>, directory: &[u8]) -> Result<bool> {
+    let system = cursor.disk.system;
+    let own_device = cursor.stat(b".weir")?.map(|stat| stat.device);
+    let Some(file) = cursor.find(&to_prefix(directory))? else {
+        return Ok(false);
+    };
+    Ok(
+        FileSystem::read(file).in_operation("stat", directory)? == FileSystem::Memory
+            && Some(system.stat(file).in_operation("stat", directory)?.device) != own_device,
+    )
 }
 
 /// Whether `path`, which has `stat` and is no file with content, hides a file.
@@ -90,12 +134,17 @@ fn shows_tracked_file(
     index: &Index,
     directory: &[u8],
 ) -> Result<bool> {
-    for prefix in index.iterate_directories(&to_prefix(directory)) {
-        for (name, _) in index.get_directory(prefix).into_iter().flatten() {
-            if cursor.stat(&[prefix, name].concat())?.is_some() {
-                return Ok(true);
-            }
+    for path in iterate_tracked_paths(index, &to_prefix(directory)) {
+        if cursor.stat(&path)?.is_some() {
+            return Ok(true);
         }
     }
     Ok(false)
+}
+
+fn iterate_tracked_paths(index: &Index, prefix: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    index.iterate_directories(prefix).flat_map(|prefix| {
+        let entries = index.get_directory(prefix).into_iter().flatten();
+        entries.map(move |(name, _)| [prefix, name].concat())
+    })
 }

@@ -44,7 +44,7 @@ use crate::disk::FileSystem;
 use crate::flush::UnsyncedFile;
 use crate::journal::{Journal, Phase, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
-use crate::scan::{Exception, check_is_unmasked};
+use crate::scan::{Exception, Scope, check_is_unmasked};
 use crate::state_directory::UpdateTag;
 use crate::{Context, Error, Result};
 
@@ -67,6 +67,8 @@ pub(crate) struct Update<'a> {
     pub conflict_records: Vec<Record>,
     /// The untracked paths of `overrides` that the next commit takes even if they are ignored.
     pub included_paths: Vec<Vec<u8>>,
+    /// The mounted directories that may be written although they show none of their tracked files.
+    pub emptied_volumes: Scope,
 }
 
 impl Update<'_> {
@@ -81,6 +83,7 @@ impl Update<'_> {
             new_manifest: None,
             conflict_records: Vec::new(),
             included_paths: Vec::new(),
+            emptied_volumes: Scope::default(),
         }
     }
 
@@ -154,7 +157,11 @@ pub(crate) fn apply_update(
         }
     }
     drop(cursor);
-    check_is_unmasked(tree.create_scanner().0, steps.iter().map(|step| step.path))?;
+    let paths = steps.iter().map(|step| step.path);
+    check_is_unmasked(
+        tree.create_scanner().0,
+        paths.filter(|path| !update.emptied_volumes.contains(path)),
+    )?;
     let (plan, prefetched) = context.measure("plan", || -> Result<_> {
         let dirty_paths = tree.kind.list_dirty_paths(tree)?;
         let plan = create_planner(tree, &history)?.plan_update(&steps, &dirty_paths)?;

@@ -79,10 +79,28 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
         // git never writes an index in place.
         fs::hard_link(&runner.index_path, &original_index.index_path)
             .or_else(|_| fs::copy(&runner.index_path, &original_index.index_path).map(drop))?;
+        let old_refs = merge_head
+            .as_ref()
+            .map(|_| original_index.read_refs(&git_directory))
+            .transpose()?;
         let result = runner.run_program("the pre-commit hook", &mut Command::new(hook), &[]);
         // `git stash` deletes `MERGE_HEAD`, which would abort the merge.
-        if let Some(content) = merge_head.filter(|_| !merge_head_path.exists()) {
-            original_index.restore_merge_head(&merge_head_path, &content)?;
+        if let Some((content, [old_head, old_stashes])) = merge_head.zip(old_refs)
+            && !merge_head_path.exists()
+        {
+            let [head, stashes] = original_index.read_refs(&git_directory)?;
+            // A stash that was not popped may have a part of any file's change. git does not log one that equals the last.
+            let has_left_stash = stashes != old_stashes
+                || !stashes.is_empty()
+                    && original_index
+                        .list_changed_paths(&["--cached", "refs/stash"])?
+                        .is_empty();
+            let undone_paths = original_index.list_undone_paths(has_left_stash)?;
+            if !undone_paths.is_empty() && head != old_head {
+                return Err(build_aborted_merge_error());
+            }
+            original_index.restore_files(&undone_paths)?;
+            fs::write(&merge_head_path, content).with_path(&merge_head_path)?;
             // A weir command in the hook has already followed git.
             if client
                 .run(&PreviewCommitRequest(request.clone()))?
@@ -90,6 +108,10 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
                 != preview.landing_branch
             {
                 return Err(build_aborted_merge_error());
+            }
+            if !undone_paths.is_empty() {
+                let message = "the pre-commit hook has undone changes of the pending merge, so they were put back and nothing was committed";
+                return Err(ApiError::new(ErrorCode::HookFailed, message).with_hint(SKIP_HINT));
             }
         }
         result?;
@@ -207,35 +229,86 @@ impl HookRunner<'_> {
         Ok(())
     }
 
-    /// Fails if a staged change has been undone, since a merge without its files would undo the other side.
-    fn restore_merge_head(&self, path: &Path, content: &[u8]) -> ApiResult<()> {
-        let list_changed_paths = |options: &[&str]| -> ApiResult<BTreeSet<Vec<u8>>> {
-            let output_path = self.index_path.with_extension("paths");
-            let mut command = Command::new("git");
-            command.args(["diff", "--name-only", "--no-renames", "-z", "--output"]);
-            command.arg(&output_path).args(options).args(["HEAD", "--"]);
-            self.run_program("`git diff` for the hooks", &mut command, &[])?;
-            let output = fs::read(&output_path).with_path(&output_path)?;
-            let paths = output
-                .split(|&byte| byte == 0)
-                .filter(|path| !path.is_empty());
-            Ok(paths.map(<[u8]>::to_vec).collect())
-        };
-        let is_file = |path: &Vec<u8>| {
+    /// Returns the id of `HEAD`, and the reflog of the stashes.
+    fn read_refs(&self, git_directory: &Path) -> ApiResult<[Vec<u8>; 2]> {
+        let path = git_directory.join("logs/refs/stash");
+        Ok([
+            self.read_git_output("log", &["-1", "--format=%H", "HEAD", "--"])?,
+            allow_absence(fs::read(&path))
+                .with_path(&path)?
+                .unwrap_or_default(),
+        ])
+    }
+
+    /// Returns the paths whose staged change has been undone, or with `includes_edits` altered at all. A merge without
+    /// those changes would undo the other side.
+    fn list_undone_paths(&self, includes_edits: bool) -> ApiResult<BTreeSet<Vec<u8>>> {
+        let changed_paths = self.list_changed_paths(&["HEAD"])?;
+        let edited_paths = self.list_changed_paths(&[])?;
+        let deleted_paths = self.list_staged_deletions()?;
+        let is_file = |path: &[u8]| {
             let metadata = self
                 .tree_root
                 .join(OsStr::from_bytes(path))
                 .symlink_metadata();
             metadata.is_ok_and(|metadata| !metadata.is_dir())
         };
-        if !list_changed_paths(&["--cached"])?.is_subset(&list_changed_paths(&[])?)
-            || list_changed_paths(&["--cached", "--diff-filter=D"])?
-                .iter()
-                .any(is_file)
-        {
-            return Err(build_aborted_merge_error());
+        let mut paths = self.list_changed_paths(&["--cached", "HEAD"])?;
+        paths.retain(|path| {
+            !changed_paths.contains(path)
+                || includes_edits && edited_paths.contains(path)
+                || deleted_paths.contains(path) && is_file(path)
+        });
+        Ok(paths)
+    }
+
+    /// Gives `paths` their staged state.
+    fn restore_files(&self, paths: &BTreeSet<Vec<u8>>) -> ApiResult<()> {
+        let deleted_paths = self.list_staged_deletions()?;
+        let mut input = Vec::new();
+        for path in paths {
+            if deleted_paths.contains(path) {
+                let path = self.tree_root.join(OsStr::from_bytes(path));
+                allow_absence(fs::remove_file(&path)).with_path(&path)?;
+            } else {
+                input.extend_from_slice(path);
+                input.push(0);
+            }
         }
-        fs::write(path, content).with_path(path)
+        let arguments = ["checkout-index", "--force", "-z", "--stdin"];
+        self.run_program(
+            "`git checkout-index` for the hooks",
+            Command::new("git").args(arguments),
+            &input,
+        )
+    }
+
+    fn list_staged_deletions(&self) -> ApiResult<BTreeSet<Vec<u8>>> {
+        self.list_changed_paths(&["--cached", "--diff-filter=D", "HEAD"])
+    }
+
+    fn list_changed_paths(&self, arguments: &[&str]) -> ApiResult<BTreeSet<Vec<u8>>> {
+        let arguments = [&["--name-only", "--no-renames", "-z"], arguments, &["--"]].concat();
+        let output = self.read_git_output("diff", &arguments)?;
+        let paths = output
+            .split(|&byte| byte == 0)
+            .filter(|path| !path.is_empty());
+        Ok(paths.map(<[u8]>::to_vec).collect())
+    }
+
+    fn read_git_output(&self, subcommand: &str, arguments: &[&str]) -> ApiResult<Vec<u8>> {
+        let output_path = self.index_path.with_extension("output");
+        let mut command = Command::new("git");
+        command
+            .args([subcommand, "--output"])
+            .arg(&output_path)
+            .args(arguments);
+        self.run_program(
+            &format!("`git {subcommand}` for the hooks"),
+            &mut command,
+            &[],
+        )?;
+        fs::read(&output_path).with_path(&output_path)
     }
 
     /// The program's stdout goes to stderr, so that `--json` still prints one document.

@@ -126,3 +126,22 @@ fn resolution_lands_although_a_hook_stashes_and_formats() {
     bob.commit_and_push("Resolve");
     assert_eq!(super::read_from_main(&bob, "library.txt"), "formatted\n");
 }
+
+#[test]
+fn merge_stays_pending_if_a_hook_undoes_its_changes() {
+    for script in [
+        "git stash -q; echo formatted >library.txt; git stash pop -q; true",
+        "git stash -q --keep-index && git stash pop -q && echo task >library.txt",
+        "git reset -q --hard",
+    ] {
+        let (_cluster, bob) =
+            resolve_conflict_with_hook("pre-commit", &format!("set +e; {script}"));
+        for _ in 0..2 {
+            bob.try_json(&["commit", "--push"])
+                .expect_error(1, "hook_failed");
+        }
+        bob.run_json(&["commit", "--push", "--no-verify"]);
+        assert_eq!(super::read_from_main(&bob, "library.txt"), "resolved\n");
+        assert_eq!(super::read_from_main(&bob, "other.txt"), "other\n");
+    }
+}

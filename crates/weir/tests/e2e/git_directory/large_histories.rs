@@ -1,10 +1,12 @@
 //! Tasks with more commits than `.git` takes.
 
+use std::process::Stdio;
+
 use serde_json::json;
 
 use super::{GitUser, start_project};
 use crate::http::{Api, build_manifest};
-use crate::support::get_string;
+use crate::support::{get_string, wait_until};
 
 #[test]
 fn merge_of_over_a_thousand_heads_has_one_root() {
@@ -21,7 +23,15 @@ fn merge_of_over_a_thousand_heads_has_one_root() {
     alice.run_json(&["pull"]);
     alice.run_json(&["checkout", "shared"]);
     alice.run_git("status");
-    alice.run_json(&["merge", "--all-heads"]);
+    let mut merge = alice
+        .build_command(&["merge", "--all-heads"])
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    wait_until("the merge has ended", || {
+        merge.try_wait().unwrap().is_some()
+    });
+    assert!(merge.wait().unwrap().success());
     assert_eq!(
         alice.run_git("--no-replace-objects rev-list --count --max-parents=0 HEAD"),
         "1"

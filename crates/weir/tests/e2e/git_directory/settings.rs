@@ -156,3 +156,22 @@ fn files_outside_the_sparse_checkout_of_a_deleted_git_directory_are_not_deleted(
         );
     }
 }
+
+#[test]
+fn file_outside_a_sparse_checkout_is_not_deleted_if_only_others_have_flags() {
+    let (_cluster, alice) = start_project();
+    land_task(&alice, "base", &["flagged/file", "other/file"]);
+    alice.run_git("sparse-checkout set source");
+    alice.run_git("read-tree HEAD");
+    alice.run_git("update-index --skip-worktree flagged/file");
+    alice.write_file("source/main.txt", "edited");
+    alice
+        .try_json(&["commit", "-m", "Edit"])
+        .expect_error(1, "invalid_state");
+    alice.run_json(&["commit", "--dry-run", "--allow", "other"]);
+    alice.run_git("sparse-checkout reapply");
+    assert_eq!(
+        alice.run_json(&["commit", "-m", "Edit"])["changed_file_count"],
+        1
+    );
+}

@@ -280,3 +280,30 @@ fn new_files_below_unreadable_rules_are_committed_only_if_they_are_allowed() {
         $WEIR commit -m Add --json";
     run_script(&agent, &MOUNT_NAMESPACE, script).expect_error(1, "invalid_state");
 }
+
+#[test]
+fn checkout_into_a_mask_without_tracked_files_is_refused() {
+    let (_cluster, agent) = create_leaf(&[("file", "base")]);
+    agent.write_file("hidden/added", "new");
+    agent.commit_and_push("Add");
+    agent.run_json(&["checkout", "HEAD~1"]);
+    let script = "mkdir hidden
+        mount -t tmpfs tmpfs hidden
+        $WEIR checkout main --json";
+    run_script(&agent, &MOUNT_NAMESPACE, script).expect_error(1, "invalid_state");
+    let script = "mount --bind hidden hidden
+        $WEIR checkout main";
+    run_script(&agent, &MOUNT_NAMESPACE, script).expect_success();
+}
+
+#[test]
+fn emptied_volume_is_restored_only_whole() {
+    let (_cluster, agent) = create_leaf(&[("data/first", "base"), ("data/second", "base")]);
+    let script = "mkdir ../volume
+        mount --bind ../volume data
+        $WEIR restore data/first
+        test ! -e data/first
+        $WEIR restore data";
+    run_script(&agent, &MOUNT_NAMESPACE, script).expect_success();
+    assert_eq!(agent.read_file("../volume/second"), "base");
+}
