@@ -104,13 +104,10 @@ impl WorkingTree {
         Ok(metadata.is_some_and(|metadata| metadata.is_dir()))
     }
 
-    /// Returns the manifest that the tree at `root` is at, unless a commit or an update is unfinished. It needs no handle.
-    pub fn read_current_id(root: &Path) -> Result<Option<Id>> {
+    /// Returns the state of the tree at `root`, unless a commit or an update is unfinished. It needs no handle.
+    pub fn read_stored_state(root: &Path) -> Result<Option<TreeState>> {
         let journal = Journal::open(&root.join(STATE_DIRECTORY), true, &Linux)?;
-        Ok(journal
-            .state()
-            .id
-            .filter(|_| *journal.phase() == Phase::Finished))
+        Ok((*journal.phase() == Phase::Finished).then(|| journal.state().clone()))
     }
 
     /// Loads the state and the stat cache of the working tree at `root`.

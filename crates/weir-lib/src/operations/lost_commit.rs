@@ -2,8 +2,8 @@
 
 use weir_format::Id;
 use weir_node::LEAF_DIRECTORY;
-use weir_worktree::WorkingTree;
 use weir_worktree::mount::is_mounted_tree;
+use weir_worktree::{TreeState, WorkingTree};
 
 use super::unlanded::UnlandedSet;
 use crate::leaf::TreeAccess;
@@ -51,7 +51,9 @@ pub(super) fn leave_lost_commit(
 /// Returns the tree's commit, if the leaf lacks it, and its hub answers and has not sent it within half the timeout.
 fn find_lost_commit(session: &Session, context: &Context) -> ApiResult<Option<Id>> {
     // `push` also works without a tree, and with a damaged one.
-    let Ok(Some(id)) = WorkingTree::read_current_id(session.tree_root) else {
+    let Ok(Some(TreeState { id: Some(id), .. })) =
+        WorkingTree::read_stored_state(session.tree_root)
+    else {
         return Ok(None);
     };
     let fetch_context = Context::new(

@@ -265,7 +265,14 @@ fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<WorktreeList> {
         .into_iter()
         .chain(TreeRegistry::new(&leaf.directory).list_roots()?)
     {
-        let state = Session::new(leaf, &root).get_tree_state(context)?;
+        let state = match Session::new(leaf, &root).get_tree_state(context) {
+            // A tree that only a sandbox has mounted cannot be opened.
+            Err(error) if error.code == ErrorCode::Forbidden => {
+                WorkingTree::read_stored_state(&root)?
+                    .ok_or_else(|| error.with_context(root.display().to_string()))?
+            }
+            result => result?,
+        };
         worktrees.push(WorktreeRecord {
             directory: root.into(),
             id: state.id,

@@ -422,3 +422,18 @@ fn store_through_a_mapping_survives_a_killed_server() {
         assert_eq!(agent.read_file("file"), text, "{MESSAGE}");
     }
 }
+
+#[test]
+fn tree_that_only_a_sandbox_has_mounted_is_listed() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (leaf, agent) = add_mounted_tree(&cluster);
+    let expected = leaf.run_json(&["worktree", "list"]);
+    agent.run_json(&["worktree", "unmount"]);
+    run_in_sandbox(&cluster, "\"$0\" -C agent worktree mount");
+    let outcome = leaf.try_json(&["worktree", "list"]);
+    agent.run_json(&["worktree", "unmount"]);
+    assert_eq!(outcome.expect_json(), expected);
+}
