@@ -13,4 +13,4 @@ reconnect to it. An isolation counts after 2.5 s.
 
 **Test:** `http::events::an_isolated_hub_ends_and_refuses_streams_for_which_it_has_no_events`. Only the tester's script covers the full disk.
 
-Another tester (a model) found the same on a hub whose disk hangs, which now ends its streams too. Only that tester's script covers it.
+Another tester (a model) found the same on a hub whose disk hangs, which now ends its streams too. The test is `stalls::external_tools_show_that_a_hub_whose_fsync_blocks_is_unhealthy`.

@@ -329,16 +329,6 @@ impl Sequencer {
             self.validate_tree(source.id)?;
         }
         if let Some(other_head) = head.filter(|&head| head != source.id) {
-            // The refusal must come before the branch is protected.
-            if self.state == BranchState::Unprotected
-                && self
-                    .context
-                    .history
-                    .find_merge_bases(other_head, source.id)?
-                    .is_empty()
-            {
-                return Err(LandingError::from_unrelated_source(source.id, &self.branch));
-            }
             head = select_valid_commit(&self.context, &[other_head])?;
             if head.is_none() {
                 let mut heads = Vec::new();
@@ -354,6 +344,17 @@ impl Sequencer {
                     }
                 }
                 head = select_valid_commit(&self.context, &heads)?.or(own_head);
+            }
+            let first_tip = head.filter(|&head| head != source.id).unwrap_or(other_head);
+            // The refusal must come before the branch is protected.
+            if self.state == BranchState::Unprotected
+                && self
+                    .context
+                    .history
+                    .find_merge_bases(first_tip, source.id)?
+                    .is_empty()
+            {
+                return Err(LandingError::from_unrelated_source(source.id, &self.branch));
             }
         }
         let id = match head {

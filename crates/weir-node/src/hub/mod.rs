@@ -177,7 +177,9 @@ fn recover_state_machine(
     report_progress: impl FnMut(u64, u64),
 ) -> Result<(std::fs::File, Hub, Arc<PositionFile>), NodeError> {
     let lock = lock_directory(&config.data_directory, RELEASE_TIMEOUT)?;
-    let (position_file, recorded_position) = PositionFile::open(&config.position_file)?;
+    let directory = config.data_directory.join(TIP_LOG_DIRECTORY);
+    let (position_file, recorded_position) =
+        PositionFile::open(&config.position_file, directory.exists())?;
     let (writer, recovery) = open_store(
         &config.data_directory,
         &config.repository,
@@ -198,7 +200,6 @@ fn recover_state_machine(
         unix_time: get_unix_time(),
         tuning: Tuning::default(),
     };
-    let directory = config.data_directory.join(TIP_LOG_DIRECTORY);
     let tip_log_disk =
         FileDisk::open(&directory).with_operation(|| format!("open {}", directory.display()))?;
     let hub = Hub::new(

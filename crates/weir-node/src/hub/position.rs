@@ -47,11 +47,14 @@ struct Headers {
 
 impl PositionFile {
     /// Also returns the last recorded position. Fails if the next one could not be recorded, because the hub would
-    /// then run without protection against a rollback.
-    pub(super) fn open(path: &Path) -> Result<(Self, Option<Bytes>), NodeError> {
+    /// then run without protection against a rollback. `has_run` tells whether the hub has started before.
+    pub(super) fn open(path: &Path, has_run: bool) -> Result<(Self, Option<Bytes>), NodeError> {
         check_writable(path)?;
         let content = read_unless_damaged(|| allow_absence(fs::read(path)))
             .with_operation(|| format!("read {}", path.display()))?;
+        // The first start gives a new cluster's empty file a header, so a later empty one has been truncated.
+        let content =
+            content.filter(|content| !(has_run && content.as_ref().is_some_and(Vec::is_empty)));
         let is_readable = content.is_some();
         // An unreadable file is ahead of every log, so it counts as a loss until the hub has recovered.
         let content =
@@ -179,7 +182,7 @@ mod tests {
         let build_content =
             |position| [&Hub::encode_position_header(position)[..], b"body"].concat();
         fs::write(&path, build_content(10)).unwrap();
-        let (file, _) = PositionFile::open(&path).unwrap();
+        let (file, _) = PositionFile::open(&path, false).unwrap();
         for (log_position, expected_position) in [(11, 11), (3, 10)] {
             file.record_log_position(log_position).unwrap();
             assert_eq!(fs::read(&path).unwrap(), build_content(expected_position));
@@ -198,7 +201,7 @@ mod tests {
             if let Some(content) = content {
                 fs::write(&path, content).unwrap();
             }
-            let (file, _) = PositionFile::open(&path).unwrap();
+            let (file, _) = PositionFile::open(&path, false).unwrap();
             file.record_log_position(7).unwrap();
             let content = fs::read(&path).unwrap();
             assert_eq!(Hub::decode_position_header(&content).unwrap().0, 7);
@@ -208,7 +211,7 @@ mod tests {
     #[test]
     fn position_is_not_recorded_unless_its_fsync_succeeds() {
         let directory = tempfile::tempdir().unwrap();
-        let (file, _) = PositionFile::open(&directory.path().join("hub.position")).unwrap();
+        let (file, _) = PositionFile::open(&directory.path().join("hub.position"), false).unwrap();
         // This device accepts a write, and fails an fsync.
         file.headers.lock().current_file = File::options().write(true).open("/dev/null").ok();
         let error = file.record_log_position(1).unwrap_err();
@@ -222,7 +225,7 @@ mod tests {
         // A read at its offset 0 fails with EIO, as on a bad sector.
         std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
         for _ in 0..2 {
-            let (_, content) = PositionFile::open(&path).unwrap();
+            let (_, content) = PositionFile::open(&path, false).unwrap();
             assert_eq!(
                 content.unwrap(),
                 Hub::encode_position_header(LogPosition::MAX)

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures_util::future::select_ok;
-use weir_format::Lane;
+use weir_format::{Lane, Record};
 use weir_lib::HubClient;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::ADMIN_TOKEN_NAME;
@@ -17,6 +17,7 @@ use super::process::POLL_INTERVAL;
 use super::status::{PROBE_TIMEOUT, map_hubs};
 use crate::context::Context;
 
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The cluster's hubs and tokens, as far as the hubs that answer know.
@@ -126,11 +127,7 @@ pub(crate) fn publish_changes(
     changes: &[AdminChange],
     context: &Context,
 ) -> ApiResult<Vec<String>> {
-    let key = AdminKey::from_seed(&cluster.admin.admin_private_key);
-    let records = changes
-        .iter()
-        .map(|change| key.sign_change(change))
-        .collect::<Result<Vec<_>, _>>()?;
+    let records = sign_changes(cluster, changes)?;
     let push = async |client: &mut WireClient| client.push(&records, false).await;
     call_any_hub(&cluster.admin.client, hubs, context.get_timeout(), push).map_err(|error| {
         match error {
@@ -149,6 +146,33 @@ pub(crate) fn publish_changes(
         let membership = client.get_membership()?;
         Ok(apply_changes(&membership, changes) == membership)
     }))
+}
+
+fn sign_changes(cluster: &ClusterDirectory, changes: &[AdminChange]) -> ApiResult<Vec<Record>> {
+    let key = AdminKey::from_seed(&cluster.admin.admin_private_key);
+    let records = changes
+        .iter()
+        .map(|change| key.sign_change(change))
+        .collect::<Result<Vec<_>, _>>()?;
+    Ok(records)
+}
+
+/// Whether `hub` acknowledges `changes` as durable on its own disk. It applies them before its flush ends.
+pub(super) fn has_stored_changes(
+    cluster: &ClusterDirectory,
+    hub: &HubAddress,
+    changes: &[AdminChange],
+) -> bool {
+    sign_changes(cluster, changes).is_ok_and(|records| {
+        let push = async |client: &mut WireClient| client.push(&records, false).await;
+        call_any_hub(
+            &cluster.admin.client,
+            std::slice::from_ref(hub),
+            FLUSH_TIMEOUT,
+            push,
+        )
+        .is_ok_and(|names| names.contains(&hub.name))
+    })
 }
 
 /// Waits briefly until `is_applied` holds on each of `hubs`. Returns the names of the others.

@@ -84,8 +84,10 @@ impl Reconfiguration {
         }
         // Two removals of live hubs could each count the other's hub as one that remains.
         let mut lock = None;
-        if let (Some(name), None, false) = (&self.removed_name, &self.added, self.force)
-            && view.states.contains_key(name)
+        if let (Some(name), false) = (&self.removed_name, self.force)
+            && let Some(state) = view.states.get(name)
+            // No other removal counts on such a hub, and its replacement must not wait for a leader.
+            && !(self.added.is_some() && matches!(state, NodeState::DiskFull | NodeState::Recovering))
             && view.membership.is_member(name)
         {
             let members = cluster.list_members(&view.membership);

@@ -17,7 +17,7 @@ use weir_node::{ClientConfig, get_unix_time};
 use weir_sync::{Access, AdminChange, NodeState, Token};
 
 use super::directory::{ClusterDirectory, DirectoryOption};
-use super::membership::{ClusterView, connect_as_admin, publish_changes};
+use super::membership::{ClusterView, connect_as_admin, has_stored_changes, publish_changes};
 use super::status::map_hubs;
 use crate::context::Context;
 use crate::output::{escape_local_path, format_variant};
@@ -271,7 +271,7 @@ fn revoke_token(name: &str, path: &Path, context: &Context) -> ApiResult<()> {
     }
     let hubs = cluster.list_members(&view.membership);
     let unapplied_names = publish_changes(&cluster, &hubs, &changes, context)?;
-    // A hub that is full or recovering may have the revocation only in memory, and lose it in a restart.
+    // A hub that is full, hung or recovering may have the revocation only in memory, and lose it in a restart.
     let results = map_hubs(&hubs, |hub| {
         let is_stored = !unapplied_names.contains(&hub.name)
             && connect_as_admin(&cluster, hub)
@@ -281,7 +281,8 @@ fn revoke_token(name: &str, path: &Path, context: &Context) -> ApiResult<()> {
                         status.node.state,
                         NodeState::DiskFull | NodeState::Recovering
                     )
-                });
+                })
+            && has_stored_changes(&cluster, hub, &changes);
         (!is_stored).then(|| hub.name.clone())
     });
     let pending_hubs = Vec::from_iter(results.into_iter().flatten());

@@ -1,8 +1,12 @@
 //! A removal without `--force` leaves no push that depends on the removed hub.
 
+use weir_format::Lane;
+use weir_node::{AdminConfig, WireClient};
+use weir_protocol::{BranchRequest, LockAction, LockRequest};
+
 use crate::backups::create_backup;
 use crate::support::Cluster;
-use crate::support::hubs::generate_bytes;
+use crate::support::hubs::{block_on, generate_bytes};
 use crate::support::proxy::Network;
 
 const HOLDERS: [&str; 2] = ["hub-1", "hub-2"];
@@ -54,4 +58,43 @@ fn dead_hub_is_not_revoked_while_a_draining_one_has_the_last_copy() {
     assert_eq!(remove_hub("hub-1").exit_status, Some(4));
     cluster.kill_hub("hub-2");
     create_backup(&cluster).expect_error(4, "unavailable");
+}
+
+#[test]
+fn replacement_of_a_live_hub_waits_for_the_lock_of_another_removal() {
+    let cluster = Cluster::start(2);
+    let config = AdminConfig::load(&cluster.get_directory().join("admin.toml"))
+        .unwrap()
+        .client;
+    // This is the replacement's first step.
+    cluster
+        .run_cluster_command(&["add-hub", "hub-3"])
+        .expect_success();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let send_request = |action| {
+        block_on(async {
+            let (mut client, _) =
+                WireClient::connect(&config, &config.hubs[1], "admin", Lane::Small)
+                    .await
+                    .unwrap();
+            let branches = vec![("weir-hub-removal".to_owned(), None)];
+            client
+                .ask_leader(BranchRequest::Lock(LockRequest {
+                    owner: 1,
+                    action,
+                    branches,
+                }))
+                .await
+                .unwrap();
+        })
+    };
+    send_request(LockAction::Acquire);
+    let error = cluster
+        .run_cluster_command(&["replace-hub", "hub-1", "hub-3", "--timeout", "3"])
+        .expect_error(4, "timeout");
+    assert!(error.to_string().contains("another removal"), "{error}");
+    send_request(LockAction::Release);
+    cluster
+        .run_cluster_command(&["replace-hub", "hub-1", "hub-3"])
+        .expect_success();
 }

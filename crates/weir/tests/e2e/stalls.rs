@@ -162,6 +162,9 @@ fn external_tools_show_that_a_hub_whose_fsync_blocks_is_unhealthy() {
     let cluster = Cluster::start(3);
     let is_healthy = || is_first_hub_healthy(&cluster);
     assert!(is_healthy());
+    cluster
+        .run_admin_command(&["token", "create", "leaked"])
+        .expect_success();
     let api = Api::connect(&cluster, "hub-1");
     let mut events = EventStream::open(&api, "", "");
     let tracer = inject_fault(&cluster, "fdatasync", "delay_enter=120s");
@@ -188,6 +191,8 @@ fn external_tools_show_that_a_hub_whose_fsync_blocks_is_unhealthy() {
     while events.read_event().is_some() {}
     // The client's own timeout would end the stream too.
     assert!(start_time.elapsed() < Duration::from_secs(40));
+    let revocation = cluster.run_admin_command(&["token", "revoke", "leaked"]);
+    assert_eq!(revocation.expect_json()["pending_hubs"][0], "hub-1");
     drop(tracer);
     wait_until("hub-1 is healthy", is_healthy);
     cluster.wait_for_state("hub-1", NodeState::Serving);

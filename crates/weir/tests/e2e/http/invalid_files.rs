@@ -194,3 +194,29 @@ fn a_first_landing_starts_at_the_next_head_if_the_newest_is_invalid() {
         json!([valid_id, source])
     );
 }
+
+#[test]
+fn a_landing_that_is_unrelated_to_the_next_valid_head_protects_nothing() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let root = api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    let mut unrelated = build_manifest(&[], "Unrelated", json!([]));
+    unrelated["branch"] = "release".into();
+    api.push_manifest(&unrelated);
+    let entries = json!([{"path": "link", "mode": "symlink", "id": super::hash_blob("a\0b")}]);
+    let mut invalid = build_manifest(&[&root], "Invalid", entries);
+    invalid["branch"] = "release".into();
+    invalid["time"] = "2027-01-08T10:30:00Z".into();
+    api.push_manifest(&invalid);
+    api.send("POST", "/v1/blobs", b"a\0b").expect_json();
+    let source = api.push_manifest(&build_task(&root, "task", json!([])));
+    let reply = api.post_json(
+        "/v1/landings",
+        &json!({"source": source, "branch": "release"}),
+    );
+    assert!((400..500).contains(&reply.status));
+    // The hub shows every earlier change once it shows this landing.
+    api.push_manifest(&build_manifest(&[&root], "Later", json!([])));
+    let branches = api.get("/v1/branches").expect_json().to_string();
+    assert!(!branches.contains("release"), "{branches}");
+}
