@@ -166,7 +166,14 @@ impl RecordedPosition {
             // A damaged vector would accuse a peer of a rollback. The header alone reveals this hub's own.
             _ => Self {
                 // Builds before the release of 0.5.0 wrote a header and no checksum.
-                cluster: Self::decode_body(rest).ok().and_then(|body| body.cluster),
+                // The records have signatures. The commit has none, and a wrong one would stop elections.
+                cluster: Self::decode_body(rest)
+                    .ok()
+                    .and_then(|body| body.cluster)
+                    .map(|cluster| RecordedCluster {
+                        last_commit: TipPosition::default(),
+                        ..cluster
+                    }),
                 ..Self::default()
             },
         };
@@ -274,7 +281,10 @@ mod tests {
         let without_checksum = [Hub::encode_position_header(9), bytes.clone()].concat();
         assert_eq!(
             RecordedPosition::decode(&without_checksum).unwrap().cluster,
-            position.cluster
+            position.cluster.map(|cluster| RecordedCluster {
+                last_commit: TipPosition::default(),
+                ..cluster
+            })
         );
         assert!(RecordedPosition::decode(&[0; 100]).is_err());
         for (header_position, expected_position) in [(0, 9), (12, 12)] {
