@@ -25,6 +25,8 @@ const LATE_PROBE_AGE: Duration = Duration::from_millis(700);
 const FAR_BEHIND_PROBE_AGE: Duration = Duration::from_secs(5);
 /// What a peer has only staged may be lost with it, so a probe of this age is abandoned.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(22_400);
+/// The most that one probe multiplies a peer's window by.
+const MAX_WINDOW_GROWTH: f64 = 1.25;
 /// How long a hub reaches no majority of the voters before it tells its leaves.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(350);
 
@@ -74,6 +76,35 @@ impl LagMonitor {
         if let Some(lag) = self.by_peer.get_mut(name) {
             lag.probe = None;
         }
+    }
+
+    /// Sizes the window of the connection `id`, on which a probe was just answered, so that a lagging peer reads it within
+    /// [`LATE_PROBE_AGE`]. Confirmations and the leader's answers wait behind the same batches as the probe.
+    ///
+    /// The answer waits for no flush. A peer with a stalled disk stores one window in each, so it gets a larger one.
+    pub(crate) fn adjust_window(&self, replica: &mut Replica, peers: &Peers, id: ConnectionId) {
+        let Some(connection) = replica.connections.get_mut(&id) else {
+            return;
+        };
+        let lag = self.by_peer.get(&connection.name);
+        let Some(probe) = lag.and_then(|lag| lag.probe.as_ref()) else {
+            return;
+        };
+        let Some(peer) = peers.get(&connection.name) else {
+            return;
+        };
+        let mut factor = MAX_WINDOW_GROWTH;
+        // Otherwise a late answer has waited in this hub's own queue.
+        if peer.is_lagging {
+            factor = factor.min(LATE_PROBE_AGE.div_duration_f64(replica.now - probe.start_time));
+        }
+        let [small_bytes, bulk_bytes] = replica.tuning.window_bytes;
+        let max_bytes = if peer.is_stalled {
+            bulk_bytes
+        } else {
+            small_bytes
+        };
+        connection.scale_window(factor, max_bytes, &replica.tuning);
     }
 
     pub(crate) fn handle_position(&mut self, name: &str, vector: VersionVector) {

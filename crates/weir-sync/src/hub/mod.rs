@@ -296,7 +296,10 @@ impl Hub {
                 .rebuild
                 .handle_plan(replica, request_id, slices, remaining_bytes),
             Message::ProbeLag => lag::answer_probe(replica, id),
-            Message::LagPosition { vector } => self.lag_monitor.handle_position(&name, vector),
+            Message::LagPosition { vector } => {
+                self.lag_monitor.adjust_window(replica, peers, id);
+                self.lag_monitor.handle_position(&name, vector)
+            }
             Message::RequestRecoveryTarget { request_id } => {
                 recovery.handle_target_request(replica, id, request_id)
             }

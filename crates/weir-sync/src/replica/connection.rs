@@ -16,6 +16,8 @@ const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const LEAF_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// The consumed bytes at which credit is returned. It is below the smallest window that a sender uses.
 pub(super) const MAX_UNREPORTED_BYTES: u64 = 128 << 10;
+/// The smallest size to which a window is reduced. Its receiver still returns credit before it is empty.
+pub(super) const MIN_WINDOW_BYTES: usize = 2 * MAX_UNREPORTED_BYTES as usize;
 
 /// What the other side of a connection is, which decides the messages that it may send.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +84,8 @@ pub(crate) struct Connection {
     /// The bytes of batches that were sent, and how many of those the other side has consumed.
     pub(super) sent_bytes: u64,
     pub(super) returned_bytes: u64,
+    /// The window that [`Self::scale_window`] has set instead of the lane's.
+    window_bytes: Option<usize>,
     /// This node's unanswered fetches.
     pub fetches: BTreeMap<u64, FetchRequest>,
     /// When this node sent each unanswered query that a hub may not hold back: a listing by its request id, or tag pages.
@@ -109,6 +113,7 @@ impl Connection {
             reported_consumed_bytes: 0,
             sent_bytes: 0,
             returned_bytes: 0,
+            window_bytes: None,
             fetches: BTreeMap::new(),
             queries: BTreeMap::new(),
             pending_reply_count: 0,
@@ -144,6 +149,17 @@ impl Connection {
     /// Whether this is a client's first connection: each client has one in the small lane.
     pub(crate) fn is_small_client(&self) -> bool {
         self.lane == Lane::Small && matches!(self.role, Role::Client { .. })
+    }
+
+    /// Returns the most bytes of batches that may be sent and not yet consumed.
+    pub(super) fn get_window_bytes(&self, tuning: &Tuning) -> usize {
+        self.window_bytes.unwrap_or(tuning.window_bytes[self.lane])
+    }
+
+    /// Multiplies the window by `factor`, between [`MIN_WINDOW_BYTES`] and `max_bytes`.
+    pub(crate) fn scale_window(&mut self, factor: f64, max_bytes: usize, tuning: &Tuning) {
+        let scaled_bytes = (self.get_window_bytes(tuning) as f64 * factor) as usize;
+        self.window_bytes = Some(scaled_bytes.max(MIN_WINDOW_BYTES).min(max_bytes));
     }
 
     /// Returns how many more bytes of batches a window of `window_bytes` allows.

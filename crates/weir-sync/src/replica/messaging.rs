@@ -420,7 +420,7 @@ impl Replica {
         } else {
             &mut self.feed
         };
-        let credit = connection.get_credit(self.tuning.window_bytes[connection.lane]);
+        let credit = connection.get_credit(connection.get_window_bytes(&self.tuning));
         let (batches, is_cache_miss) =
             publisher.take_cached(id, self.now, &self.cache, credit, &mut self.random);
         if is_cache_miss && let Some(read) = publisher.begin_read(id, connection, &self.tuning) {

@@ -10,7 +10,7 @@ use rand::Rng;
 use weir_format::{Batch, Lane, Origin, VersionVector};
 
 use super::batches::BatchCache;
-use super::connection::{Connection, MAX_UNREPORTED_BYTES};
+use super::connection::{Connection, MIN_WINDOW_BYTES};
 use crate::{ConnectionId, Time, Tuning};
 
 /// The time that the feed leaves between two rounds of writes, for each subscriber. A TLS write costs about half of
@@ -279,8 +279,9 @@ impl Publisher {
     ) -> Option<LogRead> {
         let subscription = self.subscriptions.get_mut(&id)?;
         let share_bytes = tuning.max_pending_bytes / self.uncached_ids.len().max(1);
-        let window_bytes = tuning.window_bytes[connection.lane]
-            .min(share_bytes.max(2 * MAX_UNREPORTED_BYTES as usize));
+        let window_bytes = connection
+            .get_window_bytes(tuning)
+            .min(share_bytes.max(MIN_WINDOW_BYTES));
         let credit = connection.get_credit(window_bytes);
         if credit == 0 {
             return None;

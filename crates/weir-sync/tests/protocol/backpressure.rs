@@ -282,15 +282,62 @@ fn a_revocation_rejects_the_delayed_pushes_of_its_token() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a hub whose flushes take 6 s falls behind")]
 fn a_hub_whose_flushes_exceed_the_stall_timeout_converges() {
     let mut workload = Workload::start(3, false);
     workload.cluster = Cluster::start(3);
     workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(6.0);
     workload.run_writers(&["hub-a"], 30);
     workload.run_writers(&[], 60);
-    assert!(
-        workload.count_missing() == 0,
-        "known issue: a hub whose flushes take 6 s falls behind"
-    );
+    assert_eq!(workload.count_missing(), 0);
+}
+
+#[test]
+fn the_limit_ends_when_a_hub_with_slow_flushes_hangs() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(6.0);
+    assert!(workload.run_writers(&["hub-a"], 20) < 15 * OFFERED_RATE);
+    workload.cluster.network.get_node(SLOW_HUB).hung_job_kind = Some(JobKind::StoreFlush);
+    workload.run_writers(&["hub-a"], 13);
+    assert_eq!(workload.run_writers(&["hub-a"], 3), 3 * OFFERED_RATE);
+}
+
+#[test]
+fn a_single_slow_flush_delays_no_push() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(0.04);
+    for hung_job_kind in [Some(JobKind::StoreFlush), None] {
+        workload.cluster.network.get_node(SLOW_HUB).hung_job_kind = hung_job_kind;
+        assert_eq!(workload.run_writers(&["hub-a"], 10), 10 * OFFERED_RATE);
+    }
+}
+
+#[test]
+fn a_slow_hub_acknowledges_pushes_without_reading_a_full_window_first() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster = Cluster::start(3);
+    for hub in ["hub-a", "hub-b"] {
+        let direction = (hub.to_owned(), SLOW_HUB.to_owned());
+        workload.cluster.network.bandwidths.insert(direction, 3e5);
+    }
+    workload.run_writers(&["hub-a", "hub-b"], 40);
+    for seed in 1_000_000..1_000_010 {
+        let blob = make_blob(seed, 16);
+        let request_id = workload.cluster.begin_hub_push(SLOW_HUB, &[blob]);
+        workload.run_writers(&["hub-a", "hub-b"], 3);
+        let reply = workload.cluster.network.nodes[SLOW_HUB]
+            .replies
+            .get(&request_id);
+        assert!(matches!(reply, Some(Ok(_))), "push {seed} got {reply:?}");
+    }
+    assert!(workload.count_missing() > 0);
+}
+
+#[test]
+fn a_hub_stores_the_backlog_of_one_slow_flush_in_few_flushes() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster = Cluster::start(3);
+    workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(18.0);
+    workload.run_writers(&["hub-a"], 50);
+    workload.run_writers(&[], 60);
+    assert_eq!(workload.count_missing(), 0);
 }
