@@ -34,9 +34,6 @@ The hubs' logs name the slow hub, and stopping it lifts the limit. The cost on h
 **Left.** A hub that cannot store even the minimum rates, 256 KiB a second of small pushes from each peer, still falls behind, as does one that is too slow to finish its recovery.
 No rule bounds its lag without letting it slow the cluster to nothing. `a_hub_that_is_slower_than_the_minimum_rate_converges` is expected to fail.
 
-A tester (a model) showed the same for a hub whose flushes take 6 s. It counts as hung between two flushes, and its health check fails. A timeout that adapts to the gaps was not built: it needs about three gaps to tell
-this hub from one that hung once, and by then the backlog of the tester's load is over a minute. `a_hub_whose_flushes_exceed_the_stall_timeout_converges` is expected to fail.
-
-The soak still fails if its wire clients, which never move, also use the slow hub: a task did not end in 60 s. Which of its requests waited was not traced.
+[Slow flushes](slow-flushes-disable-backpressure.md) and [the slow hub's own clients](slow-hub-answers-wait-behind-batches.md) needed further fixes.
 
 **Tests.** `crates/weir-sync/tests/protocol/backpressure.rs`. Six failed with the limit disabled. Three others check that a dead, paused, cut off, hung, full or empty hub delays no push.

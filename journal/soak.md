@@ -82,7 +82,7 @@ On the overloaded machine the follower still falls behind. It gets 0.7 cores the
 [ageing.md](../docs/performance/ageing.md#the-soak) has the three runs after the fixes. The third repeated the failed second when the machine's load had fallen, to get the model's check; it does not cancel that failure.
 
 Any rate of catch-up has a backlog that takes over 60 s. Only slowing every hub to the slowest bounds it, and that lets one bad machine stop the cluster, so it was not built then.
-Which request of the task stayed unanswered for 60 s was not traced. [Backpressure with a minimum rate](slow-hub-falls-behind-without-limit.md) came later.
+The task that took 60 s has [a cause of its own](slow-hub-answers-wait-behind-batches.md). [Backpressure with a minimum rate](slow-hub-falls-behind-without-limit.md) came later.
 
 ## Faults of the generator
 

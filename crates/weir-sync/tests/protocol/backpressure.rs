@@ -341,3 +341,17 @@ fn a_hub_stores_the_backlog_of_one_slow_flush_in_few_flushes() {
     workload.run_writers(&[], 60);
     assert_eq!(workload.count_missing(), 0);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a hub whose flushes take over 30 s falls behind")]
+fn a_hub_whose_flushes_exceed_half_a_minute_converges() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster = Cluster::start(3);
+    workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(35.0);
+    workload.run_writers(&["hub-a"], 1);
+    workload.run_writers(&[], 60);
+    assert!(
+        workload.count_missing() == 0,
+        "known issue: a hub whose flushes take over 30 s falls behind"
+    );
+}
