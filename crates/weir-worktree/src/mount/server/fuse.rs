@@ -108,6 +108,11 @@ impl Filesystem for RequestHandler {
             let result = look_up_entry(shared, requester, parent.0, &name);
             #[cfg(test)]
             crate::tests::mounted::delayed_replies::delay_reply(requester.0);
+            #[cfg(test)]
+            if crate::tests::mounted::delayed_replies::take_reply_expiry(requester.0) {
+                let attributes = super::replies::to_file_attributes(result.unwrap());
+                return reply.entry(&Default::default(), &attributes, fuser::Generation(0));
+            }
             reply_with_entry(reply, result)
         });
     }

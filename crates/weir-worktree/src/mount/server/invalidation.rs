@@ -49,7 +49,8 @@ impl UnsettledDirectories {
 
 /// What the kernel may have cached from before a transaction.
 pub(super) struct StaleCaches {
-    entries: Vec<(NodeId, Box<[u8]>)>,
+    /// Each entry's directory and name, and whether a revalidation of it may be in flight.
+    entries: Vec<(NodeId, Box<[u8]>, bool)>,
     inodes: BTreeSet<NodeId>,
     /// The nodes that have lost an entry.
     unlinked_ids: Vec<NodeId>,
@@ -82,7 +83,13 @@ impl StaleCaches {
                 if node.map_or(directory.has_cached_absence, |id| {
                     find_cached_node(id).is_some()
                 }) {
-                    caches.entries.push((*parent, name.clone()));
+                    // A revalidation is a further lookup of a node that the kernel holds.
+                    let may_be_revalidated = node
+                        .and_then(find_cached_node)
+                        .is_some_and(|node| node.lookup_count > 1);
+                    caches
+                        .entries
+                        .push((*parent, name.clone(), may_be_revalidated));
                 }
             }
         }
@@ -139,10 +146,20 @@ impl StaleCaches {
         let thread_count = get_core_count()
             .min(MAX_THREAD_COUNT)
             .min((self.entries.len() + self.inodes.len()) / NOTIFICATIONS_PER_THREAD);
-        // Unlike an invalidation, this leaves it to the next lookup to free the old file's pages.
-        map_on_threads(&self.entries, thread_count, |(parent, name)| {
-            notifier.expire_entry(INodeNo(*parent), OsStr::from_bytes(name))
-        })?;
+        map_on_threads(
+            &self.entries,
+            thread_count,
+            |(parent, name, may_be_revalidated)| {
+                let (parent, name) = (INodeNo(*parent), OsStr::from_bytes(name));
+                if *may_be_revalidated {
+                    // A revalidation takes no lock of the directory, so its late answer would renew an expired entry.
+                    notifier.inval_entry(parent, name)
+                } else {
+                    // Unlike an invalidation, this leaves it to the next lookup to free the old file's pages.
+                    notifier.expire_entry(parent, name)
+                }
+            },
+        )?;
         map_on_threads(&Vec::from_iter(&self.inodes), thread_count, |&&id| {
             notifier.inval_inode(INodeNo(id), 0, 0)
         })?;

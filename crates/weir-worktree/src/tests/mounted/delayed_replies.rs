@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,16 @@ struct ReplyDelay {
 }
 
 static REPLY_DELAYS: Mutex<Vec<ReplyDelay>> = Mutex::new(Vec::new());
+
+static EXPIRED_REPLY_THREAD_ID: AtomicU32 = AtomicU32::new(u32::MAX);
+
+/// Whether the answer to this lookup by `thread_id` must expire at once. That is the state of an entry that was cached
+/// between an update's transaction and its notifications.
+pub(crate) fn take_reply_expiry(thread_id: u32) -> bool {
+    EXPIRED_REPLY_THREAD_ID
+        .compare_exchange(thread_id, u32::MAX, Ordering::SeqCst, Ordering::SeqCst)
+        .is_ok()
+}
 
 /// The server calls this between computing and sending the answer to a lookup or a listing by `thread_id`.
 pub(crate) fn delay_reply(thread_id: u32) {
@@ -128,5 +139,37 @@ fn edit_by_a_path_that_a_checkout_has_yet_to_invalidate_is_kept() {
         );
         let permissions = path.join("script").metadata().unwrap().permissions();
         assert_eq!(permissions.mode() & 0o777, 0o755);
+    });
+}
+
+#[test]
+fn revalidation_that_a_checkout_overtakes_does_not_renew_the_old_entry() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("other", "")]);
+        let [old_id, id] =
+            ["old", "new"].map(|text| fixture.store_files(None, &make_files(&[("d/file", text)])));
+        fixture.checkout(old_id).unwrap();
+        assert!(fixture.get_path("d").is_dir());
+        let path = fixture.get_path("d/file");
+        let ((start_sender, start_receiver), (end_sender, end_receiver)) = (channel(), channel());
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+                EXPIRED_REPLY_THREAD_ID.store(thread_id, Ordering::SeqCst);
+                path.metadata().unwrap();
+                REPLY_DELAYS.lock().push(ReplyDelay {
+                    thread_id,
+                    start_sender,
+                    end_receiver,
+                });
+                drop(path.metadata());
+            });
+            start_receiver
+                .recv_timeout(Duration::from_secs(60))
+                .unwrap();
+            fixture.checkout(id).unwrap();
+            drop(end_sender);
+        });
+        assert_eq!(fs::read_to_string(path).unwrap(), "new");
     });
 }
