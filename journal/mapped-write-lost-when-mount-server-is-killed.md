@@ -6,7 +6,12 @@
 
 **Cause.** Such a store only marks a page in the kernel's cache. The server learns of it at a writeback, and the kernel drops the pages of a dead mount.
 
-**Fix.** None. FUSE reports no store, so a periodic writeback would only shorten the time, at an fsync of every writable file in each period. Direct I/O
-forbids shared mappings or caches them alike. Only FUSE passthrough maps the backing file itself, and that needs `CAP_SYS_ADMIN` in the initial user namespace. None of these was built.
+**Partial fix.** The server writes the dirty pages back every second, so the tester's case passes.
 
-**Test.** `store_through_a_mapping_survives_a_killed_server` in crates/weir/tests/e2e/working_tree/mounts.rs is expected to fail.
+**Cost.** Each second, one open and one fsync of each file that is open for reading and writing. That fsync does not reach the disk. Not measured.
+
+**Open.** A store of the last second is still lost. FUSE reports no store, so no interval closes that gap. Direct I/O forbids shared mappings or caches them alike. Not built: FUSE passthrough, which
+needs `CAP_SYS_ADMIN` in the initial user namespace, and a second process that holds the connection for the next server, which would also have to restore the kernel's node ids and unanswered requests.
+
+**Tests.** `store_through_a_mapping_reaches_its_backing_file_without_a_command` in crates/weir-worktree/src/tests/mounted/updates.rs.
+`store_through_a_mapping_survives_a_killed_server` in crates/weir/tests/e2e/working_tree/mounts.rs is expected to fail.

@@ -184,6 +184,10 @@ impl MountServer {
             && !volume.state.lock().log.is_deleted()
         {
             handle_tick();
+            // The kernel discards the dirty pages of a killed server.
+            if let Err(error) = collect_dirty_pages(&shared) {
+                tracing::warn!(%error, "cannot write back the pages of mapped files");
+            }
             if let Err(error) = volume.free_disk_space() {
                 tracing::warn!(%error, "cannot free the disk space of deleted edits");
             }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use memmap2::Mmap;
 use rand::{RngCore, SeedableRng};
@@ -88,6 +89,24 @@ fn a_file_that_is_open_or_mapped_keeps_its_content() {
         assert_eq!(fixture.read_disk(), files);
         assert_eq!(std::io::read_to_string(open_file).unwrap(), "old");
         assert_eq!(&*mapping, b"old");
+    });
+}
+
+#[test]
+fn store_through_a_mapping_reaches_its_backing_file_without_a_command() {
+    run_mounted(|| {
+        let fixture = Fixture::with_files(false, &[("file", "old")]);
+        let mut mapping = map_file(&fixture, "file");
+        mapping.copy_from_slice(b"new");
+        // The kernel's own writeback starts after 30 s.
+        let deadline = Instant::now() + Duration::from_secs(20);
+        while !fs::read_dir(fixture.get_path(".weir/mount/files"))
+            .unwrap()
+            .any(|entry| fs::read(entry.unwrap().path()).is_ok_and(|content| content == b"new"))
+        {
+            assert!(Instant::now() < deadline, "no backing file has the store");
+            std::thread::sleep(Duration::from_millis(20));
+        }
     });
 }
 
