@@ -27,5 +27,4 @@ repository that `.gitmodules` does not declare.
 
 **Tests.** `crates/weir/tests/e2e/git_directory/submodules.rs`. The first three fail with the attempt, and the four that call `expect_refusal` fail without the fix.
 
-**Open,** found by another tester (a model). If a git merge keeps our version of a submodule that only the other side changed, the index shows no change, and the commit takes the other side's. The index of a
-weir merge looks the same, so the check would have to know who merged. No fix was tried. `upgrade_that_a_git_merge_leaves_out_is_not_committed` is expected to fail.
+A git merge that leaves a change out has [its own entry](git-merge-lands-rejected-submodule-upgrade.md).

@@ -449,7 +449,10 @@ impl GitDirectory {
     /// Records that the working tree has taken the position of `change`, on disk if `is_durable`.
     pub fn confirm_head_change(&mut self, change: HeadChange, is_durable: bool) -> Result<()> {
         self.index_version = None;
+        let old_parents = self.record.position.as_ref().map(|old| &old.parents);
         let record = Record {
+            has_parents_from_git: self.record.has_parents_from_git
+                || old_parents != Some(&change.position.parents),
             position: Some(change.position),
             head: change.head,
             ..self.record.clone()

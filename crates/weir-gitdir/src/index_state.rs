@@ -19,7 +19,9 @@ use crate::graph::CommitGraph;
 use crate::record::Record;
 use crate::reflog::Reflog;
 use crate::resets::{ResetFile, hash_file, list_reset_files, list_resets};
-use crate::submodules::{Entries, SubmoduleChange, list_submodule_changes};
+use crate::submodules::{
+    Entries, SubmoduleChange, list_merged_submodule_paths, list_submodule_changes,
+};
 use crate::tree::GitFile;
 use crate::{Error, HASH_KIND, Result};
 
@@ -72,7 +74,8 @@ pub struct IndexState {
     pub conflicted_paths: BTreeSet<TreePath>,
     /// The git command that has stopped in a sequence of commits, such as `rebase`.
     pub unfinished_command: Option<String>,
-    /// The submodules that differ. Of a conflict, this has the side that is merged in.
+    /// The submodules that differ from those of the manifest, or of another parent of a merge by git. Of a conflict,
+    /// this has the side that is merged in.
     pub submodule_changes: BTreeMap<TreePath, SubmoduleChange>,
     pub(crate) reset_files: Vec<ResetFile>,
     /// The old `HEAD` and the new base of each rebase for which git found no merge base.
@@ -201,9 +204,22 @@ impl IndexState {
             sides,
             is_unwritten,
         )?;
+        // git may have aborted weir's merge and then merged the same parents.
+        let is_merged_by_git = record.has_parents_from_git
+            || (reflog.get_new_entries().iter()).any(|entry| entry.message.starts_with("merge "));
+        let merged_paths = if is_merged_by_git {
+            list_merged_submodule_paths(&base_submodules, record, &graph)?
+        } else {
+            BTreeSet::new()
+        };
         let sides = [&base_submodules, &staged_submodules];
-        state.submodule_changes =
-            list_submodule_changes(sides, &staged_files, record.head.commit, &graph)?;
+        state.submodule_changes = list_submodule_changes(
+            sides,
+            &merged_paths,
+            &staged_files,
+            record.head.commit,
+            &graph,
+        )?;
         base_files.retain(|path, _| !staged_files.contains_key(path));
         state.removed_paths = base_files.into_keys().map(TreePath).collect();
         Ok(state)

@@ -40,6 +40,9 @@ pub(crate) struct Record {
     pub move_time: Option<SystemTime>,
     /// The paths that a pending revert or cherry-pick had changed at that time, or at which it had conflicts.
     pub picked_paths: Option<BTreeSet<TreePath>>,
+    /// Whether git, and not weir, chose the parents of `position`. Only then has the index the submodules of a merge.
+    #[serde(default)]
+    pub has_parents_from_git: bool,
 }
 
 /// A git commit that stands for a manifest. A manifest has several if its history was cut in different ways.

@@ -9,6 +9,7 @@ use weir_format::path::{iterate_ancestors, to_prefix};
 
 use crate::TreePath;
 use crate::graph::CommitGraph;
+use crate::record::Record;
 use crate::tree::GitFile;
 
 pub(crate) type Entries = BTreeMap<Vec<u8>, GitFile>;
@@ -24,23 +25,54 @@ pub struct SubmoduleChange {
     pub is_committed: bool,
 }
 
+/// Returns the paths at which the other parents of the pending merge have other submodules than `base`.
+pub(crate) fn list_merged_submodule_paths(
+    base: &Entries,
+    record: &Record,
+    graph: &CommitGraph<'_>,
+) -> io::Result<BTreeSet<Vec<u8>>> {
+    let mut paths = BTreeSet::new();
+    let parents = record
+        .position
+        .iter()
+        .flat_map(|position| &position.parents);
+    for &parent in parents.skip(1) {
+        let mut commits = record.commits.iter();
+        if let Some(commit) = commits.rfind(|commit| commit.manifest_id == parent) {
+            let tree = graph.find_tree(commit.git_id)?;
+            let [_, merged] = graph.list_files_and_submodules(Some(tree), b"")?;
+            let candidates = base.keys().chain(merged.keys());
+            paths.extend(
+                candidates
+                    .filter(|&path| base.get(path) != merged.get(path))
+                    .cloned(),
+            );
+        }
+    }
+    Ok(paths)
+}
+
 /// Compares the submodules `base` with `staged`. One that `staged_files` replace is left out, since their commit does so.
+/// Those at `merged_paths` are listed even if they are equal, since the commit may inherit another parent's.
 pub(crate) fn list_submodule_changes(
     [base, staged]: [&Entries; 2],
+    merged_paths: &BTreeSet<Vec<u8>>,
     staged_files: &Entries,
     head_commit: Option<ObjectId>,
     graph: &CommitGraph<'_>,
 ) -> io::Result<BTreeMap<TreePath, SubmoduleChange>> {
     let mut changes = BTreeMap::new();
-    if base == staged {
+    if base == staged && merged_paths.is_empty() {
         return Ok(changes);
     }
     let head_tree = head_commit.map(|id| graph.find_tree(id)).transpose()?;
     let [_, committed] = graph.list_files_and_submodules(head_tree, b"")?;
-    for path in BTreeSet::from_iter(base.keys().chain(staged.keys())) {
+    for path in BTreeSet::from_iter(base.keys().chain(staged.keys()).chain(merged_paths)) {
         let [old_commit, new_commit] =
             [base, staged].map(|side| side.get(path).map(|entry| entry.id.to_string()));
-        if old_commit != new_commit && !has_overlapping_file(staged_files, path) {
+        if (old_commit != new_commit || merged_paths.contains(path))
+            && !has_overlapping_file(staged_files, path)
+        {
             let change = SubmoduleChange {
                 old_commit,
                 new_commit,

@@ -206,6 +206,7 @@ pub(crate) fn prepare_update(
             let paths = paths.chain(&target.conflicted_paths);
             paths.map(|path| TreePath(path.to_vec())).collect()
         });
+        record.has_parents_from_git = false;
         record.move_time = Some(target.scan_time);
         record.last_reflog_entry = read_last_reflog_entry(files)?;
     }

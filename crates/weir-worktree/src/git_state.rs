@@ -27,7 +27,7 @@ pub struct GitState<'a> {
     /// The files that git left at an older version when it moved `HEAD`, each with whether the newer version is that of
     /// a merged manifest.
     pub stale_paths: Vec<(&'a [u8], bool)>,
-    /// The submodules in which git's index differs from the manifest.
+    /// The submodules in which git's index differs from the manifest, or from another parent of a merge by git.
     pub submodule_changes: Vec<GitSubmoduleChange>,
     /// Lists the untracked and ignored files in git's stashes.
     pub list_stashed_paths: Option<PathLister<'a>>,
@@ -49,7 +49,7 @@ pub enum HiddenKind {
 pub struct GitSubmoduleChange {
     /// The submodule's path.
     pub path: Vec<u8>,
-    /// Its commit in the manifest.
+    /// Its commit in the manifest. In an error, the one that the next commit inherits.
     pub old_commit: Option<String>,
     /// Its commit in git's index.
     pub new_commit: Option<String>,

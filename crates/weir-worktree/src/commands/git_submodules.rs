@@ -41,6 +41,8 @@ pub(super) fn select_submodule_changes<'a>(
         let [was_declared, is_declared] =
             [&old_text[..], &new_text[..]].map(|text| has_submodule_path(text, &change.path));
         match (&change.old_commit, &change.new_commit) {
+            // Only another parent of the merge has it.
+            (None, None) => !change.is_committed && is_declared,
             (_, None) => !change.is_committed && was_declared == is_declared,
             (None, _) => {
                 let directory = root_path.join(OsStr::from_bytes(&change.path));
@@ -55,6 +57,9 @@ pub(super) fn select_submodule_changes<'a>(
     });
     let mut refused_changes = Vec::from_iter(changes.iter().copied().cloned());
     refused_changes.retain(|change| allowed.iterate_paths().all(|path| path != change.path));
+    for change in &mut refused_changes {
+        change.old_commit = inherited.get(&change.path).cloned();
+    }
     if !refused_changes.is_empty() {
         return Err(Error::SubmodulesChangedInGit(refused_changes));
     }

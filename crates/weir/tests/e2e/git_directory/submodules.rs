@@ -160,7 +160,6 @@ fn nested_repository_is_a_submodule_only_if_gitmodules_declares_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a merge has the upgrade that git left out")]
 fn upgrade_that_a_git_merge_leaves_out_is_not_committed() {
     let (_cluster, agent) = start_imported_task(&format_submodule(2));
     agent.run_git("branch upgraded");
@@ -168,9 +167,48 @@ fn upgrade_that_a_git_merge_leaves_out_is_not_committed() {
     agent.run_git("merge --no-edit --strategy=ours upgraded");
     agent.try_json(&["commit", "-m", "Merge"]);
     agent.try_json(&["commit", "-m", "Merge", "--allow", "lib"]);
-    assert_eq!(
-        read_submodule(&agent, "merged"),
-        Some(1),
-        "known issue: a merge has the upgrade that git left out"
-    );
+    assert_eq!(read_submodule(&agent, "merged"), Some(1));
+}
+
+#[test]
+fn hint_restores_the_upgrade_that_a_git_merge_left_out() {
+    let (_cluster, agent) = start_imported_task(&format_submodule(2));
+    agent.run_git("branch upgraded");
+    start_task(&agent, "merged");
+    agent.run_git("merge --no-commit --strategy=ours upgraded");
+    let message = expect_refusal(&agent, &["commit", "-m", "Merge"]);
+    let command = message
+        .split('`')
+        .find_map(|text| text.strip_prefix("git "));
+    agent.run_git(&command.unwrap().replace("PATH", "lib"));
+    agent.commit_and_push("Merge");
+    assert_eq!(read_submodule(&agent, "merged"), Some(2));
+}
+
+#[test]
+fn weir_merge_of_an_upgrade_needs_no_confirmation_after_git_has_committed_it() {
+    let commands = format!("M 644 inline file\ndata 7\ntheirs\n{}", format_submodule(2));
+    let (_cluster, agent) = start_imported_task(&commands);
+    start_task(&agent, "merged");
+    agent.write_file("file", "ours\n");
+    agent.commit_and_push("Edit");
+    assert_eq!(agent.try_json(&["merge", "task"]).exit_status, Some(3));
+    agent.write_file("file", "resolved\n");
+    agent.run_git("commit --all -m Merge");
+    agent.commit_and_push("Merge");
+    assert_eq!(read_submodule(&agent, "merged"), Some(2));
+}
+
+#[test]
+fn git_merge_of_an_addition_or_a_deletion_needs_no_confirmation() {
+    let addition = format!("M 160000 {:040} added\n", 3);
+    for (commands, expected) in [(&*addition, Some(1)), ("D lib\n", None)] {
+        let (_cluster, agent) = start_imported_task(commands);
+        agent.run_git("branch changed");
+        start_task(&agent, "merged");
+        agent.run_git("merge --no-commit changed");
+        agent.run_git("add --all");
+        agent.commit_and_push("Merge");
+        assert_eq!(read_submodule(&agent, "merged"), expected);
+    }
 }
