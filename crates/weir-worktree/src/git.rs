@@ -19,6 +19,7 @@ use weir_os::files::allow_absence;
 
 use crate::Result;
 use crate::error::IoContext;
+use crate::git_environment::{format_error, load_environment_config};
 
 /// An empty repository in a git directory that weir made. Unlike a link to the enclosing one, a link to it also keeps
 /// `git stash --all` from copying `.weir`, but git must be told to ignore `.weir`.
@@ -227,12 +228,15 @@ fn query_config<T: Default>(
             lossy: true,
             ..Default::default()
         };
-        gix_config::File::from_paths_metadata(files.clone(), options).and_then(|mut config| {
-            if let Some(overrides) = gix_config::File::from_env(options)? {
-                config.get_or_insert_default().append(overrides)?;
-            }
-            Ok(config)
-        })
+        let mut config =
+            gix_config::File::from_paths_metadata(files.clone(), options).map_err(format_error)?;
+        if let Some(overrides) = load_environment_config(options)? {
+            config
+                .get_or_insert_default()
+                .append(overrides)
+                .map_err(format_error)?;
+        }
+        Ok::<_, String>(config)
     };
     load_config(None)
         .and_then(|config| match config {
@@ -241,7 +245,6 @@ fn query_config<T: Default>(
             }
             config => Ok(config),
         })
-        .map_err(|error| format!("{error:#}"))
         .and_then(|config| {
             config
                 .map(|config| query(config, interpolation))

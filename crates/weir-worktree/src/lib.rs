@@ -30,6 +30,7 @@ mod error;
 mod flush;
 mod frame;
 mod git;
+mod git_environment;
 mod git_state;
 mod index;
 mod journal;

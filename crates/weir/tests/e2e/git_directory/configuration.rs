@@ -59,3 +59,22 @@ fn excludes_file_of_a_branch_applies_whether_or_not_git_has_run() {
         }
     }
 }
+
+#[test]
+fn environment_settings_that_git_accepts_do_not_fail_a_commit() {
+    let (_cluster, agent) = start_project_with_excludes();
+    agent.write_file("local.env", "private");
+    for count in [" 1", "2"] {
+        agent.write_file("new.txt", count);
+        let mut command = agent.build_command(&["commit", "-m", count]);
+        command.envs([
+            ("GIT_CONFIG_COUNT", count),
+            ("GIT_CONFIG_KEY_0", "core.excludesFile"),
+            ("GIT_CONFIG_VALUE_0", "../excludes"),
+            ("GIT_CONFIG_KEY_1", "includeIf.gitdir:./.path"),
+            ("GIT_CONFIG_VALUE_1", "/nonexistent"),
+        ]);
+        command.run().expect_success();
+        assert!(!is_committed(&agent, "local.env"));
+    }
+}
