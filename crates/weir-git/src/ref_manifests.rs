@@ -23,9 +23,12 @@ pub(crate) struct HeadChange {
 }
 
 /// What a manifest does with its parent.
+#[derive(Clone, Copy)]
 enum RefAction {
     /// Makes it the commit of a branch.
     Point,
+    /// Makes it a fork of a protected branch, with its own author, which a landing inherits.
+    Fork,
     /// Closes it, since the branch has another commit.
     Replace,
     /// Closes it, since the branch is deleted.
@@ -63,7 +66,8 @@ impl RefManifestWriter<'_> {
             } else if self.was_moved_by_git(branch, id, heads.iter().map(|head| head.id))?
                 && !self.has_landed_descendant(branch, tip)?
             {
-                let pointer = self.build_new_pointer(&tree, branch, get_time(&tree))?;
+                let pointer =
+                    self.build_new_pointer(&tree, branch, RefAction::Point, get_time(&tree))?;
                 self.sink.write_manifest(&pointer)?;
                 id = pointer.id();
                 if heads.iter().any(|head| !head.closed) {
@@ -225,7 +229,7 @@ impl RefManifestWriter<'_> {
             change.head = Some(id);
         } else {
             let time = newest_other.map_or(get_time(tip), |(time, _)| get_time(tip).max(time + 1));
-            let pointer = self.build_new_pointer(tip, branch, time)?;
+            let pointer = self.build_new_pointer(tip, branch, RefAction::Point, time)?;
             change.head = Some(pointer.id());
             change.manifests.push(pointer);
         }
@@ -244,10 +248,11 @@ impl RefManifestWriter<'_> {
         &self,
         tip: &Tree,
         branch: &str,
+        action: RefAction,
         mut time_microseconds: i64,
     ) -> Result<Manifest> {
         loop {
-            let pointer = build_manifest(tip, branch, RefAction::Point, time_microseconds)?;
+            let pointer = build_manifest(tip, branch, action, time_microseconds)?;
             if !self.bridge.is_visible(pointer.id())? {
                 return Ok(pointer);
             }
@@ -274,7 +279,8 @@ impl Bridge<'_> {
             .find_open_head(&get_header(&tree).branch, commit)?
             .is_none()
         {
-            sink.write_manifest(&writer.build_new_pointer(&tree, branch, get_time(&tree))?)?;
+            let fork = writer.build_new_pointer(&tree, branch, RefAction::Fork, get_time(&tree))?;
+            sink.write_manifest(&fork)?;
             sink.flush()?;
         }
         Ok(())
@@ -315,7 +321,7 @@ fn build_manifest(
     time_microseconds: i64,
 ) -> Result<Manifest> {
     let (closed, extension_value) = match action {
-        RefAction::Point => (false, Vec::new()),
+        RefAction::Point | RefAction::Fork => (false, Vec::new()),
         RefAction::Replace => (true, Vec::new()),
         RefAction::Delete => (true, DELETED_REF_VALUE.to_vec()),
     };
@@ -323,7 +329,10 @@ fn build_manifest(
         parents: Vec::from_iter(parent.id()),
         closed,
         branch: branch.to_owned(),
-        author: "weir".to_owned(),
+        author: match action {
+            RefAction::Fork => get_header(parent).author.clone(),
+            _ => "weir".to_owned(),
+        },
         time_microseconds,
         message: if closed {
             "Close a head that git has moved past".to_owned()

@@ -505,6 +505,8 @@ fn pushed_commit_that_a_branch_continues_becomes_a_fork_until_its_check_passes()
         let forks = list_forks();
         assert_eq!(forks.len(), 1);
         let commit_id = get_string(&runner.run_json(&["show", git_id]), "id");
+        let get_author = |id: &str| get_string(&runner.run_json(&["show", id]), "author");
+        assert_eq!(get_author(&forks[0]), get_author(&commit_id));
         let id = if checks_fork { &forks[0] } else { &commit_id };
         runner.run_json(&["check", "set", id, "unit", "passed"]);
         person.run_git(&arguments);
