@@ -450,10 +450,16 @@ impl Search<'_> {
         Ok(())
     }
 
+    /// Whether the landed `source` lacks a closing manifest that it needs. If its children are all abandoned, that
+    /// manifest makes the branch's name mean `source`, and not one of them.
     fn is_open_source(&self, source: &ManifestInfo) -> Result<bool, HistoryError> {
-        Ok(!source.closed
-            && !self.branches.protected.contains(&source.branch)
-            && self.context.store.is_head(source.id)?)
+        let store = &self.context.store;
+        if source.closed || self.branches.protected.contains(&source.branch) {
+            return Ok(false);
+        }
+        Ok(store.is_head(source.id)?
+            || !store.is_visible(build_closing_manifest(source, true)?.id())?
+                && is_abandoned(store, source.id, None)?)
     }
 
     /// Returns the sources that earlier leaders landed up to `tip` and left open, oldest first.

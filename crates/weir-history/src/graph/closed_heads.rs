@@ -15,6 +15,7 @@ pub const MAX_COMPARED_CLOSED_HEAD_COUNT: usize = 256;
 impl History {
     /// Returns the one of a branch's closed `heads`, newest first, at which the branch ended. That is the newest that
     /// has landed or was deleted, or else that git has not replaced, unless a head of either kind continues its commit.
+    /// An abandoned head never takes precedence over a landed one.
     pub fn select_last_closed_head(
         &self,
         heads: impl IntoIterator<Item = Id>,
@@ -41,6 +42,15 @@ impl History {
                 if is_later && is_eligible(self.read_manifest(head)?.header()) {
                     last_head = Some(head);
                 }
+            }
+            if let Some(head) = last_head
+                && self
+                    .read_manifest(head)?
+                    .header()
+                    .get_landed_source()
+                    .is_some()
+            {
+                break;
             }
         }
         Ok(last_head.or(heads.first().copied()))

@@ -327,3 +327,20 @@ fn deleted_branch_does_not_mean_its_earlier_landing() {
     person.run_git(&["push", "origin", ":task"]);
     person.expect_failure(&["fetch", "origin", "task"], "couldn't find remote ref");
 }
+
+#[test]
+fn landed_branch_does_not_mean_a_closed_child_of_its_commit() {
+    let (_cluster, agent) = crate::git_directory::start_project();
+    crate::git_directory::start_task(&agent, "task");
+    let [landed_id, abandoned_id] = ["landed", "abandoned"].map(|text| {
+        agent.write_file("work", text);
+        agent.commit_and_push(text)
+    });
+    agent.run_json(&["checkout", &landed_id]);
+    agent.run_json(&["close", &abandoned_id, "--push"]);
+    agent.run_json(&["land"]);
+    assert_eq!(
+        agent.run_json(&["cat", "task", "work"])["content"],
+        "landed"
+    );
+}

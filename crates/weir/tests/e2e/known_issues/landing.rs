@@ -26,7 +26,7 @@ fn revert_of_a_landing_id_undoes_every_commit_of_a_fast_forward() {
 
 #[test]
 #[should_panic(expected = "known issue: a landed branch means its abandoned child")]
-fn landed_branch_does_not_mean_a_closed_child_of_its_commit() {
+fn landed_branch_does_not_mean_a_child_that_was_open_at_the_landing() {
     let (_cluster, agent) = crate::git_directory::start_project();
     crate::git_directory::start_task(&agent, "task");
     let [landed_id, abandoned_id] = ["landed", "abandoned"].map(|text| {
@@ -34,8 +34,11 @@ fn landed_branch_does_not_mean_a_closed_child_of_its_commit() {
         agent.commit_and_push(text)
     });
     agent.run_json(&["checkout", &landed_id]);
+    // The repetition is answered only after the leader has inspected the source.
+    for _ in 0..2 {
+        agent.run_json(&["land", &landed_id]);
+    }
     agent.run_json(&["close", &abandoned_id, "--push"]);
-    agent.run_json(&["land"]);
     assert_eq!(
         agent.run_json(&["cat", "task", "work"])["content"],
         "landed",
