@@ -12,7 +12,7 @@ that far below the fork point. Each such manifest in the history of only one cop
 **A fault of this fix,** which a tester (a model) found: two different commits with one second, message and tree were matched, and a landing dropped a change. Where generations differ, the first parents in git
 are now followed on both sides, and must have equal times until their generations agree. `commits_with_one_time_message_and_tree_but_other_parents_are_no_copies` tests that.
 
-**Open.** That tester passed the bound with 40 stacked tasks. No further fix was tried. `copies_are_bases_after_many_manifests_that_stand_for_a_ref` is expected to fail.
+That tester also [passed the bound](copy-is-missed-after-many-pointer-manifests.md).
 
 **Rejected.** No bound: thousands of imported commits can have one second, and the leader would compare every pair. A generation that skips such manifests: it is stored in every node's index.
 

@@ -18,6 +18,8 @@ const RETAINED_TIP_COUNT: i64 = 16_384;
 const MAX_INLINE_LOOKUP_COUNT: usize = 4096;
 /// How many landings the search for a source's earlier ones finds before it stops.
 const MAX_CONTINUED_LANDING_COUNT: usize = 16;
+/// How many generations above each commit of a source an exhaustive search keeps as possible copies.
+const MAX_SKIPPED_GENERATION_COUNT: u64 = 16_384;
 
 /// How a source is related to a tip.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,7 +74,7 @@ pub(crate) struct MainlineIndex {
     labels: HashMap<Id, Label>,
     /// The manifests of `labels`, except the landings that were appended, which may not be stored yet.
     copies: CopyIndex,
-    /// What an exhaustive search has passed within [`CopyIndex::MAX_GENERATION_OFFSET`] of a source's commit.
+    /// What an exhaustive search has passed within [`MAX_SKIPPED_GENERATION_COUNT`] of a source's commit.
     skipped_labels: Vec<(CopyKey, Label)>,
     /// By generation: the manifests from which every ancestor without a label descends, each with the least label of
     /// its visited children.
@@ -346,7 +348,7 @@ impl MainlineIndex {
             }
             if matches!(effort, Effort::Limited(_)) || next_generation == generation {
                 self.insert_label(copy_key, label);
-            } else if next_generation <= generation + CopyIndex::MAX_GENERATION_OFFSET {
+            } else if next_generation <= generation + MAX_SKIPPED_GENERATION_COUNT {
                 self.skipped_labels.push((copy_key, label));
             }
         }

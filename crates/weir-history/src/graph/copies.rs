@@ -10,6 +10,8 @@ use weir_format::{GIT_HEADERS_EXTENSION, Id};
 use crate::{History, REF_EXTENSION, Result, find_submodules};
 
 const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
+/// How many manifests of one second beyond [`CopyIndex::MAX_GENERATION_OFFSET`] are candidates.
+const MAX_DISTANT_CANDIDATE_COUNT: usize = 16;
 
 /// A manifest, with what [`CopyIndex`] compares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,8 +29,8 @@ pub struct CopyKey {
 pub struct CopyIndex(BTreeSet<CopyKey>);
 
 impl CopyIndex {
-    /// The most by which the generations of two copies differ. Each manifest that only stands for a git ref, among the
-    /// ancestors of just one of them, adds at most 1.
+    /// The difference in generation up to which two copies are always found. Each manifest that only stands for a git
+    /// ref, among the ancestors of just one of them, adds at most 1.
     pub const MAX_GENERATION_OFFSET: u64 = 32;
 
     /// Adds a manifest.
@@ -51,17 +53,26 @@ impl CopyIndex {
         // One of two copies is imported, so its time is in whole seconds.
         let fraction = key.time_microseconds.rem_euclid(MICROSECONDS_PER_SECOND);
         let start_time = key.time_microseconds - fraction;
-        let generations = key.generation.saturating_sub(Self::MAX_GENERATION_OFFSET)
-            ..key.generation + Self::MAX_GENERATION_OFFSET + 1;
-        let mut candidates = Vec::from_iter(self.0.range(
-            make_bound(start_time, generations.start)..make_bound(start_time, generations.end),
-        ));
+        let start = make_bound(
+            start_time,
+            key.generation.saturating_sub(Self::MAX_GENERATION_OFFSET),
+        );
+        let end = make_bound(start_time, key.generation + Self::MAX_GENERATION_OFFSET + 1);
+        let fraction_start = make_bound(start_time + 1, 0);
+        let lower = self.0.range(make_bound(start_time, 0)..start).rev();
+        let higher = self.0.range(end..fraction_start);
+        let mut candidates = Vec::from_iter(self.0.range(start..end));
+        candidates.extend(lower.take(MAX_DISTANT_CANDIDATE_COUNT));
+        candidates.extend(higher.take(MAX_DISTANT_CANDIDATE_COUNT));
         if fraction == 0 {
             let end = make_bound(start_time + MICROSECONDS_PER_SECOND, 0);
-            let others = self.0.range(make_bound(start_time + 1, 0)..end);
-            candidates.extend(others.filter(|other| generations.contains(&other.generation)));
+            candidates.extend(self.0.range(fraction_start..end));
         }
-        candidates.sort_by_key(|other| other.generation.abs_diff(key.generation));
+        let get_offset = |other: &&CopyKey| other.generation.abs_diff(key.generation);
+        candidates.sort_by_key(get_offset);
+        let near_count =
+            candidates.partition_point(|other| get_offset(other) <= Self::MAX_GENERATION_OFFSET);
+        candidates.truncate(near_count + MAX_DISTANT_CANDIDATE_COUNT);
         candidates.into_iter().map(|other| other.id)
     }
 }

@@ -182,8 +182,22 @@ fn copies_are_bases_after_many_manifests_that_stand_for_a_ref() {
     );
 }
 
+#[test]
+fn copies_above_the_fork_point_are_bases_at_a_large_generation_offset() {
+    for pointer_count in [40, 300] {
+        check_copy_layouts(pointer_count, &[(true, false), (false, false)]);
+    }
+}
+
 fn check_copies_are_bases(pointer_count: usize) {
-    for (is_source_higher, is_offset_shared) in [(true, false), (true, true), (false, false)] {
+    check_copy_layouts(
+        pointer_count,
+        &[(true, false), (true, true), (false, false)],
+    );
+}
+
+fn check_copy_layouts(pointer_count: usize, layouts: &[(bool, bool)]) {
+    for &(is_source_higher, is_offset_shared) in layouts {
         let mut graph = Graph::new();
         let context = graph.context.clone();
         let root = graph.commit("main", &[]);
