@@ -8,6 +8,6 @@
 
 **Fix.** A file that gains the attribute in a merge, and that only one parent has in that version, is written as a pointer.
 
-**Cost.** None. Only merges with the extension `attributes` are affected, so those of earlier releases keep their git ids.
+**Cost.** At first this [changed the git ids of stored merges](upgrade-changes-git-id-of-lfs-landing.md).
 
 **Test.** `a_merge_has_a_pointer_for_a_file_that_only_the_side_without_the_attribute_has` in crates/weir-git/tests/bridge/lfs.rs.

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use bstr::ByteSlice;
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::{FileState, Id, ManifestHeader};
-use weir_history::{ATTRIBUTES_EXTENSION, Change, GitAttributes, History, LogFilter, Tree};
+use weir_history::{
+    ATTRIBUTES_EXTENSION, Change, GitAttributes, History, LogFilter, MERGED_POINTERS_VALUE, Tree,
+};
 
 use crate::Result;
 use crate::ancestor_set::AncestorSet;
@@ -79,13 +81,13 @@ impl<'a> LfsRules<'a> {
                 .filter_map(|path| Some((path.clone(), tree.find_file(path)?))),
         );
         // git has pointers for these, which it would check out as they are.
-        if header.extensions.contains_key(ATTRIBUTES_EXTENSION) {
+        if let Some(value) = header.extensions.get(ATTRIBUTES_EXTENSION) {
             let trees = [&history.load_tree(base_id)?, tree];
             files.extend(list_files_changing_filter(
                 history, attributes, trees, changes, false,
             )?);
             // The side that moved a file to LFS has no pointer for what the other side made of it.
-            if header.parents.len() > 1 {
+            if value == MERGED_POINTERS_VALUE {
                 let parent_trees = header.parents.iter().map(|&id| history.load_tree(id));
                 let parent_trees = parent_trees.collect::<Result<Vec<_>, _>>()?;
                 let mut new_files =

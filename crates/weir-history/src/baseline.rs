@@ -18,6 +18,8 @@ const MAINLINE_SKIP: &[u8] = b"mainline";
 /// The extension header of a commit that may take files out of Git LFS: a merge, or one that changes a `.gitattributes`.
 /// A commit without it keeps their pointers in git, and so its git id.
 pub const ATTRIBUTES_EXTENSION: &str = "attributes";
+/// Its value on a merge whose git commit also has pointers for the files that one side wrote and the other moved to LFS.
+pub const MERGED_POINTERS_VALUE: &[u8] = b"pointers";
 /// How many parents of a merge are tried as its baseline. Each costs a diff.
 const MAX_CANDIDATE_PARENT_COUNT: usize = 16;
 /// The length at which the first attempt at each parent's diff gives up.
@@ -92,9 +94,24 @@ impl Tree {
             && !header.extensions.contains_key(GIT_HEADERS_EXTENSION)
             && (header.parents.len() > 1 || changes.iter().any(is_attributes_file))
         {
+            let may_have_attributes = |change: &Change| {
+                is_attributes_file(change)
+                    || iterate_ancestors(&change.path).any(|directory| {
+                        self.find_file(&[directory, b"/.gitattributes"].concat())
+                            .is_some()
+                    })
+            };
+            let may_gain_pointers = header.parents.len() > 1
+                && (self.find_file(b".gitattributes").is_some()
+                    || changes.iter().any(may_have_attributes));
+            let value = if may_gain_pointers {
+                MERGED_POINTERS_VALUE
+            } else {
+                b""
+            };
             header
                 .extensions
-                .insert(ATTRIBUTES_EXTENSION.to_owned(), Vec::new());
+                .insert(ATTRIBUTES_EXTENSION.to_owned(), value.to_vec());
         }
         let delta = Manifest::build(&header, changes.iter().map(Change::to_entry))?;
         let chain = self.derive_tree(&delta).expect("the baseline is this tree");

@@ -39,7 +39,7 @@ mod text;
 mod tree;
 mod weighted_cache;
 
-pub use baseline::ATTRIBUTES_EXTENSION;
+pub use baseline::{ATTRIBUTES_EXTENSION, MERGED_POINTERS_VALUE};
 pub use blame::BlamedLine;
 pub use content::{ContentChunks, hash_file};
 pub use error::{HistoryError, Result};

@@ -209,6 +209,15 @@ fn a_pointer_that_a_parent_has_is_merged_and_renamed_without_its_object() {
 
 #[test]
 fn a_merge_has_a_pointer_for_a_file_that_only_the_side_without_the_attribute_has() {
+    assert_eq!(export_merged_file(false), format_pointer("new.bin").trim());
+}
+
+#[test]
+fn a_stored_merge_with_an_empty_attributes_extension_keeps_its_git_tree() {
+    assert_eq!(export_merged_file(true), "new.bin");
+}
+
+fn export_merged_file(has_empty_extension: bool) -> String {
     let (leaf, git) = (Leaf::new(), Git::from_stream(format_commit("main", 1, "")));
     let commands =
         "from refs/heads/main^0\nM 644 inline .gitattributes\ndata 17\n*.bin filter=lfs\n";
@@ -229,11 +238,15 @@ fn a_merge_has_a_pointer_for_a_file_that_only_the_side_without_the_attribute_has
         .history
         .build_manifest(header, Some(tip), entries)
         .unwrap();
+    let mut header = merge.header().clone();
+    if has_empty_extension {
+        header
+            .extensions
+            .insert(weir_history::ATTRIBUTES_EXTENSION.to_owned(), Vec::new());
+    }
+    let merge = Manifest::build(&header, merge.entries()).unwrap();
     leaf.sink.write_manifest(&merge).unwrap();
     leaf.sink.flush().unwrap();
     let (exported, _) = leaf.export_repository();
-    assert_eq!(
-        exported.run(&["show", "main:new.bin"], ""),
-        format_pointer("new.bin").trim()
-    );
+    exported.run(&["show", "main:new.bin"], "")
 }
