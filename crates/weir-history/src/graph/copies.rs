@@ -102,7 +102,8 @@ impl History {
             && self.have_matching_ancestry([left, right])?)
     }
 
-    /// Whether the generations of `ids` differ only by manifests that stand for a git ref, if they are exact.
+    /// Whether the generations of `ids` differ only by manifests that stand for a git ref, and the parents have equal
+    /// times, if the generations are exact.
     fn have_matching_ancestry(&self, mut ids: [Id; 2]) -> Result<bool> {
         loop {
             let nodes = [
@@ -114,16 +115,34 @@ impl History {
             if seconds[0] != seconds[1] {
                 return Ok(false);
             }
-            if nodes[0].generation == nodes[1].generation
-                || nodes.iter().any(|node| !node.has_complete_history)
-            {
+            if ids[0] == ids[1] || nodes.iter().any(|node| !node.has_complete_history) {
                 return Ok(true);
+            }
+            if nodes[0].generation == nodes[1].generation {
+                return Ok(self.list_parent_seconds(ids[0])? == self.list_parent_seconds(ids[1])?);
             }
             match (self.find_git_parent(ids[0])?, self.find_git_parent(ids[1])?) {
                 (Some(left), Some(right)) => ids = [left, right],
                 _ => return Ok(false),
             }
         }
+    }
+
+    /// Returns the times, in seconds, of the parents that `id` has in git.
+    fn list_parent_seconds(&self, id: Id) -> Result<BTreeSet<i64>> {
+        let mut pending_ids = self.get_visible_node(id)?.parents.to_vec();
+        let mut seconds = BTreeSet::new();
+        while let Some(parent) = pending_ids.pop() {
+            let manifest = self.read_manifest(parent)?;
+            let header = manifest.header();
+            match header.parents[..] {
+                [commit] if header.extensions.contains_key(REF_EXTENSION) => {
+                    pending_ids.push(commit)
+                }
+                _ => _ = seconds.insert(header.time_microseconds.max(0) / MICROSECONDS_PER_SECOND),
+            }
+        }
+        Ok(seconds)
     }
 
     /// Returns the first parent that `id` has in git.

@@ -302,3 +302,29 @@ fn commits_with_one_time_message_and_tree_but_other_parents_are_no_copies() {
     agent.run_json(&["land"]);
     assert_eq!(agent.run_json(&["cat", "main", "flag"])["content"], "1");
 }
+
+#[test]
+fn commits_of_one_generation_whose_parents_have_other_times_are_no_copies() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let commits = [
+        ("main", 10, "", "flag", 0),
+        ("task", 12, "from refs/heads/main\n", "flag", 2),
+        ("task", 13, "", "flag", 1),
+        ("task", 15, "", "work", 1),
+        ("main", 11, "", "flag", 3),
+        ("main", 13, "", "flag", 1),
+        ("main", 14, "", "flag", 0),
+    ]
+    .map(|(branch, seconds, parent, path, content)| {
+        format!(
+            "commit refs/heads/{branch}\ncommitter A <a> {seconds} +0000\ndata 0\n{parent}\
+             M 644 inline {path}\ndata 1\n{content}\n"
+        )
+    });
+    std::fs::write(cluster.get_root().join("stream"), commits.concat()).unwrap();
+    agent.run_json(&["git", "import", "../stream", "--push"]);
+    agent.run_json(&["checkout", "task"]);
+    agent.run_json(&["land"]);
+    assert_eq!(agent.run_json(&["cat", "main", "flag"])["content"], "1");
+}
