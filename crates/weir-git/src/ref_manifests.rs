@@ -27,8 +27,8 @@ pub(crate) struct HeadChange {
 enum RefAction {
     /// Makes it the commit of a branch.
     Point,
-    /// Makes it a fork of a protected branch, with its own author, which a landing inherits.
-    Fork,
+    /// As `Point`, with the commit's author, which a landing inherits.
+    PointWithAuthor,
     /// Closes it, since the branch has another commit.
     Replace,
     /// Closes it, since the branch is deleted.
@@ -219,6 +219,24 @@ impl RefManifestWriter<'_> {
             }
         }
 
+        let mut action = RefAction::Point;
+        // Once the new head is closed, only its time ranks it before an earlier deletion.
+        for head in self.bridge.store.list_heads(Some(branch), false)? {
+            let order = Some((head.time_microseconds, Id([u8::MAX; 32])));
+            if order <= newest_other || head.time_microseconds < get_time(tip) {
+                break;
+            }
+            let manifest = self.bridge.history.read_manifest(head.id)?;
+            if manifest
+                .header()
+                .extensions
+                .get(REF_EXTENSION)
+                .is_some_and(|value| value == DELETED_REF_VALUE)
+            {
+                (newest_other, action) = (order, RefAction::PointWithAuthor);
+            }
+        }
+
         let mut change = HeadChange::default();
         // An export takes a commit on `tags/NAME` for one that only the tag reaches.
         let is_usable = |&(_, id): &(i64, Id)| id != tip_id || !branch.starts_with("tags/");
@@ -229,7 +247,7 @@ impl RefManifestWriter<'_> {
             change.head = Some(id);
         } else {
             let time = newest_other.map_or(get_time(tip), |(time, _)| get_time(tip).max(time + 1));
-            let pointer = self.build_new_pointer(tip, branch, RefAction::Point, time)?;
+            let pointer = self.build_new_pointer(tip, branch, action, time)?;
             change.head = Some(pointer.id());
             change.manifests.push(pointer);
         }
@@ -279,7 +297,12 @@ impl Bridge<'_> {
             .find_open_head(&get_header(&tree).branch, commit)?
             .is_none()
         {
-            let fork = writer.build_new_pointer(&tree, branch, RefAction::Fork, get_time(&tree))?;
+            let fork = writer.build_new_pointer(
+                &tree,
+                branch,
+                RefAction::PointWithAuthor,
+                get_time(&tree),
+            )?;
             sink.write_manifest(&fork)?;
             sink.flush()?;
         }
@@ -321,7 +344,7 @@ fn build_manifest(
     time_microseconds: i64,
 ) -> Result<Manifest> {
     let (closed, extension_value) = match action {
-        RefAction::Point | RefAction::Fork => (false, Vec::new()),
+        RefAction::Point | RefAction::PointWithAuthor => (false, Vec::new()),
         RefAction::Replace => (true, Vec::new()),
         RefAction::Delete => (true, DELETED_REF_VALUE.to_vec()),
     };
@@ -330,7 +353,7 @@ fn build_manifest(
         closed,
         branch: branch.to_owned(),
         author: match action {
-            RefAction::Fork => get_header(parent).author.clone(),
+            RefAction::PointWithAuthor => get_header(parent).author.clone(),
             _ => "weir".to_owned(),
         },
         time_microseconds,

@@ -339,8 +339,27 @@ fn landed_branch_does_not_mean_a_closed_child_of_its_commit() {
     agent.run_json(&["checkout", &landed_id]);
     agent.run_json(&["close", &abandoned_id, "--push"]);
     agent.run_json(&["land"]);
-    assert_eq!(
-        agent.run_json(&["cat", "task", "work"])["content"],
-        "landed"
-    );
+    // The leader closes a source shortly after it has answered.
+    wait_until("the branch means the landed commit", || {
+        agent.run_json(&["pull"]);
+        agent.run_json(&["cat", "task", "work"])["content"] == "landed"
+    });
+}
+
+#[test]
+fn landed_branch_does_not_mean_an_earlier_deletion_of_a_newer_commit() {
+    let (_cluster, agent, _server, person) = start_repository(2);
+    let parent = person.run_git(&["rev-parse", "main"]);
+    push_commit_with_time(&person, "rejected", 20, &parent);
+    person.run_git(&["push", "origin", ":task"]);
+    let expected = push_commit_with_time(&person, "landed", 10, &parent);
+    agent.run_json(&["checkout", "task"]);
+    agent.run_json(&["land"]);
+    wait_until("the source is closed", || {
+        agent.run_json(&["pull"]);
+        let report = agent.run_json(&["leaves", "--branch", "task", "--open"]);
+        report["leaves"].as_array().unwrap().is_empty()
+    });
+    person.run_git(&["fetch", "origin", "task"]);
+    assert_eq!(person.run_git(&["rev-parse", "FETCH_HEAD"]), expected);
 }

@@ -34,10 +34,14 @@ fn landed_branch_does_not_mean_a_child_that_was_open_at_the_landing() {
         agent.commit_and_push(text)
     });
     agent.run_json(&["checkout", &landed_id]);
-    // The repetition is answered only after the leader has inspected the source.
-    for _ in 0..2 {
-        agent.run_json(&["land", &landed_id]);
-    }
+    agent.run_json(&["land"]);
+    // Sources are closed in order, so the leader has then inspected the first.
+    crate::git_directory::land_task(&agent, "later", &["later"]);
+    crate::support::wait_until("the later source is closed", || {
+        agent.run_json(&["pull"]);
+        let report = agent.run_json(&["leaves", "--branch", "later", "--open"]);
+        report["leaves"].as_array().unwrap().is_empty()
+    });
     agent.run_json(&["close", &abandoned_id, "--push"]);
     assert_eq!(
         agent.run_json(&["cat", "task", "work"])["content"],
