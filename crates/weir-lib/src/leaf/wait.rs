@@ -215,6 +215,17 @@ impl Leaf {
     /// Waits until the manifest `id` is visible. If it is deferred when the wait ends, the error names what
     /// it is missing.
     pub fn wait_until_visible(&self, id: Id, context: &Context) -> ApiResult<()> {
+        self.poll_until_visible(id, context, || Ok(()))
+    }
+
+    /// As [`Self::wait_until_visible`], and calls `handle_absence` at intervals while the leaf has nothing of `id`. Its
+    /// error ends the wait.
+    pub(crate) fn poll_until_visible(
+        &self,
+        id: Id,
+        context: &Context,
+        mut handle_absence: impl FnMut() -> ApiResult<()>,
+    ) -> ApiResult<()> {
         if self.node.store().is_visible(id)? {
             return Ok(());
         }
@@ -230,7 +241,7 @@ impl Leaf {
                 .get_deferred(Reference::manifest(id))
                 .is_none()
             {
-                return Ok(false);
+                return handle_absence().map(|()| false);
             }
             // Following other branches moves the backlog too, so only a new extreme counts as progress.
             let count = self.node.get_status()?.backlog_batch_count;

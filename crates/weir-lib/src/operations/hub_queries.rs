@@ -1,8 +1,12 @@
 //! Questions about the history that a scoped leaf lacks.
 
+use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
-use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Session};
+use weir_format::Id;
+use weir_node::ClientConfig;
+
+use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Queries, Session};
 
 const MAX_ASKED_HUB_COUNT: usize = 3;
 /// How long a hub may be silent about a question that needs little work.
@@ -16,20 +20,7 @@ pub(super) fn ask_hubs<T>(
     default_timeout: Duration,
     query: impl Fn(&HubClient) -> ApiResult<T>,
 ) -> ApiResult<T> {
-    let mut config = session.leaf.node.get_config();
-    if let Some(token) = &context.environment.token {
-        config.token.clone_from(token);
-    }
-    let own_hub = session
-        .leaf
-        .node
-        .get_status()?
-        .hub
-        .or(config.preferred_hub.clone());
-    config
-        .hubs
-        .sort_by_key(|hub| Some(&hub.name) != own_hub.as_ref());
-    config.hubs.truncate(MAX_ASKED_HUB_COUNT);
+    let config = build_query_config(session, context)?;
     let mut result = Err(ApiError::new(
         ErrorCode::Unavailable,
         "this leaf knows no hub",
@@ -47,4 +38,46 @@ pub(super) fn ask_hubs<T>(
         }
     }
     result
+}
+
+/// Returns the leaf's configuration with the caller's token, and with the hubs to ask in order.
+fn build_query_config(session: &Session, context: &Context) -> ApiResult<ClientConfig> {
+    let mut config = session.leaf.node.get_config();
+    if let Some(token) = &context.environment.token {
+        config.token.clone_from(token);
+    }
+    let own_hub = session
+        .leaf
+        .node
+        .get_status()?
+        .hub
+        .or(config.preferred_hub.clone());
+    config
+        .hubs
+        .sort_by_key(|hub| Some(&hub.name) != own_hub.as_ref());
+    config.hubs.truncate(MAX_ASKED_HUB_COUNT);
+    Ok(config)
+}
+
+/// Asks the hubs in the background which manifest `id` names. The receiver gets nothing if none tells.
+pub(super) fn start_id_lookup(
+    id: Id,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Receiver<Id>> {
+    let config = build_query_config(session, context)?;
+    let (sender, receiver) = channel();
+    // Without a thread there is no answer, as if no hub were in reach.
+    let _ = std::thread::Builder::new().spawn(move || {
+        let mut results = config.hubs.iter().map(|hub| {
+            HubClient::connect(&config, &hub.name, HUB_TIMEOUT)
+                .and_then(|client| client.resolve_revision(&id.to_string()))
+        });
+        if let Some(Ok(revision)) =
+            results.find(|result| !result.as_ref().is_err_and(|error| error.retryable))
+        {
+            let _ = sender.send(revision.id);
+        }
+    });
+    Ok(receiver)
 }

@@ -1,10 +1,12 @@
 //! Turning a `REV` argument into a visible manifest.
 
+use std::time::Instant;
+
 use weir_format::Id;
 use weir_node::Connectivity;
 
 use super::branch::refresh_branch;
-use super::hub_queries::{HUB_TIMEOUT, ask_hubs};
+use super::hub_queries::{HUB_TIMEOUT, ask_hubs, start_id_lookup};
 use crate::context::Context;
 use crate::leaf::Session;
 use crate::local::strip_branch_prefix;
@@ -52,22 +54,7 @@ pub(crate) fn wait_for_revision(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Revision> {
-    let leaf = session.leaf;
-    let wait_for_id = &|mut id| {
-        // A manifest's id needs no question to a hub, so the fetch comes first.
-        if can_fetch_beyond_scope(session)
-            && let delay = GIT_ID_LOOKUP_DELAY.min(context.get_timeout() / 4)
-            && leaf.node.wait_until_visible(id, delay).is_err()
-            && leaf
-                .node
-                .store()
-                .get_deferred(weir_format::Reference::manifest(id))
-                .is_none()
-        {
-            id = resolve_id_on_hub(id, session, context).unwrap_or(id);
-        }
-        leaf.wait_until_visible(id, context)
-    };
+    let wait_for_id = &|id| wait_for_manifest_or_git_id(id, session, context);
     Resolver {
         queries: &session.leaf.queries,
         wait_for_id,
@@ -75,6 +62,30 @@ pub(crate) fn wait_for_revision(
         context,
     }
     .resolve(text)
+}
+
+/// Waits for the manifest `id`. A scoped leaf meanwhile asks whether `id` is a git commit's, and then waits for that.
+fn wait_for_manifest_or_git_id(id: Id, session: &Session, context: &Context) -> ApiResult<()> {
+    // A manifest's id needs no question to a hub, so the fetch comes first.
+    let lookup_time = Instant::now() + GIT_ID_LOOKUP_DELAY.min(context.get_timeout() / 4);
+    let (mut lookup, mut imported_id) = (None, None);
+    let result = session.leaf.poll_until_visible(id, context, || {
+        if lookup.is_none() && Instant::now() >= lookup_time && can_fetch_beyond_scope(session) {
+            lookup = Some(start_id_lookup(id, session, context)?);
+        }
+        let answer = lookup
+            .as_ref()
+            .and_then(|receiver| receiver.try_recv().ok());
+        imported_id = answer.filter(|&answer| answer != id);
+        match imported_id {
+            Some(_) => Err(ApiError::new(
+                ErrorCode::UnknownId,
+                "the id is a git commit's",
+            )),
+            None => Ok(()),
+        }
+    });
+    imported_id.map_or(result, |id| session.leaf.wait_until_visible(id, context))
 }
 
 /// Returns whether `text` is an ancestor of `HEAD`, and so means another manifest after it has been checked out.
