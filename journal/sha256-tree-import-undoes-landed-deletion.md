@@ -8,6 +8,6 @@
 
 **Fix.** A commit with a SHA-1 id also matches a manifest if it has the submodules that a tree's `.git` would. Its children inherit the manifest's.
 
-**Cost.** None. From reading, a private git merge that is imported this way has only its first parent's SHA-256 submodules; `weir commit` merges them.
+**Cost.** At first a private merge [lost a parent's upgrade](imported-tree-merge-reverts-sha256-submodule.md).
 
 **Test.** `import_of_a_tree_adds_only_its_private_commit_and_keeps_the_submodule` in crates/weir/tests/e2e/git/sha256.rs.

@@ -7,6 +7,9 @@ use weir_history::{
     GitAttributes, HistoryError, SubmoduleCache, Submodules, Tree, find_submodules,
 };
 
+use super::sha256_submodules::{
+    have_different_sha256_submodules, is_sha1_id, merge_sha256_submodules,
+};
 use super::tree_builder::{Snapshot, TreeBuilder};
 use super::{Commit, Item, Operation, ParsedStream, Revision};
 use crate::catalog::TimeQuery;
@@ -195,6 +198,21 @@ impl Builder<'_> {
             }
         }
 
+        let submodules = if has_sha1_id && have_different_sha256_submodules(&parent_snapshots) {
+            let merged = merge_sha256_submodules(
+                self.bridge.history,
+                &self.built.new_manifests,
+                &parents,
+                &submodules,
+            )?;
+            let reason = "it merges conflicting SHA-256 submodules, which a working tree's .git lacks; \
+                          commit this merge with `weir commit`";
+            merged
+                .ok_or_else(|| GitError::at_line(commit.line_number, reason))?
+                .into()
+        } else {
+            submodules
+        };
         let absent_lfs_path = find_new_pointer(commit.absent_lfs_paths, &tree, &parent_snapshots);
         if absent_lfs_path.is_some() && tree.find_file(b".lfsconfig").is_none() {
             self.built
@@ -314,10 +332,6 @@ impl Builder<'_> {
             submodules: self.submodules.load_present_submodules(history, id)?,
         })
     }
-}
-
-fn is_sha1_id(git_id: &str) -> bool {
-    git_id.len() == 40
 }
 
 /// Returns one of the pointers at `paths` of `tree` that is neither taken from a parent nor renamed.

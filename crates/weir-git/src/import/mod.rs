@@ -7,6 +7,7 @@ mod commit_graph;
 mod manifests;
 mod parser;
 mod repository;
+mod sha256_submodules;
 mod shallow;
 mod tree_builder;
 

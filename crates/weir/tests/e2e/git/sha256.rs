@@ -1,8 +1,10 @@
 //! Histories that were imported from a repository of SHA-256.
 
+use std::time::{Duration, Instant};
+
 use super::copies::push_deletion;
-use crate::git_directory::{GitUser, land_task};
-use crate::support::{Agent, Cluster, run_git};
+use crate::git_directory::{GitUser, land_task, start_project, start_task};
+use crate::support::{Agent, Cluster, Signal, get_string, run_git};
 
 /// Imports `main`, which has the submodule `lib`, and `feature`, which adds the file `feature`.
 fn import_repository() -> (Cluster, Agent) {
@@ -50,4 +52,118 @@ fn scoped_leaf_fetches_a_commit_by_its_git_id() {
         let leaf = cluster.clone_agent(arguments[0], &["--branch", "main", "--depth", "1"]);
         leaf.run_json(arguments);
     }
+}
+
+/// Imports a child of the source's `main` on `branch`, which sets `lib` to commit 2.
+fn import_upgrade(cluster: &Cluster, agent: &Agent, branch: &str) {
+    let stream = format!(
+        "commit refs/heads/{branch}\ncommitter A <a> 3 +0000\ndata 0\nfrom refs/heads/main^0\n\
+         M 160000 {:064} lib\nM 644 inline caller\ndata 0\n",
+        2
+    );
+    run_git(
+        &cluster.get_root().join("source"),
+        &["fast-import"],
+        stream.as_bytes(),
+    );
+    agent.run_json(&["git", "import", "../source", "--push"]);
+}
+
+fn read_main_submodule(cluster: &Cluster, agent: &Agent) -> usize {
+    agent.run_json(&["git", "export", "../exported"]);
+    let id = run_git(
+        &cluster.get_root().join("exported"),
+        &["rev-parse", "main:lib"],
+        b"",
+    );
+    id.trim().parse().unwrap()
+}
+
+#[test]
+fn imported_private_merge_keeps_the_upgrade_of_its_second_parent() {
+    let (cluster, importer) = import_repository();
+    let agent = cluster.clone_agent("merger", &[]);
+    start_task(&agent, "task");
+    agent.write_file("work", "");
+    agent.commit_and_push("Work");
+    import_upgrade(&cluster, &importer, "main");
+    agent.run_json(&["pull"]);
+    agent.run_json(&["checkout", "main"]);
+    agent.run_git("branch newest");
+    agent.run_json(&["checkout", "task"]);
+    agent.write_file("private", "");
+    agent.run_git("add private");
+    agent.run_git("commit -m Private");
+    agent.run_git("merge --no-edit newest");
+    agent.run_json(&["git", "import", ".", "--push"]);
+    importer.run_json(&["pull"]);
+    importer.run_json(&["checkout", "task"]);
+    importer.run_json(&["land"]);
+    assert_eq!(read_main_submodule(&cluster, &importer), 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a git rebase drops the upgrade of a SHA-256 submodule")]
+fn rebased_task_keeps_its_upgrade() {
+    let (cluster, agent) = import_repository();
+    import_upgrade(&cluster, &agent, "task");
+    land_task(&agent, "other", &["other"]);
+    agent.run_git("branch newest");
+    agent.run_json(&["checkout", "task"]);
+    agent.run_git("rebase newest");
+    agent.try_json(&["commit", "-m", "Rebased"]);
+    agent.try_json(&["commit", "-m", "Rebased", "--allow", "lib"]);
+    agent.run_json(&["land"]);
+    assert_eq!(
+        read_main_submodule(&cluster, &agent),
+        2,
+        "known issue: a git rebase drops the upgrade of a SHA-256 submodule"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a SHA-256 side branch changes the git ids of main")]
+fn side_branch_leaves_the_git_ids_of_a_main_that_began_in_weir() {
+    let (cluster, agent) = start_project();
+    let export_main = |name: &str| {
+        agent.run_json(&["git", "export", &format!("../{name}")]);
+        run_git(&cluster.get_root().join(name), &["rev-parse", "main"], b"")
+    };
+    let expected = export_main("before");
+    let source = cluster.get_root().join("source");
+    run_git(&source, &["init", "--bare", "--object-format=sha256"], b"");
+    let stream = b"commit refs/heads/vendor\ncommitter A <a> 1 +0000\ndata 0\n";
+    run_git(&source, &["fast-import"], stream);
+    agent.run_json(&["git", "import", "../source", "--push"]);
+    assert_eq!(
+        export_main("after"),
+        expected,
+        "known issue: a SHA-256 side branch changes the git ids of main"
+    );
+}
+
+#[test]
+fn handoff_does_not_wait_for_a_paused_hub_to_resolve_the_id() {
+    let cluster = Cluster::start(3);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.write_file("base", "");
+    agent.run_json(&["commit", "-m", "Base", "--push", "--no-daemon"]);
+    let scoped = cluster.clone_agent("scoped", &["--branch", "main", "--depth", "1"]);
+    agent.write_file("work", "");
+    let id = get_string(
+        &agent.run_json(&["commit", "-m", "Work", "--branch", "task", "--no-daemon"]),
+        "id",
+    );
+    scoped.run_json(&["pull"]);
+    let hub = get_string(&scoped.run_json(&["status"])["connection"], "hub");
+    cluster.signal_hub(&hub, Signal::STOP);
+    let start_time = Instant::now();
+    std::thread::scope(|scope| {
+        scope.spawn(|| scoped.run_json(&["checkout", &id, "--timeout", "180"]));
+        std::thread::sleep(Duration::from_millis(1500));
+        agent.run_json(&["push", "--timeout", "50"]);
+    });
+    cluster.signal_hub(&hub, Signal::CONT);
+    // A blocking question to the paused hub takes a third of the timeout.
+    assert!(start_time.elapsed() < Duration::from_secs(55));
 }
