@@ -145,15 +145,19 @@ fn side_branch_leaves_the_git_ids_of_a_main_that_began_in_weir() {
 #[test]
 fn handoff_does_not_wait_for_a_paused_hub_to_resolve_the_id() {
     let cluster = Cluster::start(3);
-    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    let agent = cluster.clone_agent("agent", &[]);
     agent.write_file("base", "");
-    agent.run_json(&["commit", "-m", "Base", "--push", "--no-daemon"]);
+    agent.commit_and_push("Base");
     let scoped = cluster.clone_agent("scoped", &["--branch", "main", "--depth", "1"]);
-    agent.write_file("work", "");
-    let id = get_string(
-        &agent.run_json(&["commit", "-m", "Work", "--branch", "task", "--no-daemon"]),
-        "id",
-    );
+    // An import has the same id in every cluster, so the id is known before any daemon can push it.
+    let stream = "commit refs/heads/task\ncommitter A <a> 1 +0000\ndata 0\n";
+    let stream_path = cluster.get_root().join("stream");
+    std::fs::write(&stream_path, stream).unwrap();
+    let import_arguments = ["git", "import", stream_path.to_str().unwrap(), "--push"];
+    let other_cluster = Cluster::start(2);
+    let other = other_cluster.clone_agent("other", &[]);
+    other.run_json(&import_arguments);
+    let id = get_string(&other.run_json(&["show", "task"]), "id");
     scoped.run_json(&["pull"]);
     let hub = get_string(&scoped.run_json(&["status"])["connection"], "hub");
     cluster.signal_hub(&hub, Signal::STOP);
@@ -161,7 +165,7 @@ fn handoff_does_not_wait_for_a_paused_hub_to_resolve_the_id() {
     std::thread::scope(|scope| {
         scope.spawn(|| scoped.run_json(&["checkout", &id, "--timeout", "180"]));
         std::thread::sleep(Duration::from_millis(1500));
-        agent.run_json(&["push", "--timeout", "50"]);
+        agent.run_json(&import_arguments);
     });
     cluster.signal_hub(&hub, Signal::CONT);
     // A blocking question to the paused hub takes a third of the timeout.
