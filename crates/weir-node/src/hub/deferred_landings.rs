@@ -332,6 +332,13 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
     let store = hub.store().clone();
     let (mut visible, has_deferred) =
         run_blocking(hub, move |landings| landings.find_visible(&store)).await?;
+    if !visible.is_empty() {
+        // A peer may have landed or refused these while this hub was absent.
+        let replication = &hub.deferred_landings.replication;
+        replication
+            .replicate_entries(hub, Vec::new(), LANDING_TIMEOUT)
+            .await?;
+    }
     // The first error of each branch. Its later manifests wait, so that they land in order.
     let mut errors = BTreeMap::new();
     for request in visible.chunks(1).flat_map(select_landing_sources) {

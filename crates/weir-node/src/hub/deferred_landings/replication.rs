@@ -41,6 +41,7 @@ type Transfers = HashMap<String, (u64, Id)>;
 
 impl Replication {
     /// Sends `entries` to the connected peers, and returns once a member has stored them.
+    /// This hub then has the refusals that the member had, since they precede its answer.
     pub(super) async fn replicate_entries(
         &self,
         hub: &HubHandle,
@@ -107,7 +108,7 @@ impl Replication {
     ) -> Result<(), NodeError> {
         // These share one fsync.
         let (mut new_entries, mut requests) = (Vec::new(), Vec::new());
-        let mut refusals = Vec::new();
+        let (mut refusals, mut answered_waiters) = (Vec::new(), Vec::new());
         for (peer, event) in events {
             match event {
                 Event::Connected => {
@@ -135,8 +136,7 @@ impl Replication {
                     } else if hub.shared().get_membership().is_member(&peer)
                         && let Some(sender) = self.waiters.lock().remove(&nonce)
                     {
-                        // The write may have timed out.
-                        let _ = sender.send(());
+                        answered_waiters.push(sender);
                     }
                 }
                 Event::Received(Message::Refused(entries)) => refusals.extend(entries),
@@ -154,6 +154,10 @@ impl Replication {
             landings.store_entries(new_entries).map(|()| refusal_count)
         })
         .await?;
+        for sender in answered_waiters {
+            // The write may have timed out.
+            let _ = sender.send(());
+        }
         for (peer, nonce) in requests {
             send_message(hub, Some(&peer), Message::Stored { nonce }).await?;
         }

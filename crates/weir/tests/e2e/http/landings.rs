@@ -703,10 +703,11 @@ fn a_hub_that_was_down_does_not_land_a_deferred_write_again_on_a_new_branch_of_i
     let expected_tip = get_main(&api)["tip"].take();
     cluster.restart();
     wait_until("hub-3 has finished the write", || !has_entries());
-    assert_eq!(
-        get_main(&Api::connect(&cluster, "hub-3"))["tip"],
-        expected_tip
-    );
+    let restarted_api = Api::connect(&cluster, "hub-3");
+    wait_until("both hubs list the same tip", || {
+        get_main(&restarted_api)["tip"] == get_main(&api)["tip"]
+    });
+    assert_eq!(get_main(&restarted_api)["tip"], expected_tip);
 }
 
 #[test]
