@@ -88,9 +88,9 @@ fn is_first_hub_healthy(cluster: &Cluster) -> bool {
     output.status.success()
 }
 
-/// Applies strace's `fault` to each `system_call` of hub-1, until the result is dropped.
-fn inject_fault(cluster: &Cluster, system_call: &str, fault: &str) -> ChildProcess {
-    let pid = std::fs::read_to_string(cluster.get_directory().join("hub-1.pid")).unwrap();
+/// Applies strace's `fault` to each `system_call` of the hub `name`, until the result is dropped.
+pub fn inject_fault(cluster: &Cluster, name: &str, system_call: &str, fault: &str) -> ChildProcess {
+    let pid = std::fs::read_to_string(cluster.get_directory().join(format!("{name}.pid"))).unwrap();
     ChildProcess::spawn(Command::new("strace").args([
         "-f",
         "-e",
@@ -107,7 +107,7 @@ fn inject_fault(cluster: &Cluster, system_call: &str, fault: &str) -> ChildProce
 fn external_tools_show_that_a_hub_whose_reads_fail_is_unhealthy() {
     let cluster = Cluster::start(3);
     assert!(is_first_hub_healthy(&cluster));
-    let tracer = inject_fault(&cluster, "pread64", "error=EIO");
+    let tracer = inject_fault(&cluster, "hub-1", "pread64", "error=EIO");
     wait_until("hub-1 is unhealthy", || !is_first_hub_healthy(&cluster));
     let metrics = run_curl(&cluster, "127.0.0.1", "/metrics", &[]).stdout;
     assert!(
@@ -128,7 +128,7 @@ fn external_tools_show_that_a_hub_whose_reads_block_refuses_a_revoked_token() {
         run_curl(&cluster, "127.0.0.1", "/v1/membership", &options).stdout
     };
     assert!(request_membership().ends_with(b"200"));
-    let _tracer = inject_fault(&cluster, "pread64", "delay_enter=300s");
+    let _tracer = inject_fault(&cluster, "hub-1", "pread64", "delay_enter=300s");
     wait_until("hub-1 is unhealthy", || !is_first_hub_healthy(&cluster));
     // The hub's state machine blocks as it reads this record, so it never learns of the next.
     let output_path = cluster.get_root().join("other.toml");
@@ -167,7 +167,7 @@ fn external_tools_show_that_a_hub_whose_fsync_blocks_is_unhealthy() {
         .expect_success();
     let api = Api::connect(&cluster, "hub-1");
     let mut events = EventStream::open(&api, "", "");
-    let tracer = inject_fault(&cluster, "fdatasync", "delay_enter=120s");
+    let tracer = inject_fault(&cluster, "hub-1", "fdatasync", "delay_enter=120s");
     let mut push_count = 0;
     wait_until("hub-1 is unhealthy", || {
         push_count += 1;

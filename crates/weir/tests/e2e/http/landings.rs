@@ -1,10 +1,13 @@
 //! Protected branches.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use super::client::Reply;
 use super::events::EventStream;
 use super::{Api, build_manifest, hash_blob};
+use crate::stalls::inject_fault;
 use crate::support::proxy::Network;
 use crate::support::{Cluster, get_string, wait_until};
 
@@ -476,6 +479,50 @@ fn a_hub_that_was_down_does_not_land_a_deferred_write_that_was_refused() {
     cluster.restart();
     wait_for_fork("hub-3");
     assert_eq!(get_main(&api)["tip"], root);
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn external_tools_show_that_a_returning_hub_waits_for_the_refusals_of_slow_peers() {
+    let cluster = Cluster::start(3);
+    let [root, _] = write_deferred_commit(&cluster);
+    let get_path = |name| cluster.get_directory().join(format!("{name}.data"));
+    let allow_token = |pattern| {
+        cluster
+            .run_admin_command(&["branch", "protect", "main", "--allow-token", pattern])
+            .expect_success();
+    };
+    let has_entries = || {
+        std::fs::metadata(get_path("hub-3").join("deferred-landings"))
+            .is_ok_and(|metadata| metadata.len() > 0)
+    };
+    wait_until("hub-3 has the entries", has_entries);
+    allow_token("nobody");
+    cluster.kill_hub("hub-3");
+    // A hub sends no refusal while it replaces their file.
+    let peers = ["hub-1", "hub-2"];
+    let tracers = peers.map(|name| inject_fault(&cluster, name, "/^rename", "delay_enter=60s"));
+    std::thread::sleep(Duration::from_secs(1));
+    let api = Api::connect(&cluster, "hub-1");
+    api.send("POST", "/v1/blobs", b"late").expect_json();
+    for name in peers {
+        wait_until("the hub is storing its refusal", || {
+            let mut entries = std::fs::read_dir(get_path(name)).unwrap().flatten();
+            entries.any(|entry| {
+                entry
+                    .file_name()
+                    .to_string_lossy()
+                    .contains("refused-landings")
+            })
+        });
+    }
+    allow_token("*");
+    cluster.restart();
+    // Longer than the interval between the hub's attempts to land.
+    std::thread::sleep(Duration::from_secs(3));
+    drop(tracers);
+    wait_until("hub-3 has finished the write", || !has_entries());
+    assert_eq!(get_main(&Api::connect(&cluster, "hub-3"))["tip"], root);
 }
 
 /// Has a policy refuse `write_count` deferred writes while hub-3 is down, and removes it. Returns the tip of `main`.
