@@ -4,7 +4,7 @@
 
 **Cause.** The push cost 30 s of the minimum rate, and all senders waited until the credit was positive again.
 
-**Fix.** The cost beyond a second's worth is a separate debt, which takes half of the rate and whatever is unused. Only another push of that size waits for it.
+**Fix.** The cost beyond a second's worth is a separate debt, which takes half of the rate and whatever is unused. Another push of that size waits for it. So did [the later pushes of that sender](small-pushes-wait-behind-large-push.md).
 
 **Cost.** That push can wait twice as long as before, with retryable errors.
 

@@ -355,3 +355,21 @@ fn a_hub_whose_flushes_exceed_half_a_minute_converges() {
         "known issue: a hub whose flushes take over 30 s falls behind"
     );
 }
+
+#[test]
+fn a_delayed_large_push_does_not_block_small_http_pushes_of_its_token() {
+    let mut workload = Workload::start(3, true);
+    workload.run_writers(&["hub-a"], 10);
+    let request_ids = [1_000_000, 2_000_000].map(|first_seed| {
+        let blobs = Vec::from_iter((first_seed..first_seed + 8000).map(|seed| make_blob(seed, 16)));
+        workload.cluster.begin_hub_push("hub-a", &blobs)
+    });
+    let blob = make_blob(3_000_000, 16);
+    let small_request_id = workload.cluster.begin_hub_push("hub-a", &[blob]);
+    workload.run_writers(&[], 4);
+    let replies = &workload.cluster.network.nodes["hub-a"].replies;
+    assert!(replies[&request_ids[0]].is_ok());
+    assert!(!replies.contains_key(&request_ids[1]));
+    let reply = replies.get(&small_request_id);
+    assert!(matches!(reply, Some(Ok(_))), "the small push got {reply:?}");
+}

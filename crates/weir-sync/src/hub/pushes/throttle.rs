@@ -29,15 +29,26 @@ impl Throttle {
         queue.push_back((admitted, push));
     }
 
+    /// Returns the index of the first push in `queue` that the limiter allows. A leaf's pushes stay in order.
+    /// Those without a connection need not, since all HTTP clients of a token are one sender.
+    fn find_allowed_push(&self, queue: &PushQueue) -> Option<usize> {
+        queue
+            .iter()
+            .enumerate()
+            .position(|(index, (admitted, push))| {
+                (index == 0 || admitted.caller.connection.is_none())
+                    && self.limiter.allows_push(compute_cost(&push.new_records))
+            })
+    }
+
     /// Moves as many pushes to `output` as the limiter allows.
     pub(super) fn release_pushes(&mut self, output: &mut PushQueue) {
         while self.limiter.allows_push(0) {
             let later = (Bound::Excluded(&*self.last_sender), Bound::Unbounded);
             let mut senders = self.by_sender.range::<str, _>(later).chain(&self.by_sender);
-            let Some((sender, _)) = senders.find(|(_, queue)| {
-                self.limiter
-                    .allows_push(compute_cost(&queue[0].1.new_records))
-            }) else {
+            let Some((sender, index)) =
+                senders.find_map(|(sender, queue)| Some((sender, self.find_allowed_push(queue)?)))
+            else {
                 return;
             };
             self.last_sender = sender.clone();
@@ -45,7 +56,7 @@ impl Throttle {
                 .by_sender
                 .get_mut(&self.last_sender)
                 .expect("the sender was just found");
-            let (admitted, push) = queue.pop_front().expect("no queue is empty");
+            let (admitted, push) = queue.remove(index).expect("the push was just found");
             if queue.is_empty() {
                 self.by_sender.remove(&self.last_sender);
             }
