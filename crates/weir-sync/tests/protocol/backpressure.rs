@@ -357,6 +357,24 @@ fn a_hub_whose_flushes_exceed_half_a_minute_converges() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a hub falls behind during its first slow flush")]
+fn a_hub_converges_after_heavy_load_during_its_first_slow_flush() {
+    let count_missing_after_load = |second_count| {
+        let mut workload = Workload::start(3, false);
+        workload.cluster = Cluster::start(3);
+        workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(25.0);
+        workload.run_writers(&["hub-a", "hub-b"], second_count);
+        workload.run_writers(&[], 60);
+        workload.count_missing()
+    };
+    assert_eq!(count_missing_after_load(3), 0);
+    assert!(
+        count_missing_after_load(24) == 0,
+        "known issue: a hub falls behind during its first slow flush"
+    );
+}
+
+#[test]
 fn a_delayed_large_push_does_not_block_small_http_pushes_of_its_token() {
     let mut workload = Workload::start(3, true);
     workload.run_writers(&["hub-a"], 10);
@@ -372,4 +390,23 @@ fn a_delayed_large_push_does_not_block_small_http_pushes_of_its_token() {
     assert!(!replies.contains_key(&request_ids[1]));
     let reply = replies.get(&small_request_id);
     assert!(matches!(reply, Some(Ok(_))), "the small push got {reply:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow hub falls behind while it recovers")]
+fn a_slow_hub_converges_after_load_during_its_recovery() {
+    let mut workload = Workload::start(3, false);
+    workload.run_writers(&["hub-a"], 2);
+    workload.cluster.restart_with_empty_disk(SLOW_HUB);
+    workload.is_hub_slow = true;
+    workload.run_writers(&["hub-a"], 25);
+    assert_eq!(
+        workload.cluster.get_status(SLOW_HUB).state,
+        NodeState::Recovering
+    );
+    workload.run_writers(&[], 60);
+    assert!(
+        workload.count_missing() == 0,
+        "known issue: a slow hub falls behind while it recovers"
+    );
 }

@@ -175,3 +175,21 @@ fn file_outside_a_sparse_checkout_is_not_deleted_if_only_others_have_flags() {
         1
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a commit without .git deletes sparse files")]
+fn commit_without_a_git_directory_keeps_the_files_outside_its_sparse_checkout() {
+    let (_cluster, alice) = start_project();
+    land_task(&alice, "base", &["hidden/file"]);
+    alice.run_git("sparse-checkout set source");
+    fs::remove_dir_all(alice.directory.join(".git")).unwrap();
+    alice.write_file("source/main.txt", "edited");
+    alice.run(&["cat", "HEAD", "hidden/file"]).expect_success();
+    // A refusal is correct too.
+    alice.run(&["commit", "-m", "Edit"]);
+    assert_eq!(
+        alice.run(&["cat", "HEAD", "hidden/file"]).exit_status,
+        Some(0),
+        "known issue: a commit without .git deletes sparse files"
+    );
+}

@@ -122,3 +122,16 @@ fn staged_rewrite_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
         "known issue: an edit after a mixed reset replaces landed lines"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: git cherry-pick takes several landings")]
+fn git_cherry_pick_of_a_landing_without_its_parent_takes_no_other_landing() {
+    let (_cluster, _alice, bob) = start_task_at_abridged_commit();
+    bob.run_git("checkout --detach main~1");
+    assert!(!bob.directory.join("other.txt").exists());
+    bob.run_git("cherry-pick main");
+    assert!(
+        !bob.directory.join("other.txt").exists(),
+        "known issue: git cherry-pick takes several landings"
+    );
+}

@@ -307,3 +307,26 @@ fn emptied_volume_is_restored_only_whole() {
     run_script(&agent, &MOUNT_NAMESPACE, script).expect_success();
     assert_eq!(agent.read_file("../volume/second"), "base");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a directory mounted over .git hides its excludes")]
+fn excluded_file_is_not_committed_if_the_git_directory_is_masked() {
+    let (_cluster, agent) = create_leaf(&[("file", "base")]);
+    agent.write_file(".git/info/exclude", "/.weir\nprivate\n");
+    for path in ["file", "private"] {
+        agent.write_file(path, "text");
+    }
+    let preview = agent.run_json(&["commit", "--dry-run"]);
+    assert_eq!(collect_field(&preview["changes"], "path"), ["file"]);
+    // A refusal is correct too.
+    let script = "mkdir ../empty
+        mount --bind ../empty .git
+        $WEIR commit -m Edit --json";
+    run_script(&agent, &MOUNT_NAMESPACE, script);
+    let files = agent.run_json(&["files", "HEAD"]);
+    assert_eq!(
+        collect_field(&files["files"], "path"),
+        ["file"],
+        "known issue: a directory mounted over .git hides its excludes"
+    );
+}
