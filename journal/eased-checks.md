@@ -92,3 +92,6 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
 - `position_files_of_every_release_decode` had asserted [a bug](damaged-position-file-stops-landings.md): that a body without a checksum gives its commit. It now requires the opposite. This awaits a check.
 - When [its fix](reverted-fast-forward-is-continued.md) was undone, `child_of_a_reverted_fast_forward_is_refused` became an expected failure without its two negative assertions, and
   `only_its_pusher_continues_a_fast_forward_that_was_wholly_reverted` was deleted. That is weaker, and the README has the issue.
+- `landed_branch_does_not_mean_a_closed_child_of_its_commit`, a former expected failure, polls, since the leader closes a source after it answers. A tester (a model) found that weaker:
+  it allows the old meaning for that moment.
+- When [the refusal after a reverted fast-forward](reverted-fast-forward-is-continued.md) was undone, its own test went too, and the earlier one is an expected failure again.

@@ -4,6 +4,10 @@
 
 **How it showed.** After `branch unprotect release`, a commit was pushed to `release` and landed into `main`. A dead leader returned with an uncommitted landing. `release` was then open again, and meant an empty child of its former tip.
 
-**Cause,** by the tester's reading: `replace_proposal` in `weir-landing/src/closing.rs` looks for the tip only in open heads. Heads that were closed as landed must count too.
+**Cause.** `replace_proposal` looked for the tip only in open heads.
 
-**Open.** There was no time to attempt a fix or to write an expected failure.
+**Fix.** The landed sources among the branch's newest closed heads count as heads there.
+
+**Cost.** One more listing of heads for each such landing. It was not measured.
+
+**Test:** `uncommitted_landing_does_not_reopen_an_unprotected_branch_that_has_landed` in weir-landing.

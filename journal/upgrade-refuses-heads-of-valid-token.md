@@ -6,4 +6,7 @@
 
 **Cause,** by the tester's reading: `read_adopted_head` gives a batch of 0.4.0 the revocation count 0.
 
-**Open.** There was no time to test a fix or a revert, or to write an expected failure. The heads remain as forks.
+**Open, and no exact fix exists.** Such a batch has only the token's name, so the pushes of the revoked token and of its successor are equal on disk. Landing both would bring back
+[the worse bug](reused-token-name-lands-head.md), so both stay forks.
+
+**Test:** `an_adoption_lands_a_head_that_a_rotated_token_pushed_to_the_previous_release` in weir-landing is expected to fail.

@@ -11,7 +11,7 @@ use weir_protocol::{ErrorCode, LandingOutcome, SyncError};
 use weir_store::{ManifestInfo, VerifiedRecords};
 
 use crate::error::make_storage_error;
-use crate::heads::{find_merged_heads, is_abandoned, list_open_heads};
+use crate::heads::{find_merged_heads, is_abandoned, list_newest_heads, list_open_heads};
 use crate::job::{Context, Output};
 use crate::mainline::{MainlineIndex, Relation};
 use crate::{Answer, Host, Job};
@@ -565,6 +565,10 @@ impl Search<'_> {
         let context = self.context;
         let mut heads = list_open_heads(context, &proposal.branch)?;
         heads.retain(|id| *id != proposal.id && !self.closing_ids.contains_key(id));
+        for id in list_newest_heads(context, &proposal.branch)? {
+            let manifest = context.history.read_manifest(id)?;
+            heads.extend(manifest.header().get_landed_source());
+        }
         let is_in_any = |id: Id, descendants: &[Id]| -> Result<bool, HistoryError> {
             for &descendant in descendants {
                 if descendant == id

@@ -22,6 +22,18 @@ pub(crate) fn list_open_heads(context: &Context, branch: &str) -> Result<Vec<Id>
     Ok(heads.into_iter().map(|head| head.id).collect())
 }
 
+/// Returns the newest heads of `branch`, open or closed, among which the meaning of its name is chosen.
+pub(crate) fn list_newest_heads(context: &Context, branch: &str) -> Result<Vec<Id>, HistoryError> {
+    let query = HeadQuery {
+        branch: Some(branch),
+        ..HeadQuery::default()
+    };
+    let heads = context
+        .store
+        .list_heads(query, MAX_COMPARED_CLOSED_HEAD_COUNT)?;
+    Ok(heads.into_iter().map(|head| head.id).collect())
+}
+
 /// Whether `branch` has a head, open or closed.
 pub(crate) fn has_commits(context: &Context, branch: &str) -> Result<bool, HistoryError> {
     let query = HeadQuery {
@@ -143,14 +155,7 @@ pub(crate) fn resolve_branch(context: &Context, branch: &str) -> Result<Option<I
     if let Some(&head) = list_open_heads(context, branch)?.first() {
         return Ok(Some(head));
     }
-    let query = HeadQuery {
-        branch: Some(branch),
-        ..HeadQuery::default()
-    };
-    let heads = context
-        .store
-        .list_heads(query, MAX_COMPARED_CLOSED_HEAD_COUNT)?;
-    let ids = heads.iter().map(|head| head.id);
+    let ids = list_newest_heads(context, branch)?.into_iter();
     let Some(closed_head) = context.history.select_last_closed_head(ids)? else {
         return Ok(None);
     };

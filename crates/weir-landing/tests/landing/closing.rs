@@ -275,3 +275,21 @@ fn uncommitted_landing_is_closed_although_an_earlier_leader_ended_its_protection
         "known issue: an uncommitted landing is an open head"
     );
 }
+
+#[test]
+fn uncommitted_landing_does_not_reopen_an_unprotected_branch_that_has_landed() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    fixture.commit("release", &[root], &[("release", "release")]);
+    fixture.set_protection("release", true);
+    let source = fixture.commit("task", &[root], &[("task", "task")]);
+    fixture.elect_leader();
+    fixture.set_protection("main", false);
+    let fix = fixture.commit("main", &[root], &[("fix", "fix")]);
+    fixture.land(fix, "release");
+    fixture.run_until_idle();
+    let expected_heads = fixture.list_open_heads();
+    assert!(!expected_heads.contains(&fix));
+    write_proposal(&mut fixture, root, source);
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_open_heads(), expected_heads);
+}
