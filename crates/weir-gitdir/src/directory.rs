@@ -453,6 +453,8 @@ impl GitDirectory {
         let record = Record {
             has_parents_from_git: self.record.has_parents_from_git
                 || old_parents != Some(&change.position.parents),
+            committed_merge: Reflog::read(&self.files, &self.record)?
+                .find_committed_merge(&self.record),
             position: Some(change.position),
             head: change.head,
             ..self.record.clone()

@@ -20,7 +20,7 @@ use crate::record::Record;
 use crate::reflog::Reflog;
 use crate::resets::{ResetFile, hash_file, list_reset_files, list_resets};
 use crate::submodules::{
-    Entries, SubmoduleChange, list_merged_submodule_paths, list_submodule_changes,
+    Entries, SubmoduleChange, is_merged_by_git, list_merged_submodule_paths, list_submodule_changes,
 };
 use crate::tree::GitFile;
 use crate::{Error, HASH_KIND, Result};
@@ -204,10 +204,7 @@ impl IndexState {
             sides,
             is_unwritten,
         )?;
-        // git may have aborted weir's merge and then merged the same parents.
-        let is_merged_by_git = record.has_parents_from_git
-            || (reflog.get_new_entries().iter()).any(|entry| entry.message.starts_with("merge "));
-        let merged_paths = if is_merged_by_git {
+        let merged_paths = if is_merged_by_git(record, &reflog, &graph)? {
             list_merged_submodule_paths(&base_submodules, record, &graph)?
         } else {
             BTreeSet::new()

@@ -43,6 +43,15 @@ pub(crate) struct Record {
     /// Whether git, and not weir, chose the parents of `position`. Only then has the index the submodules of a merge.
     #[serde(default)]
     pub has_parents_from_git: bool,
+    /// The last merge by weir that git had committed when `position` last followed git.
+    pub committed_merge: Option<CommittedMerge>,
+}
+
+/// A private commit with which git concluded a merge by weir.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CommittedMerge {
+    pub git_id: ObjectId,
+    pub parents: Vec<Id>,
 }
 
 /// A git commit that stands for a manifest. A manifest has several if its history was cut in different ways.

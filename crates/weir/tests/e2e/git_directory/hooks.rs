@@ -145,3 +145,16 @@ fn merge_stays_pending_if_a_hook_undoes_its_changes() {
         assert_eq!(super::read_from_main(&bob, "other.txt"), "other\n");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: an edit by a hook that keeps a stash is refused")]
+fn resolution_lands_although_a_hook_keeps_a_stash_and_formats() {
+    let script = "git stash -q && git stash apply -q --index && echo formatted >library.txt";
+    let (_cluster, bob) = resolve_conflict_with_hook("pre-commit", script);
+    let outcome = bob.try_json(&["commit", "-m", "Resolve", "--push"]);
+    if outcome.exit_status != Some(0) {
+        outcome.expect_error(1, "hook_failed");
+        panic!("known issue: an edit by a hook that keeps a stash is refused");
+    }
+    assert_eq!(super::read_from_main(&bob, "library.txt"), "formatted\n");
+}

@@ -193,3 +193,22 @@ fn commit_without_a_git_directory_keeps_the_files_outside_its_sparse_checkout() 
         "known issue: a commit without .git deletes sparse files"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the deletion of a restored file is refused")]
+fn file_that_git_restored_after_git_init_can_be_deleted_later() {
+    let (_cluster, alice) = start_project();
+    land_task(&alice, "base", &["file"]);
+    fs::remove_dir_all(alice.directory.join(".git")).unwrap();
+    fs::remove_file(alice.directory.join("file")).unwrap();
+    alice.run_json(&["git", "init"]);
+    alice.run_git("restore file");
+    alice.write_file("source/main.txt", "edited");
+    alice.commit_and_push("Edit");
+    alice.run_git("rm file");
+    assert_eq!(
+        alice.try_json(&["commit", "-m", "Delete"]).exit_status,
+        Some(0),
+        "known issue: the deletion of a restored file is refused"
+    );
+}

@@ -212,3 +212,45 @@ fn git_merge_of_an_addition_or_a_deletion_needs_no_confirmation() {
         assert_eq!(read_submodule(&agent, "merged"), expected);
     }
 }
+
+fn commit_weir_merge_of_an_upgrade_with_git() -> (Cluster, Agent) {
+    let commands = format!("M 644 inline file\ndata 7\ntheirs\n{}", format_submodule(2));
+    let (cluster, agent) = start_imported_task(&commands);
+    start_task(&agent, "merged");
+    agent.write_file("file", "ours\n");
+    agent.commit_and_push("Edit");
+    assert_eq!(agent.try_json(&["merge", "task"]).exit_status, Some(3));
+    agent.write_file("file", "resolved\n");
+    agent.run_git("commit --all -m Merge");
+    (cluster, agent)
+}
+
+#[test]
+fn weir_merge_keeps_an_upgrade_after_a_git_merge_of_a_private_branch() {
+    let (_cluster, agent) = commit_weir_merge_of_an_upgrade_with_git();
+    agent.run_git("switch -c experiment");
+    agent.run_git("commit --allow-empty -m Fix");
+    agent.run_git("switch merged");
+    agent.run_git("merge experiment");
+    agent.commit_and_push("Merge");
+    assert_eq!(read_submodule(&agent, "merged"), Some(2));
+}
+
+#[test]
+fn weir_merge_keeps_an_upgrade_after_a_git_switch_and_back() {
+    let (_cluster, agent) = commit_weir_merge_of_an_upgrade_with_git();
+    agent.run_git("switch --detach HEAD~1");
+    agent.run_json(&["status"]);
+    agent.run_git("switch merged");
+    agent.commit_and_push("Merge");
+    assert_eq!(read_submodule(&agent, "merged"), Some(2));
+}
+
+#[test]
+fn git_merge_that_replaces_a_weir_merge_and_omits_an_upgrade_is_refused() {
+    let (_cluster, agent) = commit_weir_merge_of_an_upgrade_with_git();
+    agent.run_git("branch upgraded HEAD^2");
+    agent.run_git("reset --hard HEAD~1");
+    agent.run_git("merge --no-edit --strategy=ours upgraded");
+    expect_refusal(&agent, &["commit", "-m", "Merge"]);
+}
