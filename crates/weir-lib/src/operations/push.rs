@@ -106,6 +106,12 @@ pub(super) fn push_and_land(
         commits.extend(set.list()?.into_iter().map(|commit| (set, commit)));
     }
     let acknowledged_by = session.leaf.push(context)?;
+    // The landing of a lost commit would use the whole timeout.
+    for (_, commit) in &commits {
+        if !session.leaf.node.store().is_visible(commit.id)? {
+            check_commit_is_stored(session, context)?;
+        }
+    }
     let mut fast_forward = None;
     if let Some(set) = sets
         .iter()

@@ -410,10 +410,27 @@ fn scoped_leaf_recovers_from_the_loss_of_the_frame_with_its_tip() {
 
 #[test]
 fn push_fails_if_the_last_frame_had_an_unpushed_commit_and_is_destroyed() {
+    let (_cluster, agent) = lose_unpushed_commit("task");
+    agent
+        .try_json(&["push", "--timeout", "10"])
+        .expect_error(1, "invalid_state");
+}
+
+#[test]
+fn each_push_reports_a_lost_commit_on_main() {
+    let (_cluster, agent) = lose_unpushed_commit("main");
+    for _ in 0..3 {
+        agent
+            .try_json(&["push", "--timeout", "10"])
+            .expect_error(1, "invalid_state");
+    }
+}
+
+fn lose_unpushed_commit(branch: &str) -> (Cluster, crate::support::Agent) {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
     agent.write_file("file", "pushed");
-    agent.run_json(&["commit", "-m", "Pushed", "--branch", "task", "--push"]);
+    agent.run_json(&["commit", "-m", "Pushed", "--branch", branch, "--push"]);
     run_script(&cluster, "cp -a agent/.weir/store snapshot").expect_success();
     agent.write_file("file", "lost");
     agent.run_json(&["commit", "-m", "Lost"]);
@@ -423,9 +440,7 @@ fn push_fails_if_the_last_frame_had_an_unpushed_commit_and_is_destroyed() {
     )
     .expect_success();
     agent.run_json(&["pull"]);
-    agent
-        .try_json(&["push", "--timeout", "10"])
-        .expect_error(1, "invalid_state");
+    (cluster, agent)
 }
 
 #[test]
