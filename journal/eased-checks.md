@@ -86,10 +86,10 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
 - `a_tree_in_the_lower_layer_of_an_overlay_is_used_and_removed` commits on a task branch, so that its removal still needs no `--force`.
 - [The simulated watch limit](simulated-watch-limit.md) no longer counts a watch that exists, as the kernel's does not. No assertion changed.
 - `a_result_that_waited_at_a_paused_hub_does_not_replace_a_later_one` waits until `SIGSTOP` has stopped every thread. In 5 of 400 runs under load its request got 200, and the later result
-  still stood, as when a hub answers before it stops. With the wait, 400 of 400 passed. Its assertions are unchanged. This awaits a check.
+  still stood, as when a hub answers before it stops. With the wait, 400 of 400 passed. Its assertions are unchanged. A tester (a model) found it as strict.
 - `edit_after_a_hard_reset_is_committed_after_a_stash` is an expected failure, since [its fix caused a loss](edit-after-mixed-reset.md) and was undone.
 - `edit_of_the_lines_that_a_mixed_reset_left_behind_is_refused` is weaker: two added checkouts make its file older than the last move of the tree. The other case is a known issue.
-- `position_files_of_every_release_decode` had asserted [a bug](damaged-position-file-stops-landings.md): that a body without a checksum gives its commit. It now requires the opposite. This awaits a check.
+- `position_files_of_every_release_decode` had asserted [a bug](damaged-position-file-stops-landings.md): that a body without a checksum gives its commit. It now requires the opposite. A tester (a model) found it as strict.
 - When [its fix](reverted-fast-forward-is-continued.md) was undone, `child_of_a_reverted_fast_forward_is_refused` became an expected failure without its two negative assertions, and
   `only_its_pusher_continues_a_fast_forward_that_was_wholly_reverted` was deleted. That is weaker, and the README has the issue.
 - `landed_branch_does_not_mean_a_closed_child_of_its_commit`, a former expected failure, polls, since the leader closes a source after it answers. A tester (a model) found that weaker:

@@ -410,3 +410,21 @@ fn a_slow_hub_converges_after_load_during_its_recovery() {
         "known issue: a slow hub falls behind while it recovers"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a long round trip shrinks the credit window")]
+fn hubs_with_a_long_round_trip_keep_their_credit_window() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster = Cluster::start(3);
+    workload.cluster.network.added_latency = seconds(0.8);
+    for _ in 0..200 {
+        let (_, id) = workload.begin_push("hub-a");
+        workload.acknowledged_ids.push(id);
+        workload.cluster.run_for(seconds(0.2));
+    }
+    workload.run_writers(&[], 5);
+    assert!(
+        workload.count_missing() == 0,
+        "known issue: a long round trip shrinks the credit window"
+    );
+}

@@ -69,6 +69,8 @@ pub(crate) struct Network {
     pub blocked: BTreeSet<(String, String)>,
     /// Bytes a second, for the directions that are slow.
     pub bandwidths: BTreeMap<(String, String), f64>,
+    /// The delay of every message, besides [`LATENCY`].
+    pub added_latency: Duration,
     /// The bytes sent in each direction.
     pub traffic: BTreeMap<(String, String), usize>,
     /// The other side of each open socket.
@@ -201,7 +203,7 @@ impl Network {
             .packets
             .back()
             .map_or(Time::ZERO, |(time, _)| *time)
-            .max(self.now + LATENCY);
+            .max(self.now + LATENCY + self.added_latency);
         let Packet::Data(mut data) = packet else {
             return pipe.packets.push_back((time, packet));
         };
