@@ -11,8 +11,7 @@ adopting branches was rejected: that log may be older than another hub's stored 
 
 **Cost.** One more list in a consent, within the unreleased protocol version 3. As after a change of leader, the resumed adoption also lands heads that were pushed meanwhile.
 
-**Still open.** If no surviving log has the tip, as after a restore from a backup that was made during the adoption, the heads stay listed as forks. A backup has only branch records, so a fix needs a flag in their format.
-No code was tried. Adopting after every restore would land refused forks. The expected failure is `formation::test_restore_keeps_an_unfinished_adoption`.
+**Later.** A backup has no log, so a restore had the same bug. [Its fix](restore-drops-adoption.md) replaced the list with a flag in each record.
 A head that an uncommitted landing had retired was [a bug of its own](rebuild-hides-checked-head.md).
 
 **Test:** `formation::test_rebuild_keeps_only_the_unfinished_adoptions` in weir-consensus. `test_rebuild_after_a_lost_majority_keeps_the_newest_surviving_tip` had asserted the bug: it

@@ -302,8 +302,8 @@ impl Consensus {
     /// Returns the protected branches for which no committed change has had `ends_adoption` since their protection.
     /// The leader has yet to land the heads that they had then.
     pub fn list_adopting_branches(&self) -> Vec<String> {
-        let branches = self.get_state().map(|state| &state.adopting_branches);
-        branches.into_iter().flatten().cloned().collect()
+        let branches = self.get_state().map(|state| state.list_adopting_branches());
+        branches.into_iter().flatten().collect()
     }
 
     /// Returns the names of the voters, sorted.

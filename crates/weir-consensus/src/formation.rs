@@ -28,8 +28,6 @@ pub(crate) struct GroupPlan {
     configuration: Configuration,
     /// The newest record of each branch, with the hub that holds it.
     records: BTreeMap<String, (BranchRecord, String)>,
-    /// The [`Consent::adopting_records`] of all members.
-    adopting_records: Vec<BranchRecord>,
     /// The highest epoch that any member knows.
     pub(crate) known_epoch: u64,
 }
@@ -42,7 +40,6 @@ pub(crate) fn make_consent(log: &Log) -> Consent {
         last_position: log.state.position,
         applied_index: log.state.position.index,
         unapplied_records: Vec::new(),
-        adopting_records: select_adopting_records(&log.state, &log.state.list_records()),
     };
     let mut state = log.state.clone();
     for entry in log.list_entries_after(consent.applied_index) {
@@ -51,22 +48,10 @@ pub(crate) fn make_consent(log: &Log) -> Consent {
             index: entry.index,
         };
         if let Command::SetBranches { records, .. } = state.apply_entry(entry) {
-            consent
-                .adopting_records
-                .extend(select_adopting_records(&state, &records));
             consent.unapplied_records.extend(records);
         }
     }
     consent
-}
-
-/// Returns those of `records` whose branches have an unfinished adoption in `state`.
-fn select_adopting_records(state: &ReplicatedState, records: &[BranchRecord]) -> Vec<BranchRecord> {
-    records
-        .iter()
-        .filter(|record| state.adopting_branches.contains(&record.branch))
-        .cloned()
-        .collect()
 }
 
 /// Returns the group that the coordinator `name`, whose state is `own_report`, may form.
@@ -99,8 +84,6 @@ pub(crate) fn plan_group(
             .max(consent.abandoned_epoch)
             .max(report.stored_position.epoch);
         plan.add_records(&consent.records, member);
-        plan.adopting_records
-            .extend_from_slice(&consent.adopting_records);
         consents.push((consent, member));
     }
     let Configuration { voters, learners } = &mut plan.configuration;
@@ -120,7 +103,15 @@ pub(crate) fn plan_group(
     };
     let mut records = plan.records.values();
     if records.all(|(record, _)| {
-        record.position <= applied_position || newest.unapplied_records.contains(record)
+        // A record that 0.4.0 stored has no `is_adopting`.
+        let is_same = |other: &BranchRecord| {
+            *other
+                == BranchRecord {
+                    is_adopting: other.is_adopting,
+                    ..record.clone()
+                }
+        };
+        record.position <= applied_position || newest.unapplied_records.iter().any(is_same)
     }) {
         plan.add_records(&newest.unapplied_records, holder);
     }
@@ -190,18 +181,20 @@ impl GroupPlan {
             position,
             state: BranchState::AwaitingFirstTip,
             policy: Policy::default(),
+            is_adopting: true,
         });
-        for (branch, (record, _)) in self.records {
+        for (record, _) in self.records.into_values() {
             // A hub made it, to end a record that an earlier group had lost.
             if record.position.index < FOUNDING_INDEX {
                 continue;
             }
-            let is_adopted = record.get_tip().is_some() && !self.adopting_records.contains(&record);
-            state.set_record(BranchRecord { position, ..record });
-            // Lost tips and earlier forks stay forks, unless a log shows that the adoption was unfinished at this tip.
-            if is_adopted {
-                state.adopting_branches.remove(&branch);
-            }
+            // Lost tips and earlier forks stay forks, unless the adoption was unfinished at this tip.
+            let is_adopting = record.is_adopting || record.state == BranchState::AwaitingFirstTip;
+            state.set_record(BranchRecord {
+                position,
+                is_adopting,
+                ..record
+            });
         }
         state
     }

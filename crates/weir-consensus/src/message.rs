@@ -153,8 +153,6 @@ pub(crate) struct Consent {
     pub(crate) applied_index: u64,
     /// The records of the entries after `applied_index`, in order. A lost leader may have acknowledged them.
     pub(crate) unapplied_records: Vec<BranchRecord>,
-    /// The records of that log, applied or not, after which their branch's adoption was unfinished.
-    pub(crate) adopting_records: Vec<BranchRecord>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -279,7 +277,6 @@ impl Report {
             consent.last_position.write_to(output);
             write_varint(output, consent.applied_index);
             write_records(output, consent.unapplied_records.iter());
-            write_records(output, consent.adopting_records.iter());
         }
     }
 
@@ -313,7 +310,6 @@ impl Report {
                 last_position: LogPosition::read_from(reader)?,
                 applied_index: read_counter(reader, "applied index")?,
                 unapplied_records: read_records(reader)?,
-                adopting_records: read_records(reader)?,
             });
         }
         Ok(report)

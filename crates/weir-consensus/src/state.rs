@@ -55,8 +55,6 @@ pub(crate) struct ReplicatedState {
     /// The voters of the configuration before `configuration`.
     pub(crate) previous_voters: Nodes,
     pub(crate) records: BTreeMap<String, BranchRecord>,
-    /// The protected branches whose heads from before their protection are still to be landed.
-    pub(crate) adopting_branches: BTreeSet<String>,
 }
 
 impl LogPosition {
@@ -167,8 +165,8 @@ impl ReplicatedState {
             term: entry.term,
             index: entry.index,
         };
-        let command = Command::from_entry(entry);
-        match &command {
+        let mut command = Command::from_entry(entry);
+        match &mut command {
             Command::BeginTerm | Command::Barrier { .. } => {}
             Command::Configure(configuration) => {
                 let previous = std::mem::replace(&mut self.configuration, configuration.clone());
@@ -179,10 +177,12 @@ impl ReplicatedState {
                 adopted_branches,
             } => {
                 for record in records {
+                    let is_adopted = adopted_branches.contains(&record.branch)
+                        || self.records.get(&record.branch).is_some_and(|previous| {
+                            previous.is_protected() && !previous.is_adopting
+                        });
+                    record.is_adopting = record.is_protected() && !is_adopted;
                     self.set_record(record.clone());
-                }
-                for branch in adopted_branches {
-                    self.adopting_branches.remove(branch);
                 }
             }
         }
@@ -190,17 +190,16 @@ impl ReplicatedState {
     }
 
     pub(crate) fn set_record(&mut self, record: BranchRecord) {
-        let previous = self.records.get(&record.branch);
-        if !record.is_protected() {
-            self.adopting_branches.remove(&record.branch);
-        } else if previous.is_none_or(|previous| !previous.is_protected()) {
-            self.adopting_branches.insert(record.branch.clone());
-        }
         self.records.insert(record.branch.clone(), record);
     }
 
     pub(crate) fn list_records(&self) -> Vec<BranchRecord> {
         self.records.values().cloned().collect()
+    }
+
+    pub(crate) fn list_adopting_branches(&self) -> BTreeSet<String> {
+        let records = self.records.values().filter(|record| record.is_adopting);
+        records.map(|record| record.branch.clone()).collect()
     }
 
     /// Returns the tips of the branches and the heads of the ledgers.
@@ -215,7 +214,7 @@ impl ReplicatedState {
             self.configuration.write_to(output);
             write_nodes(output, &self.previous_voters);
             write_records(output, self.records.values());
-            write_branches(output, &self.adopting_branches);
+            write_branches(output, &self.list_adopting_branches());
         }
     }
 
@@ -224,7 +223,7 @@ impl ReplicatedState {
         if position.index == 0 {
             return Ok(Self::default());
         }
-        Ok(Self {
+        let mut state = Self {
             position,
             configuration: Configuration::read_from(reader)?,
             previous_voters: read_nodes(reader)?,
@@ -232,8 +231,13 @@ impl ReplicatedState {
                 .into_iter()
                 .map(|record| (record.branch.clone(), record))
                 .collect(),
-            adopting_branches: read_branches(reader)?,
-        })
+        };
+        // The records that 0.4.0 wrote have no flag.
+        let adopting_branches = read_branches(reader)?;
+        for record in state.records.values_mut() {
+            record.is_adopting = adopting_branches.contains(&record.branch);
+        }
+        Ok(state)
     }
 }
 

@@ -9,6 +9,8 @@ use crate::codec::{read_flag, read_list, write_list};
 
 /// Is added to the state byte of a record that ends with a policy.
 const POLICY_FLAG: u8 = 0x80;
+/// Is added to the state byte for [`BranchRecord::is_adopting`].
+const ADOPTING_FLAG: u8 = 0x40;
 
 /// The position of an entry in the tip log. Positions compare by epoch, then by index (I11).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,6 +45,9 @@ pub struct BranchRecord {
     pub state: BranchState,
     /// The conditions for a landing. It is empty unless the branch is protected.
     pub policy: Policy,
+    /// Whether the leader has yet to land the heads that the branch had when it became protected. A hub sets it as it
+    /// applies the entry, so that a group that is formed from stored records resumes those landings.
+    pub is_adopting: bool,
 }
 
 /// Asks the leader to merge a pushed commit into a branch.
@@ -237,11 +242,13 @@ impl BranchRecord {
     pub fn write_to(&self, output: &mut Vec<u8>) {
         write_bytes(output, self.branch.as_bytes());
         self.position.write_to(output);
-        let flag = if self.policy.is_empty() {
-            0
-        } else {
-            POLICY_FLAG
-        };
+        let mut flag = 0;
+        if !self.policy.is_empty() {
+            flag |= POLICY_FLAG;
+        }
+        if self.is_adopting {
+            flag |= ADOPTING_FLAG;
+        }
         match self.state {
             BranchState::Unprotected => output.push(flag),
             BranchState::AwaitingFirstTip => output.push(1 | flag),
@@ -266,7 +273,7 @@ impl BranchRecord {
             .to_owned();
         let position = TipPosition::read_from(reader)?;
         let state_byte = reader.read_byte("branch state")?;
-        let state = match state_byte & !POLICY_FLAG {
+        let state = match state_byte & !(POLICY_FLAG | ADOPTING_FLAG) {
             0 => BranchState::Unprotected,
             1 => BranchState::AwaitingFirstTip,
             2 => BranchState::Tip(reader.read_id("tip")?),
@@ -293,6 +300,7 @@ impl BranchRecord {
             position,
             state,
             policy,
+            is_adopting: state_byte & ADOPTING_FLAG != 0,
         })
     }
 }

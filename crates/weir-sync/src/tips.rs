@@ -231,6 +231,7 @@ impl TipTable {
                 index: 0,
             };
             (record.state, record.policy) = (BranchState::Unprotected, Policy::default());
+            record.is_adopting = false;
         }
         let tips = self.branches.entry(record.branch.clone()).or_default();
         if tips
@@ -380,6 +381,7 @@ mod tests {
             position: TipPosition { epoch, index },
             state: BranchState::Tip(Id([7; 32])),
             policy: Default::default(),
+            is_adopting: false,
         }
     }
 

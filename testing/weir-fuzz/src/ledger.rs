@@ -103,6 +103,7 @@ pub(crate) fn create_ledger_messages() -> impl Iterator<Item = Message> {
                 position: TipPosition::default(),
                 state,
                 policy,
+                is_adopting: false,
             }),
         },
         BranchResponse::Lock(weir_protocol::LockOutcome::Applied(vec![TARGET])),

@@ -137,6 +137,7 @@ fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
         },
         state: BranchState::Tip(id),
         policy: create_policy(),
+        is_adopting: true,
     };
     let request = BranchRequest::Land(LandingRequest {
         source: id,

@@ -81,6 +81,7 @@ impl Leader {
                 position,
                 state: change.state,
                 policy: change.policy,
+                is_adopting: false,
             });
         }
         self.last_proposal_index = node.append_command(&Command::SetBranches {

@@ -321,7 +321,6 @@ fn test_later_restore_of_one_backup_has_a_higher_epoch_although_the_clock_stands
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restore drops an unfinished adoption")]
 fn test_restore_keeps_an_unfinished_adoption() {
     let mut original = Cluster::form_group("ab", 0);
     assert_eq!(
@@ -336,6 +335,6 @@ fn test_restore_keeps_an_unfinished_adoption() {
     assert_eq!(
         cluster.get_hub(leader).consensus.list_adopting_branches(),
         ["main"],
-        "known issue: a restore drops an unfinished adoption"
+        "a restore drops an unfinished adoption"
     );
 }

@@ -50,6 +50,7 @@ impl Catalog for ProtectedMain<'_> {
             branch: "main".into(),
             position,
             state: BranchState::Tip(self.tip),
+            is_adopting: false,
         }])
     }
 }

@@ -21,6 +21,7 @@ impl Catalog for CatalogWithTip<'_> {
             position: TipPosition { epoch: 1, index: 1 },
             state: BranchState::Tip(self.tip),
             policy: Policy::default(),
+            is_adopting: false,
         }])
     }
 

@@ -86,6 +86,7 @@ impl Host for TestHost {
             position,
             state: proposal.state,
             policy: proposal.policy,
+            is_adopting: false,
         };
         if let Some(content) = record.get_content() {
             assert!(self.writer.store().has_closure(content).unwrap(), "I10");
@@ -142,6 +143,7 @@ impl Fixture {
             position: TipPosition { epoch: 1, index: 0 },
             state: BranchState::AwaitingFirstTip,
             policy: Policy::default(),
+            is_adopting: false,
         };
         let term = LandingTerm { epoch: 1, term: 1 };
         Self {

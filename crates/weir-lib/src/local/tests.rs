@@ -158,6 +158,7 @@ fn tag_is_listed_only_once_its_commit_is_visible() {
         position: Default::default(),
         state: weir_protocol::BranchState::Ledger(page.to_head()),
         policy: Default::default(),
+        is_adopting: false,
     };
     let mut value = vec![1];
     record.write_to(&mut value);

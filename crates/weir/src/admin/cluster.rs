@@ -261,7 +261,7 @@ fn open_or_create_cluster(
             result => return result.and_then(write_first_positions),
         }
     }
-    ClusterDirectory::open_locked(path, context)
+    ClusterDirectory::open_locked(path, context)?.finish_creation()
 }
 
 /// Gives each hub an empty position file, which spares it the wait for hubs that its configuration lacks.

@@ -10,14 +10,17 @@ use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{generate_cluster, generate_hub_config};
 use weir_node::{
     AdminConfig, ClientConfig, HubConfig, IoContext, NodeError, keep_known_addresses,
-    lock_directory, update_configured_hubs,
+    lock_directory, update_configured_hubs, write_private_file,
 };
+use weir_os::files::{allow_absence, sync_directory};
 use weir_sync::{HubAddress, Membership};
 
 use crate::context::Context;
 
 const ADMIN_FILE: &str = "admin.toml";
 const CLIENT_FILE: &str = "client.toml";
+/// Exists from before the first file of a new cluster is written until after the last.
+const INCOMPLETE_FILE: &str = "weir-init-incomplete";
 
 /// Locks the directory `path` once no other command uses it. If that takes too long, the error is retryable.
 pub(super) fn wait_for_directory_lock(path: &Path, context: &Context) -> ApiResult<File> {
@@ -87,6 +90,7 @@ impl ClusterDirectory {
     }
 
     /// Generates a cluster of `hubs` in `path`. Never overwrites keys: fails with [`ErrorCode::AlreadyExists`].
+    /// It finishes an interrupted call with the same arguments.
     pub(crate) fn create(
         path: &Path,
         hubs: Vec<HubAddress>,
@@ -97,11 +101,25 @@ impl ClusterDirectory {
         let (mut admin, client) = generate_cluster(hubs)?;
         admin.certificate_names = certificate_names;
         let lock = wait_for_directory_lock(path, context)?;
-        let cluster = Self {
+        let mut cluster = Self {
             path: path.to_owned(),
             admin,
             _lock: Some(lock),
         };
+        if is_present(&path.join(INCOMPLETE_FILE))? {
+            if Self::exists(path)? {
+                let admin = Self::open(path)?.admin;
+                if admin.client.hubs == cluster.get_hubs()
+                    && admin.certificate_names == cluster.admin.certificate_names
+                {
+                    cluster.admin = admin;
+                    return cluster.finish_creation();
+                }
+            } else {
+                // No hub can accept its token, since the keys were never saved.
+                remove_file_durably(&cluster.get_client_config_path())?;
+            }
+        }
         let hub_paths = cluster
             .get_hubs()
             .iter()
@@ -126,13 +144,26 @@ impl ClusterDirectory {
             .iter()
             .try_for_each(|path| check_secret_path(path))
             .map_err(|error| error.with_hint("name a new or empty directory"))?;
-        cluster.admin.save(&path.join(ADMIN_FILE))?;
+        write_private_file(&path.join(INCOMPLETE_FILE), b"")?;
+        // Only this file has the secret of its token. All later ones can be derived from `ADMIN_FILE`.
         client.save(&cluster.get_client_config_path())?;
-        let creation_time = jiff::Timestamp::now().as_second().unsigned_abs();
-        for hub in cluster.get_hubs() {
-            cluster.write_hub_config(&hub.name, cluster.get_hubs(), Some(creation_time))?;
+        cluster.admin.save(&path.join(ADMIN_FILE))?;
+        cluster.finish_creation()
+    }
+
+    /// Writes the hubs' configurations that [`Self::create`] has not, unless it has finished. It needs the lock.
+    pub(crate) fn finish_creation(self) -> ApiResult<Self> {
+        let marker_path = self.path.join(INCOMPLETE_FILE);
+        if is_present(&marker_path)? {
+            let creation_time = jiff::Timestamp::now().as_second().unsigned_abs();
+            for hub in self.get_hubs() {
+                if !is_present(&self.get_hub_config_path(&hub.name))? {
+                    self.write_hub_config(&hub.name, self.get_hubs(), Some(creation_time))?;
+                }
+            }
+            remove_file_durably(&marker_path)?;
         }
-        Ok(cluster)
+        Ok(self)
     }
 
     /// The hubs as of the last command that ran in this directory.
@@ -231,6 +262,13 @@ pub(super) fn is_present(path: &Path) -> ApiResult<bool> {
     Ok(path
         .try_exists()
         .with_operation(|| format!("look up {}", path.display()))?)
+}
+
+/// Removes the file at the absolute `path` if it exists, and fsyncs its directory.
+pub(super) fn remove_file_durably(path: &Path) -> ApiResult<()> {
+    Ok(allow_absence(std::fs::remove_file(path))
+        .and_then(|_| path.parent().map_or(Ok(()), sync_directory))
+        .with_operation(|| format!("remove {}", path.display()))?)
 }
 
 /// Refuses a hub name whose configuration would replace another file of the directory.

@@ -13,10 +13,10 @@ use weir_lib::secrets::check_secret_path;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{ADMIN_TOKEN_NAME, generate_token};
-use weir_node::{ClientConfig, get_unix_time};
-use weir_sync::{Access, AdminChange, NodeState, Token};
+use weir_node::{ClientConfig, get_unix_time, write_private_file};
+use weir_sync::{Access, AdminChange, NodeState, Token, hash_token};
 
-use super::directory::{ClusterDirectory, DirectoryOption};
+use super::directory::{ClusterDirectory, DirectoryOption, is_present, remove_file_durably};
 use super::membership::{ClusterView, connect_as_admin, has_stored_changes, publish_changes};
 use super::status::map_hubs;
 use crate::context::Context;
@@ -146,8 +146,19 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
     )?;
     let cluster = ClusterDirectory::open_locked(&arguments.directory.resolve(context), context)?;
     let output_path = arguments.output.map(|path| context.resolve_path(&path));
+    // Such a file says that the command that made the token with `hash` has not succeeded. It has that command's name
+    // and output if the secret may be saved there, and is otherwise empty.
+    let get_marker_path = |hash: Id| cluster.path.join(format!("discarded-token-{hash}"));
+    let marker = output_path.as_ref().map_or_else(String::new, |path| {
+        format!("{} {}\n", arguments.name, escape_local_path(path))
+    });
+    let read_marker = |hash| std::fs::read_to_string(get_marker_path(hash)).ok();
     if let Some(path) = &output_path
-        && super::directory::is_present(path)?
+        && is_present(path)?
+        && !(path.is_file()
+            && ClientConfig::load(path).is_ok_and(|config| {
+                read_marker(hash_token(&config.token)).as_ref() == Some(&marker)
+            }))
     {
         return Err(ApiError::new(
             ErrorCode::AlreadyExists,
@@ -156,11 +167,11 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
     }
     output_path.as_deref().map(check_secret_path).transpose()?;
     let membership = ClusterView::fetch_complete(&cluster)?;
-    // Such a file says that a failed command has discarded the secret of the token with `hash`.
-    let get_marker_path = |hash: Id| cluster.path.join(format!("discarded-token-{hash}"));
+    let is_discarded =
+        |hash| read_marker(hash).is_some_and(|text| text.is_empty() || text == marker);
     let discarded_hashes: Vec<Id> = membership
         .list_tokens()
-        .filter(|(token, _)| token.name == arguments.name && get_marker_path(token.hash).exists())
+        .filter(|(token, _)| token.name == arguments.name && is_discarded(token.hash))
         .map(|(token, _)| token.hash)
         .collect();
     let mut reports = membership
@@ -183,6 +194,9 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
     let (mut token, secret) = generate_token(&arguments.name, access, expiry_time);
     token.checks = arguments.checks;
     let hubs = cluster.list_members(&membership);
+    let marker_path = get_marker_path(token.hash);
+    // The directory may be read-only.
+    let _ = write_private_file(&marker_path, marker.as_bytes());
     // The secret is saved first: an unwritable path must not leave an active token that nobody has.
     if let Some(path) = &output_path {
         ClientConfig {
@@ -190,10 +204,10 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
             hubs: hubs.clone(),
             ..cluster.admin.client.clone()
         }
-        .save(path)?;
+        .save(path)
+        .inspect_err(|_| drop(std::fs::remove_file(&marker_path)))?;
     }
     let mut document = json!(TokenReport::new(&token, false));
-    let marker_path = get_marker_path(token.hash);
     let revocations = discarded_hashes
         .iter()
         .map(|&hash| AdminChange::RevokeToken { hash });
@@ -209,6 +223,9 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
     })?;
     for hash in discarded_hashes {
         let _ = std::fs::remove_file(get_marker_path(hash));
+    }
+    if is_present(&marker_path)? {
+        remove_file_durably(&marker_path)?;
     }
     document["pending_hubs"] = json!(pending_hubs);
     match &output_path {

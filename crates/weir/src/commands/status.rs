@@ -80,6 +80,12 @@ fn format_tree_status(status: &StatusResult) -> String {
 }
 
 fn format_connection(node: &ConnectionStatus) -> String {
+    if node.state == NodeState::Recovering {
+        return format!(
+            "Part of this leaf's store is damaged, so its counts are incomplete until `weir pull` succeeds. It is {}.",
+            format_state(node.state, node.state_age_seconds, node.detail.as_deref())
+        );
+    }
     if node.daemon_pid.is_none() {
         return "No daemon is running, so nothing syncs by itself. Run `weir daemon start`."
             .to_owned();

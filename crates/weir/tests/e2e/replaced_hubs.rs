@@ -3,7 +3,8 @@
 use weir_node::ClientConfig;
 
 use crate::backups::{create_backup, run_backup, run_while_stopped};
-use crate::support::{Cluster, TEST_TIMEOUT};
+use crate::support::hubs::ChildProcess;
+use crate::support::{Cluster, CommandExt, TEST_TIMEOUT, build_command, wait_until};
 
 #[test]
 fn backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing() {
@@ -127,6 +128,32 @@ fn repeated_token_create_replaces_only_the_token_of_a_failed_attempt() {
     let active_tokens =
         tokens.filter(|token| token["name"] == "agent" && token["state"] == "active");
     assert_eq!(active_tokens.count(), 1);
+}
+
+#[test]
+fn killed_token_create_is_replaced_only_by_its_repeat() {
+    let cluster = Cluster::start(2);
+    let build_creation = |name: &str| {
+        let mut command = build_command(["--json", "token", "create", name]);
+        command
+            .args(["--directory", "cluster", "--output", "agent.toml"])
+            .args(["--timeout", "600"])
+            .current_dir(cluster.get_root());
+        command
+    };
+    // Without a second hub the command waits, after it has written its output.
+    cluster.kill_hub("hub-2");
+    let output_path = cluster.get_root().join("agent.toml");
+    let first_attempt = ChildProcess::spawn(&mut build_creation("agent"));
+    wait_until("the output exists", || output_path.exists());
+    drop(first_attempt);
+    cluster.restart();
+
+    let create_token = |name| build_creation(name).run();
+    create_token("other").expect_error(1, "already_exists");
+    create_token("agent").expect_success();
+    create_token("agent").expect_error(1, "already_exists");
+    cluster.clone_with_config("clone", &ClientConfig::load(&output_path).unwrap());
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use crate::support::hubs::{CheckIn, damage_stored_blob, generate_bytes};
 use crate::support::{
-    Cluster, CommandExt, Outcome, Signal, build_command, get_string, report_skip,
+    Cluster, CommandExt, Outcome, Signal, build_command, collect_field, get_string, report_skip,
 };
 
 const CREATE_BACKUP: &str = "backup create cluster/client.toml backup";
@@ -312,6 +312,8 @@ fn leaf_whose_last_frames_are_destroyed_in_both_files_notices_the_loss() {
         agent.try_json(&["heads", "--timeout", "1"]).exit_status,
         Some(4)
     );
+    let status = agent.run(&["status"]).expect_success();
+    assert!(status.contains("store is damaged"), "{status}");
     cluster.restart();
     agent.run_json(&["pull"]);
     agent.run_json(&["show", &id]);
@@ -484,4 +486,98 @@ fn forced_checkout_leaves_a_lost_commit_and_saves_its_files() {
     for path in ["added/file", "edited"] {
         assert_eq!(agent.run(&["cat", "main", path]).expect_success(), "lost");
     }
+}
+
+#[test]
+fn interrupted_creation_of_a_cluster_is_finished_by_its_repeat() {
+    let cluster = Cluster::start(2);
+    // Each limit, in blocks of 512 bytes, ends the command at its first larger file.
+    for block_count in 0..5 {
+        let command_line =
+            format!("cluster init --directory new-{block_count} --hub a=127.0.0.1:1 b=127.0.0.1:2");
+        let script =
+            format!("ulimit -c 0 && ulimit -f {block_count} && exec \"$0\" {command_line}");
+        assert_ne!(run_script(&cluster, &script).exit_status, Some(0));
+        let directory = cluster.get_root().join(format!("new-{block_count}"));
+        assert!(directory.exists());
+        let read_keys = || fs::read(directory.join("admin.toml")).ok();
+        let first_keys = read_keys();
+        run_in_root(&cluster, &command_line).expect_success();
+        assert!(first_keys.is_none() || first_keys == read_keys());
+        let client = weir_node::ClientConfig::load(&directory.join("client.toml")).unwrap();
+        for name in ["a.toml", "b.toml"] {
+            let hub = weir_node::HubConfig::load(&directory.join(name)).unwrap();
+            let hash = weir_sync::hash_token(&client.token);
+            assert!(hub.tokens.iter().any(|token| token.hash == hash));
+        }
+        run_in_root(&cluster, &command_line).expect_error(1, "already_exists");
+    }
+
+    cluster.stop();
+    let script =
+        "rm -r cluster && ulimit -c 0 && ulimit -f 4 && exec \"$0\" cluster up --directory cluster";
+    assert_ne!(run_script(&cluster, script).exit_status, Some(0));
+    cluster.restart();
+    cluster.push_check_in("hub-1", "first");
+}
+
+/// Destroys both copies of each frame that `add_manifest` writes, and returns whether the leaf lists the manifest
+/// with the resulting id after its recovery.
+fn is_listed_after_frame_loss(
+    cluster: &Cluster,
+    agent: &crate::support::Agent,
+    add_manifest: impl FnOnce() -> String,
+) -> bool {
+    run_script(cluster, "cp -aL agent/.weir/store snapshot").expect_success();
+    let id = add_manifest();
+    let is_listed =
+        || collect_field(&agent.run_json(&["log", "--all"])["manifests"], "id").contains(&id);
+    assert!(is_listed());
+    let script = "cp snapshot/*.log snapshot/*.summary agent/.weir/store";
+    run_script(cluster, script).expect_success();
+    cluster.restart();
+    is_listed()
+}
+
+#[test]
+#[should_panic(expected = "known issue: the unpushed commit has disappeared")]
+fn unpushed_commit_is_listed_after_the_loss_of_its_frame() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    cluster.stop();
+    agent.write_file("file", "lost");
+    let commit = || get_string(&agent.run_json(&["commit", "-m", "Lost"]), "id");
+    assert!(
+        is_listed_after_frame_loss(&cluster, &agent, commit),
+        "known issue: the unpushed commit has disappeared"
+    );
+}
+
+fn is_handoff_listed_after_frame_loss(clone_options: &[&str]) -> bool {
+    let cluster = Cluster::start(2);
+    let writer = cluster.clone_agent("writer", &["--no-daemon"]);
+    writer.write_file("file", "base");
+    writer.commit_and_push("Base");
+    let agent = cluster.clone_agent("agent", clone_options);
+    writer.write_file("file", "task");
+    let commit = writer.run_json(&["commit", "-m", "Task", "--branch", "task", "--push"]);
+    is_listed_after_frame_loss(&cluster, &agent, || {
+        let id = get_string(&commit, "id");
+        agent.run_json(&["wait", &id]);
+        id
+    })
+}
+
+#[test]
+fn full_leaf_lists_a_handoff_after_the_loss_of_its_frame() {
+    assert!(is_handoff_listed_after_frame_loss(&["--no-daemon"]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the fetched commit has disappeared")]
+fn scoped_leaf_lists_a_handoff_after_the_loss_of_its_frame() {
+    assert!(
+        is_handoff_listed_after_frame_loss(&["--no-daemon", "--branch", "main"]),
+        "known issue: the fetched commit has disappeared"
+    );
 }

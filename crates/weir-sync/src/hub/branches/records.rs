@@ -176,6 +176,7 @@ mod tests {
             position: TipPosition { epoch: 1, index },
             state: BranchState::Unprotected,
             policy: Default::default(),
+            is_adopting: false,
         }
     }
 
