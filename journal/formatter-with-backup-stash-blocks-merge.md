@@ -1,4 +1,4 @@
-# A formatter that keeps a stash blocks a merge (open)
+# A formatter that kept a stash blocked a merge
 
 **Found by** an independent tester (a model).
 
@@ -6,7 +6,10 @@
 
 **Cause.** If a hook leaves a stash, any edit of a staged file counts as undoing it, since a failed `git stash pop` leaves the same state.
 
-**Why it is open.** It was found too late, and no fix was tried. A fix must know which version the hook edited. [The change that caused it](stashing-hook-aborts-merge.md) stays,
-since without it a failed `git stash pop` silently undoes the other side of the merge.
+**Fix.** git does show which version the hook edited. `git stash` deletes `AUTO_MERGE`, and a `git stash apply` that writes files sets it to them. Without that ref, the hook's index shows
+the files that `--keep-index` kept. [The refusal](stashing-hook-aborts-merge.md) now applies only to a file whose staged version is not there.
 
-**Test** (expected to fail). `resolution_lands_although_a_hook_keeps_a_stash_and_formats` in `crates/weir/tests/e2e/git_directory/hooks.rs`.
+**Cost.** One or two more runs of git after a hook that left a stash during a merge. A hook that runs `git stash --keep-index`, edits and stages a file, and never applies the stash is still refused,
+since that file and its entry are the same after a plain `git stash`.
+
+**Tests.** `resolution_lands_although_a_hook_keeps_a_stash_and_formats`, and three more hooks in `merge_stays_pending_if_a_hook_undoes_its_changes`, in `crates/weir/tests/e2e/git_directory/hooks.rs`.

@@ -8,7 +8,7 @@
 
 **Fix.** New files are matched again with the checked-out version of each masked ignore file above them. If no version is known, a commit of them needs `--allow`.
 
-**Not covered.** A masked `!` rule adds no file. A directory mounted over `.git`, and unreadable global excludes, still count as no rules. `excluded_file_is_not_committed_if_the_git_directory_is_masked` is expected to fail.
+**Not covered.** A masked `!` rule adds no file. [A masked `.git`](masked-git-directory.md) and [unreadable global excludes](unreadable-global-excludes.md) have their own entries.
 
 **Cost.** Three `stat` calls for each directory above a new file, and twice that in a commit.
 

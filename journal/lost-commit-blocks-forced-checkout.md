@@ -9,8 +9,8 @@
 **Fix.** If the commit has not arrived after half the timeout and a pull, the files that differ from the target move to `.weir/lost-ID`. The journal then forgets
 the commit, and an ordinary first checkout follows. Rejected on paper: a diff from the index, which may be stale, and would destroy the only copy of the work.
 
-**Open** in a mounted tree, where nothing was tried: it has no copy of a committed file, and its server still lists the lost ones. The error names the way out.
+[A mounted tree](lost-commit-blocks-mounted-tree.md) has its own entry.
 
 **Cost.** A forced checkout reads the journal once more.
 
-**Tests.** `stores::forced_checkout_leaves_a_lost_commit_and_saves_its_files`, and the expected failure `forced_checkout_of_a_mounted_tree_leaves_a_lost_commit`.
+**Tests.** `stores::forced_checkout_leaves_a_lost_commit_and_saves_its_files`.

@@ -1,4 +1,4 @@
-# A file that git restored stays `possibly_damaged` (open)
+# A file that git restored stayed `possibly_damaged`
 
 **Found by** an independent tester (a model).
 
@@ -6,7 +6,9 @@
 
 **Cause.** Its entry in `ambiguous_files` ends only when weir commits or overwrites that path.
 
-**Why it is open.** It was found too late, and no fix was tried. A commit could drop the entries of intact files, but must sync them first, since crash recovery uses the same entries.
-[The change that caused it](sparse-checkout-without-flags.md) stays, since it prevents silent deletions.
+**Fix.** `status` and `commit` drop the entry of an absent file that has its tracked content again. They sync it first, since crash recovery uses the same entries.
+If no weir command saw the file restored, the tree is as it was before, and the deletion still needs `--allow`.
 
-**Test** (expected to fail). `file_that_git_restored_after_git_init_can_be_deleted_later` in `crates/weir/tests/e2e/git_directory/settings.rs`.
+**Cost.** One fsync of each such file, its directories and the journal.
+
+**Test.** `file_that_git_restored_after_git_init_can_be_deleted_later` in `crates/weir/tests/e2e/git_directory/settings.rs`.

@@ -10,7 +10,7 @@
 
 **A variant,** `rm -rf .git && weir git init`, deletes the only record of the patterns, possibly before any weir command has seen it. The tree is then that of a deliberate deletion,
 and git commits it as one too. A notice was no fix. `weir git init` now records the absent files as ambiguous, so a commit of their deletion needs `--allow`, also if it is deliberate
-(`files_outside_the_sparse_checkout_of_a_deleted_git_directory_are_not_deleted`). A commit without `weir git init` still deletes them: `commit_without_a_git_directory_keeps_the_files_outside_its_sparse_checkout` is expected to fail.
+(`files_outside_the_sparse_checkout_of_a_deleted_git_directory_are_not_deleted`). [The case without `weir git init`](deleted-git-directory-hides-sparse-checkout.md) has its own entry.
 
 **Cost.** A scan that finds a deletion reads git's configuration. `weir git init` scans the tree.
 

@@ -137,6 +137,11 @@ impl From<Error> for ApiError {
                 "make the rules readable, or take each new file with `weir commit --allow PATH`",
             )
             .with_detail("paths", escape_paths(&paths)),
+            Error::DeletionsWithMaskedGit(paths) => create_error(
+                ErrorCode::InvalidState,
+                "mount .git read-only instead, or delete each file with `weir commit --allow PATH`",
+            )
+            .with_detail("paths", escape_paths(&paths)),
             Error::UntrackedByGit(paths) => create_error(
                 ErrorCode::InvalidState,
                 "to commit their deletion, move them out of the tree for that commit; to keep them tracked, run \

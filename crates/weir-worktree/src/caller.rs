@@ -21,6 +21,8 @@ pub struct Caller {
     pub current_directory: Option<(u64, u64)>,
     /// The text of git's global excludes file.
     pub global_excludes: Option<String>,
+    /// Whether that file exists and the caller cannot read it. It applies only together with `global_excludes`.
+    pub has_unreadable_excludes: bool,
     /// Whether git's `core.fileMode` is false.
     pub ignores_file_modes: Option<bool>,
 }
@@ -28,8 +30,10 @@ pub struct Caller {
 impl Caller {
     /// Describes this process, for a command in the working tree at `tree_root`. It starts no process.
     pub fn read(tree_root: &Path) -> Result<Self> {
+        let global_excludes = read_global_excludes(tree_root)?;
         Ok(Self {
-            global_excludes: Some(read_global_excludes(tree_root)?),
+            has_unreadable_excludes: global_excludes.is_none(),
+            global_excludes: Some(global_excludes.unwrap_or_default()),
             ignores_file_modes: ignores_file_modes(tree_root).ok(),
             ..Self::read_without_excludes()
         })
@@ -43,6 +47,7 @@ impl Caller {
             umask: Some(get_umask()),
             current_directory: directory.map(|metadata| (metadata.dev(), metadata.ino())),
             global_excludes: None,
+            has_unreadable_excludes: false,
             ignores_file_modes: None,
         }
     }

@@ -94,6 +94,9 @@ pub enum Error {
     /// The commit has new files, which these masked or forbidden ignore files may match.
     #[error("cannot tell whether the new files are ignored, since a mask or a permission hides {}", list_paths(.0))]
     UnreadableIgnoreRules(Vec<Vec<u8>>),
+    /// These tracked files are absent, and a mount hides the `.git` whose sparse checkout may have removed them.
+    #[error("a mount hides .git, so a sparse checkout cannot be told from the deletion of {}", list_paths(.0))]
+    DeletionsWithMaskedGit(Vec<Vec<u8>>),
     /// The ignore file at the path has this size, and its rules are needed.
     #[error("{}: ignore file size is {}, over the limit of {MAX_IGNORE_FILE_BYTES}", escape_path(.0), .1)]
     IgnoreFileTooLarge(Vec<u8>, u64),

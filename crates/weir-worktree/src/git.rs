@@ -20,26 +20,57 @@ use weir_os::files::allow_absence;
 use crate::Result;
 use crate::error::IoContext;
 use crate::git_environment::{format_error, load_environment_config};
+use crate::git_presence::{has_git_mask, has_mount_at, record_git_presence};
 
 /// An empty repository in a git directory that weir made. Unlike a link to the enclosing one, a link to it also keeps
 /// `git stash --all` from copying `.weir`, but git must be told to ignore `.weir`.
-const GUARD_REPOSITORY: &str = "weir/guard";
+pub(crate) const GUARD_REPOSITORY: &str = "weir/guard";
 /// Exists in a git directory that weir made while its `HEAD` is a placeholder. It has the next `HEAD`, or is empty if that
 /// equals [`SAVED_HEAD`].
 const PENDING_MARKER: &str = "weir/pending";
 const SAVED_HEAD: &str = "weir/saved-HEAD";
 
 /// Returns the text of the file that `core.excludesFile` names for this process in `tree_root`, or of its default.
-pub(crate) fn read_global_excludes(tree_root: &Path) -> Result<String> {
+/// Returns `None` if that file exists, and a permission or a mask hides its content.
+pub(crate) fn read_global_excludes(tree_root: &Path) -> Result<Option<String>> {
     let path = match find_configured_path(tree_root, "core.excludesFile")? {
         Some(path) => Some(tree_root.join(path)),
         None => gix_path::env::xdg_config("ignore", &mut gix_path::env::var),
     };
-    let text = match path {
-        Some(path) => read_optional_file(&path)?.unwrap_or_default(),
-        None => Vec::new(),
-    };
-    Ok(String::from_utf8_lossy(&normalize_encoding(&text)).into_owned())
+    let mut text = Vec::new();
+    if let Some(path) = path {
+        let content = read_optional_file(&path)?;
+        // An empty mounted file is no mask here, since containers mount the user's own.
+        let hides_content = |metadata: fs::Metadata| {
+            metadata.is_file() && metadata.len() > 0
+                || metadata.file_type().is_char_device() && is_empty_mount(&path)
+        };
+        if content.is_none() && path.metadata().is_ok_and(hides_content) {
+            return Ok(None);
+        }
+        text = content.unwrap_or_default();
+    }
+    Ok(Some(
+        String::from_utf8_lossy(&normalize_encoding(&text)).into_owned(),
+    ))
+}
+
+/// Whether a device, an empty file or an empty directory is mounted over `path`.
+fn is_empty_mount(path: &Path) -> bool {
+    let is_empty = path.metadata().is_ok_and(|metadata| {
+        if metadata.is_dir() {
+            path.read_dir()
+                .is_ok_and(|mut entries| entries.next().is_none())
+        } else {
+            metadata.len() == 0
+        }
+    });
+    // A container may have `/dev/null` itself as a mount.
+    is_empty
+        && has_mount_at(path)
+        && path
+            .canonicalize()
+            .is_ok_and(|path| !path.starts_with("/dev/null"))
 }
 
 /// Returns the content of `info/exclude` of the git working tree at `directory`.
@@ -48,7 +79,7 @@ pub(crate) fn read_local_excludes(directory: &Path) -> Result<Vec<u8>> {
     Ok(read_optional_file(&path)?.unwrap_or_default())
 }
 
-/// Whether this process is forbidden to read `info/exclude` of the git working tree at `directory`, or a device hides it.
+/// Whether this process is forbidden to read `info/exclude` of the git working tree at `directory`, or a mask hides it.
 pub(crate) fn has_inaccessible_excludes(directory: &Path) -> Result<bool> {
     let path = find_common_directory(directory)?.join("info/exclude");
     Ok(
@@ -56,7 +87,8 @@ pub(crate) fn has_inaccessible_excludes(directory: &Path) -> Result<bool> {
             || path
                 .metadata()
                 .is_ok_and(|metadata| metadata.file_type().is_char_device())
-                && !path.is_symlink(),
+                && !path.is_symlink()
+            || path.ancestors().take(2).any(is_empty_mount),
     )
 }
 
@@ -70,6 +102,11 @@ pub(crate) fn has_stash(directory: &Path) -> bool {
 /// They skip a directory that has a repository of its own. If `.weir/.git` is a symlink to the enclosing repository's
 /// git directory, they take it for one, and `git add` and `git status` do not.
 pub fn protect_metadata_directory(tree_root: &Path) -> Result<()> {
+    // The link belongs to the `.git` behind the mask.
+    if has_git_mask(tree_root) && tree_root.join(".weir/.git").is_symlink() {
+        return Ok(());
+    }
+    record_git_presence(tree_root)?;
     // Without a repository, `git init` is most likely to run in the root.
     let mut target = PathBuf::from("../.git");
     for (depth, directory) in tree_root.ancestors().enumerate() {

@@ -31,6 +31,7 @@ mod flush;
 mod frame;
 mod git;
 mod git_environment;
+mod git_presence;
 mod git_state;
 mod index;
 mod journal;

@@ -149,7 +149,7 @@ impl OpenTree {
             .and_then(|caller| caller.global_excludes.clone())
         {
             Some(text) => text,
-            None => read_global_excludes(&self.disk.root_path)?,
+            None => read_global_excludes(&self.disk.root_path)?.unwrap_or_default(),
         };
         if text != self.global_excludes {
             self.global_excludes = text;

@@ -1,6 +1,6 @@
 //! What differs between the kinds of working tree. The commands, the plan of an update and the journal are shared.
 
-use weir_format::{Manifest, Reference};
+use weir_format::{Id, Manifest, Reference};
 use weir_history::Change;
 
 use crate::disk::{Fingerprint, Timestamp};
@@ -36,6 +36,16 @@ pub(crate) trait TreeKind: Send + Sync {
     /// Returns the stored content that the files depend on, beyond that of the checked-out manifest.
     fn list_referenced_contents(&self, tree: &OpenTree) -> Result<Vec<Reference>>;
 
+    /// Removes the files that differ from `target_id` and whose content the store has lost, after passing each path to
+    /// `back_up`.
+    fn remove_lost_files(
+        &self,
+        tree: &OpenTree,
+        context: Context<'_>,
+        target_id: Id,
+        back_up: &mut dyn FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()>;
+
     /// Returns the paths outside which the files are known to equal the index.
     fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope>;
 
@@ -69,6 +79,16 @@ impl TreeKind for PlainFiles {
 
     fn list_referenced_contents(&self, _tree: &OpenTree) -> Result<Vec<Reference>> {
         Ok(Vec::new())
+    }
+
+    fn remove_lost_files(
+        &self,
+        _tree: &OpenTree,
+        _context: Context<'_>,
+        _target_id: Id,
+        _back_up: &mut dyn FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        Ok(())
     }
 
     fn list_dirty_paths(&self, _tree: &OpenTree) -> Result<Scope> {

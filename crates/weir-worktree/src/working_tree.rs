@@ -213,20 +213,21 @@ impl WorkingTree {
         })
     }
 
-    /// Leaves a plain tree that is at `lost_id` with nothing checked out, so that a forced checkout of `target_id` can
+    /// Leaves a tree that is at `lost_id` with nothing checked out, so that a forced checkout of `target_id` can
     /// follow. The files that differ from that manifest go to `backup_directory`, since they may have no other copy.
+    /// Returns the paths of those that a mounted tree could not read, and has removed.
     pub fn leave_lost_commit(
         &self,
         context: Context<'_>,
         lost_id: Id,
         target_id: Id,
         backup_directory: &Path,
-    ) -> Result<()> {
+    ) -> Result<Vec<Vec<u8>>> {
         let _flush_guard = self.shared.flush_lock.lock();
         // A recovery would read the lost manifest.
         let mut guard = CommandGuard(self.shared.tree.lock());
         if guard.0.state().id != Some(lost_id) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         commands::leave_lost_commit(&mut guard.0, context, target_id, backup_directory)
     }

@@ -1,8 +1,7 @@
 //! A working tree that is at an unpushed commit that the leaf's disk has lost.
 
-use weir_format::Id;
+use weir_format::{Id, escape_path};
 use weir_node::LEAF_DIRECTORY;
-use weir_worktree::mount::is_mounted_tree;
 use weir_worktree::{TreeState, WorkingTree};
 
 use super::unlanded::UnlandedSet;
@@ -12,7 +11,7 @@ use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 /// Fails if neither the leaf nor its hub has the tree's commit.
 pub(super) fn check_commit_is_stored(session: &Session, context: &Context) -> ApiResult<()> {
     match find_lost_commit(session, context)? {
-        Some(id) => Err(build_lost_commit_error(id, session)?),
+        Some(id) => Err(build_lost_commit_error(id)),
         None => Ok(()),
     }
 }
@@ -26,10 +25,6 @@ pub(super) fn leave_lost_commit(
     let Some(id) = find_lost_commit(session, context)? else {
         return Ok(());
     };
-    // A mounted tree reads its committed files from the store.
-    if is_mounted_tree(session.tree_root)? {
-        return Err(build_lost_commit_error(id, session)?);
-    }
     let backup_directory = session
         .tree_root
         .join(format!("{LEAF_DIRECTORY}/lost-{id:.12}"));
@@ -40,12 +35,19 @@ pub(super) fn leave_lost_commit(
         "commit {id:.12} is lost, so the files that differ from {target_id:.12} go to {}",
         backup_directory.display()
     ));
-    session.access_tree(
+    let unreadable_paths = session.access_tree(
         context,
         "Reading files",
         TreeAccess::Overwrite,
         |tree, tree_context| tree.leave_lost_commit(tree_context, id, target_id, &backup_directory),
-    )
+    )?;
+    for path in unreadable_paths {
+        context.report_notice(&format!(
+            "cannot save {}: its content was lost with the commit",
+            escape_path(&path)
+        ));
+    }
+    Ok(())
 }
 
 /// Returns the tree's commit, if the leaf lacks it, and its hub answers and has not sent it within half the timeout.
@@ -69,14 +71,9 @@ fn find_lost_commit(session: &Session, context: &Context) -> ApiResult<Option<Id
     Ok((!session.leaf.node.store().is_visible(id)?).then_some(id))
 }
 
-fn build_lost_commit_error(id: Id, session: &Session) -> ApiResult<ApiError> {
+fn build_lost_commit_error(id: Id) -> ApiError {
     let message = format!("neither this leaf nor its hub has the checked-out commit {id:.12}");
-    let hint = if is_mounted_tree(session.tree_root)? {
-        "run `weir worktree add DIR`, and copy your changes there"
-    } else {
-        "run `weir checkout main --force`, which saves the files that differ, and commit those again"
-    };
-    Ok(ApiError::new(ErrorCode::InvalidState, message)
-        .with_hint(hint)
-        .with_detail("id", id))
+    ApiError::new(ErrorCode::InvalidState, message)
+        .with_hint("run `weir checkout main --force`, which saves the files that differ, and commit those again")
+        .with_detail("id", id)
 }

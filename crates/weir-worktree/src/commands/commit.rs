@@ -7,6 +7,7 @@ use weir_format::path::to_prefix;
 use weir_format::{FileState, Id, Kind, Manifest, ManifestHeader, validate_path};
 use weir_history::Change;
 
+use super::ambiguous_deletions::update_ambiguous_deletions;
 use super::candidates::find_candidates;
 use super::conflicts::{check_git_merge_markers, check_moved_conflicts, list_unresolved_conflicts};
 use super::content_check::{ContentChecker, list_ambiguous_paths};
@@ -180,6 +181,7 @@ fn select_candidates<'a>(
     for path in allowed.iterate_paths().filter(|path| !path.is_empty()) {
         scope.insert(path);
     }
+    update_ambiguous_deletions(tree, context)?;
     let mut ambiguous_paths = list_ambiguous_paths(tree, context)?;
     ambiguous_paths.retain(|path| scope.contains(path) && !allowed.contains(path));
     if !ambiguous_paths.is_empty() {
@@ -202,12 +204,7 @@ fn select_candidates<'a>(
     if !moved_paths.is_empty() {
         return Err(Error::IgnoredAfterMove(moved_paths));
     }
-    check_rules_are_known(
-        tree.create_scanner().0,
-        context.history,
-        &candidates,
-        allowed,
-    )?;
+    check_rules_are_known(tree, context, &candidates, allowed)?;
     let added_paths = candidates
         .iter()
         .map(|candidate| &candidate.path)

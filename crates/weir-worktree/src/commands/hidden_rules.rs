@@ -8,9 +8,11 @@ use weir_format::Kind;
 use weir_format::path::{IGNORE_FILE_NAMES, iterate_ancestors, to_prefix};
 use weir_history::History;
 
-use crate::git::has_inaccessible_excludes;
+use crate::git::{has_inaccessible_excludes, read_global_excludes};
+use crate::git_presence::{had_git_directory, had_own_git_directory, has_git_mask};
+use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scanner, Scope, is_mask};
-use crate::{Error, Result};
+use crate::{Context, Error, Result};
 
 /// The hidden ignore files above some untracked paths.
 #[derive(Default)]
@@ -42,22 +44,50 @@ pub(super) fn apply_masked_rules(
     Ok(())
 }
 
-/// Fails if rules that this process cannot read may ignore one of the untracked `candidates` outside `allowed`.
+/// Fails if rules that this process cannot read may ignore one of the untracked `candidates` outside `allowed`, or may
+/// hide a deleted one.
 pub(super) fn check_rules_are_known(
-    scanner: Scanner<'_>,
-    history: &History,
+    tree: &mut OpenTree,
+    context: Context<'_>,
     candidates: &[Candidate],
     allowed: &Scope,
 ) -> Result<()> {
-    let files = candidates
+    let merged_paths = tree
+        .state()
+        .merge
+        .as_ref()
+        .map_or(&[][..], |merge| &merge.paths);
+    let files = Vec::from_iter(candidates.iter().filter(|file| {
+        !allowed.contains(&file.path) && merged_paths.binary_search(&file.path).is_err()
+    }));
+    let (scanner, _) = tree.create_scanner();
+    let root = &scanner.disk.root_path;
+    let mut paths =
+        find_hidden_rules(scanner, context.history, files.iter().copied())?.unknown_paths;
+    if files
         .iter()
-        .filter(|file| !allowed.contains(&file.path));
-    let paths = find_hidden_rules(scanner, history, files)?.unknown_paths;
-    if paths.is_empty() {
-        Ok(())
-    } else {
-        Err(Error::UnreadableIgnoreRules(paths))
+        .any(|file| scanner.index.get(&file.path).is_none())
+        && match context.caller {
+            Some(caller) if caller.global_excludes.is_some() => caller.has_unreadable_excludes,
+            _ => read_global_excludes(root)?.is_none(),
+        }
+    {
+        paths.push(b"core.excludesFile".to_vec());
     }
+    if !paths.is_empty() {
+        return Err(Error::UnreadableIgnoreRules(paths));
+    }
+    let deletions = files.iter().filter(|file| file.stat.is_none());
+    if context.git.is_none()
+        && deletions.clone().next().is_some()
+        && has_git_mask(root)
+        && had_own_git_directory(root)
+    {
+        return Err(Error::DeletionsWithMaskedGit(
+            deletions.map(|file| file.path.clone()).collect(),
+        ));
+    }
+    Ok(())
 }
 
 fn find_hidden_rules<'a>(
@@ -74,7 +104,10 @@ fn find_hidden_rules<'a>(
     for prefix in directories.into_iter().map(to_prefix) {
         let git_path = [&prefix[..], b".git"].concat();
         if cursor.stat(&git_path)?.is_some()
-            && has_inaccessible_excludes(&scanner.disk.root_path.join(OsStr::from_bytes(&prefix)))?
+            && let directory = scanner.disk.root_path.join(OsStr::from_bytes(&prefix))
+            && (has_inaccessible_excludes(&directory)?
+                || has_git_mask(&directory)
+                    && (!prefix.is_empty() || had_git_directory(&directory)))
         {
             rules
                 .unknown_paths

@@ -1,5 +1,6 @@
 //! The commands, each built from a scan, an update, or both.
 
+mod ambiguous_deletions;
 pub(crate) mod candidates;
 mod checkout;
 mod commit;
@@ -13,6 +14,7 @@ mod merge;
 mod merge_output;
 mod status;
 
+pub(crate) use ambiguous_deletions::mark_deletions_ambiguous;
 pub use checkout::CheckoutRequest;
 pub(crate) use checkout::{checkout, reset_state, restore, set_branch};
 pub use commit::{Commit, CommitRequest, Description};
@@ -23,4 +25,4 @@ pub(crate) use lost_commit::leave_lost_commit;
 pub use merge::{MergeCommit, MergeOutcome, MergeRequest};
 pub(crate) use merge::{abort_merge, merge, pick_changes};
 pub use status::{ChangeKind, PathChange, Status};
-pub(crate) use status::{get_status, list_changes, mark_deletions_ambiguous, record_recent_edits};
+pub(crate) use status::{get_status, list_changes, record_recent_edits};

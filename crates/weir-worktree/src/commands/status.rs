@@ -3,6 +3,7 @@
 use weir_format::FileState;
 use weir_history::Change;
 
+use super::ambiguous_deletions::update_ambiguous_deletions;
 use super::candidates::find_candidates;
 use super::content_check::list_ambiguous_paths;
 use crate::disk::{DirectoryCursor, Fingerprint, hash_path};
@@ -74,6 +75,7 @@ pub(super) type Observation = Option<(FileState, Option<Fingerprint>)>;
 
 pub(crate) fn get_status(tree: &mut OpenTree, context: Context<'_>) -> Result<Status> {
     let candidates = find_candidates(tree, context, &Scope::all(), &Scope::default())?;
+    update_ambiguous_deletions(tree, context)?;
     for path in list_ambiguous_paths(tree, context)? {
         context.warn(WarningKind::PossiblyDamaged, &path);
     }
@@ -252,15 +254,4 @@ fn record_edits<'a>(
     }
     tree.journal
         .record_edits(edits.into_iter().map(|(path, file)| (path.to_vec(), file)))
-}
-
-pub(crate) fn mark_deletions_ambiguous(tree: &mut OpenTree, context: Context<'_>) -> Result<usize> {
-    let mut candidates = find_candidates(tree, context, &Scope::all(), &Scope::default())?;
-    candidates.retain(|file| file.stat.is_none());
-    let file_count = candidates.len();
-    if file_count > 0 {
-        tree.journal
-            .record_ambiguous_deletions(candidates.into_iter().map(|file| file.path))?;
-    }
-    Ok(file_count)
 }

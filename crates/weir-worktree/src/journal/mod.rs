@@ -160,6 +160,17 @@ impl Journal {
         self.save_durably()
     }
 
+    /// Durably removes `paths` from [`Self::ambiguous_files`].
+    pub(crate) fn remove_ambiguous_files<'a>(
+        &mut self,
+        paths: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<()> {
+        for path in paths {
+            self.record.ambiguous_files.remove(path);
+        }
+        self.save_durably()
+    }
+
     /// Durably forgets the checked-out manifest and every transition. The tree must then be opened again.
     pub(crate) fn clear_state(&mut self) -> Result<()> {
         self.record = JournalRecord {

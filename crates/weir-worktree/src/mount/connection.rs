@@ -59,13 +59,20 @@ impl ServerConnection {
     }
 
     /// Returns the stored files that `index` does not list at their paths.
-    pub(super) fn list_untracked_stored_files(&self, index: &Index) -> Result<Vec<FileState>> {
+    pub(super) fn list_untracked_stored_files(
+        &self,
+        index: &Index,
+    ) -> Result<Vec<(Bytes, FileState)>> {
         self.refresh_dirty_paths(index, true)
     }
 
     /// Compares the mount with `index` wherever they may differ, and returns the stored files that it finds to.
     /// An untracked directory is dirty as a whole, so that an ignored one costs nothing for each of its files.
-    fn refresh_dirty_paths(&self, index: &Index, enters_untracked: bool) -> Result<Vec<FileState>> {
+    fn refresh_dirty_paths(
+        &self,
+        index: &Index,
+        enters_untracked: bool,
+    ) -> Result<Vec<(Bytes, FileState)>> {
         let mut dirty_paths = self.dirty_paths.lock();
         let paths = Vec::from_iter(dirty_paths.iterate_roots().map(Bytes::copy_from_slice));
         let is_opaque =
@@ -81,7 +88,7 @@ impl ServerConnection {
         for (path, file) in &listing.files {
             if file.is_none() || *file != index.get_file(path) {
                 dirty_paths.insert(index.find_untracked_ancestor(path).unwrap_or(path));
-                stored_files.extend(file);
+                stored_files.extend(file.map(|file| (path.clone(), file)));
             }
         }
         let listed_paths: HashSet<&[u8]> = listing.files.iter().map(|(path, _)| &**path).collect();

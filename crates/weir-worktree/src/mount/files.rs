@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_format::{FileState, Id, Reference};
-use weir_history::Change;
+use weir_history::{Change, HistoryError};
 use weir_os::process::get_umask;
 use weir_os::threads::run_concurrently;
 
@@ -16,6 +16,7 @@ use super::connection::ServerConnection;
 use super::protocol::{ControlRequest, ExpectedFile, FileChange, Marker, NewFile, UpdateRequest};
 use crate::disk::{CacheIdentity, CacheState, Disk, Timestamp, hash_path};
 use crate::flush::{FlushPriority, SyncOutcome, UnsyncedFile, sync_files};
+use crate::index::Index;
 use crate::journal::{Findings, Phase, Transition, WriteProgress};
 use crate::open_tree::OpenTree;
 use crate::scan::{ChangeDetector, Scope};
@@ -36,7 +37,44 @@ impl TreeKind for MountedFiles {
         let files = self
             .connection
             .list_untracked_stored_files(tree.cache.index())?;
-        Ok(files.into_iter().map(|file| file.content).collect())
+        Ok(files.into_iter().map(|(_, file)| file.content).collect())
+    }
+
+    fn remove_lost_files(
+        &self,
+        tree: &OpenTree,
+        context: Context<'_>,
+        target_id: Id,
+        back_up: &mut dyn FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let target_tree = context.history.load_tree(target_id)?;
+        self.create_detector().mark_dirty(b"");
+        let files = self
+            .connection
+            .list_untracked_stored_files(&Index::default());
+        // The listing has replaced the dirty paths with those of an empty index.
+        self.create_detector().mark_dirty(b"");
+        let mut changes = Vec::new();
+        for (path, file) in files? {
+            if Some(file) == target_tree.find_file(&path) {
+                continue;
+            }
+            match context.history.compute_content_length(file.content) {
+                Err(HistoryError::Missing(_)) => {
+                    back_up(&path)?;
+                    changes.push(FileChange {
+                        path,
+                        expected: ExpectedFile::File(file),
+                        new: None,
+                    });
+                }
+                result => _ = result?,
+            }
+        }
+        self.send_update(&ControlRequest::Update(UpdateRequest {
+            changes,
+            ..create_update_request(tree, context)
+        }))
     }
 
     fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope> {

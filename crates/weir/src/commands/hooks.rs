@@ -95,7 +95,12 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
                     && original_index
                         .list_changed_paths(&["--cached", "refs/stash"])?
                         .is_empty();
-            let undone_paths = original_index.list_undone_paths(has_left_stash)?;
+            let stashed_paths = if has_left_stash {
+                original_index.list_stashed_paths(&runner, &git_directory)?
+            } else {
+                BTreeSet::new()
+            };
+            let undone_paths = original_index.list_undone_paths(&stashed_paths)?;
             if !undone_paths.is_empty() && head != old_head {
                 return Err(build_aborted_merge_error());
             }
@@ -240,9 +245,44 @@ impl HookRunner<'_> {
         ])
     }
 
-    /// Returns the paths whose staged change has been undone, or with `includes_edits` altered at all. A merge without
+    /// Returns the staged paths that a hook's `git stash` has reset, unless git shows that it wrote them again.
+    fn list_stashed_paths(
+        &self,
+        hook_runner: &Self,
+        git_directory: &Path,
+    ) -> ApiResult<BTreeSet<Vec<u8>>> {
+        // `git stash` deletes this ref, and `git stash apply` sets it to the files that it has written.
+        if git_directory.join("AUTO_MERGE").exists() {
+            return self.list_changed_paths(&["--cached", "AUTO_MERGE"]);
+        }
+        // With `--keep-index`, the files stay as the hook's index has them.
+        let kept_changes = hook_runner.list_staged_changes()?;
+        let changes = self.list_staged_changes()?;
+        Ok(changes
+            .difference(&kept_changes)
+            .map(|[_, path]| path.clone())
+            .collect())
+    }
+
+    /// Returns the modes and ids of each staged change, with its path.
+    fn list_staged_changes(&self) -> ApiResult<BTreeSet<[Vec<u8>; 2]>> {
+        let arguments = [
+            "--raw",
+            "--no-abbrev",
+            "--no-renames",
+            "-z",
+            "--cached",
+            "HEAD",
+            "--",
+        ];
+        let output = self.read_git_output("diff", &arguments)?;
+        let fields = Vec::from_iter(output.split(|&byte| byte == 0).map(<[u8]>::to_vec));
+        Ok(fields.as_chunks().0.iter().cloned().collect())
+    }
+
+    /// Returns the paths whose staged change has been undone, or among `stashed_paths` altered at all. A merge without
     /// those changes would undo the other side.
-    fn list_undone_paths(&self, includes_edits: bool) -> ApiResult<BTreeSet<Vec<u8>>> {
+    fn list_undone_paths(&self, stashed_paths: &BTreeSet<Vec<u8>>) -> ApiResult<BTreeSet<Vec<u8>>> {
         let changed_paths = self.list_changed_paths(&["HEAD"])?;
         let edited_paths = self.list_changed_paths(&[])?;
         let deleted_paths = self.list_staged_deletions()?;
@@ -256,7 +296,7 @@ impl HookRunner<'_> {
         let mut paths = self.list_changed_paths(&["--cached", "HEAD"])?;
         paths.retain(|path| {
             !changed_paths.contains(path)
-                || includes_edits && edited_paths.contains(path)
+                || stashed_paths.contains(path) && edited_paths.contains(path)
                 || deleted_paths.contains(path) && is_file(path)
         });
         Ok(paths)

@@ -132,6 +132,9 @@ fn merge_stays_pending_if_a_hook_undoes_its_changes() {
     for script in [
         "git stash -q; echo formatted >library.txt; git stash pop -q; true",
         "git stash -q --keep-index && git stash pop -q && echo task >library.txt",
+        "git stash -q; echo formatted >library.txt; git stash pop -q --index; true",
+        "git stash -q; git stash apply -q; git stash -q; echo formatted >library.txt",
+        "git stash -q; echo formatted >library.txt; git add -u; git stash pop -q; true",
         "git reset -q --hard",
     ] {
         let (_cluster, bob) =
@@ -147,14 +150,15 @@ fn merge_stays_pending_if_a_hook_undoes_its_changes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an edit by a hook that keeps a stash is refused")]
 fn resolution_lands_although_a_hook_keeps_a_stash_and_formats() {
-    let script = "git stash -q && git stash apply -q --index && echo formatted >library.txt";
-    let (_cluster, bob) = resolve_conflict_with_hook("pre-commit", script);
-    let outcome = bob.try_json(&["commit", "-m", "Resolve", "--push"]);
-    if outcome.exit_status != Some(0) {
-        outcome.expect_error(1, "hook_failed");
-        panic!("known issue: an edit by a hook that keeps a stash is refused");
+    for script in [
+        "git stash -q && git stash apply -q --index && echo formatted >library.txt",
+        "git stash -q && git stash apply -q && echo formatted >library.txt && git add -u",
+        "git stash -q --keep-index && echo formatted >library.txt",
+    ] {
+        let (_cluster, bob) = resolve_conflict_with_hook("pre-commit", script);
+        bob.commit_and_push("Resolve");
+        assert_eq!(super::read_from_main(&bob, "library.txt"), "formatted\n");
+        assert_eq!(super::read_from_main(&bob, "other.txt"), "other\n");
     }
-    assert_eq!(super::read_from_main(&bob, "library.txt"), "formatted\n");
 }

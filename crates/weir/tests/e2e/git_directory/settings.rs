@@ -177,25 +177,39 @@ fn file_outside_a_sparse_checkout_is_not_deleted_if_only_others_have_flags() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a commit without .git deletes sparse files")]
 fn commit_without_a_git_directory_keeps_the_files_outside_its_sparse_checkout() {
-    let (_cluster, alice) = start_project();
+    let (cluster, alice) = start_project();
     land_task(&alice, "base", &["hidden/file"]);
-    alice.run_git("sparse-checkout set source");
-    fs::remove_dir_all(alice.directory.join(".git")).unwrap();
-    alice.write_file("source/main.txt", "edited");
-    alice.run(&["cat", "HEAD", "hidden/file"]).expect_success();
-    // A refusal is correct too.
-    alice.run(&["commit", "-m", "Edit"]);
-    assert_eq!(
-        alice.run(&["cat", "HEAD", "hidden/file"]).exit_status,
-        Some(0),
-        "known issue: a commit without .git deletes sparse files"
-    );
+    for (name, options) in [
+        ("daemon", &[][..]),
+        ("direct", &["--no-daemon"]),
+        ("initialized", &[]),
+    ] {
+        let agent = cluster.clone_agent(name, options);
+        agent.run_git("sparse-checkout set source");
+        fs::remove_dir_all(agent.directory.join(".git")).unwrap();
+        if name == "initialized" {
+            agent.run_git("init");
+        }
+        agent.write_file("source/main.txt", "edited");
+        agent.run(&["cat", "HEAD", "hidden/file"]).expect_success();
+        for _ in 0..2 {
+            let error = agent
+                .try_json(&["commit", "-m", "Edit"])
+                .expect_error(1, "invalid_state");
+            assert_eq!(error["paths"], serde_json::json!(["hidden/file"]));
+        }
+        agent.run_json(&["restore", "hidden"]);
+        fs::remove_file(agent.directory.join("library.txt")).unwrap();
+        assert_eq!(
+            agent.run_json(&["commit", "-m", "Edit"])["changed_file_count"],
+            2
+        );
+        agent.run(&["cat", "HEAD", "hidden/file"]).expect_success();
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the deletion of a restored file is refused")]
 fn file_that_git_restored_after_git_init_can_be_deleted_later() {
     let (_cluster, alice) = start_project();
     land_task(&alice, "base", &["file"]);
@@ -206,9 +220,5 @@ fn file_that_git_restored_after_git_init_can_be_deleted_later() {
     alice.write_file("source/main.txt", "edited");
     alice.commit_and_push("Edit");
     alice.run_git("rm file");
-    assert_eq!(
-        alice.try_json(&["commit", "-m", "Delete"]).exit_status,
-        Some(0),
-        "known issue: the deletion of a restored file is refused"
-    );
+    alice.run_json(&["commit", "-m", "Delete"]);
 }

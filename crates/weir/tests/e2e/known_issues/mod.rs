@@ -3,4 +3,3 @@
 
 mod git;
 mod landing;
-mod working_tree;

@@ -309,24 +309,81 @@ fn emptied_volume_is_restored_only_whole() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a directory mounted over .git hides its excludes")]
 fn excluded_file_is_not_committed_if_the_git_directory_is_masked() {
     let (_cluster, agent) = create_leaf(&[("file", "base")]);
-    agent.write_file(".git/info/exclude", "/.weir\nprivate\n");
-    for path in ["file", "private"] {
-        agent.write_file(path, "text");
+    for setup in [
+        "mkdir ../directory; touch ../file",
+        "rm -rf .git; git init -q",
+    ] {
+        run_script(&agent, &[], setup).expect_success();
+        agent.write_file(".git/info/exclude", "/.weir\nprivate\n");
+        for path in ["file", "private"] {
+            agent.write_file(path, setup);
+        }
+        let preview = agent.run_json(&["commit", "--dry-run"]);
+        assert_eq!(collect_field(&preview["changes"], "path"), ["file"]);
+        for mask in [
+            "directory .git",
+            "directory .git/info",
+            "file .git/info/exclude",
+        ] {
+            let script = format!(
+                "mount --bind ../{mask}
+                $WEIR commit --dry-run file >&2
+                $WEIR commit -m Edit --json"
+            );
+            let error =
+                run_script(&agent, &MOUNT_NAMESPACE, &script).expect_error(1, "invalid_state");
+            assert_eq!(error["paths"], json!([".git/info/exclude"]), "{mask}");
+        }
     }
-    let preview = agent.run_json(&["commit", "--dry-run"]);
-    assert_eq!(collect_field(&preview["changes"], "path"), ["file"]);
-    // A refusal is correct too.
-    let script = "mkdir ../empty
-        mount --bind ../empty .git
+}
+
+#[test]
+fn files_outside_the_sparse_checkout_of_a_masked_git_directory_are_not_deleted() {
+    let (_cluster, agent) = create_leaf(&[("hidden/file", "base")]);
+    let script = "git sparse-checkout set other
+        mount -t tmpfs tmpfs .git
         $WEIR commit -m Edit --json";
-    run_script(&agent, &MOUNT_NAMESPACE, script);
-    let files = agent.run_json(&["files", "HEAD"]);
-    assert_eq!(
-        collect_field(&files["files"], "path"),
-        ["file"],
-        "known issue: a directory mounted over .git hides its excludes"
-    );
+    let error = run_script(&agent, &MOUNT_NAMESPACE, script).expect_error(1, "invalid_state");
+    assert_eq!(error["paths"], json!(["hidden/file"]));
+}
+
+#[test]
+fn mask_of_an_absent_git_directory_refuses_nothing() {
+    let (cluster, _agent) = create_leaf(&[("file", "base")]);
+    let agent = cluster.clone_agent("plain", &["--no-daemon", "--no-git"]);
+    let script = "mkdir .git
+        mount -t tmpfs tmpfs .git
+        mv file new
+        $WEIR commit -m Move";
+    run_script(&agent, &MOUNT_NAMESPACE, script).expect_success();
+}
+
+#[test]
+fn new_file_is_refused_if_the_global_excludes_exist_and_are_unreadable() {
+    let (_cluster, agent) = create_leaf(&[("file", "base")]);
+    agent.write_file("../config/git/ignore", "private\n");
+    agent.write_file("private", "text");
+    let preview_commit = |wrapper: &[&str], setup: &str| {
+        let script = format!(
+            "export HOME=$PWD/.. XDG_CONFIG_HOME=$PWD/../config
+            trap 'chmod 755 ../config' EXIT
+            {setup}
+            $WEIR commit --dry-run --json"
+        );
+        run_script(&agent, wrapper, &script)
+    };
+    for outcome in [
+        preview_commit(
+            &MOUNT_NAMESPACE,
+            "mount --bind /dev/null ../config/git/ignore",
+        ),
+        preview_commit(&NO_CAPABILITIES, "chmod 0 ../config/git/ignore"),
+    ] {
+        let error = outcome.expect_error(1, "invalid_state");
+        assert_eq!(error["paths"], json!(["core.excludesFile"]));
+    }
+    // A process that has changed its user may keep another's `HOME`.
+    preview_commit(&NO_CAPABILITIES, "chmod 0 ../config").expect_success();
 }

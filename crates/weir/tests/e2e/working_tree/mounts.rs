@@ -437,3 +437,47 @@ fn tree_that_only_a_sandbox_has_mounted_is_listed() {
     agent.run_json(&["worktree", "unmount"]);
     assert_eq!(outcome.expect_json(), expected);
 }
+
+#[test]
+fn forced_checkout_of_a_mounted_tree_leaves_a_lost_commit() {
+    if !can_mount_trees() {
+        return;
+    }
+    let (cluster, leaf) = crate::git_directory::start_project();
+    leaf.run_json(&["daemon", "stop"]);
+    run_script(
+        &leaf,
+        "mkdir ../snapshot; cp .weir/store/*.log .weir/store/*.summary ../snapshot",
+    );
+    leaf.run_json(&["worktree", "add", "--mount", "../agent"]);
+    let agent = Agent::new(cluster.get_root().join("agent"), "agent");
+    run_script(&agent, "echo lost >source/main.txt; mv library.txt moved");
+    // The daemon would push the commit.
+    cluster.stop();
+    let commit = agent.run_json(&["commit", "-m", "Lost"]);
+    run_script(&agent, "echo kept >source/uncommitted; ln -s moved link");
+    // A new server has no cached copy of the lost content.
+    agent.run_json(&["worktree", "unmount"]);
+    leaf.run_json(&["daemon", "stop"]);
+    run_script(&leaf, "cp ../snapshot/* .weir/store");
+    cluster.restart();
+
+    let outcome = agent.run(&["checkout", "main", "--force", "--timeout", "30"]);
+    assert!(
+        outcome.stderr.contains("cannot save source/main.txt"),
+        "{}",
+        outcome.stderr
+    );
+    outcome.expect_success();
+    assert_eq!(list_changed_paths(&agent), [""; 0]);
+    assert_eq!(run_script(&agent, "git status --short"), "");
+    assert_eq!(
+        agent.read_file("source/main.txt"),
+        leaf.read_file("source/main.txt")
+    );
+    let script = format!(
+        "cd .weir/lost-{:.12}; cat source/uncommitted link",
+        commit["id"].as_str().unwrap()
+    );
+    assert_eq!(run_script(&agent, &script), "kept\nold\n");
+}
