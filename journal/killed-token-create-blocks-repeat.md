@@ -9,6 +9,8 @@
 **Fix.** The marker is written first, and removed before the command reports success. With `--output` it has the name and the path, and only a command with the same two replaces that token and file:
 the file may work, and someone may have started to use it.
 
+A command that cannot print its result writes the marker again.
+
 **Cost.** Three more fsyncs. A command that is killed between the removal and its output, or that cannot write the cluster's directory, still needs `token revoke`.
 
-**Test:** `replaced_hubs::killed_token_create_is_replaced_only_by_its_repeat`.
+**Tests.** `killed_token_create_is_replaced_only_by_its_repeat` and `token_create_that_cannot_print_its_secret_can_be_repeated` in `replaced_hubs`.

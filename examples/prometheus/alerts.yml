@@ -35,7 +35,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} and a peer hold the same batches and show different manifests."
+          summary: "{{ $labels.instance }} and a peer keep showing different manifests."
 
       - alert: WeirDiskFull
         expr: weir_disk_full == 1

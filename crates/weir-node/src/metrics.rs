@@ -175,7 +175,7 @@ impl Snapshot {
             ),
             (
                 "digest_alarm",
-                "Whether a peer has the same vector and other manifests",
+                "Whether a peer keeps showing other manifests although no batch arrives",
                 status.digest_alarm.into(),
             ),
             (

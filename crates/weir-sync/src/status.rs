@@ -56,7 +56,7 @@ pub struct Status {
     pub vector: Option<Vec<(Origin, u64)>>,
     /// The progress of a recovering hub that is far behind.
     pub catch_up: Option<crate::TransferProgress>,
-    /// Whether another node has the same vector and a different visible set. A reconciliation is then running.
+    /// Whether another node keeps a different visible set although no batch arrives. A reconciliation is then running.
     pub digest_alarm: bool,
     /// A hub's part in the group that orders landings.
     pub consensus: Option<ConsensusStatus>,

@@ -66,7 +66,7 @@ pub struct ConnectionStatus {
     pub uses_relay: bool,
     /// The batches that it is known to lack. A scoped leaf counts artifacts.
     pub backlog_batch_count: u64,
-    /// Whether another node with the same batches has another visible set.
+    /// Whether another node keeps a different visible set although no batch arrives.
     pub digest_alarm: bool,
     /// What last went wrong.
     pub detail: Option<String>,

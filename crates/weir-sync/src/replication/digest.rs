@@ -97,6 +97,7 @@ impl DigestChecker {
     fn compute_digest(&self, replica: &Replica) -> Option<Digest> {
         if self.is_suspended
             || replica.get_state() != NodeState::Serving
+            || replica.is_flush_stalled()
             || !replica.storage.is_gate_idle()
         {
             return None;

@@ -376,6 +376,19 @@ fn reconciliation_restores_from_a_leaf_what_every_hub_lost() {
 }
 
 #[test]
+fn a_hung_disk_raises_no_digest_alarm() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_leaf("writer", "hub-a");
+    cluster.network.get_node("hub-c").hung_job_kind = Some(weir_sync::JobKind::StoreFlush);
+    cluster.commit("writer", "task", &[]);
+    cluster.push("writer");
+    cluster.run_for(seconds(40.0));
+    for hub in HUBS {
+        assert!(!cluster.get_status(hub).digest_alarm, "{hub}");
+    }
+}
+
+#[test]
 fn a_peer_does_not_confirm_a_reused_sequence_number_that_was_sent_into_a_dead_connection() {
     let mut snapshot = Cluster::start(3);
     snapshot.run_for(seconds(0.1));

@@ -233,9 +233,12 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
         None => document["token"] = json!(secret),
     }
     report_pending_hubs(&pending_hubs, context);
-    context.print_result(&document, || {
-        output_path.map_or(secret, |path| format!("Wrote {}", path.display()))
-    })
+    let result = context.print_result(&document, || {
+        output_path
+            .as_ref()
+            .map_or(secret, |path| format!("Wrote {}", path.display()))
+    });
+    result.inspect_err(|_| drop(std::fs::write(&marker_path, marker)))
 }
 
 fn list_tokens(path: &Path, context: &Context) -> ApiResult<()> {

@@ -136,7 +136,7 @@ fn format_counts(
         );
     }
     if digest_alarm {
-        text += "Another node with the same batches shows other manifests. A reconciliation is running.\n";
+        text += "Another node keeps showing other manifests. A reconciliation is running.\n";
     }
     text
 }

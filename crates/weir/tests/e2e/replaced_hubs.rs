@@ -131,6 +131,19 @@ fn repeated_token_create_replaces_only_the_token_of_a_failed_attempt() {
 }
 
 #[test]
+fn token_create_that_cannot_print_its_secret_can_be_repeated() {
+    let cluster = Cluster::start(2);
+    let output = build_command(["token", "create", "agent", "--directory", "cluster"])
+        .current_dir(cluster.get_root())
+        .stdout(std::fs::File::create("/dev/full").unwrap())
+        .output();
+    assert_eq!(output.unwrap().status.code(), Some(1));
+    cluster
+        .run_admin_command(&["token", "create", "agent"])
+        .expect_success();
+}
+
+#[test]
 fn killed_token_create_is_replaced_only_by_its_repeat() {
     let cluster = Cluster::start(2);
     let build_creation = |name: &str| {

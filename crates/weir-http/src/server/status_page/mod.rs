@@ -69,7 +69,7 @@ fn render_page(
             span.muted { ". Visible digest " code { (format!("{:.12}", status.summary.visible_digest)) } }
         }
         @if node.digest_alarm {
-            p.bad { "A peer has the same version vector and different manifests. Reconciliation is running." }
+            p.bad { "A peer keeps showing different manifests. Reconciliation is running." }
         }
         (render_figures(status, recent_pushes))
         h2 { "Landings" }
