@@ -3,7 +3,7 @@
 //! All three are one operation with an optional addition and an optional removal. Every step is idempotent,
 //! so after a timeout or a crash the same command continues.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::slice;
 
 use weir_format::limits::MIN_HUB_COUNT;
@@ -16,7 +16,7 @@ use super::consensus::{
     VoterRemoval, make_rebuild_change, plan_voter_removal, wait_for_leader,
     wait_until_voter_removed,
 };
-use super::directory::{ClusterDirectory, check_file_name};
+use super::directory::{ClusterDirectory, check_file_name, is_present};
 use super::drain::{publish_removal, wait_until_drained, wait_until_replicated};
 use super::membership::{ClusterView, apply_changes, publish_changes};
 use super::process::find_free_addresses;
@@ -62,7 +62,18 @@ impl Reconfiguration {
     /// loopback hub serves.
     pub(crate) fn apply(&self, path: &Path, context: &Context) -> ApiResult<ClusterStatus> {
         let mut cluster = ClusterDirectory::open_locked(path, context)?;
-        let mut view = ClusterView::fetch(&cluster)?;
+        let mut view = match ClusterView::fetch(&cluster) {
+            Ok(view) => view,
+            Err(error) => {
+                return Err(match self.reissue_config(&cluster)? {
+                    Some(path) => error.with_context(format!(
+                        "wrote {}, but cannot check that its hub is a member",
+                        path.display()
+                    )),
+                    None => error,
+                });
+            }
+        };
         // A live hub is removed only after its replacement has caught up. A dead one must go at once, because
         // the replacement would wait for it (I9).
         let is_live =
@@ -109,6 +120,26 @@ impl Reconfiguration {
             .hubs
             .retain(|hub| Some(&hub.name) != self.removed_name.as_ref());
         Ok(status)
+    }
+
+    /// Writes the lost configuration of an added hub that `cluster` already lists, and returns its path. This needs no
+    /// running hub, since none can start without one.
+    fn reissue_config(&self, cluster: &ClusterDirectory) -> ApiResult<Option<PathBuf>> {
+        let (Some(NewHub { name, address }), None) = (&self.added, &self.removed_name) else {
+            return Ok(None);
+        };
+        let is_listed = cluster.get_hubs().iter().any(|hub| {
+            hub.name == *name
+                && address
+                    .as_ref()
+                    .is_none_or(|address| *address == hub.address)
+        });
+        let path = cluster.get_hub_config_path(name);
+        if !is_listed || is_present(&path)? {
+            return Ok(None);
+        }
+        cluster.write_hub_config(name, cluster.get_hubs(), None)?;
+        Ok(Some(path))
     }
 
     fn apply_step(

@@ -61,6 +61,26 @@ fn restore_cluster(cluster: &Cluster) {
 }
 
 #[test]
+fn cluster_is_restored_after_the_loss_of_every_hub_configuration() {
+    let cluster = Cluster::start(2);
+    let check_in = cluster.push_check_in("hub-1", "saved");
+    create_backup(&cluster).expect_success();
+    cluster.stop();
+    for hub in cluster.load_client_config().hubs {
+        let config_path = cluster.get_hub_config(&hub.name);
+        fs::remove_file(&config_path).unwrap();
+        for address in ["127.0.0.1:1", &hub.address] {
+            cluster
+                .run_cluster_command(&["add-hub", &format!("{}={address}", hub.name)])
+                .expect_error(4, "unavailable");
+            assert_eq!(config_path.exists(), address == hub.address);
+        }
+    }
+    restore_cluster(&cluster);
+    cluster.assert_converged(&cluster.list_hub_names(), &[check_in]);
+}
+
+#[test]
 fn backup_without_its_last_frames_is_not_restored_although_it_has_every_manifest() {
     let cluster = Cluster::start(2);
     let root = cluster.get_root();
