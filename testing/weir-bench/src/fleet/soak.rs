@@ -33,6 +33,8 @@ const WIRE_AGENTS_PER_HUB: usize = 100;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
 /// The most failures and violations that a report prints.
 const MAX_EXAMPLE_COUNT: usize = 5;
+/// The fewest hexadecimal digits that count as an id in a failure's message.
+const MIN_ID_LENGTH: usize = 12;
 
 /// The cluster, and the real agents.
 #[derive(Args)]
@@ -92,6 +94,7 @@ impl Outcome {
             "conflict_count": count(|record| record.conflicts.len()),
             "checked_checkout_count": checkout_count,
             "failure_count": count(|record| record.failures.len()),
+            "failure_counts_by_kind": count_failure_kinds(failures.clone()),
             "failures": Vec::from_iter(failures.take(MAX_EXAMPLE_COUNT)),
             "violation_count": self.violations.len(),
             "violations": Vec::from_iter(self.violations.iter().take(MAX_EXAMPLE_COUNT)),
@@ -105,6 +108,19 @@ impl Outcome {
         ensure!(checkout_count > 0, "the run has no checkout");
         Ok(())
     }
+}
+
+/// Counts the messages that are equal except for their ids.
+fn count_failure_kinds<'a>(failures: impl Iterator<Item = &'a String>) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for failure in failures {
+        let kind = failure
+            .split(|character: char| !character.is_ascii_hexdigit())
+            .filter(|digits| digits.len() >= MIN_ID_LENGTH)
+            .fold(failure.clone(), |kind, id| kind.replacen(id, "ID", 1));
+        *counts.entry(kind).or_default() += 1;
+    }
+    counts
 }
 
 /// Runs the real agents, wire clients at `pushes_per_second`, and `run_other_load`. That gets the path of the client
@@ -311,4 +327,17 @@ pub(super) fn summarize_intervals(
         }
     }
     measures
+}
+
+#[test]
+fn failures_that_differ_only_in_ids_have_one_kind() {
+    let failures = [
+        "hub-1 lacks 0123456789ab",
+        "hub-1 lacks ba9876543210ff",
+        "hub-2 is full",
+    ];
+    assert_eq!(
+        json!(count_failure_kinds(failures.map(String::from).iter())),
+        json!({"hub-1 lacks ID": 2, "hub-2 is full": 1})
+    );
 }
