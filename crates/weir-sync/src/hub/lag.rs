@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use weir_format::{Lane, VersionVector};
 
+use super::latency::LatencyEstimate;
 use super::peers::Peers;
 use crate::replica::{Lag, Replica};
 use crate::{ConnectionId, Message, NodeState, Time};
@@ -27,6 +28,8 @@ const FAR_BEHIND_PROBE_AGE: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(22_400);
 /// The most that one probe multiplies a peer's window by.
 const MAX_WINDOW_GROWTH: f64 = 1.25;
+/// The round trip that a window may cause, as a multiple of the latency. It leaves room for jitter.
+const LATENCY_MULTIPLE: f64 = 1.5;
 /// How long a hub reaches no majority of the voters before it tells its leaves.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(350);
 
@@ -42,10 +45,13 @@ struct PeerLag {
     probe: Option<Probe>,
     /// How long the latest finished probe took, or the age of the running one if that is more.
     delay: Duration,
+    latency: LatencyEstimate,
 }
 
 struct Probe {
     start_time: Time,
+    /// The connection's `get_queue_bound` at `start_time`.
+    queue_bytes: usize,
     /// The peer's answer.
     vector: Option<VersionVector>,
 }
@@ -79,24 +85,27 @@ impl LagMonitor {
     }
 
     /// Sizes the window of the connection `id`, on which a probe was just answered, so that a lagging peer reads it within
-    /// [`LATE_PROBE_AGE`]. Confirmations and the leader's answers wait behind the same batches as the probe.
+    /// [`LATE_PROBE_AGE`], or [`LATENCY_MULTIPLE`] times its latency if that is more. Confirmations and the leader's
+    /// answers wait behind the same batches as the probe.
     ///
     /// The answer waits for no flush. A peer with a stalled disk stores one window in each, so it gets a larger one.
-    pub(crate) fn adjust_window(&self, replica: &mut Replica, peers: &Peers, id: ConnectionId) {
+    pub(crate) fn adjust_window(&mut self, replica: &mut Replica, peers: &Peers, id: ConnectionId) {
         let Some(connection) = replica.connections.get_mut(&id) else {
             return;
         };
-        let lag = self.by_peer.get(&connection.name);
-        let Some(probe) = lag.and_then(|lag| lag.probe.as_ref()) else {
+        let Some(lag) = self.by_peer.get_mut(&connection.name) else {
             return;
         };
-        let Some(peer) = peers.get(&connection.name) else {
+        let (Some(probe), Some(peer)) = (&lag.probe, peers.get(&connection.name)) else {
             return;
         };
+        let round_trip = replica.now - probe.start_time;
+        let latency = lag.latency.add_sample(probe.queue_bytes, round_trip);
         let mut factor = MAX_WINDOW_GROWTH;
         // Otherwise a late answer has waited in this hub's own queue.
         if peer.is_lagging {
-            factor = factor.min(LATE_PROBE_AGE.div_duration_f64(replica.now - probe.start_time));
+            let target = LATE_PROBE_AGE.max(latency.mul_f64(LATENCY_MULTIPLE));
+            factor = factor.min(target.div_duration_f64(round_trip));
         }
         let [small_bytes, bulk_bytes] = replica.tuning.window_bytes;
         let max_bytes = if peer.is_stalled {
@@ -168,6 +177,7 @@ impl LagMonitor {
                 lag.delay = age;
                 lag.probe = Some(Probe {
                     start_time: replica.now,
+                    queue_bytes: replica.connections[&id].get_queue_bound(&replica.tuning),
                     vector: None,
                 });
                 replica.send(id, &Message::ProbeLag);

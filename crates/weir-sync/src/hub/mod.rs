@@ -9,6 +9,7 @@ mod deltas;
 #[cfg(test)]
 mod fixture;
 mod lag;
+mod latency;
 mod listings;
 mod lost_batch_recovery;
 mod membership;

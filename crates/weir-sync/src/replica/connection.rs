@@ -162,6 +162,16 @@ impl Connection {
         self.window_bytes = Some(scaled_bytes.max(MIN_WINDOW_BYTES).min(max_bytes));
     }
 
+    /// Returns the most bytes of batches that a message can wait behind: the window, or those that a larger one left in
+    /// flight. The smallest window counts as 0, since its queue cannot be shortened.
+    pub(crate) fn get_queue_bound(&self, tuning: &Tuning) -> usize {
+        if self.window_bytes == Some(MIN_WINDOW_BYTES) {
+            return 0;
+        }
+        let in_flight_bytes = (self.sent_bytes - self.returned_bytes) as usize;
+        self.get_window_bytes(tuning).max(in_flight_bytes)
+    }
+
     /// Returns how many more bytes of batches a window of `window_bytes` allows.
     pub(super) fn get_credit(&self, window_bytes: usize) -> usize {
         window_bytes.saturating_sub((self.sent_bytes - self.returned_bytes) as usize)

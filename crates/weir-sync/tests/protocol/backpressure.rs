@@ -412,7 +412,6 @@ fn a_slow_hub_converges_after_load_during_its_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a long round trip shrinks the credit window")]
 fn hubs_with_a_long_round_trip_keep_their_credit_window() {
     let mut workload = Workload::start(3, false);
     workload.cluster = Cluster::start(3);
@@ -423,8 +422,47 @@ fn hubs_with_a_long_round_trip_keep_their_credit_window() {
         workload.cluster.run_for(seconds(0.2));
     }
     workload.run_writers(&[], 5);
-    assert!(
-        workload.count_missing() == 0,
-        "known issue: a long round trip shrinks the credit window"
-    );
+    assert_eq!(workload.count_missing(), 0);
+}
+
+/// Offers five pushes a second to hub-a for `second_count` seconds, without waiting for their answers.
+fn offer_pushes(workload: &mut Workload, second_count: usize) {
+    for _ in 0..5 * second_count {
+        let (_, id) = workload.begin_push("hub-a");
+        workload.acknowledged_ids.push(id);
+        workload.cluster.run_for(seconds(0.2));
+    }
+}
+
+#[test]
+fn hubs_keep_their_credit_window_if_the_round_trip_rises_under_load() {
+    for latencies in [[0.38; 5], [0.8; 5], [0.4, 0.55, 0.7, 0.6, 0.45]] {
+        let mut workload = Workload::start(3, false);
+        workload.cluster = Cluster::start(3);
+        offer_pushes(&mut workload, 3);
+        for latency_seconds in latencies.repeat(8) {
+            workload.cluster.network.added_latency = seconds(latency_seconds);
+            offer_pushes(&mut workload, 1);
+        }
+        workload.run_writers(&[], 2);
+        assert_eq!(workload.count_missing(), 0, "{latencies:?}");
+    }
+}
+
+#[test]
+fn the_credit_window_of_a_distant_hub_grows_again_after_congestion() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster = Cluster::start(3);
+    workload.cluster.network.added_latency = seconds(0.4);
+    for hub in ["hub-a", "hub-b"] {
+        let direction = (hub.to_owned(), SLOW_HUB.to_owned());
+        workload.cluster.network.bandwidths.insert(direction, 3e5);
+    }
+    offer_pushes(&mut workload, 20);
+    workload.cluster.network.bandwidths.clear();
+    offer_pushes(&mut workload, 30);
+    workload.acknowledged_ids.clear();
+    offer_pushes(&mut workload, 5);
+    workload.run_writers(&[], 2);
+    assert_eq!(workload.count_missing(), 0);
 }
