@@ -12,7 +12,7 @@ The manifest of a deletion by git now has the value `deleted` in `git-ref`, whic
 
 **Rejected.** A later time for the closing manifest of a landing: two leaders must write the same one, and they can know different heads.
 
-**Cost.** Up to 256 closed heads are looked up, and older ones are not compared. A scoped leaf that holds two of them, and not the history between, still goes by time.
+**Cost.** Up to 256 closed heads are looked up, and older ones are not compared. A scoped leaf that holds two of them, and not the history between, went by time, which was [fixed later](scoped-leaf-name-means-earlier-landing.md).
 A name that landed, was used again and was deleted by git before this change means the landed commit.
 
 **Tests.** `landed_branch_does_not_mean_a_newer_head_that_was_abandoned` and `landed_branch_means_its_last_landed_commit_whatever_the_times_of_the_others` in crates/weir/tests/e2e/git_server/branches.rs.

@@ -85,7 +85,8 @@ pub enum ListingQuery {
 pub struct Listing {
     /// Visible manifests, each with the depth to which to hold it.
     pub entries: Vec<(Id, u32)>,
-    /// Manifests that have a visible child on their branch, and so are not heads.
+    /// Manifests that have a visible child on their branch, and so are not heads. For [`ListingQuery::Branch`], also
+    /// the unchecked closed heads that are newer than the listed one.
     pub retired_heads: Vec<Id>,
     /// For heads and the timeline: the ordinal from which to follow the timeline.
     pub cursor: u64,

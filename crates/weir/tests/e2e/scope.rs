@@ -1,5 +1,8 @@
 //! Leaves that hold part of the repository.
 
+use serde_json::json;
+
+use crate::http::{Api, build_manifest};
 use crate::support::proxy::Network;
 use crate::support::{
     Agent, Cluster, CommandExt, build_command, collect_field, get_string, wait_until,
@@ -28,6 +31,35 @@ fn build_fork(author: &Agent, commit_count: usize) -> [String; 2] {
         author.write_file(branch, "tip");
         author.commit_and_push("Tip")
     })
+}
+
+#[test]
+fn branch_that_landed_twice_means_its_last_commit_on_a_leaf_that_lacks_those_between() {
+    let cluster = Cluster::start(2);
+    let apis = ["hub-1", "hub-2"].map(|hub| Api::connect(&cluster, hub));
+    let mut head = apis[0].push_manifest(&build_manifest(&[], "Root", json!([])));
+    let agent = cluster.clone_agent("scoped", &["--branch", "main", "--depth", "1"]);
+    for (commit_count, time) in [(1, "2027-01-08T09:32:00Z"), (28, "2027-01-08T09:31:00Z")] {
+        for index in 0..commit_count {
+            let entries =
+                json!([{"path": "work", "mode": "file", "text": format!("{time} {index}")}]);
+            let mut manifest = build_manifest(&[&head], "Step", entries);
+            manifest["branch"] = "task".into();
+            manifest["baseline"] = "auto".into();
+            manifest["time"] = time.into();
+            head = apis[0].push_manifest(&manifest);
+        }
+        let landing = json!({"source": head, "branch": "main"});
+        apis[0].post_json("/v1/landings", &landing).expect_json();
+        for api in &apis {
+            wait_until("the task is closed", || {
+                let revision = api.get("/v1/revision?name=task").parse_json();
+                revision["id"] == head
+                    && api.list_records("/v1/leaves?branch=task&open=true", "leaves") == json!([])
+            });
+        }
+        assert_eq!(agent.run_json(&["show", "task"])["id"], head);
+    }
 }
 
 #[test]

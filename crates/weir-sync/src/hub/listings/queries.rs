@@ -35,7 +35,10 @@ pub(super) fn run_query(store: &Store, query: ListingQuery) -> Result<Listing, S
     let mut listing = match query {
         ListingQuery::Heads { rules, after } => list_heads(store, &rules, after)?,
         ListingQuery::Timeline { rules, cursor, .. } => list_timeline(store, &rules, cursor)?,
-        ListingQuery::Branch { branch, .. } => list_branch(store, &branch)?,
+        ListingQuery::Branch {
+            branch,
+            unchecked_heads,
+        } => list_branch(store, &branch, &unchecked_heads)?,
         ListingQuery::Ancestors { roots, limit } => {
             list_ancestors(store, roots, PAGE_SIZE.min(limit as usize))?
         }
@@ -100,7 +103,8 @@ fn read_open_heads(
     Ok(heads)
 }
 
-fn list_branch(store: &Store, branch: &str) -> Result<Listing, StoreError> {
+fn list_branch(store: &Store, branch: &str, unchecked_heads: &[Id]) -> Result<Listing, StoreError> {
+    let mut listing = Listing::default();
     let query = HeadQuery {
         branch: Some(branch),
         after: None,
@@ -118,9 +122,13 @@ fn list_branch(store: &Store, branch: &str) -> Result<Listing, StoreError> {
         let last_id = History::new(Arc::new(store.clone()))
             .select_last_closed_head(heads.iter().map(|head| head.id))
             .map_err(convert_history_error)?;
+        // A leaf that lacks the history between two closed heads would choose the newer.
+        listing.retired_heads = (heads.iter().map(|head| head.id))
+            .take_while(|&id| Some(id) != last_id)
+            .filter(|id| unchecked_heads.contains(id))
+            .collect();
         heads.retain(|head| Some(head.id) == last_id);
     }
-    let mut listing = Listing::default();
     for head in heads {
         if !is_landing_head(store, head.id, branch)? {
             listing.entries.push((head.id, 1));

@@ -1,10 +1,12 @@
 //! Questions that a scoped leaf puts to its hub for one request, because it holds only a part.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use weir_format::Id;
 use weir_format::limits::MAX_MESSAGE_REFERENCE_COUNT;
+use weir_history::{History, MAX_COMPARED_CLOSED_HEAD_COUNT};
 use weir_store::{HeadQuery, ScopeRecord, Store, StoreError};
 
 use super::ScopeOutput;
@@ -58,14 +60,57 @@ impl Lookup {
                     after: None,
                 };
                 let heads = store.list_heads(query, MAX_MESSAGE_REFERENCE_COUNT)?;
+                let open_ids = heads.iter().map(|head| head.id);
                 ListingQuery::Branch {
                     branch: branch.clone(),
-                    unchecked_heads: heads.iter().map(|head| head.id).collect(),
+                    unchecked_heads: open_ids
+                        .chain(list_closed_heads(store, branch)?)
+                        .take(MAX_MESSAGE_REFERENCE_COUNT)
+                        .collect(),
                 }
             }
             Self::MergeBases(heads) => ListingQuery::MergeBases(*heads),
         })
     }
+}
+
+/// Returns the closed heads among which the name of `branch` is resolved, newest first.
+fn list_closed_heads(store: &Store, branch: &str) -> Result<Vec<Id>, StoreError> {
+    let query = HeadQuery {
+        branch: Some(branch),
+        ..HeadQuery::default()
+    };
+    let heads = store.list_heads(query, MAX_COMPARED_CLOSED_HEAD_COUNT)?;
+    Ok(heads
+        .iter()
+        .filter(|head| head.closed)
+        .map(|head| head.id)
+        .collect())
+}
+
+/// Returns the open ones of `retired_heads`, and the closed ones that the name of `branch` would otherwise mean.
+/// Any other closed head stays, since a repeated `close` looks for it.
+fn select_retirements(
+    store: &Store,
+    branch: &str,
+    retired_heads: &[Id],
+) -> Result<Vec<Id>, StoreError> {
+    let mut closed_heads = list_closed_heads(store, branch)?;
+    let (closed_candidates, mut retirements): (Vec<Id>, Vec<Id>) = retired_heads
+        .iter()
+        .partition(|id| closed_heads.contains(id));
+    if closed_candidates.is_empty() {
+        return Ok(retirements);
+    }
+    let history = History::new(Arc::new(store.clone()));
+    // The command that resolves the name reports any error.
+    while let Ok(Some(id)) = history.select_last_closed_head(closed_heads.iter().copied())
+        && closed_candidates.contains(&id)
+    {
+        closed_heads.retain(|&head| head != id);
+        retirements.push(id);
+    }
+    Ok(retirements)
 }
 
 impl Lookups {
@@ -253,8 +298,11 @@ fn advance_lookup(
             heads,
             retired_heads,
         } => {
-            if !closure.has_unexamined_targets() && are_all_visible(&replica.store, heads) {
-                for &id in retired_heads.iter() {
+            if let Lookup::Branch(branch) = lookup
+                && !closure.has_unexamined_targets()
+                && are_all_visible(&replica.store, heads)
+            {
+                for id in select_retirements(&replica.store, branch, retired_heads)? {
                     replica.write_entry(|writer| {
                         writer.append_scope_record(ScopeRecord::RetireHead(id))
                     })?;
