@@ -11,6 +11,6 @@ The answer waits for no flush, so a slow disk does not shrink the window, which 
 
 **Result.** [ageing.md](../docs/performance/ageing.md#a-slow-hub) has the runs. Clients that offer more than the slow hub can store still get retryable errors.
 
-**Cost.** After a peer has recovered, its window takes up to 13 probes, about 5 s, to return from 256 KiB to 4 MiB. A lagging peer whose link has a round trip over 700 ms keeps the smallest window.
+**Cost.** After a peer has recovered, its window takes up to 13 probes, about 5 s, to return from 256 KiB to 4 MiB. A lagging peer whose link has a round trip over 700 ms kept the smallest window, which was [fixed later](link-latency-shrinks-credit-window.md).
 
 **Test.** `a_slow_hub_acknowledges_pushes_without_reading_a_full_window_first`.
