@@ -124,6 +124,15 @@ fn leader_hands_over_if_its_reads_hang_or_fail() {
 }
 
 #[test]
+fn leader_of_two_hubs_hands_over_if_its_reads_hang() {
+    let (mut cluster, root) = Cluster::start_with_root(2);
+    let (leader, _) = cluster.find_roles("hub-a");
+    let source = cluster.push_task(&leader, root);
+    cluster.network.get_node(&leader).hung_job_kind = Some(JobKind::Background);
+    cluster.land_during_pushes(&leader, source, 7.0);
+}
+
+#[test]
 fn leader_replaces_an_unreadable_checkpoint_and_keeps_leading() {
     let (mut cluster, root) = Cluster::start_with_root(3);
     let (leader, followers) = cluster.find_roles("hub-a");
