@@ -155,18 +155,29 @@ class Client:
         return self.request_json("POST", "/v1/manifests", json.dumps(manifest).encode())
 
     def follow_events(self, cursor: str | None = None, **filters: str) -> Iterator[JsonObject]:
-        """Yields each new manifest, or each new tip of `branch`, after `cursor`, at least once."""
+        """Yields each new manifest, or each new tip of `branch`, after `cursor`, at least once.
+
+        Once a stream has opened, it waits out any outage of the hubs.
+        """
+        has_connected = False
         while True:
             parameters = filters if cursor is None else filters | {"cursor": cursor}
             target = f"/v1/events?{urlencode(parameters)}"
             try:
                 response = self.run_with_retries(partial(self.send_once, "GET", target, None))
+            except (OSError, http.client.HTTPException):
+                if has_connected:
+                    continue
+                raise
             except WeirError as error:
+                if has_connected and error.retryable:
+                    continue
                 if error.code != "invalid_cursor":
                     raise
                 # This hub linked the manifests in another order: replay, so that none is missed.
                 cursor = "start"
                 continue
+            has_connected = True
             with response:
                 for event in parse_events(response):
                     cursor = event["id"]

@@ -173,6 +173,7 @@ struct SharedFields {
     state: RwLock<NodeState>,
     membership: RwLock<Arc<Membership>>,
     may_lack_revocations: AtomicBool,
+    is_in_minority: AtomicBool,
     read_fault: RwLock<Option<String>>,
     attempts: Mutex<HashMap<Reference, FetchAttempts>>,
 }
@@ -195,6 +196,11 @@ impl SharedState {
     /// Whether a hub has lost data, and no peer has told it yet which tokens are revoked.
     pub fn may_lack_revocations(&self) -> bool {
         self.0.may_lack_revocations.load(Ordering::Acquire)
+    }
+
+    /// Whether a hub reaches no majority of the voters.
+    pub fn is_in_minority(&self) -> bool {
+        self.0.is_in_minority.load(Ordering::Relaxed)
     }
 
     /// Returns why a hub's disk cannot be read, for as long as its reads block or fail.
@@ -225,6 +231,10 @@ impl SharedState {
 
     pub(crate) fn set_may_lack_revocations(&self, value: bool) {
         self.0.may_lack_revocations.store(value, Ordering::Release);
+    }
+
+    pub(crate) fn set_in_minority(&self, value: bool) {
+        self.0.is_in_minority.store(value, Ordering::Relaxed);
     }
 
     pub(crate) fn set_read_fault(&self, fault: Option<String>) {

@@ -118,6 +118,12 @@ async fn require_event_source(context: &Context, position: &Position) -> ApiResu
                 (start_time.elapsed() >= ISOLATION_TIMEOUT).then_some("it has lost its peers")
             }
             _ if context.hub().check_stall().is_err() => Some("it is waiting for its disk"),
+            _ if matches!(position, Position::Branch(_))
+                && context.hub().shared().is_in_minority() =>
+            {
+                (start_time.elapsed() >= ISOLATION_TIMEOUT)
+                    .then_some("it reaches no majority of the voters")
+            }
             _ => return Ok(()),
         };
         if position.may_have_events(context.queries())? {

@@ -193,6 +193,7 @@ impl LagMonitor {
         let is_in_minority = self
             .minority_start_time
             .is_some_and(|time| replica.get_age(time) >= MINORITY_TIMEOUT);
+        replica.shared.set_in_minority(is_in_minority);
         replica.set_lag(if is_in_minority {
             Lag::BehindPeers
         } else if 2 * late_count <= peer_count {

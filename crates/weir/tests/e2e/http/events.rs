@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use ureq::BodyReader;
 
 use super::{Api, build_manifest, hash_blob};
-use crate::support::{Cluster, get_string};
+use crate::support::{Cluster, get_string, wait_until};
 
 pub struct EventStream {
     lines: Lines<BufReader<BodyReader<'static>>>,
@@ -130,6 +130,23 @@ fn an_isolated_hub_ends_and_refuses_streams_for_which_it_has_no_events() {
     assert!(events.read_event().is_none());
     // The client's own timeout would end the stream too.
     assert!(start_time.elapsed().as_secs() < 40);
+}
+
+#[test]
+fn a_hub_without_a_majority_ends_and_refuses_only_branch_streams() {
+    let cluster = Cluster::start(5);
+    let api = Api::connect(&cluster, "hub-1");
+    api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    let mut events = EventStream::open(&api, "?branch=main&cursor=start", "");
+    assert_eq!(events.read_messages(1), ["Root"]);
+    for hub in ["hub-3", "hub-4", "hub-5"] {
+        cluster.kill_hub(hub);
+    }
+    let get_status = |target| api.start_request("GET", target, &[], ()).unwrap().status();
+    wait_until("only a branch's stream is refused", || {
+        get_status("/v1/events?branch=main") == 503 && get_status("/v1/events") == 200
+    });
+    assert!(events.read_event().is_none());
 }
 
 #[test]
