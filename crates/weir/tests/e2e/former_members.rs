@@ -334,7 +334,7 @@ fn wait_lasts_until_the_pushes_of_a_removed_hub_have_a_second_copy() {
     let cluster = Cluster::start(3);
     let network = Network::interpose(&cluster);
     network.set_rates(20_000, |_, receiver| receiver == "hub-3");
-    let agent = cluster.clone_agent("agent", &["--hub", "hub-1"]);
+    let agent = cluster.clone_pinned_agent("agent", "hub-1");
     agent.write_file("large", generate_bytes("large", 3 << 20));
     agent.run_json(&["commit", "-m", "Add a file", "--branch", "task", "--push"]);
     cluster.kill_hub("hub-1");
@@ -410,7 +410,7 @@ fn hub_that_stops_while_it_drains_the_last_copy_of_a_push_is_not_removed() {
     network.set_rates(20_000, |sender, receiver| {
         FIRST_HUBS.contains(&sender) && !FIRST_HUBS.contains(&receiver)
     });
-    let agent = cluster.clone_agent("agent", &["--hub", "hub-1"]);
+    let agent = cluster.clone_pinned_agent("agent", "hub-1");
     agent.write_file("large", generate_bytes("large", 3 << 20));
     let commit = agent.run_json(&["commit", "-m", "Add a file", "--branch", "task", "--push"]);
     agent.run_json(&["daemon", "stop"]);

@@ -11,25 +11,18 @@ use crate::support::hubs::{
     BackgroundLoad, CheckIn, block_on, generate_bytes, is_retryable, push_records,
 };
 use crate::support::proxy::{BLOCKED, Network, Proxy, UNLIMITED};
-use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
+use crate::support::{Cluster, collect_field, get_string, wait_until};
 
 const HUBS: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
-
-/// Clones a leaf that knows only the hub `hub_name`, so it cannot fail over.
-fn clone_pinned_agent(cluster: &Cluster, name: &str, hub_name: &str) -> Agent {
-    let mut config = cluster.load_client_config();
-    config.hubs.retain(|hub| hub.name == hub_name);
-    cluster.clone_with_config(name, &config)
-}
 
 #[test]
 fn checkouts_are_whole_while_a_large_file_crosses_a_slow_link() {
     let cluster = Cluster::start(3);
     let network = Network::interpose(&cluster);
-    let writer = clone_pinned_agent(&cluster, "writer", "hub-1");
+    let writer = cluster.clone_pinned_agent("writer", "hub-1");
     writer.write_file("version", "old");
     let old_id = writer.commit_and_push("old");
-    let reader = clone_pinned_agent(&cluster, "reader", "hub-3");
+    let reader = cluster.clone_pinned_agent("reader", "hub-3");
     reader.run_json(&["wait", &old_id]);
 
     network.set_rates(200_000, |_, receiver| receiver == "hub-3");
@@ -177,7 +170,7 @@ fn every_hub_serves_an_acknowledged_check_in_whole_or_asks_for_a_retry() {
 fn isolated_hub_says_so_and_acknowledges_nothing() {
     let cluster = Cluster::start(3);
     let network = Network::interpose(&cluster);
-    let agent = clone_pinned_agent(&cluster, "agent", "hub-3");
+    let agent = cluster.clone_pinned_agent("agent", "hub-3");
     network.isolate_hub("hub-3");
     let check_ins = [
         cluster.push_check_in("hub-1", "first"),

@@ -19,9 +19,10 @@ fn push_behind_slow_link() -> (Cluster, Network) {
     network.set_rates(20_000, |sender, receiver| {
         HOLDERS.contains(&sender) && !HOLDERS.contains(&receiver)
     });
-    let agent = cluster.clone_agent("agent", &["--no-daemon", "--hub", "hub-1"]);
+    let agent = cluster.clone_pinned_agent("agent", "hub-1");
     agent.write_file("large", generate_bytes("large", 3 << 20));
     agent.run_json(&["commit", "-m", "Add a file", "--branch", "task", "--push"]);
+    agent.run_json(&["daemon", "stop"]);
     (cluster, network)
 }
 

@@ -257,6 +257,14 @@ impl Cluster {
         agent
     }
 
+    /// Clones a leaf that knows only the hub `hub_name`. With `--hub` it would fail over after a slow flush.
+    #[track_caller]
+    pub fn clone_pinned_agent(&self, name: &str, hub_name: &str) -> Agent {
+        let mut config = self.load_client_config();
+        config.hubs.retain(|hub| hub.name == hub_name);
+        self.clone_with_config(name, &config)
+    }
+
     /// Starts the hub `name` alone, without waiting until it serves.
     pub fn spawn_hub(&self, name: &str) -> ChildProcess {
         ChildProcess::spawn(build_command(["hub", "--config"]).arg(self.get_hub_config(name)))
