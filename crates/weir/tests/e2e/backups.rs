@@ -71,7 +71,7 @@ fn cluster_is_restored_after_the_loss_of_every_hub_configuration() {
         fs::remove_file(&config_path).unwrap();
         for address in ["127.0.0.1:1", &hub.address] {
             cluster
-                .run_cluster_command(&["add-hub", &format!("{}={address}", hub.name)])
+                .run_admin_command(&["cluster", "add-hub", &format!("{}={address}", hub.name)])
                 .expect_error(4, "unavailable");
             assert_eq!(config_path.exists(), address == hub.address);
         }
