@@ -18,3 +18,6 @@ reset to `HEAD` now voids that evidence (`edit_after_a_hard_reset_is_committed_a
 
 **That exception is undone.** A tester (a model) showed that a stash or a plain reset then let the edit after a mixed reset through, which is worse. Its test is now an
 expected failure, and `edit_after_a_mixed_reset_is_refused_after_a_stash_or_a_plain_reset` covers the loss.
+
+**No fix tells the two apart.** Take `git reset NEWER` or `git reset --hard NEWER`, write the same text to the file, and run `git stash` and `git stash pop`. Both resets log the same line. The stash is a hard reset itself, so
+it replaces the file and its index entry, and its commits hold only content, which is equal. Only a hook of weir's in `.git/hooks` could see the mode, and `core.hooksPath` would disable that.

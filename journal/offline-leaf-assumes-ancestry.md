@@ -22,3 +22,4 @@ Restoring all deleted files by hand in such a tree needs `--allow`.
 `git_replays_no_landing_across_an_unknown_link` and `uncommitted_cherry_pick_without_a_merge_base_brings_no_deleted_file_back`.
 
 A tester (a model) reported that `weir commit` refuses an offline rebase of a pushed task. The task may have landed and been undone, which only a hub knows, so the hint now names `weir pull`.
+That refusal stays open: the leaf has the same manifests in both cases, and in one of them the commit brings undone work back. `offline_rebase_of_a_pushed_task_is_committed` is expected to fail, and first checks that the commit succeeds after `weir pull`.

@@ -216,16 +216,20 @@ pub(crate) fn is_imported(header: &ManifestHeader) -> bool {
 
 /// Returns the manifest that is `id` in git: `id` itself, unless that only stands for a ref.
 pub fn skip_ref_manifests(history: &History, mut id: Id) -> Result<Id> {
+    let convert_error = |error| match error {
+        HistoryError::NotVisible(id) => HistoryError::HistoryMissing { missing: vec![id] },
+        error => error,
+    };
     loop {
-        let manifest = history.read_manifest(id).map_err(|error| match error {
-            HistoryError::NotVisible(id) => HistoryError::HistoryMissing { missing: vec![id] },
-            error => error,
-        })?;
+        let manifest = history.read_manifest(id).map_err(convert_error)?;
         let header = manifest.header();
         match header.parents[..] {
             [parent]
                 if header.extensions.contains_key(REF_EXTENSION)
-                    && history.diff(Some(parent), Some(id))?.is_empty() =>
+                    && history
+                        .diff(Some(parent), Some(id))
+                        .map_err(convert_error)?
+                        .is_empty() =>
             {
                 id = parent
             }

@@ -45,16 +45,28 @@ pub(crate) struct CommitWriter<'a, 'b> {
 
 impl CommitWriter<'_, '_> {
     /// `private_bases` are the commits from which the user's own refs descend, with their manifests.
+    /// `previous_main` is the last `origin/main`.
     pub(crate) fn write_history(
         &mut self,
         private_bases: Vec<(Id, ObjectId)>,
+        previous_main: Option<ObjectId>,
     ) -> Result<WrittenHistory> {
         let (target, history) = (self.target, self.target.history);
         let mut head_ids = Vec::new();
         for &id in &target.position.parents {
             head_ids.push(find_git_manifest(history, id)?);
         }
-        let plan = Plan::build(target, &head_ids)?;
+        let mut plan = Plan::build(target, &head_ids, None)?;
+        let previous = self
+            .records
+            .iter()
+            .find(|record| Some(record.git_id) == previous_main);
+        let mut unlanded_fork =
+            plan.find_unlanded_fork(target, previous.map(|record| record.manifest_id))?;
+        if let Some([_, landed_id]) = &mut unlanded_fork {
+            *landed_id = find_git_manifest(history, *landed_id)?;
+            plan = Plan::build(target, &head_ids, Some(*landed_id))?;
+        }
         let mut tags = Vec::new();
         for tag in &target.tags {
             tags.push((&tag.name, find_git_manifest(history, tag.target)?));
@@ -108,6 +120,13 @@ impl CommitWriter<'_, '_> {
                 for prefix in [BRANCH_PREFIX, REMOTE_PREFIX] {
                     refs.insert(format!("{prefix}{}", manifest.header().branch), git_id);
                 }
+            }
+        }
+        if let Some([fork_id, landed_id]) = unlanded_fork {
+            refs.insert(format!("{REMOTE_PREFIX}{MAIN_BRANCH}"), git_ids[&landed_id]);
+            // A refused git push leaves an imported commit on `main`.
+            if is_landed(history.read_manifest(fork_id)?.header()) {
+                refs.insert(format!("{BRANCH_PREFIX}{MAIN_BRANCH}"), git_ids[&landed_id]);
             }
         }
         // Later commits on `main` have not landed.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use weir_format::Id;
 use weir_os::files::{allow_absence, sync_directory};
@@ -15,8 +15,9 @@ use crate::files::{Files, PRIVATE_DIRECTORY};
 use crate::graph::CommitGraph;
 use crate::index_state::{IndexVersion, MERGE_AUTOSTASH_FILE, find_unfinished_command};
 use crate::pack::{PACK_DIRECTORY, Pack};
+use crate::pulls::list_pulled_paths;
 use crate::record::{Ancestry, RECORD_FILE, RECORD_VERSION, Record};
-use crate::reflog::{Reflog, list_branch_targets};
+use crate::reflog::{Reflog, find_branch_rewind, list_branch_targets};
 use crate::refs::{BRANCH_PREFIX, GitHead, Refs};
 use crate::replacements::REPLACEMENT_PREFIX;
 use crate::resets::{list_stashed_files, list_untracked_stashed_paths};
@@ -301,6 +302,16 @@ impl GitDirectory {
         Ok(matches!(bases[..], [base] if target_ids.contains(&base.git_id)))
     }
 
+    /// If git's last move of `branch` from or to the manifest `id` has dropped that, returns the manifests to which it moved.
+    pub fn find_branch_rewind(&self, branch: &str, id: Id) -> Result<Option<Vec<Id>>> {
+        Ok(find_branch_rewind(&self.files, &self.record, branch, id)?)
+    }
+
+    /// Returns the sorted paths that the private commits of `HEAD` have changed in a server's `main`.
+    pub fn list_pulled_paths(&self) -> Result<Vec<Vec<u8>>> {
+        Ok(list_pulled_paths(&self.files, &self.record)?)
+    }
+
     /// Returns the ids of the private commits on the branch of `position`, if they descend from all of its parents. No
     /// update may be pending.
     pub fn find_private_merge(&self, position: &Position) -> Result<Option<BTreeSet<String>>> {
@@ -411,6 +422,34 @@ impl GitDirectory {
         })
     }
 
+    /// Returns the path of the content of `file`, which is no placeholder.
+    fn locate_guarded_file(&self, file: GuardedFile) -> io::Result<PathBuf> {
+        match &self.barrier {
+            Some(barrier) => barrier.locate_previous(file),
+            None => Ok(self.files.join(file.get_name())),
+        }
+    }
+
+    /// Returns the paths of the [`IndexState::added_files`] that git's `HEAD` or `MERGE_HEAD` has too.
+    pub fn list_committed_additions(&self) -> Result<BTreeSet<Vec<u8>>> {
+        let mut paths = BTreeSet::new();
+        let added_files = &self.record.index.added_files;
+        if !added_files.is_empty() {
+            let refs = Refs::open(
+                &self.files,
+                &self.locate_guarded_file(GuardedFile::PackedRefs)?,
+            )?;
+            let head = refs.read_head(&self.locate_guarded_file(GuardedFile::Head)?)?;
+            let graph = CommitGraph::open(&self.files, &self.record)?;
+            for &id in head.commit.iter().chain(&head.merge_commits) {
+                let files = graph.list_files(Some(graph.find_tree(id)?), b"")?;
+                let added_paths = added_files.keys().map(|path| path.0.clone());
+                paths.extend(added_paths.filter(|path| files.contains_key(path)));
+            }
+        }
+        Ok(paths)
+    }
+
     /// Returns the name of a ref, or of the `HEAD` of a linked working tree, whose commit exists only in this directory.
     pub fn find_private_ref(&self) -> Result<Option<String>> {
         for name in [
@@ -422,20 +461,12 @@ impl GitDirectory {
                 return Ok(Some(name.to_owned()));
             }
         }
-        let packed_refs_path = match &self.barrier {
-            Some(barrier) => barrier.locate_previous(GuardedFile::PackedRefs)?,
-            None => self.files.join(GuardedFile::PackedRefs.get_name()),
-        };
+        let packed_refs_path = self.locate_guarded_file(GuardedFile::PackedRefs)?;
         let commits = self.record.index_commits();
         let refs = Refs::open(&self.files, &packed_refs_path)?;
         let mut targets = refs.list_targets()?;
-        for entry in allow_absence(self.files.join("worktrees").read_dir())?
-            .into_iter()
-            .flatten()
-        {
-            let name = Path::new("worktrees").join(entry?.file_name()).join("HEAD");
-            let commit = refs.read_head(&self.files.join(&name))?.commit;
-            targets.extend(commit.map(|id| (name.display().to_string(), id)));
+        for (name, head) in refs.list_linked_heads()? {
+            targets.extend(head.commit.map(|id| (name.display().to_string(), id)));
         }
         // A remote has the commits of its refs.
         targets.retain(|name, id| {

@@ -22,6 +22,7 @@ mod objects;
 mod pack;
 mod plan;
 mod prune;
+mod pulls;
 mod record;
 mod reflog;
 mod refs;
@@ -79,6 +80,10 @@ pub struct Target<'a> {
     pub find_merge_bases: &'a (dyn Fn([Id; 2]) -> Option<Vec<Id>> + Sync),
     /// Returns whether the first manifest was certainly unpushed when the leaf got the second.
     pub is_unpushed: &'a (dyn Fn(Id, Id) -> bool + Sync),
+    /// Returns whether the working tree has made a manifest for a protected branch, and has not seen it land.
+    pub is_awaiting_landing: &'a (dyn Fn(Id) -> bool + Sync),
+    /// The tip of `main`, whichever the working tree's branch is.
+    pub main_tip: Option<Id>,
     /// The directory through which the working trees of a leaf share packs. Its parent must exist.
     pub shared_pack_directory: &'a Path,
     /// The root of the working tree.

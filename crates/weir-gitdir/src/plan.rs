@@ -34,7 +34,21 @@ pub(crate) fn is_fork_point(header: &ManifestHeader) -> bool {
 
 impl Plan {
     /// Walks breadth first from `head_ids`, so that a limit keeps the nearest commits.
-    pub(crate) fn build(target: &Target<'_>, head_ids: &[Id]) -> Result<Self> {
+    /// Imported commits of a later generation than `landed_id` do not end the history.
+    pub(crate) fn build(
+        target: &Target<'_>,
+        head_ids: &[Id],
+        landed_id: Option<Id>,
+    ) -> Result<Self> {
+        let get_generation = |id| -> Result<_> {
+            Ok(target
+                .history
+                .repository()
+                .get_graph_node(id)?
+                .map(|node| node.generation))
+        };
+        let landed_generation = landed_id.map(get_generation).transpose()?.flatten();
+        let head_ids = [head_ids, landed_id.as_slice()].concat();
         let mut parents_by_id = HashMap::default();
         let mut queue = VecDeque::from_iter(head_ids.iter().copied());
         let mut queued_ids = HashSet::from_iter(head_ids.iter().copied());
@@ -52,8 +66,12 @@ impl Plan {
             };
             let mut parents = None;
             let adds_commits = !header.parents.iter().all(|id| queued_ids.contains(id));
+            let is_unlanded = landed_generation.is_some()
+                && header.get_landing_term().is_none()
+                && get_generation(id)? > landed_generation;
             if header.parents.is_empty()
-                || !is_landed(header) && (parents_by_id.len() < max_count || !adds_commits)
+                || (is_unlanded || !is_landed(header))
+                    && (parents_by_id.len() < max_count || !adds_commits)
             {
                 if !is_fork_point(header) && !lacks_history {
                     lacks_history = !header
@@ -71,6 +89,49 @@ impl Plan {
             commits: sort_commits(target, &parents_by_id)?,
             lacks_history,
         })
+    }
+
+    /// If the plan's newest commit on `main` has not landed, returns it with its nearest ancestor that has. It asks no
+    /// hub. `previous_id` is known to have landed.
+    pub(crate) fn find_unlanded_fork(
+        &self,
+        target: &Target<'_>,
+        previous_id: Option<Id>,
+    ) -> Result<Option<[Id; 2]>> {
+        let history = target.history;
+        let mut newest = None;
+        for &(id, _) in self.commits.iter().rev() {
+            let manifest = history.read_manifest(id)?;
+            if manifest.header().branch == MAIN_BRANCH {
+                newest = manifest.header().get_landing_term().is_none().then_some(id);
+                break;
+            }
+        }
+        let Some((fork_id, tip)) = newest
+            .filter(|&id| Some(id) != previous_id)
+            .zip(target.main_tip)
+        else {
+            return Ok(None);
+        };
+        let mut landed_id = fork_id;
+        match history.find_nearby_merge_bases(tip, fork_id) {
+            Ok(bases) if bases.len() == 1 => landed_id = bases[0],
+            // A scoped leaf may lack the history of the tip. Only the tree's own commits then count as unlanded.
+            _ if (target.is_awaiting_landing)(fork_id) => {
+                let fork = history.read_manifest(fork_id)?;
+                for (id, parents) in self.commits.iter().rev() {
+                    if *id == landed_id
+                        && Some(*id) != previous_id
+                        && let Some(&parent) = parents.iter().flatten().next()
+                        && history.read_manifest(*id)?.header().author == fork.header().author
+                    {
+                        landed_id = parent;
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok((landed_id != fork_id).then_some([fork_id, landed_id]))
     }
 }
 

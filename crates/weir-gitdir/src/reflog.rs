@@ -4,12 +4,16 @@ use std::io;
 
 use bstr::ByteSlice;
 use gix_hash::ObjectId;
+use weir_format::Id;
 
 use crate::files::Files;
+use crate::graph::CommitGraph;
 use crate::record::{CommittedMerge, Record};
-use crate::refs::BRANCH_PREFIX;
+use crate::refs::{BRANCH_PREFIX, is_valid_ref_name};
 
 const REFLOG_FILE: &str = "logs/HEAD";
+/// How many of a branch's latest moves [`find_branch_rewind`] examines.
+const MAX_EXAMINED_MOVE_COUNT: usize = 100;
 
 pub(crate) struct ReflogEntry {
     pub old_id: ObjectId,
@@ -91,6 +95,42 @@ pub(crate) fn list_branch_targets(files: &Files, branch: &str) -> io::Result<Vec
                 .any(|prefix| entry.message.starts_with(prefix))
     });
     Ok(moves.map(|entry| entry.new_id).collect())
+}
+
+/// See [`crate::GitDirectory::find_branch_rewind`].
+pub(crate) fn find_branch_rewind(
+    files: &Files,
+    record: &Record,
+    branch: &str,
+    id: Id,
+) -> io::Result<Option<Vec<Id>>> {
+    let name = format!("{BRANCH_PREFIX}{branch}");
+    // git has no reflog for a name that the file system refuses.
+    if !is_valid_ref_name(&name) || !files.join("logs").join(&name).is_file() {
+        return Ok(None);
+    }
+    let reflog = files.read_file(format!("logs/{name}"))?.unwrap_or_default();
+    let graph = CommitGraph::open(files, record)?;
+    let contains_manifest = |git_id| -> io::Result<bool> {
+        let commits = graph.find_reachable_commits(&graph.find_bases(&[git_id])?);
+        Ok(commits.values().any(|commit| commit.manifest_id == id))
+    };
+    let text = reflog.to_str_lossy();
+    for entry in text
+        .lines()
+        .rev()
+        .take(MAX_EXAMINED_MOVE_COUNT)
+        .filter_map(parse_reflog_entry)
+    {
+        if contains_manifest(entry.new_id)? {
+            break;
+        }
+        if contains_manifest(entry.old_id)? {
+            let bases = graph.find_bases(&[entry.new_id])?;
+            return Ok(Some(bases.iter().map(|base| base.manifest_id).collect()));
+        }
+    }
+    Ok(None)
 }
 
 pub(crate) fn parse_reflog_entry(line: &str) -> Option<ReflogEntry> {

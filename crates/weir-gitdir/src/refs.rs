@@ -1,14 +1,15 @@
 //! Reads `HEAD` and the refs, and replaces those that weir owns. They are all in `packed-refs`, so one lease covers them.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use bstr::{BString, ByteSlice};
 use gix_hash::ObjectId;
 use gix_ref::{file, packed};
 use serde::{Deserialize, Serialize};
-use weir_os::files::allow_absence;
+use weir_format::path::is_within;
+use weir_os::files::{allow_absence, sync_directory};
 
 use crate::HASH_KIND;
 use crate::error::convert_error;
@@ -100,6 +101,46 @@ impl<'a> Refs<'a> {
             head.merge_commits.push(parse_id(line)?);
         }
         Ok(head)
+    }
+
+    /// Returns the `HEAD` of each tree from `git worktree add`, with its path in the git directory.
+    pub(crate) fn list_linked_heads(&self) -> io::Result<Vec<(PathBuf, GitHead)>> {
+        let mut heads = Vec::new();
+        for entry in allow_absence(self.files.join("worktrees").read_dir())?
+            .into_iter()
+            .flatten()
+        {
+            let name = Path::new("worktrees").join(entry?.file_name()).join("HEAD");
+            let head = self.read_head(&self.files.join(&name))?;
+            heads.push((name, head));
+        }
+        Ok(heads)
+    }
+
+    /// Keeps each linked tree at its commit, since its index and files do not follow a branch. Such a branch is not
+    /// deleted, and the tree is detached if `changes` need that name.
+    pub(crate) fn preserve_linked_heads(
+        &self,
+        changes: &mut BTreeMap<String, Option<ObjectId>>,
+    ) -> io::Result<()> {
+        // git cannot use a damaged linked tree either, and that must not stop the update.
+        for (path, head) in self.list_linked_heads().unwrap_or_default() {
+            let Some((name, id)) = head.get_ref_name().zip(head.commit) else {
+                continue;
+            };
+            let is_replaced = changes.iter().any(|(other, &target)| {
+                let [name, other] = [&name, other].map(String::as_bytes);
+                target.is_some_and(|new_id| new_id != id || name != other)
+                    && (is_within(name, other) || is_within(other, name))
+            });
+            if is_replaced {
+                self.files.replace_file(&path, &encode_id_lines([id]))?;
+                sync_directory(&self.files.join(path.with_file_name("")))?;
+            } else if changes.get(&name) == Some(&None) {
+                changes.remove(&name);
+            }
+        }
+        Ok(())
     }
 
     /// Returns the target of each ref that is not symbolic. Like git, it skips a broken ref.

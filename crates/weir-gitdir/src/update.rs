@@ -101,7 +101,8 @@ pub(crate) fn prepare_update(
         records: &mut record.commits,
         new_commits: &mut new_commits,
     };
-    let mut written = writer.write_history(private_bases)?;
+    let previous_main = record.refs.get(&format!("{REMOTE_PREFIX}{MAIN_BRANCH}"));
+    let mut written = writer.write_history(private_bases, previous_main.copied())?;
     used_ids.extend(written.git_ids.keys());
     let ancestry = writer.write_merge_bases(used_ids)?;
     gaps.extend(writer.write_gap_commits(&ancestry)?);
@@ -159,6 +160,7 @@ pub(crate) fn prepare_update(
             }
         }
     }
+    refs.preserve_linked_heads(&mut changes)?;
     let mut content = GuardedContent {
         packed_refs: Vec::new(),
         head: head.encode(),

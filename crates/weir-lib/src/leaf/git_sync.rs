@@ -23,6 +23,7 @@ use super::git_update::{build_position, convert_git_error, read_ref_version};
 use super::store_links::protect_unpushed_commits;
 use crate::operations::UnlandedCommit;
 use crate::operations::branch::check_branch_choice;
+use crate::operations::rewound_commits::{cancel_rewound_commits, restore_rewound_commits};
 use crate::operations::suspended_land::SuspendedLand;
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 
@@ -105,6 +106,11 @@ pub(super) fn run_synchronized<T>(
         };
         if access != TreeAccess::Overwrite {
             follow_git(directory, tree, tree_context, session, context)?;
+        }
+        if session.leaf.write_access.is_ok()
+            && let Err(error) = cancel_rewound_commits(directory, tree, session, context)
+        {
+            session.report_git_error(&error, context);
         }
         match directory.read_index(session.leaf.write_access.is_ok()) {
             // A forced checkout also replaces a damaged index.
@@ -196,9 +202,19 @@ fn build_git_state<'a>(
         ..GitState::default()
     };
     if matches!(access, TreeAccess::Write | TreeAccess::Preview) {
+        state.pulled_paths = directory
+            .list_pulled_paths()
+            .map_err(|error| convert_git_error(error, session.tree_root))?;
         let stale_paths = directory.list_stale_paths(session.tree_root);
         state.stale_paths =
             stale_paths.map_err(|error| convert_git_error(error, session.tree_root))?;
+    }
+    if access == TreeAccess::Overwrite {
+        // A forced checkout also replaces a damaged `.git`.
+        state.committed_additions = directory
+            .list_committed_additions()
+            .inspect_err(|error| tracing::warn!(%error, "cannot read git's HEAD"))
+            .unwrap_or_default();
     }
     for (path, file) in &index.hidden_files {
         if file.is_changed() {
@@ -317,6 +333,9 @@ fn follow_git(
                 }
             },
         )?;
+    }
+    if new.parents != old.parents && is_writable {
+        restore_rewound_commits(new, session)?;
     }
     let find_private_merge = |position| {
         directory

@@ -14,10 +14,10 @@ use weir_sync::{Request, Response};
 use weir_worktree::TreeState;
 
 use super::{Leaf, OutboxSink, Session};
-use crate::operations::DEFAULT_BRANCH;
 use crate::operations::pick_description::PickDescription;
 use crate::operations::reclone::list_latest_writes;
 use crate::operations::verified_tips::VerifiedTips;
+use crate::operations::{DEFAULT_BRANCH, is_awaiting_landing};
 use crate::{ApiError, ApiResult, ErrorCode};
 
 /// The directory, in the leaf's, through which its working trees share packs.
@@ -92,6 +92,10 @@ pub(super) fn update_git_directory(
                 && get_ordinal(id) > get_ordinal(other_id)
                 && new_ids.contains(&id)
         },
+        is_awaiting_landing: &|id| {
+            is_awaiting_landing(id, &Session::new(leaf, tree_root)).unwrap_or(false)
+        },
+        main_tip: leaf.queries.find_tip(DEFAULT_BRANCH)?,
         history,
         fetch_manifest: &|id| fetch_manifest(id, deadline, leaf),
         find_merge_bases: &|heads| match verified_tips.find_ancestor(heads, history) {
@@ -200,7 +204,7 @@ fn wait_for_next_clock_tick() -> SystemTime {
     }
 }
 
-pub(super) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> ApiError {
+pub(crate) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> ApiError {
     let context = format!("cannot update {}", tree_root.join(".git").display());
     match error {
         weir_gitdir::Error::UnrelatedHead(_) => ApiError::new(

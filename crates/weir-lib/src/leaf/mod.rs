@@ -28,7 +28,7 @@ pub(crate) use self::git_sync::{
     TreeAccess, create_git_directory, find_git_fast_forward, finish_command, list_git_fork_points,
     require_no_private_commits,
 };
-pub(crate) use self::git_update::{FETCH_TIMEOUT, find_merge_bases};
+pub(crate) use self::git_update::{FETCH_TIMEOUT, convert_git_error, find_merge_bases};
 pub use self::session::Session;
 use self::sink::OutboxSink;
 pub(crate) use self::store_links::restore_deleted_leaf;

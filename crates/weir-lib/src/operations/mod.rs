@@ -38,6 +38,7 @@ pub mod resolve;
 pub mod restore;
 pub mod revert;
 mod revision;
+pub(crate) mod rewound_commits;
 pub mod scope;
 pub mod show;
 mod staging;
@@ -62,7 +63,7 @@ pub use self::outcome::CommitResult;
 pub use self::record::{OperationRecord, get_time_microseconds};
 pub use self::registry::{OPERATION_NAMES, OperationVisitor, visit_operation};
 pub use self::unlanded::UnlandedCommit;
-pub(crate) use self::unlanded::migrate_unlanded_commits;
+pub(crate) use self::unlanded::{is_awaiting_landing, migrate_unlanded_commits};
 use crate::leaf::commit_marker::CommitMarker;
 use crate::{ApiError, ApiResult, Context, ErrorCode, LocalPath, Session};
 

@@ -9,6 +9,7 @@ use super::landing_log::{log_landing, queue_lost_landings};
 use super::landing_message::find_landing_message;
 use super::lost_commit::check_commit_is_stored;
 use super::record::OperationRecord;
+use super::rewound_commits::follow_git_rewinds;
 use super::unlanded::{UnlandedCommit, UnlandedSet, find_unlanded_fast_forward};
 use super::{Access, Operation};
 use crate::leaf::WithoutMajority;
@@ -101,6 +102,9 @@ pub(super) fn push_and_land(
     session: &Session,
     context: &Context,
 ) -> ApiResult<PushResult> {
+    if sets.contains(&UnlandedSet::of_tree(session)) {
+        follow_git_rewinds(session, context)?;
+    }
     let mut commits = Vec::new();
     for set in sets {
         commits.extend(set.list()?.into_iter().map(|commit| (set, commit)));

@@ -133,6 +133,11 @@ pub(super) fn find_unlanded_fast_forward(
     Ok((status != LandingStatus::Landed).then_some(commit))
 }
 
+/// Returns whether the tree has recorded `id` for a landing that it has not seen yet.
+pub(crate) fn is_awaiting_landing(id: Id, session: &Session) -> ApiResult<bool> {
+    Ok(UnlandedSet::of_tree(session).find_branch(id)?.is_some())
+}
+
 /// Returns `context` with a timeout of at most [`STATUS_HUB_TIMEOUT`].
 pub(super) fn build_hub_context(context: &Context) -> Context {
     Context::new(
@@ -150,6 +155,16 @@ pub(super) struct UnlandedSet(PathBuf);
 impl UnlandedSet {
     pub(super) fn of_tree(session: &Session) -> Self {
         Self(session.tree_root.join(LEAF_DIRECTORY).join("unlanded"))
+    }
+
+    /// The commits that git has taken out of [`Self::of_tree`] by rewinding their branch. No command lands them.
+    pub(super) fn of_rewound_commits(session: &Session) -> Self {
+        Self(
+            session
+                .tree_root
+                .join(LEAF_DIRECTORY)
+                .join("rewound-commits"),
+        )
     }
 
     pub(super) fn of_imports(session: &Session) -> Self {

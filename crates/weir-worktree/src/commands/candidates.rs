@@ -9,7 +9,7 @@ use weir_format::validate_path;
 use super::git_checks::{list_forced_files, remove_hidden_files};
 use super::hidden_rules::apply_masked_rules;
 use crate::disk::list_subtree;
-use crate::git::has_stash;
+use crate::git::{has_stash, has_submodule_path, read_optional_file};
 use crate::open_tree::OpenTree;
 use crate::scan::{
     Candidate, Exception, IgnoredMoves, Scanner, Scope, find_ignored_moves, list_masked_paths,
@@ -49,6 +49,7 @@ pub(crate) fn find_candidates(
     let (scanner, _) = tree.create_scanner();
 
     apply_masked_rules(scanner, context.history, &mut candidates)?;
+    remove_submodule_files(scanner, &mut candidates, allowed)?;
     let mut masked_paths = list_masked_paths(scanner, &candidates)?;
     masked_paths.retain(|path| !allowed.contains(path));
     for path in &masked_paths {
@@ -108,6 +109,36 @@ pub(crate) fn is_excluded(tree: &mut OpenTree, context: Context<'_>, path: &[u8]
     } else {
         matcher.is_ignored(path, false)
     }
+}
+
+/// Removes the `candidates` outside `allowed` that are in a checked-out submodule: a git working tree that a tracked
+/// `.gitmodules` declares, and that has no tracked file. They would replace that submodule.
+fn remove_submodule_files(
+    scanner: Scanner<'_>,
+    candidates: &mut Vec<Candidate>,
+    allowed: &Scope,
+) -> Result<()> {
+    const GITMODULES_NAME: &str = ".gitmodules";
+    if scanner.index.get(GITMODULES_NAME.as_bytes()).is_none() {
+        return Ok(());
+    }
+    let mut cursor = scanner.disk.create_cursor();
+    let mut submodules = Scope::default();
+    for directory in BTreeSet::from_iter(
+        candidates
+            .iter()
+            .flat_map(|file| iterate_ancestors(&file.path)),
+    ) {
+        if !scanner.index.is_tracked(directory)
+            && cursor.stat(&[directory, b"/.git"].concat())?.is_some()
+            && let Some(text) = read_optional_file(&scanner.disk.root_path.join(GITMODULES_NAME))?
+            && has_submodule_path(&text, directory)
+        {
+            submodules.insert(directory);
+        }
+    }
+    candidates.retain(|file| !submodules.contains(&file.path) || allowed.contains(&file.path));
+    Ok(())
 }
 
 fn add_moved_files(

@@ -46,7 +46,17 @@ pub(crate) fn checkout(
     if request.force {
         let target_tree = context.history.load_tree(request.id)?;
         update.overwrite = Overwrite::Anything;
-        for path in list_modified_paths(tree, context, &Scope::all(), &Scope::default())? {
+        let mut paths = list_modified_paths(tree, context, &Scope::all(), &Scope::default())?;
+        if let Some(git) = context
+            .git
+            .filter(|git| !git.committed_additions.is_empty())
+        {
+            // A file that `.weirignore` matches is no candidate, and stays.
+            let candidates = find_candidates(tree, context, &Scope::all(), &Scope::default())?;
+            let candidate_paths = candidates.into_iter().map(|file| file.path);
+            paths.extend(candidate_paths.filter(|path| git.committed_additions.contains(path)));
+        }
+        for path in paths {
             update.overrides.insert(
                 path.clone(),
                 (target_tree.find_file(&path), Overwrite::Anything),

@@ -32,8 +32,8 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
         return Ok(());
     }
     let hooks_directory = find_hooks_directory(tree_root)?;
-    let pre_commit = find_hook(hooks_directory.join("pre-commit"))?;
-    let commit_message = find_hook(hooks_directory.join("commit-msg"))?;
+    let pre_commit = find_hook(locate_hook(tree_root, &hooks_directory, "pre-commit"))?;
+    let commit_message = find_hook(locate_hook(tree_root, &hooks_directory, "commit-msg"))?;
     if pre_commit.is_none() && commit_message.is_none() {
         return Ok(());
     }
@@ -169,6 +169,19 @@ fn restore_edited_message(request: &mut CommitRequest, tree_root: &Path) -> ApiR
         }
     }
     Ok(())
+}
+
+/// In a mounted tree `.git` is a symlink into `.weir`, so a hook's link to `../../FILE` dangles. Returns `FILE` then.
+fn locate_hook(tree_root: &Path, hooks_directory: &Path, name: &str) -> PathBuf {
+    let path = hooks_directory.join(name);
+    if let Ok(target) = path.read_link()
+        && let Ok(relative_path) = target.strip_prefix("../..")
+        && hooks_directory == tree_root.join(".git/hooks")
+        && !path.exists()
+    {
+        return tree_root.join(relative_path);
+    }
+    path
 }
 
 /// Like git, it skips a hook that is not executable.

@@ -4,6 +4,7 @@ mod branches;
 mod lfs;
 mod mirror;
 mod tags;
+mod trees;
 
 use std::fs;
 use std::io::{BufRead, BufReader};

@@ -1,7 +1,7 @@
 //! A protected branch that git has moved to a task's commit.
 
 use super::{GitUser, start_project, start_task};
-use crate::support::collect_field;
+use crate::support::{collect_field, get_string};
 
 #[test]
 fn push_lands_a_task_to_which_git_has_fast_forwarded_main() {
@@ -85,5 +85,64 @@ fn push_lands_a_task_that_git_has_renamed_or_copied_to_main() {
         );
         assert_eq!(agent.run_json(&["push"])["landed"], true);
         assert!(agent.run_json(&["push"]).get("landed").is_none());
+    }
+}
+
+#[test]
+fn push_lands_no_commit_that_git_has_taken_off_main() {
+    let (_cluster, alice) = start_project();
+    let list_unlanded_ids = || collect_field(&alice.run_json(&["status"])["unlanded"], "id");
+    let commit_file = |path| {
+        alice.write_file(path, "text");
+        get_string(&alice.run_json(&["commit", "-m", path]), "id")
+    };
+    let [kept_id, mistake_id] = ["kept", "mistake"].map(commit_file);
+    alice.run_git("switch --detach HEAD~1");
+    assert_eq!(list_unlanded_ids(), [&*mistake_id]);
+    alice.run_git("switch main");
+    alice.run_git("reset --hard HEAD~1");
+    assert_eq!(list_unlanded_ids(), [kept_id]);
+    alice.run_git("reset --hard ORIG_HEAD");
+    assert!(list_unlanded_ids().contains(&mistake_id));
+    alice.run_git("reset --hard HEAD~1");
+    assert_eq!(alice.run_json(&["push"])["landed"], true);
+
+    commit_file("draft");
+    alice.run_git("mv draft final");
+    alice.run_git("commit --amend --no-edit");
+    alice.run_json(&["commit", "-m", "Final"]);
+    alice.run_json(&["push"]);
+    assert_eq!(
+        collect_field(&alice.run_json(&["files", "main"])["files"], "path"),
+        [
+            ".gitignore",
+            "final",
+            "kept",
+            "library.txt",
+            "source/main.txt"
+        ]
+    );
+}
+
+#[test]
+fn origin_main_lacks_an_unlanded_commit_after_the_tip_has_moved() {
+    let (cluster, alice) = start_project();
+    let agents = [
+        ("full", &[][..]),
+        (
+            "scoped",
+            &["--branch", "main", "--depth", "1", "--no-daemon"],
+        ),
+    ]
+    .map(|(name, options)| cluster.clone_agent(name, options));
+    super::land_task(&alice, "other", &["other.txt"]);
+    for agent in agents {
+        agent.run_json(&["pull"]);
+        agent.write_file("library.txt", "edited");
+        agent.run_json(&["commit", "-m", "Unlanded"]);
+        assert_eq!(
+            agent.run_git("log --format=%s origin/main..HEAD"),
+            "Unlanded"
+        );
     }
 }

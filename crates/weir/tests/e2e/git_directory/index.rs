@@ -515,3 +515,25 @@ fn in_place_edit_after_a_mixed_reset_is_refused_after_one_checkout() {
         .try_json(&["commit", "-m", "Squashed"])
         .expect_error(1, "invalid_state");
 }
+
+#[test]
+fn forced_checkout_deletes_the_new_files_of_a_git_merge_and_a_private_commit() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "side");
+    alice.write_file("merged", "text");
+    alice.commit_and_push("Side");
+    alice.run_git("branch saved");
+    start_task(&alice, "first");
+    alice.write_file("private", "text");
+    for command_line in [
+        "add private",
+        "commit -m Private",
+        "merge --no-commit saved",
+    ] {
+        alice.run_git(command_line);
+    }
+    alice.write_file("staged", "text");
+    alice.run_git("add staged");
+    alice.run_json(&["checkout", "main", "--force", "--new-branch", "second"]);
+    assert_eq!(list_changed_paths(&alice), ["staged"]);
+}

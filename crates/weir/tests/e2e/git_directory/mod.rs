@@ -14,6 +14,7 @@ mod index;
 mod large_histories;
 mod lfs;
 mod model;
+mod other_repositories;
 mod reads;
 mod settings;
 mod submodules;
@@ -96,6 +97,10 @@ fn read_from_main(agent: &Agent, path: &str) -> String {
 /// Returns a scoped leaf whose git branch `newest` is the tip, and a task that has landed. The leaf has that task and
 /// its fork point, but not the landings in between.
 fn start_scoped_leaf_with_landed_task() -> (Cluster, Agent, String) {
+    start_scoped_leaf_with_task(true)
+}
+
+fn start_scoped_leaf_with_task(should_land: bool) -> (Cluster, Agent, String) {
     let (cluster, alice) = start_project();
     land_task(&alice, "before", &["library.txt"]);
     let base_id = get_string(&alice.run_json(&["status"]), "id");
@@ -104,7 +109,7 @@ fn start_scoped_leaf_with_landed_task() -> (Cluster, Agent, String) {
     let id = alice.commit_and_push("Task");
     land_task(&alice, "between", &["library.txt"]);
     alice.run_json(&["checkout", &id]);
-    let landing_id = get_string(&alice.run_json(&["land"]), "id");
+    let landing_id = should_land.then(|| get_string(&alice.run_json(&["land"]), "id"));
     // A clone has the tip's chain of baselines, until a random draw collapses that.
     let paths = Vec::from_iter((0..50).map(|index| format!("many/{index}")));
     let mut clones = (0..200).map(|round| {
@@ -122,7 +127,7 @@ fn start_scoped_leaf_with_landed_task() -> (Cluster, Agent, String) {
     for id in [&base_id, &id] {
         bob.run_json(&["wait", id]);
     }
-    assert!(!list_ids(&bob).contains(&landing_id));
+    assert!(landing_id.is_none_or(|id| !list_ids(&bob).contains(&id)));
     bob.run_git("branch newest");
     (cluster, bob, id)
 }

@@ -481,3 +481,18 @@ fn forced_checkout_of_a_mounted_tree_leaves_a_lost_commit() {
     );
     assert_eq!(run_script(&agent, &script), "kept\nold\n");
 }
+
+#[test]
+fn hook_that_links_to_a_file_of_a_mounted_tree_runs() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--mount"]);
+    let script =
+        "printf '#!/bin/sh\\nexit 1' >lint; chmod +x lint; ln -s ../../lint .git/hooks/pre-commit";
+    run_script(&agent, script);
+    agent
+        .try_json(&["commit", "-m", "Add"])
+        .expect_error(1, "hook_failed");
+}

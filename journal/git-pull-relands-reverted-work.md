@@ -1,0 +1,13 @@
+# Landings from `git pull` were committed as the task's changes
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A tree pulled `main` from the git server. Another agent reverted one of those landings, and the task's landing brought it back.
+
+**Cause.** A commit that this `.git` has no record of counts as private, so the parent stayed the old fork point.
+
+**Fix.** If a private commit of `HEAD` is in a `main` that `FETCH_HEAD` has from an HTTP server, and that history contains one of weir's commits, its changes need `--allow`. Following the pull was rejected on paper: an exported commit does not name its manifest.
+
+**Cost.** The `main` of another server with shared history is refused too, since a URL does not show whose it is. From reading, the check misses `git pull --squash`, a pull of only a task's branch, and a pull whose `FETCH_HEAD` a fetch of another branch has replaced.
+
+**Test.** `landings_that_git_has_pulled_are_not_committed_as_the_tasks_changes` in `crates/weir/tests/e2e/git_server/trees.rs`.
