@@ -11,3 +11,5 @@
 **Cost.** The `main` of another server with shared history is refused too, since a URL does not show whose it is. From reading, the check misses `git pull --squash`, a pull of only a task's branch, and a pull whose `FETCH_HEAD` a fetch of another branch has replaced.
 
 **Test.** `landings_that_git_has_pulled_are_not_committed_as_the_tasks_changes` in `crates/weir/tests/e2e/git_server/trees.rs`.
+
+**Open** for a task's branch, which cannot be told from a contributor's branch on another server. `landings_in_a_task_that_git_has_pulled_are_not_committed` is expected to fail.

@@ -142,15 +142,16 @@ pub(crate) fn allow_missing_history<T>(result: Result<T, GitError>) -> Result<Op
     }
 }
 
-/// Sorts parents before children, and otherwise by time, so that a fork point follows the earlier ones.
+/// Sorts parents before children, and otherwise by generation and time, so that a fork point follows the earlier ones.
 fn sort_commits(
     target: &Target<'_>,
     parents_by_id: &HashMap<Id, Option<Vec<Id>>>,
 ) -> Result<Vec<(Id, Option<Vec<Id>>)>> {
     let mut timed_ids = Vec::new();
     for &id in parents_by_id.keys() {
+        let node = target.history.repository().get_graph_node(id)?;
         timed_ids.push((
-            target.history.read_manifest(id)?.header().time_microseconds,
+            node.map(|node| (node.generation, node.time_microseconds)),
             id,
         ));
     }

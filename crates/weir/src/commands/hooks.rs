@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use rustix::fs::Access;
-use weir_format::unescape_path;
+use weir_format::{escape_path, unescape_path};
 use weir_gitdir::GitDirectory;
 use weir_lib::operations::commit::{CommitRequest, PreviewCommitRequest};
 use weir_lib::operations::status::ChangeRecord;
@@ -83,6 +83,7 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
             .as_ref()
             .map(|_| original_index.read_refs(&git_directory))
             .transpose()?;
+        let is_merging = merge_head.is_some();
         let result = runner.run_program("the pre-commit hook", &mut Command::new(hook), &[]);
         // `git stash` deletes `MERGE_HEAD`, which would abort the merge.
         if let Some((content, [old_head, old_stashes])) = merge_head.zip(old_refs)
@@ -120,6 +121,7 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
             }
         }
         result?;
+        apply_index_changes([&original_index, &runner], is_merging, request, client)?;
     }
     let original = request.message.clone();
     if let Some(hook) = commit_message
@@ -137,6 +139,66 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
         save_edited_message((original.as_deref(), message), tree_root)?;
     }
     Ok(())
+}
+
+/// Makes git track the ignored files that the hook has staged. Fails if it has unstaged a change outside a merge.
+fn apply_index_changes(
+    [original, runner]: [&HookRunner<'_>; 2],
+    is_merging: bool,
+    request: &CommitRequest,
+    client: &LeafClient,
+) -> ApiResult<()> {
+    let old_paths = original.list_changed_paths(&["--cached"])?;
+    let new_paths = runner.list_changed_paths(&["--cached"])?;
+    if old_paths == new_paths {
+        return Ok(());
+    }
+    let changes = match client.run(&PreviewCommitRequest(request.clone())) {
+        Err(error) if error.code == ErrorCode::NothingToCommit => Vec::new(),
+        result => result?.changes,
+    };
+    client.release_leaf();
+    let paths = BTreeSet::from_iter(
+        changes
+            .iter()
+            .map(|change| unescape_path(&change.path).to_vec()),
+    );
+    if !is_merging
+        && let Some(path) = old_paths
+            .difference(&new_paths)
+            .find(|path| paths.contains(*path))
+    {
+        let message = format!(
+            "the pre-commit hook has unstaged {}, so nothing was committed",
+            escape_path(path)
+        );
+        return Err(ApiError::new(ErrorCode::HookFailed, message).with_hint(
+            "name the other paths to `weir commit`, or skip the hooks with `--no-verify`",
+        ));
+    }
+    let mut input = Vec::new();
+    for path in runner
+        .list_changed_paths(&["--cached", "--diff-filter=A"])?
+        .difference(&old_paths)
+    {
+        if !paths.contains(path) {
+            input.extend_from_slice(path);
+            input.push(0);
+        }
+    }
+    if input.is_empty() {
+        return Ok(());
+    }
+    let index_path = find_git_directory(runner.tree_root)?.join("index");
+    HookRunner {
+        index_path,
+        ..*runner
+    }
+    .run_program(
+        "`git update-index` for the hooks",
+        Command::new("git").args(["update-index", "--add", "--remove", "-z", "--stdin"]),
+        &input,
+    )
 }
 
 fn build_aborted_merge_error() -> ApiError {

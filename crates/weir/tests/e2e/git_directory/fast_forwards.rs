@@ -146,3 +146,22 @@ fn origin_main_lacks_an_unlanded_commit_after_the_tip_has_moved() {
         );
     }
 }
+
+#[test]
+fn merge_moves_main_past_a_fork_point_whose_time_is_in_the_future() {
+    let cluster = crate::support::Cluster::start(2);
+    let alice = cluster.clone_agent("alice", &[]);
+    let time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 120;
+    alice.write_file("../stream", format!(
+        "commit refs/heads/main\ncommitter A <a@example.com> {time} +0000\ndata 0\nM 644 inline base\ndata 0\n\ndone\n"
+    ));
+    alice.run_json(&["git", "import", "../stream", "--push"]);
+    let bob = cluster.clone_agent("bob", &[]);
+    start_task(&bob, "task");
+    super::land_task(&alice, "other", &["other.txt"]);
+    bob.write_file("task.txt", "task");
+    bob.commit_and_push("Task");
+    bob.run_json(&["pull"]);
+    bob.run_json(&["merge", "main"]);
+    assert_eq!(bob.run_git("diff --name-only main"), "task.txt");
+}

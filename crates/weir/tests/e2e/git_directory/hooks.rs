@@ -162,3 +162,23 @@ fn resolution_lands_although_a_hook_keeps_a_stash_and_formats() {
         assert_eq!(super::read_from_main(&bob, "other.txt"), "other\n");
     }
 }
+
+#[test]
+fn commit_follows_what_a_hook_stages_and_unstages() {
+    let (cluster, _alice) = start_project();
+    for (name, options) in [("daemon", &[][..]), ("direct", &["--no-daemon"])] {
+        let agent = cluster.clone_agent(name, options);
+        let script = "echo built >build.log; git add --force build.log; git reset -q -- local";
+        write_hook(&agent, ".git/hooks/pre-commit", script);
+        agent.write_file("library.txt", "edited");
+        agent.run_json(&["commit", "-m", "Edit"]);
+        agent.run(&["cat", "HEAD", "build.log"]).expect_success();
+        for path in ["library.txt", "local"] {
+            agent.write_file(path, "text");
+        }
+        agent
+            .try_json(&["commit", "-m", "All"])
+            .expect_error(1, "hook_failed");
+        agent.run_json(&["commit", "-m", "One", "library.txt"]);
+    }
+}

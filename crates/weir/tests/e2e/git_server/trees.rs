@@ -51,3 +51,31 @@ fn commit_of_a_refused_push_is_not_main_in_a_tree() {
     }
     bob.run_git("fsck --strict");
 }
+
+#[test]
+#[should_panic(expected = "known issue: landings in a pulled task are committed")]
+fn landings_in_a_task_that_git_has_pulled_are_not_committed() {
+    let (cluster, alice, server, person) = start_repository(2);
+    let bob = cluster.clone_agent("bob", &[]);
+    start_task(&bob, "task");
+    land_task(&alice, "other", &["file"]);
+    start_task(&alice, "side");
+    alice.write_file("side.txt", "side");
+    alice.commit_and_push("Side");
+    bob.run_git(&format!(
+        "config http.sslCAInfo {}",
+        server.certificate_path
+    ));
+    person.run_git(&[
+        "-C",
+        "../bob",
+        "pull",
+        &server.format_url(&person.token),
+        "side",
+    ]);
+    assert_ne!(
+        bob.run(&["commit", "-m", "Task", "file"]).exit_status,
+        Some(0),
+        "known issue: landings in a pulled task are committed"
+    );
+}

@@ -1,0 +1,13 @@
+# A fork point with a future time stayed git's `main`
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After `weir merge main`, `git diff main` included others' landings.
+
+**Cause.** The fork point with the latest time became `main`.
+
+**Fix.** They are ordered by generation first.
+
+**Cost.** None.
+
+**Test.** `merge_moves_main_past_a_fork_point_whose_time_is_in_the_future` in `crates/weir/tests/e2e/git_directory/fast_forwards.rs`.
