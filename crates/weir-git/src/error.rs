@@ -51,6 +51,11 @@ pub enum GitError {
         "the source has an amended version of commit {0} without its real parents, so its landing could undo other commits"
     )]
     AmendedAbridgedCommit(Id),
+    /// A new commit has an alias for the submodule at this path, and no visible manifest has its id.
+    #[error(
+        "the source has only an alias of the commit of the submodule {0}, and this leaf lacks its id"
+    )]
+    UnresolvedSubmoduleAlias(String),
     /// An option names a branch that does not exist.
     #[error("there is no branch {0:?}")]
     UnknownBranch(String),

@@ -210,13 +210,8 @@ impl IndexState {
             BTreeSet::new()
         };
         let sides = [&base_submodules, &staged_submodules];
-        state.submodule_changes = list_submodule_changes(
-            sides,
-            &merged_paths,
-            &staged_files,
-            record.head.commit,
-            &graph,
-        )?;
+        state.submodule_changes =
+            list_submodule_changes(sides, &merged_paths, &staged_files, record, &graph)?;
         base_files.retain(|path, _| !staged_files.contains_key(path));
         state.removed_paths = base_files.into_keys().map(TreePath).collect();
         Ok(state)

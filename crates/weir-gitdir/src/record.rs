@@ -32,6 +32,9 @@ pub(crate) struct Record {
     /// Parents precede children. Every object that one of them reaches is in `pack_names`.
     pub commits: Vec<CommitRecord>,
     pub pack_names: Vec<String>,
+    /// The SHA-256 ids of submodules whose aliases were written. `None` if an earlier release wrote the first commit.
+    /// That left such submodules out, so later commits do too: git would otherwise take them for additions.
+    pub aliased_submodule_ids: Option<BTreeSet<String>>,
     /// What git's index last showed, or what the pending update keeps of that.
     pub index: IndexState,
     /// The newest entry in the reflog of `HEAD` when weir last replaced the index.

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use gix_hash::ObjectId;
 use serde::{Deserialize, Serialize};
 use weir_format::path::{iterate_ancestors, to_prefix};
+use weir_history::{SHA1_ID_LENGTH, convert_submodule_id};
 
 use crate::TreePath;
 use crate::graph::CommitGraph;
@@ -79,14 +79,18 @@ pub(crate) fn list_submodule_changes(
     [base, staged]: [&Entries; 2],
     merged_paths: &BTreeSet<Vec<u8>>,
     staged_files: &Entries,
-    head_commit: Option<ObjectId>,
+    record: &Record,
     graph: &CommitGraph<'_>,
 ) -> io::Result<BTreeMap<TreePath, SubmoduleChange>> {
     let mut changes = BTreeMap::new();
     if base == staged && merged_paths.is_empty() {
         return Ok(changes);
     }
-    let head_tree = head_commit.map(|id| graph.find_tree(id)).transpose()?;
+    let head_tree = record
+        .head
+        .commit
+        .map(|id| graph.find_tree(id))
+        .transpose()?;
     let [_, committed] = graph.list_files_and_submodules(head_tree, b"")?;
     for path in BTreeSet::from_iter(base.keys().chain(staged.keys()).chain(merged_paths)) {
         let [old_commit, new_commit] =
@@ -95,14 +99,21 @@ pub(crate) fn list_submodule_changes(
             && !has_overlapping_file(staged_files, path)
         {
             let change = SubmoduleChange {
-                old_commit,
-                new_commit,
+                old_commit: old_commit.map(|git_id| resolve_alias(git_id, record)),
+                new_commit: new_commit.map(|git_id| resolve_alias(git_id, record)),
                 is_committed: committed.get(path) == staged.get(path),
             };
             changes.insert(TreePath(path.clone()), change);
         }
     }
     Ok(changes)
+}
+
+/// Returns the id for which `git_id` stands, or `git_id` if it is no alias that `record` knows.
+fn resolve_alias(git_id: String, record: &Record) -> String {
+    let mut aliased_ids = record.aliased_submodule_ids.iter().flatten();
+    let real_id = aliased_ids.find(|id| convert_submodule_id(id, SHA1_ID_LENGTH) == git_id);
+    real_id.cloned().unwrap_or(git_id)
 }
 
 fn has_overlapping_file(files: &Entries, path: &[u8]) -> bool {

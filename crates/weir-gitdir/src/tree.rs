@@ -1,6 +1,6 @@
 //! The git trees of one manifest at a time. Moving to another manifest encodes only the directories that differ.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bstr::ByteSlice;
@@ -9,7 +9,7 @@ use gix_index::entry::Mode;
 use gix_object::Kind;
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};
-use weir_history::{History, find_submodules};
+use weir_history::{History, SHA1_ID_LENGTH, convert_submodule_id, find_submodules};
 
 use crate::Result;
 use crate::objects::ObjectCache;
@@ -151,15 +151,21 @@ pub(crate) struct TreeBuilder<'a> {
     history: &'a History,
     manifest_id: Option<Id>,
     submodule_paths: Vec<Vec<u8>>,
+    /// [`crate::record::Record::aliased_submodule_ids`], with those of the trees that were written since.
+    pub aliased_submodule_ids: Option<BTreeSet<String>>,
     root: Directory,
 }
 
 impl<'a> TreeBuilder<'a> {
-    pub(crate) fn new(history: &'a History) -> Self {
+    pub(crate) fn new(
+        history: &'a History,
+        aliased_submodule_ids: Option<BTreeSet<String>>,
+    ) -> Self {
         Self {
             history,
             manifest_id: None,
             submodule_paths: Vec::new(),
+            aliased_submodule_ids,
             root: Directory::default(),
         }
     }
@@ -188,8 +194,14 @@ impl<'a> TreeBuilder<'a> {
                 .chain([&path[..]])
                 .any(|path| tree.find_file(path).is_some())
                 || tree.iterate_directory(&path).next().is_some();
-            // A SHA-1 tree cannot name a SHA-256 commit.
-            if let Ok(id @ ObjectId::Sha1(_)) = ObjectId::from_hex(commit.as_bytes())
+            let sha1_id = convert_submodule_id(&commit, SHA1_ID_LENGTH);
+            if sha1_id != commit {
+                let Some(aliased_ids) = &mut self.aliased_submodule_ids else {
+                    continue;
+                };
+                aliased_ids.insert(commit);
+            }
+            if let Ok(id) = ObjectId::from_hex(sha1_id.as_bytes())
                 && !is_replaced
             {
                 self.root.set_file(

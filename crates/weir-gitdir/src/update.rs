@@ -92,7 +92,10 @@ pub(crate) fn prepare_update(
     }
 
     let mut objects = ObjectCache::open(files, target.shared_pack_directory)?;
-    let mut trees = TreeBuilder::new(target.history);
+    if record.commits.is_empty() && record.head.commit.is_none() {
+        record.aliased_submodule_ids.get_or_insert_default();
+    }
+    let mut trees = TreeBuilder::new(target.history, record.aliased_submodule_ids.clone());
     let mut new_commits = HashMap::default();
     let mut writer = CommitWriter {
         target,
@@ -106,6 +109,9 @@ pub(crate) fn prepare_update(
     used_ids.extend(written.git_ids.keys());
     let ancestry = writer.write_merge_bases(used_ids)?;
     gaps.extend(writer.write_gap_commits(&ancestry)?);
+    record
+        .aliased_submodule_ids
+        .clone_from(&trees.aliased_submodule_ids);
     let link_commits = |record: &mut Record, gaps, objects: &mut ObjectCache<'_>| {
         ancestry.link_commits(&mut record.commits, &written.git_ids);
         insert_gap_commits(&mut record.commits, gaps);

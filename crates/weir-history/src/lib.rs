@@ -35,6 +35,7 @@ mod patch;
 mod repository;
 mod splitter;
 mod store;
+mod submodule_alias;
 mod text;
 mod tree;
 mod weighted_cache;
@@ -59,5 +60,8 @@ pub use patch::{count_changed_lines, get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};
 pub use splitter::FileSplitter;
 pub use store::StoreSink;
+pub use submodule_alias::{
+    SHA1_ID_LENGTH, SHA256_ID_LENGTH, convert_submodule_id, is_submodule_alias,
+};
 pub use text::is_conflict_marker;
 pub use tree::{Change, Layer, Tree};

@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 
 use weir_format::escape_path;
 use weir_history::Conflict;
+use weir_history::{SHA1_ID_LENGTH, convert_submodule_id, is_submodule_alias};
 use weir_worktree::{Error, Warning, WarningKind, list_paths};
 
 use crate::operations::status::ConflictRecord;
@@ -117,13 +118,15 @@ impl From<Error> for ApiError {
             .with_detail("paths", escape_paths(&paths)),
             Error::SubmodulesChangedInGit(changes) => {
                 let arguments = match &changes[0].old_commit {
-                    Some(commit) => format!("--add --cacheinfo 160000 {commit}"),
+                    Some(commit) => format!("--add --cacheinfo 160000 {}", convert_submodule_id(commit, SHA1_ID_LENGTH)),
                     None => "--force-remove".to_owned(),
                 };
-                let hint = format!(
-                    "to commit a change, run `weir commit --allow PATH`; to drop the first, run \
-                     `git update-index {arguments} PATH`"
-                );
+                let commit_hint = if changes[0].new_commit.as_deref().is_some_and(is_submodule_alias) {
+                    "git has only an alias of the first one's SHA-256 id, so take its commit with `weir merge` or `weir cherry-pick`"
+                } else {
+                    "to commit a change, run `weir commit --allow PATH`"
+                };
+                let hint = format!("{commit_hint}; to drop the first, run `git update-index {arguments} PATH`");
                 let paths = Vec::from_iter(changes.into_iter().map(|change| change.path));
                 create_error(ErrorCode::InvalidState, &hint).with_detail("paths", escape_paths(&paths))
             }

@@ -5,10 +5,12 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
 use weir_history::{
     GitAttributes, HistoryError, SubmoduleCache, Submodules, Tree, find_submodules,
+    is_submodule_alias,
 };
 
 use super::sha256_submodules::{
-    have_different_sha256_submodules, is_sha1_id, merge_sha256_submodules,
+    AliasResolver, has_parent_with_alias, have_different_sha256_submodules, is_sha1_id,
+    merge_sha256_submodules,
 };
 use super::tree_builder::{Snapshot, TreeBuilder};
 use super::{Commit, Item, Operation, ParsedStream, Revision};
@@ -16,6 +18,7 @@ use crate::catalog::TimeQuery;
 use crate::commit::{ID_EXTENSION, RESTORED_EXTENSION, is_imported, list_git_parents};
 use crate::existing::ExistingCommits;
 use crate::lfs::{LfsChanges, needs_lfs_pointer, read_lfs_changes, write_lfs_changes};
+use crate::process::GitRepository;
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
@@ -32,13 +35,16 @@ pub(super) struct BuiltManifests {
     pub ids_without_lfs_objects: Vec<String>,
     /// A path at which a new commit has a pointer whose object is absent.
     pub absent_lfs_path: Option<Vec<u8>>,
+    /// A submodule of a new commit whose alias stands for no stored id.
+    pub unresolved_alias_path: Option<Vec<u8>>,
     /// The new manifests that have an abridged commit's false parents, each with the manifest that it names.
     pub abridged_commits: Vec<(Manifest, Id)>,
 }
 
-/// Consumes the commits of `stream`, whose branches are `branches`.
+/// Consumes the commits of `stream`, whose branches are `branches`. `repository` is its source, if git wrote it.
 pub(super) fn build_manifests(
     bridge: &Bridge<'_>,
+    repository: Option<&GitRepository<'_>>,
     stream: &mut ParsedStream,
     branches: &[String],
 ) -> Result<BuiltManifests> {
@@ -46,7 +52,9 @@ pub(super) fn build_manifests(
     let existing = &ExistingCommits::load(bridge, &build_time_query(&commits))?;
     let mut builder = Builder {
         bridge,
+        repository,
         existing,
+        aliases: AliasResolver::default(),
         snapshots: Vec::new(),
         submodules: SubmoduleCache::new(&stream.ids_without_submodules),
         attributes: GitAttributes::default(),
@@ -101,7 +109,9 @@ fn build_time_query(commits: &[Commit]) -> TimeQuery {
 
 struct Builder<'a> {
     bridge: &'a Bridge<'a>,
+    repository: Option<&'a GitRepository<'a>>,
     existing: &'a ExistingCommits,
+    aliases: AliasResolver,
     snapshots: Vec<Snapshot>,
     submodules: SubmoduleCache,
     attributes: GitAttributes,
@@ -141,7 +151,10 @@ impl Builder<'_> {
                 .apply_operation(operation)
                 .map_err(|reason| GitError::at_line(line_number, reason))?;
         }
-        let Snapshot { tree, submodules } = tree_builder.finish()?;
+        let Snapshot {
+            tree,
+            mut submodules,
+        } = tree_builder.finish()?;
         for path in submodules
             .keys()
             .filter(|path| !base.submodules.contains_key(*path))
@@ -157,10 +170,13 @@ impl Builder<'_> {
         let has_sha1_id = commit.git_id.as_deref().is_some_and(is_sha1_id);
         // The parents of an abridged commit are false, so as a new manifest it would hide the true merge bases.
         let abridged_id = self.existing.find_abridged(&commit.text);
-        for &id in abridged_id
+        let candidates = abridged_id
             .iter()
-            .chain(self.existing.find_by_text(&commit.text))
-        {
+            .chain(self.existing.find_by_text(&commit.text));
+        let likely_ids = candidates.clone().chain(&parents).copied();
+        self.aliases
+            .resolve_aliases(self.bridge, &mut submodules, likely_ids)?;
+        for &id in candidates {
             let stored_tree = self.bridge.history.load_tree(id)?;
             let header = stored_tree.layers()[0].header();
             let is_same_commit = if abridged_id == Some(id) {
@@ -198,7 +214,11 @@ impl Builder<'_> {
             }
         }
 
-        let submodules = if has_sha1_id && have_different_sha256_submodules(&parent_snapshots) {
+        let submodules = if has_sha1_id
+            && have_different_sha256_submodules(&parent_snapshots)
+            && let (Some(repository), Some(git_id)) = (self.repository, &commit.git_id)
+            && !has_parent_with_alias(repository, git_id, parents.len())?
+        {
             let merged = merge_sha256_submodules(
                 self.bridge.history,
                 &self.built.new_manifests,
@@ -213,6 +233,14 @@ impl Builder<'_> {
         } else {
             submodules
         };
+        if let Some((path, _)) = submodules.iter().find(|&(path, id)| {
+            is_submodule_alias(id)
+                && parent_snapshots
+                    .iter()
+                    .all(|parent| parent.submodules.get(path) != Some(id))
+        }) {
+            self.built.unresolved_alias_path = Some(path.clone());
+        }
         let absent_lfs_path = find_new_pointer(commit.absent_lfs_paths, &tree, &parent_snapshots);
         if absent_lfs_path.is_some() && tree.find_file(b".lfsconfig").is_none() {
             self.built

@@ -21,6 +21,7 @@ use weir_protocol::Tag;
 
 use self::parser::{Parser, StreamSource};
 use crate::commit::CommitText;
+use crate::process::GitRepository;
 use crate::tags::TAG_PREFIX;
 use crate::{Bridge, GitError, Result, Warning, WarningKind, skip_ref_manifests};
 
@@ -35,7 +36,7 @@ pub struct ImportOptions {
     /// Whether a Git LFS pointer whose object is absent is stored as the file. Otherwise it fails the import.
     pub allow_lfs_pointers: bool,
     /// Whether an abridged commit of a tree's `.git` that equals no manifest is stored, with its false parents.
-    /// Otherwise it fails the import.
+    /// Otherwise it fails the import. The same holds for a submodule's alias that stands for no stored id.
     pub allow_abridged_commits: bool,
 }
 
@@ -139,17 +140,19 @@ impl Bridge<'_> {
         sink: &dyn RecordSink,
     ) -> Result<ImportReport> {
         let stream = Parser::new(*self, input, sink, StreamSource::User).parse_stream()?;
-        self.prepare_commits(stream, options)?
+        self.prepare_commits(None, stream, options)?
             .finish_import(self, sink)
     }
 
     fn prepare_commits(
         &self,
+        repository: Option<&GitRepository<'_>>,
         mut stream: ParsedStream,
         options: &ImportOptions,
     ) -> Result<PreparedCommits> {
         let plan = branches::assign_branches(&mut stream, options)?;
-        let built = manifests::build_manifests(self, &mut stream, &plan.commit_branches)?;
+        let built =
+            manifests::build_manifests(self, repository, &mut stream, &plan.commit_branches)?;
         if let Some(path) = built
             .absent_lfs_path
             .filter(|_| !options.allow_lfs_pointers)
@@ -164,6 +167,13 @@ impl Bridge<'_> {
             } else {
                 GitError::AbsentAbridgedCommit(id)
             });
+        }
+        if !options.allow_abridged_commits
+            && let Some(path) = built.unresolved_alias_path
+        {
+            return Err(GitError::UnresolvedSubmoduleAlias(
+                escape_path(&path).to_string(),
+            ));
         }
         let abridged_git_ids = (built.abridged_commits.iter())
             .filter_map(|(manifest, _)| manifest.header().get_git_id().map(str::to_owned))

@@ -161,7 +161,9 @@ impl RepositoryImporter<'_> {
             stream.refs.insert(name, Some(revision));
         }
 
-        let mut prepared = self.bridge.prepare_commits(stream, options)?;
+        let mut prepared = self
+            .bridge
+            .prepare_commits(Some(&self.repository), stream, options)?;
         prepared.commits.existing_count += graph.known_ids.len();
         prepared.existing_ids.extend(graph.known_ids);
         Ok(prepared)

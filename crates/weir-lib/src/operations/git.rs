@@ -264,6 +264,10 @@ impl From<GitError> for ApiError {
         GitError::AmendedAbridgedCommit(_) => invalid_input.with_hint(
             "no commit was imported; run `weir commit --push` in that working tree instead",
         ),
+        GitError::UnresolvedSubmoduleAlias(_) => invalid_input.with_hint(
+            "no commit was imported; import on a full leaf after `weir pull`, or, if the source is from another \
+             repository, pass --allow-abridged-commits to store the alias",
+        ),
         GitError::Process { .. } | GitError::Request(_) => invalid_input,
         GitError::Interrupted(message) => {
             ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again")

@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::{Manifest, ManifestHeader};
-use weir_history::{Submodules, encode_submodules, find_submodules};
+use weir_history::{Submodules, encode_submodules, find_submodules, is_submodule_alias};
 
 use crate::git::{has_submodule_path, read_optional_file};
 use crate::open_tree::OpenTree;
@@ -56,7 +56,10 @@ pub(super) fn select_submodule_changes<'a>(
         inherited.get(&change.path) != change.new_commit.as_ref() && !is_side_effect(change)
     });
     let mut refused_changes = Vec::from_iter(changes.iter().copied().cloned());
-    refused_changes.retain(|change| allowed.iterate_paths().all(|path| path != change.path));
+    refused_changes.retain(|change| {
+        allowed.iterate_paths().all(|path| path != change.path)
+            || change.new_commit.as_deref().is_some_and(is_submodule_alias)
+    });
     for change in &mut refused_changes {
         change.old_commit = inherited.get(&change.path).cloned();
     }

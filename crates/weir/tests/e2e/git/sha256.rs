@@ -79,10 +79,57 @@ fn read_main_submodule(cluster: &Cluster, agent: &Agent) -> usize {
     id.trim().parse().unwrap()
 }
 
+/// Returns an agent on `task`, which upgrades `lib`, after `git rebase` onto a newer `main`.
+fn rebase_upgrade() -> (Cluster, Agent) {
+    let (cluster, agent) = import_repository();
+    import_upgrade(&cluster, &agent, "task");
+    land_task(&agent, "other", &["other"]);
+    agent.run_git("branch newest");
+    agent.run_json(&["checkout", "task"]);
+    agent.run_git("rebase newest");
+    (cluster, agent)
+}
+
 #[test]
-fn imported_private_merge_keeps_the_upgrade_of_its_second_parent() {
+fn rebased_task_keeps_its_upgrade() {
+    let (cluster, agent) = rebase_upgrade();
+    agent
+        .try_json(&["commit", "-m", "Rebased"])
+        .expect_error(1, "invalid_state");
+    agent.run_json(&["commit", "-m", "Rebased", "--allow", "lib"]);
+    agent.run_json(&["land"]);
+    assert_eq!(read_main_submodule(&cluster, &agent), 2);
+}
+
+#[test]
+fn imported_rebase_keeps_its_upgrade() {
+    let (cluster, agent) = rebase_upgrade();
+    agent.run_git("branch --move rebased");
+    let scoped = cluster.clone_agent("scoped", &["--branch", "main"]);
+    scoped
+        .try_json(&["git", "import", "../agent"])
+        .expect_error(1, "invalid_input");
+    let importer = cluster.clone_agent("importer", &[]);
+    importer.run_json(&["git", "import", "../agent", "--push"]);
+    importer.run_json(&["checkout", "rebased"]);
+    importer.run_json(&["land"]);
+    assert_eq!(read_main_submodule(&cluster, &importer), 2);
+}
+
+/// Returns an agent on `task`, whose git branch `newest` is a `main` that has upgraded `lib` since the task started.
+/// Unless `has_aliases`, its `.git` lacks the submodule, as one of 0.4.0 does.
+fn start_task_before_upgrade(has_aliases: bool) -> (Cluster, Agent) {
     let (cluster, importer) = import_repository();
-    let agent = cluster.clone_agent("merger", &[]);
+    let agent = cluster.clone_agent("merger", &["--no-daemon"]);
+    if !has_aliases {
+        let path = agent.directory.join(".git/weir/record.json");
+        let mut record: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        for name in ["aliased_submodule_ids", "commits", "position"] {
+            record.as_object_mut().unwrap().remove(name);
+        }
+        std::fs::write(path, record.to_string()).unwrap();
+    }
     start_task(&agent, "task");
     agent.write_file("work", "");
     agent.commit_and_push("Work");
@@ -91,34 +138,61 @@ fn imported_private_merge_keeps_the_upgrade_of_its_second_parent() {
     agent.run_json(&["checkout", "main"]);
     agent.run_git("branch newest");
     agent.run_json(&["checkout", "task"]);
-    agent.write_file("private", "");
-    agent.run_git("add private");
-    agent.run_git("commit -m Private");
-    agent.run_git("merge --no-edit newest");
-    agent.run_json(&["git", "import", ".", "--push"]);
-    importer.run_json(&["pull"]);
-    importer.run_json(&["checkout", "task"]);
-    importer.run_json(&["land"]);
-    assert_eq!(read_main_submodule(&cluster, &importer), 2);
+    assert!(has_aliases || agent.run_git("ls-tree newest lib").is_empty());
+    (cluster, agent)
 }
 
 #[test]
-#[should_panic(expected = "known issue: a git rebase drops the upgrade of a SHA-256 submodule")]
-fn rebased_task_keeps_its_upgrade() {
-    let (cluster, agent) = import_repository();
-    import_upgrade(&cluster, &agent, "task");
-    land_task(&agent, "other", &["other"]);
-    agent.run_git("branch newest");
-    agent.run_json(&["checkout", "task"]);
-    agent.run_git("rebase newest");
-    agent.try_json(&["commit", "-m", "Rebased"]);
-    agent.try_json(&["commit", "-m", "Rebased", "--allow", "lib"]);
+fn imported_private_merge_has_the_submodule_that_git_chose() {
+    for (has_aliases, options, expected) in [
+        (true, "--no-ff", 2),
+        (false, "--no-ff", 2),
+        (true, "--strategy=ours", 1),
+    ] {
+        let (cluster, agent) = start_task_before_upgrade(has_aliases);
+        agent.write_file("private", "");
+        agent.run_git("add private");
+        agent.run_git("commit -m Private");
+        agent.run_git(&format!("merge --no-edit {options} newest"));
+        agent.run_json(&["git", "import", ".", "--push"]);
+        let lander = cluster.clone_agent("lander", &[]);
+        lander.run_json(&["checkout", "task"]);
+        lander.run_json(&["land"]);
+        assert_eq!(read_main_submodule(&cluster, &lander), expected);
+    }
+}
+
+#[test]
+fn git_merge_takes_an_upgrade() {
+    let (cluster, agent) = start_task_before_upgrade(true);
+    agent.run_git("merge --no-edit newest");
+    agent.run_git("add --all");
+    agent.run_json(&["commit", "-m", "Merge"]);
     agent.run_json(&["land"]);
-    assert_eq!(
-        read_main_submodule(&cluster, &agent),
-        2,
-        "known issue: a git rebase drops the upgrade of a SHA-256 submodule"
-    );
+    assert_eq!(read_main_submodule(&cluster, &agent), 2);
+}
+
+#[test]
+fn git_merge_leaves_an_upgrade_out() {
+    let (cluster, agent) = start_task_before_upgrade(true);
+    agent.run_git("merge --no-edit --strategy=ours newest");
+    agent
+        .try_json(&["commit", "-m", "Merge"])
+        .expect_error(1, "invalid_state");
+    agent.run_json(&["commit", "-m", "Merge", "--allow", "lib"]);
+    agent.run_json(&["land"]);
+    assert_eq!(read_main_submodule(&cluster, &agent), 1);
+}
+
+#[test]
+fn alias_from_another_tree_is_not_committed() {
+    let (cluster, _agent) = rebase_upgrade();
+    let other = cluster.clone_agent("other", &[]);
+    other.run_git("fetch ../agent task");
+    other.run_git("cherry-pick FETCH_HEAD");
+    other
+        .try_json(&["commit", "-m", "Picked", "--allow", "lib"])
+        .expect_error(1, "invalid_state");
 }
 
 #[test]
