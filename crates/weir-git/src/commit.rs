@@ -8,7 +8,7 @@ use weir_format::limits::{
     MAX_AUTHOR_BYTES, MAX_MESSAGE_BYTES, MAX_TIME_MICROSECONDS, MIN_TIME_MICROSECONDS,
 };
 use weir_format::{Id, ManifestHeader};
-use weir_history::{History, HistoryError, encode_submodules};
+use weir_history::{History, encode_submodules};
 pub(crate) use weir_history::{REF_EXTENSION, RESTORED_EXTENSION};
 pub(crate) use weir_history::{Submodules, is_git_id};
 
@@ -214,28 +214,9 @@ pub(crate) fn is_imported(header: &ManifestHeader) -> bool {
     header.extensions.contains_key(HEADERS_EXTENSION)
 }
 
-/// Returns the manifest that is `id` in git: `id` itself, unless that only stands for a ref.
-pub fn skip_ref_manifests(history: &History, mut id: Id) -> Result<Id> {
-    let convert_error = |error| match error {
-        HistoryError::NotVisible(id) => HistoryError::HistoryMissing { missing: vec![id] },
-        error => error,
-    };
-    loop {
-        let manifest = history.read_manifest(id).map_err(convert_error)?;
-        let header = manifest.header();
-        match header.parents[..] {
-            [parent]
-                if header.extensions.contains_key(REF_EXTENSION)
-                    && history
-                        .diff(Some(parent), Some(id))
-                        .map_err(convert_error)?
-                        .is_empty() =>
-            {
-                id = parent
-            }
-            _ => return Ok(id),
-        }
-    }
+/// As [`History::skip_ref_manifests`], with this crate's error.
+pub fn skip_ref_manifests(history: &History, id: Id) -> Result<Id> {
+    Ok(history.skip_ref_manifests(id)?)
 }
 
 /// Returns the parents of `header` in git, with the mainline first.

@@ -7,6 +7,7 @@ use weir_history::{DELETED_REF_VALUE, RecordSink, Tree};
 use weir_protocol::BranchRecord;
 
 use crate::commit::{REF_EXTENSION, is_imported};
+use crate::export::find_landed_source;
 use crate::{Bridge, Result, Warning, WarningKind, skip_ref_manifests};
 
 pub(crate) struct RefManifestWriter<'a> {
@@ -76,8 +77,24 @@ impl RefManifestWriter<'_> {
                 }
             }
         }
+        let kept_id = id;
+        if !record.is_some_and(BranchRecord::is_protected)
+            && let Some(time) = self.find_later_deletion_time(branch, &tree)?
+        {
+            self.sink.flush()?;
+            let open_heads = self.bridge.store.list_heads(Some(branch), true)?;
+            if open_heads
+                .iter()
+                .any(|head| head.id == id && head.time_microseconds <= time)
+            {
+                let head = history.load_tree(id)?;
+                let pointer = self.build_new_pointer(&head, branch, RefAction::Point, time + 1)?;
+                self.sink.write_manifest(&pointer)?;
+                id = pointer.id();
+            }
+        }
         for head in heads.iter().filter(|head| !head.closed) {
-            if head.id != id
+            if head.id != kept_id
                 && Some(head.id) != protected_tip
                 && history.find_independent_heads(&[skip_ref_manifests(history, head.id)?, tip])?
                     == [tip]
@@ -171,14 +188,24 @@ impl RefManifestWriter<'_> {
         Ok(false)
     }
 
-    /// Returns the manifests that close every open head of `branch`.
+    /// Returns the manifests that close every open head of `branch`, or else delete its landed commit.
     pub(crate) fn plan_deletion(&self, branch: &str) -> Result<HeadChange> {
-        let heads = self.bridge.store.list_heads(Some(branch), true)?;
-        let manifests = heads
-            .iter()
-            .map(|head| {
-                let tree = self.bridge.history.load_tree(head.id)?;
-                build_manifest(&tree, branch, RefAction::Delete, get_time(&tree))
+        let heads = self.bridge.store.list_heads(Some(branch), false)?;
+        let mut ids = Vec::from_iter(heads.iter().filter(|head| !head.closed).map(|head| head.id));
+        if ids.is_empty() {
+            ids.extend(find_landed_source(self.bridge, &heads)?);
+        }
+        let manifests = ids
+            .into_iter()
+            .map(|id| {
+                let tree = self.bridge.history.load_tree(id)?;
+                // Only its time ranks a deletion before the manifest that closes a landed commit.
+                build_manifest(
+                    &tree,
+                    branch,
+                    RefAction::Delete,
+                    heads[0].time_microseconds + 1,
+                )
             })
             .collect::<Result<Vec<_>>>()?;
         Ok(HeadChange {
@@ -220,21 +247,10 @@ impl RefManifestWriter<'_> {
         }
 
         let mut action = RefAction::Point;
-        // Once the new head is closed, only its time ranks it before an earlier deletion.
-        for head in self.bridge.store.list_heads(Some(branch), false)? {
-            let order = Some((head.time_microseconds, Id([u8::MAX; 32])));
-            if order <= newest_other || head.time_microseconds < get_time(tip) {
-                break;
-            }
-            let manifest = self.bridge.history.read_manifest(head.id)?;
-            if manifest
-                .header()
-                .extensions
-                .get(REF_EXTENSION)
-                .is_some_and(|value| value == DELETED_REF_VALUE)
-            {
-                (newest_other, action) = (order, RefAction::PointWithAuthor);
-            }
+        let deletion_time = self.find_later_deletion_time(branch, tip)?;
+        let order = deletion_time.map(|time| (time, Id([u8::MAX; 32])));
+        if order > newest_other {
+            (newest_other, action) = (order, RefAction::PointWithAuthor);
         }
 
         let mut change = HeadChange::default();
@@ -259,6 +275,22 @@ impl RefManifestWriter<'_> {
                 .push(self.build_closing_manifest(id, branch)?);
         }
         Ok(change)
+    }
+
+    /// Returns the time of the newest deletion of `branch`, unless `tip` is newer. Once a head is closed, only its time
+    /// ranks it before that deletion.
+    fn find_later_deletion_time(&self, branch: &str, tip: &Tree) -> Result<Option<i64>> {
+        for head in self.bridge.store.list_heads(Some(branch), false)? {
+            if head.time_microseconds < get_time(tip) {
+                break;
+            }
+            let manifest = self.bridge.history.read_manifest(head.id)?;
+            let value = manifest.header().extensions.get(REF_EXTENSION);
+            if value.is_some_and(|value| value == DELETED_REF_VALUE) {
+                return Ok(Some(head.time_microseconds));
+            }
+        }
+        Ok(None)
     }
 
     /// An earlier pointer that was closed or continued never becomes a head again, so this takes a later time.

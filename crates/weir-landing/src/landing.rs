@@ -154,6 +154,9 @@ impl Landing {
             .map(|parent| parent.header().time_microseconds)
             .filter(|&time| time < clock_time + LANDING_CLOCK_RESOLUTION_MICROSECONDS)
             .fold(clock_time, i64::max);
+        // A manifest that only stands for a git ref has the author `weir`. An unreadable commit must not stop the landing.
+        let commit = (context.history.skip_ref_manifests(source.id()))
+            .and_then(|id| context.history.read_manifest(id));
         let source_branch = &source.header().branch;
         let message = match &self.message {
             Some(message) => message.clone(),
@@ -165,7 +168,7 @@ impl Landing {
             baseline: None,
             closed: false,
             branch: branch.to_owned(),
-            author: source.header().author.clone(),
+            author: commit.as_ref().unwrap_or(source).header().author.clone(),
             time_microseconds,
             message,
             extensions: BTreeMap::new(),

@@ -125,7 +125,8 @@ impl Mirror {
     /// Returns the heads of the unprotected branches that [`Mirror::advertise`] lists.
     pub fn list_advertised_heads(&self, bridge: &Bridge<'_>) -> Result<Vec<Id>> {
         let named_refs = &mut self.state.lock().named_refs;
-        let mut selection = Selection::build(bridge, &[BRANCH_PREFIX.to_owned()], named_refs)?;
+        let prefixes = named_refs.list_push_prefixes(bridge)?;
+        let mut selection = Selection::build(bridge, &prefixes, named_refs)?;
         selection
             .heads
             .retain(|name, _| !selection.protected_names.contains(name));
@@ -144,7 +145,11 @@ impl Mirror {
         let mut state = needs_update.then(|| self.state.lock());
         let mut arguments = Vec::new();
         if let Some(state) = &mut state {
-            let mut heads = self.update_refs(bridge, state, &[BRANCH_PREFIX.to_owned()])?;
+            let prefixes = match service {
+                Service::ReceivePack => state.named_refs.list_push_prefixes(bridge)?,
+                _ => vec![BRANCH_PREFIX.to_owned()],
+            };
+            let mut heads = self.update_refs(bridge, state, &prefixes)?;
             if service == Service::ReceivePack {
                 heads.retain(|_, head| hidden_heads.contains(head));
                 for name in state.refs.protected_names.iter().chain(heads.keys()) {

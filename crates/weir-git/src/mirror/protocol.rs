@@ -5,6 +5,7 @@ use std::io::{self, Read};
 
 use bstr::ByteSlice;
 
+use super::refs::CHECKPOINT_NAMESPACE;
 use crate::commit::is_git_id;
 use crate::{GitError, Result};
 
@@ -165,13 +166,17 @@ impl PushRequest {
     }
 }
 
-/// Returns the `advertisement` of `git receive-pack` with each of `names` as a ref to the null id.
+/// Returns the `advertisement` of `git receive-pack` with each of `names` as a ref to the null id. Each checkpoint
+/// becomes a `.have` line, which names a commit and no ref.
 pub(super) fn append_null_refs(
     mut advertisement: &[u8],
     names: &BTreeSet<String>,
 ) -> Result<Vec<u8>> {
     let mut lines = Vec::new();
-    while let Some(line) = read_packet(&mut advertisement)? {
+    while let Some(mut line) = read_packet(&mut advertisement)? {
+        if let Some(start) = line.find(format!(" {CHECKPOINT_NAMESPACE}")) {
+            line.splice(start..line.find_byte(0).unwrap_or(line.len()), *b" .have");
+        }
         lines.push(line);
     }
     let first_line = lines.first().cloned().unwrap_or_default();

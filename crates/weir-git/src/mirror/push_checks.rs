@@ -60,7 +60,11 @@ impl PushImporter<'_> {
             (Some(git_id), Some(new_id)) if self.repository.is_ancestor(git_id, new_id)? => {
                 Ok(Ok(()))
             }
-            _ if self.bridge.store.list_heads(Some(branch), true)?.is_empty() => Ok(Ok(())),
+            (None, _) | (_, None)
+                if self.bridge.store.list_heads(Some(branch), true)?.is_empty() =>
+            {
+                Ok(Ok(()))
+            }
             _ => refuse(&format!(
                 "the branch has other commits; run `git pull origin {branch}` first"
             )),

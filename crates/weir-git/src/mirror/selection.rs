@@ -31,6 +31,22 @@ impl NamedRefs {
         named_refs
     }
 
+    /// Returns the prefixes whose refs a push is shown. They include each name without an open head: only git knows
+    /// whether a push is forced, so it must see a landed branch to check the ancestry.
+    pub(super) fn list_push_prefixes(&self, bridge: &Bridge<'_>) -> Result<Vec<String>> {
+        let mut prefixes = vec![BRANCH_PREFIX.to_owned()];
+        for (name, ()) in self.0.iter().rev() {
+            if bridge
+                .store
+                .list_heads(name.strip_prefix(BRANCH_PREFIX), true)?
+                .is_empty()
+            {
+                prefixes.push(name.clone());
+            }
+        }
+        Ok(prefixes)
+    }
+
     pub(super) fn insert(&mut self, name: &str) {
         self.0.put(name.to_owned(), ());
     }
@@ -80,7 +96,9 @@ impl Selection {
                 && let Some(head) = find_named_head(bridge, name)?
             {
                 selection.add_ref(name, head);
-                if name.starts_with(BRANCH_PREFIX) {
+                // Each push lists the landed branches, which must not displace the open ones.
+                let is_listing = prefixes[0] == BRANCH_PREFIX && named_refs.0.contains(name);
+                if name.starts_with(BRANCH_PREFIX) && !is_listing {
                     named_refs.insert(name);
                 }
             }

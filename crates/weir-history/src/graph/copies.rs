@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use weir_format::{GIT_HEADERS_EXTENSION, Id};
 
-use crate::{History, REF_EXTENSION, Result, find_submodules};
+use crate::{History, HistoryError, REF_EXTENSION, Result, find_submodules};
 
 const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
 /// How many manifests of one second beyond [`CopyIndex::MAX_GENERATION_OFFSET`] are candidates.
@@ -78,6 +78,30 @@ impl CopyIndex {
 }
 
 impl History {
+    /// Returns the manifest that is `id` in git: `id` itself, unless that only stands for a ref.
+    pub fn skip_ref_manifests(&self, mut id: Id) -> Result<Id> {
+        let convert_error = |error| match error {
+            HistoryError::NotVisible(id) => HistoryError::HistoryMissing { missing: vec![id] },
+            error => error,
+        };
+        loop {
+            let manifest = self.read_manifest(id).map_err(convert_error)?;
+            let header = manifest.header();
+            match header.parents[..] {
+                [parent]
+                    if header.extensions.contains_key(REF_EXTENSION)
+                        && self
+                            .diff(Some(parent), Some(id))
+                            .map_err(convert_error)?
+                            .is_empty() =>
+                {
+                    id = parent
+                }
+                _ => return Ok(id),
+            }
+        }
+    }
+
     /// Returns the first of the visible `candidates`, which a [`CopyIndex`] has found, that is a copy of `id`.
     pub fn find_copy(&self, id: Id, candidates: impl Iterator<Item = Id>) -> Result<Option<Id>> {
         for candidate in candidates {

@@ -59,6 +59,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
 
         // This comes first, so that if `REV` already means an earlier attempt's commit, that attempt's record exists.
         let named_id = wait_for_revision(&self.revision, session, context)?.id;
+        let named_id = find_named_commit(named_id, session, context)?;
         let start_time = Instant::now();
         if let Some(outcome) = find_pending_outcome(record, false, session, context)?
             && !is_other_pick_pending(record, outcome.id, session)?
@@ -140,6 +141,18 @@ impl<const REVERTS: bool> PickRequest<REVERTS> {
                 format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.")
             }
         })
+    }
+}
+
+/// Returns `id`, or its commit if it only stands for a git ref. A scoped leaf fetches that.
+fn find_named_commit(id: Id, session: &Session, context: &Context) -> ApiResult<Id> {
+    loop {
+        match session.leaf.queries.history().skip_ref_manifests(id) {
+            Err(weir_history::HistoryError::HistoryMissing { missing }) => {
+                session.leaf.wait_until_visible(missing[0], context)?
+            }
+            result => return Ok(result?),
+        };
     }
 }
 

@@ -363,3 +363,101 @@ fn landed_branch_does_not_mean_an_earlier_deletion_of_a_newer_commit() {
     person.run_git(&["fetch", "origin", "task"]);
     assert_eq!(person.run_git(&["rev-parse", "FETCH_HEAD"]), expected);
 }
+
+fn land_and_wait_until_closed(agent: &crate::support::Agent) {
+    agent.run_json(&["pull"]);
+    agent.run_json(&["checkout", "task"]);
+    agent.run_json(&["land"]);
+    wait_until("the task is closed", || {
+        list_open_heads(agent, "task").is_empty()
+    });
+}
+
+#[test]
+fn landed_branch_takes_a_diverged_push_only_if_it_is_forced_and_can_be_deleted() {
+    let (_cluster, agent, _server, person) = start_repository(2);
+    let parent = person.run_git(&["rev-parse", "main"]);
+    let diverged = push_commit_with_time(&person, "diverged", 10, &parent);
+    push_commit_with_time(&person, "landed", 20, &parent);
+    land_and_wait_until_closed(&agent);
+    let refspec = format!("{diverged}:refs/heads/task");
+    person.expect_failure(&["push", "origin", &refspec], "rejected");
+    person.run_git(&["push", "--force", "origin", &refspec]);
+    land_and_wait_until_closed(&agent);
+    person.run_git(&["push", "origin", ":task"]);
+    person.expect_failure(&["fetch", "origin", "task"], "couldn't find remote ref");
+}
+
+#[test]
+fn mirror_push_deletes_no_internal_ref() {
+    let (cluster, _agent, _server, person) = start_repository(2);
+    person.run_git(&["clone", "--bare", ".", "../bare"]);
+    let bare = cluster.get_root().join("bare");
+    fs::copy(person.directory.join(".git/config"), bare.join("config")).unwrap();
+    person.run_git(&["--git-dir=../bare", "push", "--mirror", "origin"]);
+}
+
+#[test]
+fn imported_branch_that_landed_does_not_mean_an_earlier_deletion_of_a_newer_commit() {
+    let (_cluster, agent, _server, person) = start_repository(2);
+    let parent = person.run_git(&["rev-parse", "main"]);
+    push_commit_with_time(&person, "rejected", 20, &parent);
+    person.run_git(&["push", "origin", ":task"]);
+    let stream = format!(
+        "commit refs/heads/task\ncommitter A <a> 10 +0000\ndata 0\nfrom {parent}\nM 644 inline landed\ndata 0\n"
+    );
+    run_git(
+        &person.directory,
+        &["fast-import", "--force"],
+        stream.as_bytes(),
+    );
+    agent.run_json(&["pull"]);
+    for _ in 0..2 {
+        agent.run_json(&[
+            "git",
+            "import",
+            person.directory.to_str().unwrap(),
+            "--push",
+        ]);
+        assert_eq!(list_open_heads(&agent, "task").len(), 1);
+    }
+    land_and_wait_until_closed(&agent);
+    assert_eq!(read_file(&agent, "task", "landed"), "");
+}
+
+/// Pushes the files `fix` and `debug` to `task`, and rewinds it to the first.
+fn push_rewound_branch(person: &Person) {
+    let fix = push_commit_with_time(person, "fix", 10, &person.run_git(&["rev-parse", "main"]));
+    push_commit_with_time(person, "debug", 20, &fix);
+    person.run_git(&["push", "--force", "origin", "task~1:task"]);
+}
+
+#[test]
+fn rewound_branch_is_picked_and_lands_with_the_author_of_its_commit() {
+    let (cluster, agent, _server, person) = start_repository(2);
+    push_rewound_branch(&person);
+    let scoped = cluster.clone_agent("scoped", &["--branch", "main", "--depth", "1"]);
+    for leaf in [&agent, &scoped] {
+        crate::git_directory::start_task(leaf, "picked");
+        leaf.run_json(&["pull"]);
+        leaf.run_json(&["cherry-pick", "task"]);
+        assert!(leaf.directory.join("fix").exists());
+        leaf.run_json(&["revert", "task"]);
+        assert!(!leaf.directory.join("fix").exists());
+    }
+    land_and_wait_until_closed(&agent);
+    assert_eq!(agent.run_json(&["show", "main"])["author"], "A <a>");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the parent of a rewound git branch is its own commit")]
+fn parent_of_a_rewound_branch_lacks_its_commit() {
+    let (_cluster, agent, _server, person) = start_repository(2);
+    push_rewound_branch(&person);
+    agent.run_json(&["pull"]);
+    assert_ne!(
+        agent.run(&["cat", "task~1", "fix"]).exit_status,
+        Some(0),
+        "known issue: the parent of a rewound git branch is its own commit"
+    );
+}
