@@ -1,6 +1,7 @@
 //! Export to a fast-import stream or to a git repository.
 
 mod commits;
+mod hash_function;
 mod plan;
 mod refs;
 mod repository;

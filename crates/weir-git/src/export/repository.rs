@@ -14,7 +14,6 @@ use crate::lfs::LfsStore;
 use crate::process::{GitRepository, join_lines};
 use crate::{Bridge, Result};
 
-const SHA256_ID_LENGTH: usize = 64;
 /// Exists in a new repository until `git init` has succeeded.
 const INCOMPLETE_MARKER: &str = "weir-incomplete";
 
@@ -108,25 +107,6 @@ impl Bridge<'_> {
             repository.run(&["config", name, value], b"")?;
         }
         Ok(fs::remove_file(path.join(INCOMPLETE_MARKER))?)
-    }
-
-    /// Returns whether the history was imported from a repository of SHA-256. If both hash functions were imported, the
-    /// oldest imported commit on the mainline of `main` decides.
-    pub(crate) fn uses_sha256(&self) -> Result<bool> {
-        let roots = self.store.list_imported_roots()?;
-        let mut id_length = roots.first().map(String::len);
-        if roots.iter().any(|root| Some(root.len()) != id_length) {
-            let heads = refs::list_branch_heads(self, &[])?;
-            let mut next_id = heads.get("main").map(|heads| heads[0]);
-            while let Some(id) = next_id
-                && self.is_visible(id)?
-            {
-                let manifest = self.history.read_manifest(id)?;
-                id_length = manifest.header().get_git_id().map(str::len).or(id_length);
-                next_id = manifest.header().parents.first().copied();
-            }
-        }
-        Ok(id_length == Some(SHA256_ID_LENGTH))
     }
 }
 

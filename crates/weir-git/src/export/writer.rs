@@ -6,7 +6,10 @@ use std::io::{self, BufRead, Write};
 use bstr::ByteSlice;
 use gix_validate::path::component;
 use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, Reference, escape_path};
-use weir_history::{Change, SubmoduleCache, Tree, get_git_mode, is_occupied, quote_path};
+use weir_history::{
+    Change, SHA1_ID_LENGTH, SHA256_ID_LENGTH, SubmoduleCache, Tree, convert_submodule_id,
+    get_git_mode, is_occupied, quote_path,
+};
 
 use super::ExportedRef;
 use super::plan::ExportPlan;
@@ -58,6 +61,8 @@ pub(super) struct StreamWriter<'a> {
     destination: Option<Destination<'a>>,
     lfs_rules: LfsRules<'a>,
     submodules: SubmoduleCache,
+    /// The length of the ids of `destination`, once it is needed.
+    id_length: Option<usize>,
     warnings: BTreeSet<Warning>,
 }
 
@@ -81,6 +86,7 @@ impl<'a> StreamWriter<'a> {
             destination,
             lfs_rules: LfsRules::new(bridge.history),
             submodules: SubmoduleCache::new(&ids_without_submodules),
+            id_length: None,
             warnings: BTreeSet::new(),
         }
     }
@@ -387,10 +393,25 @@ impl<'a> StreamWriter<'a> {
             let is_changed = old_submodules.get(path) != Some(commit)
                 || header.extensions.contains_key(RESTORED_EXTENSION);
             if is_changed && !is_occupied(tree, path) {
+                let commit =
+                    convert_submodule_id(commit, self.read_id_length()?.unwrap_or(commit.len()));
                 commands += &format!("M 160000 {commit} {}\n", quote_path(path));
             }
         }
         Ok(commands)
+    }
+
+    fn read_id_length(&mut self) -> Result<Option<usize>> {
+        if let (None, Some(destination)) = (self.id_length, &self.destination) {
+            let format = destination
+                .repository
+                .run(&["rev-parse", "--show-object-format"], b"")?;
+            self.id_length = Some(match format.trim() {
+                b"sha256" => SHA256_ID_LENGTH,
+                _ => SHA1_ID_LENGTH,
+            });
+        }
+        Ok(self.id_length)
     }
 
     fn write_lfs_pointer(&mut self, content: Reference, lfs_store: &LfsStore) -> Result<usize> {

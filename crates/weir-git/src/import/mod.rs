@@ -226,6 +226,7 @@ pub(crate) struct PreparedCommits {
 
 impl PreparedCommits {
     fn finish_import(self, bridge: &Bridge<'_>, sink: &dyn RecordSink) -> Result<ImportReport> {
+        bridge.keep_hash_function(&self.new_manifests, sink)?;
         for manifest in &self.new_manifests {
             sink.write_manifest(manifest)?;
         }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::copies::push_deletion;
-use crate::git_directory::{GitUser, land_task, start_project, start_task};
+use crate::git_directory::{GitUser, land_task, start_task};
 use crate::support::{Agent, Cluster, Signal, get_string, run_git};
 
 /// Imports `main`, which has the submodule `lib`, and `feature`, which adds the file `feature`.
@@ -196,9 +196,25 @@ fn alias_from_another_tree_is_not_committed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a SHA-256 side branch changes the git ids of main")]
 fn side_branch_leaves_the_git_ids_of_a_main_that_began_in_weir() {
-    let (cluster, agent) = start_project();
+    check_git_id_of_main_after_import(true);
+}
+
+#[test]
+#[should_panic(expected = "a SHA-256 side branch changes the git ids of main")]
+fn side_branch_from_a_leaf_without_main_leaves_its_git_ids() {
+    check_git_id_of_main_after_import(false);
+}
+
+fn check_git_id_of_main_after_import(has_importer_main: bool) {
+    let cluster = Cluster::start(2);
+    let importer = cluster.clone_agent("importer", &["--no-daemon"]);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "");
+    agent.commit_and_push("Start");
+    if has_importer_main {
+        importer.run_json(&["pull"]);
+    }
     let export_main = |name: &str| {
         agent.run_json(&["git", "export", &format!("../{name}")]);
         run_git(&cluster.get_root().join(name), &["rev-parse", "main"], b"")
@@ -206,13 +222,18 @@ fn side_branch_leaves_the_git_ids_of_a_main_that_began_in_weir() {
     let expected = export_main("before");
     let source = cluster.get_root().join("source");
     run_git(&source, &["init", "--bare", "--object-format=sha256"], b"");
-    let stream = b"commit refs/heads/vendor\ncommitter A <a> 1 +0000\ndata 0\n";
-    run_git(&source, &["fast-import"], stream);
-    agent.run_json(&["git", "import", "../source", "--push"]);
+    let stream = format!(
+        "commit refs/heads/vendor\ncommitter A <a> 1 +0000\ndata 0\nM 160000 {:064} lib\n",
+        1
+    );
+    run_git(&source, &["fast-import"], stream.as_bytes());
+    importer.run_json(&["git", "import", "../source"]);
+    importer.run_json(&["push"]);
+    agent.run_json(&["pull"]);
     assert_eq!(
         export_main("after"),
         expected,
-        "known issue: a SHA-256 side branch changes the git ids of main"
+        "a SHA-256 side branch changes the git ids of main"
     );
 }
 
