@@ -30,6 +30,11 @@ class ClientTest(unittest.TestCase):
         for path, content in files.items():
             self.assertEqual(other_client.read_file(result["id"], path), content)
 
+    def test_executable_file_keeps_its_mode(self) -> None:
+        manifest_id = self.client.push_files({"a": b"1"}, "modes", "Add", frozenset("a"))["id"]
+        files = self.client.list_records(f"/v1/manifests/{manifest_id}/files", "files")
+        self.assertEqual([file["mode"] for file in files], ["executable"])
+
     def test_second_push_keeps_the_files_of_the_first(self) -> None:
         self.client.push_files({"a": b"1"}, "chain", "First")
         manifest_id = self.client.push_files({"b": b"2"}, "chain", "Second")["id"]

@@ -10,6 +10,7 @@ import http.client
 import json
 import os
 import ssl
+import stat
 import sys
 import time
 import tomllib
@@ -136,13 +137,20 @@ class Client:
             if self.hub_index == serving_index:
                 return head
 
-    def push_files(self, files: Mapping[str, bytes], branch: str, message: str) -> JsonObject:
+    def push_files(
+        self,
+        files: Mapping[str, bytes],
+        branch: str,
+        message: str,
+        executable_paths: frozenset[str] = frozenset(),
+    ) -> JsonObject:
         """Pushes a check-in that writes `files` on top of the commit that `branch` names."""
         parent = self.resolve_on_serving_hub(branch)
         entries = []
         for path, content in files.items():
             blob = self.request_json("POST", "/v1/blobs", content)
-            entries.append({"path": path, "mode": "file", "id": blob["id"], "kind": blob["kind"]})
+            mode = "executable" if path in executable_paths else "file"
+            entries.append({"path": path, "mode": mode, "id": blob["id"], "kind": blob["kind"]})
         manifest = {
             "parents": [] if parent is None else [parent],
             "baseline": "auto",
@@ -222,7 +230,11 @@ def main() -> None:
         client = Client.load(arguments.config)
         if arguments.command == "push":
             files = {path.as_posix(): path.read_bytes() for path in arguments.files}
-            print(json.dumps(client.push_files(files, arguments.branch, arguments.message)))
+            executable_paths = frozenset(
+                path for path in files if Path(path).stat().st_mode & stat.S_IXUSR
+            )
+            result = client.push_files(files, arguments.branch, arguments.message, executable_paths)
+            print(json.dumps(result))
         else:
             events = client.follow_events("start" if arguments.from_start else None)
             for manifest in islice(events, arguments.count):

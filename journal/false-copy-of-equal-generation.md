@@ -9,5 +9,6 @@
 **Fix.** At equal generations, the parents in git must have the same seconds.
 
 **Cost.** The parents are read for each match. Commits without a git id still match if their different parents have one second too, or if the node lacks their history.
+`commits_whose_different_parents_have_one_time_are_no_copies` is expected to fail; no fix was tried.
 
 **Test.** `commits_of_one_generation_whose_parents_have_other_times_are_no_copies` in crates/weir/tests/e2e/git/copies.rs.

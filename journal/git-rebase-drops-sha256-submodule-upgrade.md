@@ -1,11 +1,17 @@
-# A git rebase drops the upgrade of a SHA-256 submodule (open)
+# A git rebase dropped the upgrade of a SHA-256 submodule
 
 **Found by** an independent tester (a model).
 
-**Symptom.** After `git rebase` and `weir commit`, a task lands without its upgrade.
+**Symptom.** After `git rebase` and `weir commit`, a task landed without its upgrade. Nor could `git merge` leave one out.
 
-**Cause.** A tree's `.git` uses SHA-1, so [the check of its index](git-rebase-drops-submodule-change.md) sees no such submodule.
+**Cause.** A tree's `.git` uses SHA-1 and left such submodules out, so [the check of its index](git-rebase-drops-submodule-change.md) saw none.
 
-**Fix.** None was tried, for lack of time. weir would have to compare the manifests before and after the rebase, and keep the difference until the next commit.
+**Fix.** git needs no object for a submodule, so `.git` has an alias: 8 fixed bytes, and 12 of a hash of the id. The record of `.git` keeps the real ids for `weir commit --allow`. An import finds them in
+the stored manifests, since its source may be a clone of a tree. Both refuse an alias that they cannot resolve.
 
-**Test.** `rebased_task_keeps_its_upgrade` in crates/weir/tests/e2e/git/sha256.rs is expected to fail.
+**Failed attempt.** The first alias had the id's own first 12 bytes. The tests' ids differ only in their last digit, so git saw no change.
+
+**Cost.** From reading: `git submodule update` now finds such a submodule and cannot check out its alias, and an import reads every manifest before it refuses one.
+A `.git` of an earlier release goes on without aliases, since git would take the first for an addition. The changelog has the upgrade step.
+
+**Tests.** `rebased_task_keeps_its_upgrade` and the five after it in crates/weir/tests/e2e/git/sha256.rs.

@@ -1,11 +1,19 @@
-# A SHA-256 side branch changes the git ids of a `main` that began in weir (open)
+# A SHA-256 side branch changed the git ids of a `main` that began in weir (partly open)
 
 **Found by** an independent tester (a model).
 
-**Symptom.** After such an import, a new git server uses SHA-256, and existing clones cannot fetch from it.
+**Symptom.** After such an import, a new git server used SHA-256, and existing clones could not fetch from it.
 
-**Cause.** A new repository takes the hash function of the imported roots, and such a `main` has none.
+**Cause.** A new repository took the hash function of the imported roots, and such a `main` has none.
 
-**Fix.** None was tried. Choosing SHA-1 for such a `main` would change the ids that earlier releases have served for the same history, so the choice has to be recorded.
+**Fix.** The first import of a SHA-256 root beside an existing `main` first writes a closed manifest on `weir/keep-hash-function`. With that, `main` decides. An export writes an
+[alias](git-rebase-drops-sha256-submodule-upgrade.md) for a submodule of the other hash function, so that a SHA-1 repository can hold the side branch.
 
-**Test.** `side_branch_leaves_the_git_ids_of_a_main_that_began_in_weir` in crates/weir/tests/e2e/git/sha256.rs is expected to fail.
+**Rejected.** Always letting `main` decide: that changes the ids that earlier releases serve, and those of an imported history when a `main` begins later. A mark in the imported root: one source must give the same manifests everywhere.
+
+**Cost.** A repository has one hash function, so the side branch has its original ids only in an export to an existing SHA-256 repository.
+
+**Open.** Nothing orders an import and a first commit that did not see each other, and a server may have served either first. Such an import, like one by 0.4.0, still gives SHA-256.
+`side_branch_from_a_leaf_without_main_leaves_its_git_ids` is expected to fail.
+
+**Test.** `side_branch_leaves_the_git_ids_of_a_main_that_began_in_weir` in crates/weir/tests/e2e/git/sha256.rs.

@@ -83,6 +83,8 @@ impl GitRepository<'_> {
             .env("GIT_GRAFT_FILE", "/dev/null/absent")
             .env("GIT_REF_PARANOIA", "1")
             .args(["--no-replace-objects", "-c", "core.ignorecase=false"])
+            // The caller has named the repository, which `explicit` asks for.
+            .args(["-c", "safe.bareRepository=all"])
             .args(arguments)
             .current_dir(&path);
         Ok(command)

@@ -346,3 +346,19 @@ fn a_merge_keeps_the_conversion_of_a_file_that_already_had_the_lfs_attribute() {
         pointer
     );
 }
+
+#[test]
+fn export_works_if_git_allows_only_explicit_bare_repositories() {
+    let (cluster, agent) = crate::git_directory::start_project();
+    let config_path = cluster.get_root().join("gitconfig");
+    std::fs::write(&config_path, "[safe]\nbareRepository = explicit\n").unwrap();
+    let mut command = agent.build_command(&["git", "export", "../exported"]);
+    assert!(
+        command
+            .env("GIT_CONFIG_GLOBAL", config_path)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+}

@@ -305,6 +305,21 @@ fn commits_with_one_time_message_and_tree_but_other_parents_are_no_copies() {
 
 #[test]
 fn commits_of_one_generation_whose_parents_have_other_times_are_no_copies() {
+    assert_eq!(land_similar_commits(11), "1");
+}
+
+#[test]
+#[should_panic(expected = "known issue: different commits of a stream are taken for copies")]
+fn commits_whose_different_parents_have_one_time_are_no_copies() {
+    assert_eq!(
+        land_similar_commits(12),
+        "1",
+        "known issue: different commits of a stream are taken for copies"
+    );
+}
+
+/// Lands a task with a commit that equals one of `main` but for its parent. Returns the resulting file `flag`.
+fn land_similar_commits(main_parent_seconds: u32) -> String {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
     let commits = [
@@ -312,7 +327,7 @@ fn commits_of_one_generation_whose_parents_have_other_times_are_no_copies() {
         ("task", 12, "from refs/heads/main\n", "flag", 2),
         ("task", 13, "", "flag", 1),
         ("task", 15, "", "work", 1),
-        ("main", 11, "", "flag", 3),
+        ("main", main_parent_seconds, "", "flag", 3),
         ("main", 13, "", "flag", 1),
         ("main", 14, "", "flag", 0),
     ]
@@ -326,5 +341,5 @@ fn commits_of_one_generation_whose_parents_have_other_times_are_no_copies() {
     agent.run_json(&["git", "import", "../stream", "--push"]);
     agent.run_json(&["checkout", "task"]);
     agent.run_json(&["land"]);
-    assert_eq!(agent.run_json(&["cat", "main", "flag"])["content"], "1");
+    get_string(&agent.run_json(&["cat", "main", "flag"]), "content")
 }

@@ -208,18 +208,6 @@ fn side_branch_from_a_leaf_without_main_leaves_its_git_ids() {
 
 fn check_git_id_of_main_after_import(has_importer_main: bool) {
     let cluster = Cluster::start(2);
-    let importer = cluster.clone_agent("importer", &["--no-daemon"]);
-    let agent = cluster.clone_agent("agent", &[]);
-    agent.write_file("file", "");
-    agent.commit_and_push("Start");
-    if has_importer_main {
-        importer.run_json(&["pull"]);
-    }
-    let export_main = |name: &str| {
-        agent.run_json(&["git", "export", &format!("../{name}")]);
-        run_git(&cluster.get_root().join(name), &["rev-parse", "main"], b"")
-    };
-    let expected = export_main("before");
     let source = cluster.get_root().join("source");
     run_git(&source, &["init", "--bare", "--object-format=sha256"], b"");
     let stream = format!(
@@ -227,6 +215,21 @@ fn check_git_id_of_main_after_import(has_importer_main: bool) {
         1
     );
     run_git(&source, &["fast-import"], stream.as_bytes());
+    let importer = cluster.clone_agent("importer", &["--no-daemon"]);
+    if !has_importer_main {
+        cluster.stop();
+        importer.run_json(&["git", "import", "../source"]);
+        cluster.restart();
+    }
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "");
+    agent.commit_and_push("Start");
+    let export_main = |name: &str| {
+        agent.run_json(&["git", "export", &format!("../{name}")]);
+        run_git(&cluster.get_root().join(name), &["rev-parse", "main"], b"")
+    };
+    let expected = export_main("before");
+    importer.run_json(&["pull"]);
     importer.run_json(&["git", "import", "../source"]);
     importer.run_json(&["push"]);
     agent.run_json(&["pull"]);

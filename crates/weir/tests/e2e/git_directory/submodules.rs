@@ -254,3 +254,25 @@ fn git_merge_that_replaces_a_weir_merge_and_omits_an_upgrade_is_refused() {
     agent.run_git("merge --no-edit --strategy=ours upgraded");
     expect_refusal(&agent, &["commit", "-m", "Merge"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a merge that git repeated takes the upgrade")]
+fn upgrade_that_git_leaves_out_after_aborting_a_weir_merge_is_not_committed() {
+    let (_cluster, agent) = start_imported_task(&format_submodule(2));
+    agent.write_file("both", "theirs\n");
+    let id = agent.commit_and_push("Theirs");
+    agent.run_git("branch upgraded");
+    start_task(&agent, "merged");
+    agent.write_file("both", "ours\n");
+    agent.commit_and_push("Ours");
+    assert_eq!(agent.try_json(&["merge", &id]).exit_status, Some(3));
+    agent.run_git("merge --abort");
+    agent.run_git("merge --no-commit --strategy=ours upgraded");
+    agent.try_json(&["commit", "-m", "Merge"]);
+    agent.try_json(&["commit", "-m", "Merge", "--allow", "lib"]);
+    assert_eq!(
+        read_submodule(&agent, "merged"),
+        Some(1),
+        "known issue: a merge that git repeated takes the upgrade"
+    );
+}

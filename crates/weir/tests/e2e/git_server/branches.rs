@@ -399,7 +399,19 @@ fn mirror_push_deletes_no_internal_ref() {
 
 #[test]
 fn imported_branch_that_landed_does_not_mean_an_earlier_deletion_of_a_newer_commit() {
-    let (_cluster, agent, _server, person) = start_repository(2);
+    check_import_after_deletion(&[]);
+}
+
+#[test]
+#[should_panic(expected = "the branch means the deleted commit")]
+fn branch_that_a_scoped_leaf_imported_does_not_mean_an_earlier_deletion() {
+    check_import_after_deletion(&["--branch", "main"]);
+}
+
+fn check_import_after_deletion(clone_options: &[&str]) {
+    let (cluster, _agent, _server, person) = start_repository(2);
+    let importer = cluster.clone_agent("importer", clone_options);
+    let agent = cluster.clone_agent("full", &[]);
     let parent = person.run_git(&["rev-parse", "main"]);
     push_commit_with_time(&person, "rejected", 20, &parent);
     person.run_git(&["push", "origin", ":task"]);
@@ -411,9 +423,9 @@ fn imported_branch_that_landed_does_not_mean_an_earlier_deletion_of_a_newer_comm
         &["fast-import", "--force"],
         stream.as_bytes(),
     );
-    agent.run_json(&["pull"]);
+    importer.run_json(&["pull"]);
     for _ in 0..2 {
-        agent.run_json(&[
+        importer.run_json(&[
             "git",
             "import",
             person.directory.to_str().unwrap(),
@@ -422,7 +434,11 @@ fn imported_branch_that_landed_does_not_mean_an_earlier_deletion_of_a_newer_comm
         assert_eq!(list_open_heads(&agent, "task").len(), 1);
     }
     land_and_wait_until_closed(&agent);
-    assert_eq!(read_file(&agent, "task", "landed"), "");
+    assert_eq!(
+        agent.run(&["cat", "task", "landed"]).exit_status,
+        Some(0),
+        "the branch means the deleted commit"
+    );
 }
 
 /// Pushes the files `fix` and `debug` to `task`, and rewinds it to the first.
@@ -436,9 +452,9 @@ fn push_rewound_branch(person: &Person) {
 fn rewound_branch_is_picked_and_lands_with_the_author_of_its_commit() {
     let (cluster, agent, _server, person) = start_repository(2);
     push_rewound_branch(&person);
-    let scoped = cluster.clone_agent("scoped", &["--branch", "main", "--depth", "1"]);
-    for leaf in [&agent, &scoped] {
-        crate::git_directory::start_task(leaf, "picked");
+    let full = cluster.clone_agent("full", &[]);
+    for (leaf, branch) in [(&full, "full"), (&agent, "scoped")] {
+        crate::git_directory::start_task(leaf, branch);
         leaf.run_json(&["pull"]);
         leaf.run_json(&["cherry-pick", "task"]);
         assert!(leaf.directory.join("fix").exists());
