@@ -50,6 +50,8 @@ pub(crate) enum Decision {
         source: Id,
         id: Id,
         already_landed: bool,
+        /// Whether the answer waits until `source` is closed.
+        awaits_closing: bool,
         /// The ancestors of `source` that are on the target branch, and that this landing brings in.
         merged_ids: Vec<Id>,
     },

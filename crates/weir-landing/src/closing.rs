@@ -268,6 +268,17 @@ impl Closer {
             };
             match result.as_ref().map(|(closing_ids, _)| closing_ids.get(&id)) {
                 Ok(Some(&closing_id)) => host.answer_after_closing(ticket, closing_id, outcome),
+                // Only `already_landed` promises a closed source, so a new landing never fails for that.
+                _ if matches!(
+                    outcome,
+                    LandingOutcome::Landed {
+                        already_landed: false,
+                        ..
+                    }
+                ) =>
+                {
+                    host.answer(ticket, Ok(Answer::Landing(outcome)))
+                }
                 Ok(None)
                     if self
                         .backlog
@@ -450,16 +461,14 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Whether the landed `source` lacks a closing manifest that it needs. If its children are all abandoned, that
+    /// Whether the landed `source` lacks a closing manifest that it needs. Once its children are all abandoned, that
     /// manifest makes the branch's name mean `source`, and not one of them.
     fn is_open_source(&self, source: &ManifestInfo) -> Result<bool, HistoryError> {
-        let store = &self.context.store;
         if source.closed || self.branches.protected.contains(&source.branch) {
             return Ok(false);
         }
-        Ok(store.is_head(source.id)?
-            || !store.is_visible(build_closing_manifest(source, true)?.id())?
-                && is_abandoned(store, source.id, None)?)
+        let closing_id = build_closing_manifest(source, true)?.id();
+        Ok(!self.context.store.is_visible(closing_id)?)
     }
 
     /// Returns the sources that earlier leaders landed up to `tip` and left open, oldest first.

@@ -444,26 +444,22 @@ impl Queue {
             .proposed_steps
             .pop_front_if(|(step, _)| matches!(step, Step::Answer(..)))
         {
-            let source = match &mut result {
+            let (source, awaits_closing) = match &mut result {
                 Ok(Decision::Landed {
-                    source, merged_ids, ..
+                    source,
+                    merged_ids,
+                    awaits_closing,
+                    ..
                 }) => {
                     self.merged_ids.append(merged_ids);
-                    Some(*source)
+                    (Some(*source), *awaits_closing)
                 }
-                _ => None,
+                _ => (None, false),
             };
             match (source, requester, self.make_answer(result)) {
-                (
-                    Some(id),
-                    Requester::Client(ticket),
-                    Ok(Answer::Landing(
-                        outcome @ LandingOutcome::Landed {
-                            already_landed: true,
-                            ..
-                        },
-                    )),
-                ) => {
+                (Some(id), Requester::Client(ticket), Ok(Answer::Landing(outcome)))
+                    if awaits_closing =>
+                {
                     let answer = Some((ticket, outcome));
                     self.landed_sources.push(LandedSource { id, answer });
                 }

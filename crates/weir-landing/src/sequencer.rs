@@ -273,14 +273,21 @@ impl Sequencer {
                 .find_pusher(landing.source)?
                 .map(Arc::from);
         }
-        match self.state {
+        // Until such a source is closed, its branch's name may mean an abandoned child.
+        let has_child = !self.context.store.is_head(landing.source)?
+            && self.context.read_info(landing.source)?.branch != self.branch;
+        let mut progress = match self.state {
             BranchState::Tip(tip_id) => self.land_on_tip(tip_id, landing, run),
             BranchState::Unprotected if landing.kind != LandingKind::Explicit => {
                 let message = format!("{} is no longer protected", self.branch);
                 Err(LandingError::Refused(RefusalReason::NotProtected, message))
             }
             _ => self.set_first_tip(landing, run),
+        }?;
+        if let Progress::Decided(Decision::Landed { awaits_closing, .. }) = &mut progress {
+            *awaits_closing |= has_child;
         }
+        Ok(progress)
     }
 
     fn read_source_info(&self, source: Id) -> Result<ManifestInfo, LandingError> {
@@ -397,6 +404,7 @@ impl Sequencer {
             source: source.id,
             id,
             already_landed: false,
+            awaits_closing: false,
             merged_ids: Vec::new(),
         }))
     }

@@ -100,6 +100,7 @@ impl Tip {
                 source: landing.source,
                 id: *id,
                 already_landed: true,
+                awaits_closing: true,
                 merged_ids: Vec::new(),
             }),
             Some(Relation::Diverged(divergence)) => {
@@ -217,6 +218,7 @@ impl Tip {
             source: commits[0].id,
             id: self.get_manifest().id(),
             already_landed: false,
+            awaits_closing: false,
             merged_ids,
         })
     }

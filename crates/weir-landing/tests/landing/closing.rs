@@ -293,3 +293,18 @@ fn uncommitted_landing_does_not_reopen_an_unprotected_branch_that_has_landed() {
     fixture.run_until_idle();
     assert_eq!(fixture.list_open_heads(), expected_heads);
 }
+
+#[test]
+fn source_with_a_child_is_closed_before_its_landing_is_answered() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let source = fixture.commit("task", &[root], &[("task", "first")]);
+    let child = fixture.commit("task", &[source], &[("task", "second")]);
+    fixture.run_until_idle();
+    fixture.submit(source, "main");
+    // No time passes, so only a closing that an answer waits for is written.
+    fixture.drain();
+    let info = fixture.store.get_manifest_info(source).unwrap().unwrap();
+    let closing_id = build_closing_manifest(&info, true).unwrap().id();
+    assert!(fixture.store.is_visible(closing_id).unwrap());
+    assert_eq!(fixture.list_open_heads(), [fixture.get_tip("main"), child]);
+}

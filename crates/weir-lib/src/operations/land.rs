@@ -7,7 +7,7 @@ use weir_format::Id;
 use weir_protocol::{
     BranchRecord, BranchRequest, LandingKind, LandingOutcome, LandingRequest, RefusalReason,
 };
-use weir_sync::Request;
+use weir_sync::{Request, is_abandoned};
 use weir_worktree::{MergeCommit, MergeRequest};
 
 use super::branch::{check_branch_name, is_in_protected_branch, release_branch_name};
@@ -102,6 +102,9 @@ impl Operation for LandRequest {
             .push_manifest(source, context)
             .map_err(add_retry_hint)?;
         let push_time = Instant::now();
+        let queries = &session.leaf.queries;
+        let was_abandoned = queries.history().read_manifest(source)?.header().branch != branch
+            && is_abandoned(queries.store(), source, None).unwrap_or(false);
         let request = LandingRequest {
             source,
             branch: branch.to_owned(),
@@ -131,6 +134,10 @@ impl Operation for LandRequest {
         // Until the tree leaves the source and its landing, a retry needs no record.
         if landing.already_landed {
             record.sync_directory()?;
+        }
+        // Until the source's closing manifest arrives, the name of its branch means the abandoned commit.
+        if was_abandoned && let Err(error) = session.leaf.pull(context, || Ok(())) {
+            tracing::debug!(%error, "the pull after a landing failed");
         }
         let landing_time = Instant::now();
         let changed_file_count = self

@@ -339,11 +339,25 @@ fn landed_branch_does_not_mean_a_closed_child_of_its_commit() {
     agent.run_json(&["checkout", &landed_id]);
     agent.run_json(&["close", &abandoned_id, "--push"]);
     agent.run_json(&["land"]);
-    // The leader closes a source shortly after it has answered.
-    wait_until("the branch means the landed commit", || {
-        agent.run_json(&["pull"]);
-        agent.run_json(&["cat", "task", "work"])["content"] == "landed"
+    assert_eq!(
+        agent.run_json(&["cat", "task", "work"])["content"],
+        "landed"
+    );
+}
+
+#[test]
+fn landed_branch_does_not_mean_a_child_that_was_open_at_the_landing() {
+    let (_cluster, agent) = crate::git_directory::start_project();
+    crate::git_directory::start_task(&agent, "task");
+    let [landed_id, abandoned_id] = ["landed", "abandoned"].map(|text| {
+        agent.write_file("work", text);
+        agent.commit_and_push(text)
     });
+    agent.run_json(&["checkout", &landed_id]);
+    agent.run_json(&["land"]);
+    assert_eq!(read_file(&agent, "task", "work"), "abandoned");
+    agent.run_json(&["close", &abandoned_id, "--push"]);
+    assert_eq!(read_file(&agent, "task", "work"), "landed");
 }
 
 #[test]

@@ -712,7 +712,7 @@ fn a_restart_does_not_land_a_deferred_write_again_on_a_new_branch_of_its_name() 
 }
 
 /// Closes the tip of `main`, and protects a new branch of that name, which starts at `root`.
-fn replace_main(cluster: &Cluster, api: &Api, root: &str) {
+fn replace_main(cluster: &Cluster, api: &Api, root: &str) -> String {
     let mut closing = build_manifest(&[&get_string(&get_main(api), "tip")], "close", json!([]));
     closing["closed"] = true.into();
     let set_protection = |command| {
@@ -722,8 +722,9 @@ fn replace_main(cluster: &Cluster, api: &Api, root: &str) {
     };
     set_protection("unprotect");
     api.push_manifest(&closing);
-    api.push_manifest(&build_commit("main", &[root], "new", "new"));
+    let tip = api.push_manifest(&build_commit("main", &[root], "new", "new"));
     set_protection("protect");
+    tip
 }
 
 #[test]
@@ -746,15 +747,13 @@ fn a_hub_that_was_down_does_not_land_a_deferred_write_again_on_a_new_branch_of_i
     });
     api.send("POST", "/v1/blobs", b"late").expect_json();
     wait_until("the write has landed", has_landed);
-    replace_main(&cluster, &api, &root);
-    let expected_tip = get_main(&api)["tip"].take();
+    let expected_tip = replace_main(&cluster, &api, &root);
     cluster.restart();
     wait_until("hub-3 has finished the write", || !has_entries());
-    let restarted_api = Api::connect(&cluster, "hub-3");
-    wait_until("both hubs list the same tip", || {
-        get_main(&restarted_api)["tip"] == get_main(&api)["tip"]
-    });
-    assert_eq!(get_main(&restarted_api)["tip"], expected_tip);
+    assert_eq!(
+        get_main(&Api::connect(&cluster, "hub-3"))["tip"],
+        expected_tip
+    );
 }
 
 #[test]
