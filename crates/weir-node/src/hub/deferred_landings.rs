@@ -335,9 +335,7 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
     if !visible.is_empty() {
         // A peer may have landed or refused these while this hub was absent.
         let replication = &hub.deferred_landings.replication;
-        replication
-            .replicate_entries(hub, Vec::new(), LANDING_TIMEOUT)
-            .await?;
+        replication.receive_refusals(hub).await?;
     }
     // The first error of each branch. Its later manifests wait, so that they land in order.
     let mut errors = BTreeMap::new();

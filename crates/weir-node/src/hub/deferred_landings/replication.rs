@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 use weir_format::Id;
 use weir_protocol::{DeferredLandingMessage as Message, ErrorCode, SyncError};
@@ -21,11 +21,13 @@ const PAGE_MANIFEST_COUNT: usize = 2048;
 /// How many refusals it gets in one message.
 const PAGE_REFUSAL_COUNT: usize = 65_536;
 const RESEND_INTERVAL: Duration = Duration::from_secs(2);
+/// The wait for refusals, after which the voters are read again.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Replication {
-    /// The writes that wait for a second copy, by nonce.
-    waiters: Mutex<HashMap<u64, oneshot::Sender<()>>>,
+    /// By nonce, the requests that wait for the names of the members that answer.
+    waiters: Mutex<HashMap<u64, mpsc::UnboundedSender<String>>>,
 }
 
 /// An empty [`Message::Store`]. A peer that answers it has stored the refusals that preceded it on its connection.
@@ -41,25 +43,54 @@ type Transfers = HashMap<String, (u64, Id)>;
 
 impl Replication {
     /// Sends `entries` to the connected peers, and returns once a member has stored them.
-    /// This hub then has the refusals that the member had, since they precede its answer.
     pub(super) async fn replicate_entries(
         &self,
         hub: &HubHandle,
         entries: Vec<[Id; 2]>,
         timeout: Duration,
     ) -> Result<(), NodeError> {
+        self.send_entries(hub, entries, &[], timeout).await
+    }
+
+    /// Returns once this hub has the refusals of a peer and of a majority of the voters, which precede their answers.
+    /// Any two majorities share a hub, and one was up for each refusal.
+    pub(super) async fn receive_refusals(&self, hub: &HubHandle) -> Result<(), NodeError> {
+        let group = hub.get_status().await?.consensus;
+        let voters = group.map(|group| group.voters).unwrap_or_default();
+        if voters.is_empty() {
+            let message = "the hub does not know the voters yet";
+            return Err(SyncError::new(ErrorCode::Unavailable, message).into());
+        }
+        self.send_entries(hub, Vec::new(), &voters, REFUSAL_TIMEOUT)
+            .await
+    }
+
+    /// Returns once a member has stored `entries`, and so has a majority of `voters`, if any. This hub counts as having done so.
+    async fn send_entries(
+        &self,
+        hub: &HubHandle,
+        entries: Vec<[Id; 2]>,
+        voters: &[String],
+        timeout: Duration,
+    ) -> Result<(), NodeError> {
         let (nonce, deadline) = (rand::random(), Instant::now() + timeout);
-        let (sender, mut receiver) = oneshot::channel();
+        let (sender, mut receiver) = mpsc::unbounded_channel();
         {
             let mut waiters = self.waiters.lock();
             waiters.retain(|_, sender| !sender.is_closed());
             waiters.insert(nonce, sender);
         }
         let message = Message::Store { nonce, entries };
+        let mut silent_voters = Vec::from_iter(voters.iter().filter(|name| *name != hub.name()));
         while Instant::now() < deadline {
             send_message(hub, None, message.clone()).await?;
-            if let Ok(result) = tokio::time::timeout(RESEND_INTERVAL, &mut receiver).await {
-                return result.map_err(|_| NodeError::Stopped);
+            let resend_time = Instant::now() + RESEND_INTERVAL;
+            while let Ok(member) = tokio::time::timeout_at(resend_time, receiver.recv()).await {
+                let member = member.ok_or(NodeError::Stopped)?;
+                silent_voters.retain(|name| **name != member);
+                if voters.is_empty() || 2 * silent_voters.len() < voters.len() {
+                    return Ok(());
+                }
             }
         }
         let message = "no second hub has stored the request to land the deferred write";
@@ -134,9 +165,9 @@ impl Replication {
                     {
                         barrier.answered_peers.insert(peer);
                     } else if hub.shared().get_membership().is_member(&peer)
-                        && let Some(sender) = self.waiters.lock().remove(&nonce)
+                        && let Some(sender) = self.waiters.lock().get(&nonce)
                     {
-                        answered_waiters.push(sender);
+                        answered_waiters.push((sender.clone(), peer));
                     }
                 }
                 Event::Received(Message::Refused(entries)) => refusals.extend(entries),
@@ -154,9 +185,9 @@ impl Replication {
             landings.store_entries(new_entries).map(|()| refusal_count)
         })
         .await?;
-        for sender in answered_waiters {
+        for (sender, peer) in answered_waiters {
             // The write may have timed out.
-            let _ = sender.send(());
+            let _ = sender.send(peer);
         }
         for (peer, nonce) in requests {
             send_message(hub, Some(&peer), Message::Stored { nonce }).await?;

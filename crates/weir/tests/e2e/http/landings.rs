@@ -484,7 +484,19 @@ fn a_hub_that_was_down_does_not_land_a_deferred_write_that_was_refused() {
 #[test]
 #[ignore = "needs strace"]
 fn external_tools_show_that_a_returning_hub_waits_for_the_refusals_of_slow_peers() {
-    let cluster = Cluster::start(3);
+    assert_refusals_of_slow_peers_apply(&["hub-1", "hub-2"], &["hub-3"]);
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn external_tools_show_that_two_returning_hubs_wait_for_the_refusals_of_slow_peers() {
+    assert_refusals_of_slow_peers_apply(&["hub-1", "hub-2", "hub-5"], &["hub-3", "hub-4"]);
+}
+
+/// `peers` includes hub-1, and `absent_hubs` hub-3.
+fn assert_refusals_of_slow_peers_apply(peers: &[&str], absent_hubs: &[&str]) {
+    let cluster = Cluster::start(peers.len() + absent_hubs.len());
+    cluster.run_cluster_command(&["wait"]).expect_success();
     let [root, _] = write_deferred_commit(&cluster);
     let get_path = |name| cluster.get_directory().join(format!("{name}.data"));
     let allow_token = |pattern| {
@@ -498,14 +510,19 @@ fn external_tools_show_that_a_returning_hub_waits_for_the_refusals_of_slow_peers
     };
     wait_until("hub-3 has the entries", has_entries);
     allow_token("nobody");
-    cluster.kill_hub("hub-3");
+    for name in absent_hubs {
+        cluster.kill_hub(name);
+    }
     // A hub sends no refusal while it replaces their file.
-    let peers = ["hub-1", "hub-2"];
-    let tracers = peers.map(|name| inject_fault(&cluster, name, "/^rename", "delay_enter=60s"));
+    let tracers = Vec::from_iter(
+        peers
+            .iter()
+            .map(|name| inject_fault(&cluster, name, "/^rename", "delay_enter=60s")),
+    );
     std::thread::sleep(Duration::from_secs(1));
     let api = Api::connect(&cluster, "hub-1");
     api.send("POST", "/v1/blobs", b"late").expect_json();
-    for name in peers {
+    for &name in peers {
         wait_until("the hub is storing its refusal", || {
             let mut entries = std::fs::read_dir(get_path(name)).unwrap().flatten();
             entries.any(|entry| {
