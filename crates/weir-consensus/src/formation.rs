@@ -103,11 +103,12 @@ pub(crate) fn plan_group(
     };
     let mut records = plan.records.values();
     if records.all(|(record, _)| {
-        // A record that 0.4.0 stored has no `is_adopting`.
+        // A record that 0.4.0 stored has no `is_adopting` or `former_tip`.
         let is_same = |other: &BranchRecord| {
             *other
                 == BranchRecord {
                     is_adopting: other.is_adopting,
+                    former_tip: other.former_tip,
                     ..record.clone()
                 }
         };
@@ -182,6 +183,7 @@ impl GroupPlan {
             state: BranchState::AwaitingFirstTip,
             policy: Policy::default(),
             is_adopting: true,
+            former_tip: None,
         });
         for (record, _) in self.records.into_values() {
             // A hub made it, to end a record that an earlier group had lost.

@@ -182,6 +182,9 @@ impl ReplicatedState {
                             previous.is_protected() && !previous.is_adopting
                         });
                     record.is_adopting = record.is_protected() && !is_adopted;
+                    record.former_tip = (self.records.get(&record.branch))
+                        .and_then(BranchRecord::get_tip)
+                        .filter(|_| !record.is_protected());
                     self.set_record(record.clone());
                 }
             }

@@ -99,11 +99,17 @@ pub(crate) struct BranchSnapshot {
     pub(crate) undecided: BTreeSet<String>,
     /// The committed tip of each branch whose earlier heads have been adopted.
     pub(crate) tips: BTreeMap<String, Id>,
-    /// The last tip of each branch whose protection this leader has ended.
+    /// The last tip of each branch whose protection has ended.
     pub(crate) former_tips: BTreeMap<String, Id>,
 }
 
 impl BranchSnapshot {
+    /// Iterates over the branches that have or had a tip, each with whether it is still protected.
+    fn iterate_protections(&self) -> impl Iterator<Item = (String, bool)> {
+        let branches = self.tips.keys().chain(self.former_tips.keys());
+        branches.map(|branch| (branch.clone(), self.tips.contains_key(branch)))
+    }
+
     fn find_last_tip(&self, branch: &str) -> Option<Id> {
         self.tips
             .get(branch)
@@ -122,8 +128,8 @@ struct Backlog {
     /// The deposed leaders' proposals that stay open, each with the forks whose landings it waits for. If this leader
     /// fails meanwhile, the next one finds the forks through the open proposal.
     open_proposals: BTreeMap<Id, BTreeSet<Id>>,
-    /// The branches that this leader has searched for what earlier ones left.
-    recovered_branches: BTreeSet<String>,
+    /// The branches that this leader has searched for what earlier ones left, each with whether it was protected.
+    recovered_branches: BTreeSet<(String, bool)>,
     /// The ordinal up to which the timeline has no unclosed proposal of a recovered branch.
     ordinal: u64,
 }
@@ -203,16 +209,16 @@ impl Closer {
     }
 
     /// Starts a job, unless one is running or nothing has changed.
-    pub(crate) fn start_job(&mut self, branches: BranchSnapshot, host: &mut dyn Host) {
+    pub(crate) fn start_job(&mut self, mut branches: BranchSnapshot, host: &mut dyn Host) {
         let visible_count = self.context.store.get_visible_count();
         let Some(mut backlog) = self.backlog.take_if(|backlog| {
             !self.landed_sources.is_empty()
                 || !backlog.landed_sources.is_empty()
                 || !self.recovered_forks.is_empty()
                 || !backlog.recovered_forks.is_empty()
-                || (!branches.former_tips.is_empty() && backlog.ordinal < visible_count)
-                || branches.tips.keys().any(|branch| {
-                    backlog.ordinal < visible_count || !backlog.recovered_branches.contains(branch)
+                || branches.iterate_protections().any(|protection| {
+                    backlog.ordinal < visible_count
+                        || !backlog.recovered_branches.contains(&protection)
                 })
         }) else {
             return;
@@ -223,11 +229,15 @@ impl Closer {
             .extend(sources.iter().map(|source| source.id));
         backlog.merged_ids.append(&mut self.merged_ids);
         backlog.recovered_forks.append(&mut self.recovered_forks);
-        if backlog.recovered_branches.is_empty() && branches.former_tips.is_empty() {
+        if backlog.recovered_branches.is_empty() {
             backlog.ordinal = visible_count;
         }
         let context = self.context.clone();
         host.run_job(Job::new(move || {
+            // A hub that joined from a snapshot may not have a former tip yet.
+            branches
+                .former_tips
+                .retain(|_, tip| context.store.is_visible(*tip).unwrap_or(false));
             let search = Search {
                 context: &context,
                 branches: &branches,
@@ -332,11 +342,17 @@ struct Search<'a> {
 impl Search<'_> {
     fn run(mut self, mut backlog: Backlog) -> Result<Closings, HistoryError> {
         let (context, tips) = (self.context, &self.branches.tips);
-        backlog
-            .recovered_branches
-            .retain(|branch| tips.contains_key(branch));
+        let protections = self.branches.iterate_protections().collect();
+        backlog.recovered_branches = &backlog.recovered_branches & &protections;
+        for branch in self.branches.former_tips.keys() {
+            if backlog.recovered_branches.insert((branch.clone(), false)) {
+                for head in list_open_heads(context, branch)? {
+                    self.close_if_deposed(&context.read_info(head)?, &mut backlog)?;
+                }
+            }
+        }
         for (branch, &tip) in tips {
-            if backlog.recovered_branches.insert(branch.clone()) {
+            if backlog.recovered_branches.insert((branch.clone(), true)) {
                 backlog
                     .landed_sources
                     .splice(..0, self.list_earlier_sources(tip)?);

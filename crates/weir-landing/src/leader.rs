@@ -25,8 +25,6 @@ pub struct Leader {
     context: Context,
     /// The committed record of each branch and ledger.
     records: BTreeMap<String, BranchRecord>,
-    /// The last tip of each branch whose protection this leader has ended.
-    former_tips: BTreeMap<String, weir_format::Id>,
     /// Each queue with the last time at which it had work.
     queues: BTreeMap<String, (Queue, Duration)>,
     /// The branches whose queues are not idle.
@@ -60,7 +58,6 @@ impl Leader {
                 .into_iter()
                 .map(|record| (record.branch.clone(), record))
                 .collect(),
-            former_tips: BTreeMap::new(),
             queues: BTreeMap::new(),
             active_branches: BTreeSet::new(),
             next_tick_time: Duration::ZERO,
@@ -101,15 +98,6 @@ impl Leader {
             _ => self
                 .activate_queue(&record.branch)
                 .handle_commit(record.clone(), host),
-        }
-        if record.state != BranchState::Unprotected {
-            self.former_tips.remove(&record.branch);
-        } else if let Some(tip) = self
-            .records
-            .get(&record.branch)
-            .and_then(BranchRecord::get_tip)
-        {
-            self.former_tips.insert(record.branch.clone(), tip);
         }
         self.records.insert(record.branch.clone(), record);
     }
@@ -215,7 +203,11 @@ impl Leader {
             .filter(|(branch, _)| !is_adopting(*branch))
             .filter_map(|(branch, record)| Some((branch.clone(), record.get_tip()?)))
             .collect();
-        let mut former_tips = self.former_tips.clone();
+        let mut former_tips = BTreeMap::from_iter(
+            self.records
+                .iter()
+                .filter_map(|(branch, record)| Some((branch.clone(), record.former_tip?))),
+        );
         former_tips.retain(|branch, _| {
             !self
                 .queues

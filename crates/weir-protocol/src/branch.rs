@@ -11,6 +11,8 @@ use crate::codec::{read_flag, read_list, write_list};
 const POLICY_FLAG: u8 = 0x80;
 /// Is added to the state byte for [`BranchRecord::is_adopting`].
 const ADOPTING_FLAG: u8 = 0x40;
+/// Is added to the state byte of a record that has a [`BranchRecord::former_tip`].
+const FORMER_TIP_FLAG: u8 = 0x20;
 
 /// The position of an entry in the tip log. Positions compare by epoch, then by index (I11).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,6 +50,9 @@ pub struct BranchRecord {
     /// Whether the leader has yet to land the heads that the branch had when it became protected. A hub sets it as it
     /// applies the entry, so that a group that is formed from stored records resumes those landings.
     pub is_adopting: bool,
+    /// The last tip of an unprotected branch, by which a leader recognizes the uncommitted landings that arrive later.
+    /// A hub sets it as it applies the entry.
+    pub former_tip: Option<Id>,
 }
 
 /// Asks the leader to merge a pushed commit into a branch.
@@ -249,6 +254,9 @@ impl BranchRecord {
         if self.is_adopting {
             flag |= ADOPTING_FLAG;
         }
+        if self.former_tip.is_some() {
+            flag |= FORMER_TIP_FLAG;
+        }
         match self.state {
             BranchState::Unprotected => output.push(flag),
             BranchState::AwaitingFirstTip => output.push(1 | flag),
@@ -260,6 +268,9 @@ impl BranchRecord {
                 output.push(3 | flag);
                 head.write_to(output);
             }
+        }
+        if let Some(id) = self.former_tip {
+            output.extend_from_slice(&id.0);
         }
         if !self.policy.is_empty() {
             self.policy.write_to(output);
@@ -273,7 +284,7 @@ impl BranchRecord {
             .to_owned();
         let position = TipPosition::read_from(reader)?;
         let state_byte = reader.read_byte("branch state")?;
-        let state = match state_byte & !(POLICY_FLAG | ADOPTING_FLAG) {
+        let state = match state_byte & !(POLICY_FLAG | ADOPTING_FLAG | FORMER_TIP_FLAG) {
             0 => BranchState::Unprotected,
             1 => BranchState::AwaitingFirstTip,
             2 => BranchState::Tip(reader.read_id("tip")?),
@@ -291,6 +302,10 @@ impl BranchRecord {
             BranchState::Unprotected if Self::is_ledger_name(&branch) => {}
             _ => validate_branch(&branch)?,
         }
+        let former_tip = match state_byte & FORMER_TIP_FLAG {
+            0 => None,
+            _ => Some(reader.read_id("former tip")?),
+        };
         let policy = match state_byte & POLICY_FLAG {
             0 => Policy::default(),
             _ => Policy::read_from(reader)?,
@@ -301,6 +316,7 @@ impl BranchRecord {
             state,
             policy,
             is_adopting: state_byte & ADOPTING_FLAG != 0,
+            former_tip,
         })
     }
 }

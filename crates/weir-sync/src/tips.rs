@@ -231,7 +231,7 @@ impl TipTable {
                 index: 0,
             };
             (record.state, record.policy) = (BranchState::Unprotected, Policy::default());
-            record.is_adopting = false;
+            (record.is_adopting, record.former_tip) = (false, None);
         }
         let tips = self.branches.entry(record.branch.clone()).or_default();
         if tips
@@ -382,6 +382,7 @@ mod tests {
             state: BranchState::Tip(Id([7; 32])),
             policy: Default::default(),
             is_adopting: false,
+            former_tip: None,
         }
     }
 

@@ -104,6 +104,7 @@ pub(crate) fn create_ledger_messages() -> impl Iterator<Item = Message> {
                 state,
                 policy,
                 is_adopting: false,
+                former_tip: None,
             }),
         },
         BranchResponse::Lock(weir_protocol::LockOutcome::Applied(vec![TARGET])),

@@ -138,6 +138,7 @@ fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
         state: BranchState::Tip(id),
         policy: create_policy(),
         is_adopting: true,
+        former_tip: None,
     };
     let request = BranchRequest::Land(LandingRequest {
         source: id,

@@ -82,6 +82,7 @@ impl Leader {
                 state: change.state,
                 policy: change.policy,
                 is_adopting: false,
+                former_tip: None,
             });
         }
         self.last_proposal_index = node.append_command(&Command::SetBranches {

@@ -51,6 +51,7 @@ impl Catalog for ProtectedMain<'_> {
             position,
             state: BranchState::Tip(self.tip),
             is_adopting: false,
+            former_tip: None,
         }])
     }
 }

@@ -22,6 +22,7 @@ impl Catalog for CatalogWithTip<'_> {
             state: BranchState::Tip(self.tip),
             policy: Policy::default(),
             is_adopting: false,
+            former_tip: None,
         }])
     }
 

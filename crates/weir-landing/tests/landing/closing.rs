@@ -261,19 +261,33 @@ fn uncommitted_landing_that_arrives_after_the_end_of_its_protection_is_closed() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: an uncommitted landing is an open head")]
 fn uncommitted_landing_is_closed_although_an_earlier_leader_ended_its_protection() {
+    for arrives_before_election in [false, true] {
+        let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+        let source = fixture.commit("task", &[root], &[("task", "task")]);
+        fixture.elect_leader();
+        fixture.set_protection("main", false);
+        fixture.elect_leader();
+        fixture.run_until_idle();
+        let proposal = write_proposal(&mut fixture, root, source);
+        if arrives_before_election {
+            fixture.elect_leader();
+        }
+        fixture.run_until_idle();
+        assert!(!fixture.list_open_heads().contains(&proposal));
+    }
+}
+
+#[test]
+fn later_leader_leaves_the_last_tip_of_an_unprotected_branch_open() {
     let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
     let source = fixture.commit("task", &[root], &[("task", "task")]);
-    fixture.elect_leader();
+    let tip = fixture.land_cleanly(source);
     fixture.set_protection("main", false);
-    fixture.elect_leader();
-    let proposal = write_proposal(&mut fixture, root, source);
     fixture.run_until_idle();
-    assert!(
-        !fixture.list_open_heads().contains(&proposal),
-        "known issue: an uncommitted landing is an open head"
-    );
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_open_heads(), [tip]);
 }
 
 #[test]

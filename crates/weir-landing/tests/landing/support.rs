@@ -87,6 +87,7 @@ impl Host for TestHost {
             state: proposal.state,
             policy: proposal.policy,
             is_adopting: false,
+            former_tip: None,
         };
         if let Some(content) = record.get_content() {
             assert!(self.writer.store().has_closure(content).unwrap(), "I10");
@@ -144,6 +145,7 @@ impl Fixture {
             state: BranchState::AwaitingFirstTip,
             policy: Policy::default(),
             is_adopting: false,
+            former_tip: None,
         };
         let term = LandingTerm { epoch: 1, term: 1 };
         Self {
@@ -311,11 +313,17 @@ impl Fixture {
 
     /// Commits the oldest entry. Returns false if there is none.
     pub fn commit_entry(&mut self) -> bool {
-        let Some((record, ends_adoption)) = self.host.entries.pop_front() else {
+        let Some((mut record, ends_adoption)) = self.host.entries.pop_front() else {
             return false;
         };
         self.adopting_branches
             .retain(|branch| !(ends_adoption && *branch == record.branch));
+        if !record.is_protected() {
+            record.former_tip = self
+                .records
+                .get(&record.branch)
+                .and_then(BranchRecord::get_tip);
+        }
         self.records.insert(record.branch.clone(), record.clone());
         self.leader.handle_commit(record, &mut self.host);
         self.poll();

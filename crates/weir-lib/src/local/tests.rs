@@ -159,6 +159,7 @@ fn tag_is_listed_only_once_its_commit_is_visible() {
         state: weir_protocol::BranchState::Ledger(page.to_head()),
         policy: Default::default(),
         is_adopting: false,
+        former_tip: None,
     };
     let mut value = vec![1];
     record.write_to(&mut value);

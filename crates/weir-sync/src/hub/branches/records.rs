@@ -177,6 +177,7 @@ mod tests {
             state: BranchState::Unprotected,
             policy: Default::default(),
             is_adopting: false,
+            former_tip: None,
         }
     }
 
