@@ -191,7 +191,8 @@ impl GroupPlan {
                 continue;
             }
             // Lost tips and earlier forks stay forks, unless the adoption was unfinished at this tip.
-            let is_adopting = record.is_adopting || record.state == BranchState::AwaitingFirstTip;
+            let is_adopting = record.is_adopting
+                || record.state == BranchState::AwaitingFirstTip && record.policy.is_empty();
             state.set_record(BranchRecord {
                 position,
                 is_adopting,

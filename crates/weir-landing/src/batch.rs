@@ -45,13 +45,19 @@ impl Step {
     }
 }
 
+/// What decides whether a landed source is closed, and whether the answer waits for that.
+pub(crate) struct SourceState {
+    pub(crate) id: Id,
+    pub(crate) branch: String,
+    pub(crate) has_child: bool,
+}
+
 pub(crate) enum Decision {
     Landed {
-        source: Id,
+        /// The sequencer sets it once the landing is decided.
+        source: Option<SourceState>,
         id: Id,
         already_landed: bool,
-        /// Whether the answer waits until `source` is closed.
-        awaits_closing: bool,
         /// The ancestors of `source` that are on the target branch, and that this landing brings in.
         merged_ids: Vec<Id>,
     },

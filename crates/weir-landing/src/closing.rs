@@ -97,6 +97,8 @@ pub(crate) struct BranchSnapshot {
     pub(crate) protected: BTreeSet<String>,
     /// The other branches that have queued tasks, which may protect them. Their sources wait for the outcome.
     pub(crate) undecided: BTreeSet<String>,
+    /// The branches that are or were protected. Only the leader that landed a source knows which of the two applied.
+    pub(crate) ever_protected: BTreeSet<String>,
     /// The committed tip of each branch whose earlier heads have been adopted.
     pub(crate) tips: BTreeMap<String, Id>,
     /// The last tip of each branch whose protection has ended.
@@ -121,7 +123,8 @@ impl BranchSnapshot {
 /// What remains to be inspected.
 #[derive(Clone)]
 struct Backlog {
-    landed_sources: Vec<Id>,
+    /// Each with its [`LandedSource::stays_open`].
+    landed_sources: Vec<(Id, bool)>,
     /// Proper ancestors of the committed tips of their own branches, which may still be heads.
     merged_ids: Vec<Id>,
     recovered_forks: Vec<RecoveredFork>,
@@ -137,6 +140,8 @@ struct Backlog {
 /// A source that is in a committed tip.
 pub(crate) struct LandedSource {
     pub(crate) id: Id,
+    /// Whether its branch was protected when it landed.
+    pub(crate) stays_open: bool,
     /// The ticket and outcome of a request that is answered only once the source is closed.
     pub(crate) answer: Option<(u64, LandingOutcome)>,
 }
@@ -226,7 +231,7 @@ impl Closer {
         let sources = std::mem::take(&mut self.landed_sources);
         backlog
             .landed_sources
-            .extend(sources.iter().map(|source| source.id));
+            .extend(sources.iter().map(|source| (source.id, source.stays_open)));
         backlog.merged_ids.append(&mut self.merged_ids);
         backlog.recovered_forks.append(&mut self.recovered_forks);
         if backlog.recovered_branches.is_empty() {
@@ -272,7 +277,7 @@ impl Closer {
                 self.backlog = Some(closings.backlog);
                 Ok((closings.closing_ids, closings.retired_forks))
             });
-        for LandedSource { id, answer } in output.sources {
+        for LandedSource { id, answer, .. } in output.sources {
             let Some((ticket, outcome)) = answer else {
                 continue;
             };
@@ -293,7 +298,7 @@ impl Closer {
                     if self
                         .backlog
                         .as_ref()
-                        .is_some_and(|backlog| backlog.landed_sources.contains(&id)) =>
+                        .is_some_and(|backlog| backlog.landed_sources.contains(&(id, false))) =>
                 {
                     let message =
                         format!("the branch of {id:.12} may be about to become protected");
@@ -353,9 +358,12 @@ impl Search<'_> {
         }
         for (branch, &tip) in tips {
             if backlog.recovered_branches.insert((branch.clone(), true)) {
-                backlog
-                    .landed_sources
-                    .splice(..0, self.list_earlier_sources(tip)?);
+                backlog.landed_sources.splice(
+                    ..0,
+                    self.list_earlier_sources(tip)?
+                        .into_iter()
+                        .map(|id| (id, false)),
+                );
                 let mut heads = Vec::new();
                 for head in list_open_heads(context, branch)? {
                     let head = context.read_info(head)?;
@@ -374,16 +382,16 @@ impl Search<'_> {
             self.close_if_fork(&commit)?;
             self.close_restoring_manifest(&commit)?;
         }
-        for source in std::mem::take(&mut backlog.landed_sources) {
+        for (source, stays_open) in std::mem::take(&mut backlog.landed_sources) {
             let source = context.read_info(source)?;
-            if self.branches.undecided.contains(&source.branch) {
-                backlog.landed_sources.push(source.id);
+            if !stays_open && self.branches.undecided.contains(&source.branch) {
+                backlog.landed_sources.push((source.id, false));
                 continue;
             }
             if tips.contains_key(&source.branch) {
                 self.close_restoring_manifest(&source)?;
             }
-            if self.is_open_source(&source)? {
+            if !stays_open && self.is_open_source(&source)? {
                 self.close_head(&source, true)?;
                 continue;
             }
@@ -497,7 +505,10 @@ impl Search<'_> {
         {
             run_length += 1;
             let source = self.context.read_info(source)?;
-            if self.is_open_source(&source)? && self.is_earlier_landing(landing.id)? {
+            if !self.branches.ever_protected.contains(&source.branch)
+                && self.is_open_source(&source)?
+                && self.is_earlier_landing(landing.id)?
+            {
                 open_sources.push(source.id);
                 run_length = 0;
             }

@@ -95,9 +95,12 @@ impl Leader {
             BranchState::Ledger(head) => {
                 self.ledger_queues[head.ledger as usize].handle_commit(host)
             }
-            _ => self
-                .activate_queue(&record.branch)
-                .handle_commit(record.clone(), host),
+            _ => {
+                self.activate_queue(&record.branch);
+                let (queue, _) =
+                    (self.queues.get_mut(&record.branch)).expect("an active branch has a queue");
+                queue.handle_commit(record.clone(), &self.records, host);
+            }
         }
         self.records.insert(record.branch.clone(), record);
     }
@@ -135,7 +138,7 @@ impl Leader {
                 .expect("an active branch has a queue");
             // A tag and a first tip of one name exclude each other, and each is checked against committed state.
             let is_paused = self.ledger_queues[Ledger::Tags as usize].is_creating_tag(branch);
-            if let Err(error) = queue.advance(ledgers, is_paused, host) {
+            if let Err(error) = queue.advance(ledgers, is_paused, &self.records, host) {
                 result = Err(error);
             }
             self.closer.add_landed_sources(queue.take_landed_sources());
@@ -218,6 +221,7 @@ impl Leader {
             BranchSnapshot {
                 protected,
                 undecided,
+                ever_protected: self.records.keys().cloned().collect(),
                 tips,
                 former_tips,
             },

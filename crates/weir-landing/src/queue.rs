@@ -1,6 +1,6 @@
 //! The pipeline of one branch: tasks wait for the sequencer, and its steps for visibility and then for their commit.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use weir_format::{Id, Reference, escape_path};
@@ -176,8 +176,13 @@ impl Queue {
         std::mem::take(&mut self.recovered_forks)
     }
 
-    /// Takes the next committed record of the branch.
-    pub(crate) fn handle_commit(&mut self, record: BranchRecord, host: &mut dyn Host) {
+    /// Takes the next committed record of the branch. `records` are those of all branches before it.
+    pub(crate) fn handle_commit(
+        &mut self,
+        record: BranchRecord,
+        records: &BTreeMap<String, BranchRecord>,
+        host: &mut dyn Host,
+    ) {
         let was_protected = self.get_committed_state() != BranchState::Unprotected;
         let position = Some(record.position);
         self.record = Some(record);
@@ -191,7 +196,7 @@ impl Queue {
         if !was_protected && self.get_committed_state() != BranchState::Unprotected {
             self.begin_adoption();
         }
-        self.send_answers(host);
+        self.send_answers(records, host);
     }
 
     /// Whether the branch is unprotected, and tasks that may change that have started.
@@ -205,6 +210,7 @@ impl Queue {
         &mut self,
         ledgers: LedgerHeads,
         is_paused: bool,
+        records: &BTreeMap<String, BranchRecord>,
         host: &mut dyn Host,
     ) -> Result<(), StoreError> {
         if let Err(error) = &self.writer {
@@ -214,7 +220,7 @@ impl Queue {
             self.drop_unwritten_steps(&error.clone(), host)?;
         }
         self.propose_steps(host)?;
-        self.send_answers(host);
+        self.send_answers(records, host);
         if !is_paused {
             self.start_sequencer(ledgers, host);
         }
@@ -439,36 +445,44 @@ impl Queue {
     }
 
     /// Sends the answers that no uncommitted proposal precedes.
-    fn send_answers(&mut self, host: &mut dyn Host) {
+    fn send_answers(&mut self, records: &BTreeMap<String, BranchRecord>, host: &mut dyn Host) {
         while let Some((Step::Answer(requester, mut result), _)) = self
             .proposed_steps
             .pop_front_if(|(step, _)| matches!(step, Step::Answer(..)))
         {
-            let (source, awaits_closing) = match &mut result {
-                Ok(Decision::Landed {
-                    source,
-                    merged_ids,
-                    awaits_closing,
-                    ..
-                }) => {
-                    self.merged_ids.append(merged_ids);
-                    (Some(*source), *awaits_closing)
-                }
-                _ => (None, false),
+            let Ok(Decision::Landed {
+                source,
+                already_landed,
+                merged_ids,
+                ..
+            }) = &mut result
+            else {
+                self.send_answer(requester, self.make_answer(result), host);
+                continue;
             };
-            match (source, requester, self.make_answer(result)) {
-                (Some(id), Requester::Client(ticket), Ok(Answer::Landing(outcome)))
-                    if awaits_closing =>
-                {
-                    let answer = Some((ticket, outcome));
-                    self.landed_sources.push(LandedSource { id, answer });
+            self.merged_ids.append(merged_ids);
+            let source = source.take().expect("the sequencer has set it");
+            let source_record = records.get(&source.branch);
+            let stays_open = source.branch == self.branch
+                || source_record.is_some_and(BranchRecord::is_protected);
+            // Until a source with a child is closed, its branch's name may mean that child although it is abandoned.
+            // A later leader closes no source on a branch that was ever protected.
+            let awaits_closing =
+                *already_landed || !stays_open && (source.has_child || source_record.is_some());
+            let answer = match (requester, self.make_answer(result)) {
+                (Requester::Client(ticket), Ok(Answer::Landing(outcome))) if awaits_closing => {
+                    Some((ticket, outcome))
                 }
-                (_, _, answer) => {
-                    self.landed_sources
-                        .extend(source.map(|id| LandedSource { id, answer: None }));
+                (_, answer) => {
                     self.send_answer(requester, answer, host);
+                    None
                 }
-            }
+            };
+            self.landed_sources.push(LandedSource {
+                id: source.id,
+                stays_open,
+                answer,
+            });
         }
     }
 

@@ -10,7 +10,7 @@ use weir_protocol::{BranchRecord, BranchState, LandingKind, Policy, RefusalReaso
 use weir_store::ManifestInfo;
 
 use crate::adoption::{list_retired_heads, read_adopted_head};
-use crate::batch::{AdoptedHead, Batch, Decision, Progress, Run, Step, Task};
+use crate::batch::{AdoptedHead, Batch, Decision, Progress, Run, SourceState, Step, Task};
 use crate::closing::{build_reopening_manifest, build_restoring_manifest};
 use crate::error::LandingError;
 use crate::heads::{
@@ -273,9 +273,11 @@ impl Sequencer {
                 .find_pusher(landing.source)?
                 .map(Arc::from);
         }
-        // Until such a source is closed, its branch's name may mean an abandoned child.
-        let has_child = !self.context.store.is_head(landing.source)?
-            && self.context.read_info(landing.source)?.branch != self.branch;
+        let source_state = SourceState {
+            id: landing.source,
+            branch: self.context.read_info(landing.source)?.branch,
+            has_child: !self.context.store.is_head(landing.source)?,
+        };
         let mut progress = match self.state {
             BranchState::Tip(tip_id) => self.land_on_tip(tip_id, landing, run),
             BranchState::Unprotected if landing.kind != LandingKind::Explicit => {
@@ -284,8 +286,8 @@ impl Sequencer {
             }
             _ => self.set_first_tip(landing, run),
         }?;
-        if let Progress::Decided(Decision::Landed { awaits_closing, .. }) = &mut progress {
-            *awaits_closing |= has_child;
+        if let Progress::Decided(Decision::Landed { source, .. }) = &mut progress {
+            *source = Some(source_state);
         }
         Ok(progress)
     }
@@ -401,10 +403,9 @@ impl Sequencer {
         };
         self.propose(BranchState::Tip(id), run);
         Ok(Progress::Decided(Decision::Landed {
-            source: source.id,
+            source: None,
             id,
             already_landed: false,
-            awaits_closing: false,
             merged_ids: Vec::new(),
         }))
     }

@@ -97,10 +97,9 @@ impl Tip {
                 tip: self.get_manifest().id(),
             }),
             Some(Relation::Landed(id)) => Progress::Decided(Decision::Landed {
-                source: landing.source,
+                source: None,
                 id: *id,
                 already_landed: true,
-                awaits_closing: true,
                 merged_ids: Vec::new(),
             }),
             Some(Relation::Diverged(divergence)) => {
@@ -215,10 +214,9 @@ impl Tip {
             .map(|commit| commit.id)
             .collect();
         Progress::Decided(Decision::Landed {
-            source: commits[0].id,
+            source: None,
             id: self.get_manifest().id(),
             already_landed: false,
-            awaits_closing: false,
             merged_ids,
         })
     }

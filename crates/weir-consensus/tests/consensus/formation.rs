@@ -1,7 +1,7 @@
 //! The first group, and rebuilt ones.
 
 use weir_consensus::{BranchChange, MessageKind, Role, mark_restored};
-use weir_protocol::BranchState;
+use weir_protocol::{BranchState, Policy};
 
 use crate::cluster::{Cluster, Packet, TICK};
 
@@ -272,6 +272,29 @@ fn commit_change_on_leader(cluster: &mut Cluster, branch: &str, ends_adoption: b
     cluster.deliver_matching(|packet| packet.to == 'b');
     cluster.deliver_matching(|packet| packet.to == 'a');
     cluster.network.clear();
+}
+
+#[test]
+fn test_rebuild_does_not_adopt_the_forks_of_a_branch_with_a_policy_and_no_tip() {
+    let mut cluster = Cluster::form_group("ab", 0);
+    let change = BranchChange {
+        policy: Policy::new(vec!["release".to_owned()], Vec::new()).unwrap(),
+        branch: "release".to_owned(),
+        state: BranchState::AwaitingFirstTip,
+        ends_adoption: true,
+    };
+    let consensus = &mut cluster.get_hub('a').consensus;
+    consensus
+        .propose(consensus.get_leadership().unwrap(), vec![change])
+        .unwrap();
+    cluster.run_ticks("ab", 10);
+    cluster.wipe_hub('a');
+    cluster.rebuild_group();
+    let leader = cluster.wait_for_leader("ab");
+    assert_eq!(
+        cluster.get_hub(leader).consensus.list_adopting_branches(),
+        ["main"]
+    );
 }
 
 #[test]

@@ -322,3 +322,42 @@ fn source_with_a_child_is_closed_before_its_landing_is_answered() {
     assert!(fixture.store.is_visible(closing_id).unwrap());
     assert_eq!(fixture.list_open_heads(), [fixture.get_tip("main"), child]);
 }
+
+#[test]
+fn unprotect_directly_after_a_fast_forward_leaves_the_tip_open() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    fixture.run_until_idle();
+    let tip = fixture.commit("main", &[root], &[("work", "work")]);
+    fixture.submit(tip, "main");
+    fixture.drain();
+    fixture.leader.set_protection(u64::MAX, "main", None);
+    fixture.drain();
+    fixture.run_until_idle();
+    assert!(!fixture.records["main"].is_protected());
+    assert_eq!(fixture.list_open_heads(), [tip]);
+}
+
+#[test]
+fn tip_is_closed_across_an_election_only_if_it_landed_after_its_protection() {
+    for lands_while_protected in [true, false] {
+        let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+        let tip = fixture.commit("feature", &[root], &[("work", "work")]);
+        fixture.set_protection("feature", true);
+        if lands_while_protected {
+            fixture.land_cleanly(tip);
+        }
+        fixture.run_until_idle();
+        fixture.set_protection("feature", false);
+        fixture.run_until_idle();
+        if !lands_while_protected {
+            fixture.submit(tip, "main");
+            fixture.drain();
+        }
+        fixture.elect_leader();
+        fixture.run_until_idle();
+        assert_eq!(
+            fixture.list_open_heads().contains(&tip),
+            lands_while_protected
+        );
+    }
+}

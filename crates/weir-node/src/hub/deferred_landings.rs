@@ -332,9 +332,9 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
     let store = hub.store().clone();
     let (mut visible, has_deferred) =
         run_blocking(hub, move |landings| landings.find_visible(&store)).await?;
+    let replication = &hub.deferred_landings.replication;
     if !visible.is_empty() {
         // A peer may have landed or refused these while this hub was absent.
-        let replication = &hub.deferred_landings.replication;
         replication.receive_refusals(hub).await?;
     }
     // The first error of each branch. Its later manifests wait, so that they land in order.
@@ -379,6 +379,7 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
             }
             Err(error) => {
                 errors.insert(request.branch, error);
+                replication.receive_refusals(hub).await?;
             }
         }
     }

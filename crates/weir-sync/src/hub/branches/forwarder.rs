@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_consensus::Consensus;
-use weir_protocol::{BranchRequest, BranchResponse, OrderingMessage, Tag};
+use weir_protocol::{BranchRequest, BranchResponse, LandingKind, OrderingMessage, Tag};
 
 use super::mesh::{Mesh, Route};
 use super::replies::Caller;
@@ -40,6 +40,11 @@ struct PendingRequest {
 }
 
 impl PendingRequest {
+    fn is_for_deferred_write(&self) -> bool {
+        matches!((&self.caller, &self.request), (Caller::Local(_), BranchRequest::Land(request))
+            if request.kind == LandingKind::Delayed)
+    }
+
     fn estimate_bytes(&self) -> usize {
         match &self.request {
             BranchRequest::Land(request) => {
@@ -215,7 +220,7 @@ impl Forwarder {
         }
     }
 
-    fn update_destination(&mut self, replica: &Replica, consensus: &Consensus, mesh: &Mesh) {
+    fn update_destination(&mut self, replica: &mut Replica, consensus: &Consensus, mesh: &Mesh) {
         let leader = consensus
             .get_leader()
             .and_then(|name| Some((name, mesh.find_responsive_route(replica, name)?)));
@@ -229,6 +234,19 @@ impl Forwarder {
         }
         self.destination = leader.map(|(name, route)| (name.to_owned(), route));
         self.next_send_time = replica.now;
+        // Another hub's request for the same deferred write may have been refused meanwhile, which its caller finds out.
+        let requests = self
+            .requests
+            .iter()
+            .filter(|(_, pending)| pending.is_for_deferred_write());
+        for number in Vec::from_iter(requests.map(|(&number, _)| number)) {
+            let pending = self.remove_request(number).expect("it was just listed");
+            let message = format!("the route of {} to the leader has changed", replica.name);
+            pending.caller.reply(
+                replica,
+                Err(SyncError::new(ErrorCode::Unavailable, message)),
+            );
+        }
         for (&number, pending) in &mut self.requests {
             pending.waiting_start_time = None;
             self.unsent_numbers.insert(number);

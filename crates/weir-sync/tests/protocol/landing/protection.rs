@@ -275,3 +275,29 @@ fn delayed_landing_into_an_unprotected_branch_is_refused_while_two_hubs_are_down
         result => panic!("the landing ended with {result:?}"),
     }
 }
+
+#[test]
+fn request_for_a_deferred_write_is_not_sent_again_to_a_new_leader() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let hub = &followers[0];
+    let (_, request) = prepare_close(&mut cluster, hub, root);
+    cluster.isolate(&leader, &followers);
+    let error = cluster.request(hub, request).unwrap_err();
+    assert_eq!(error.code, weir_protocol::ErrorCode::Unavailable);
+    cluster.run_for(seconds(3.0));
+    assert_eq!(cluster.get_shown_record(hub).unwrap().get_tip(), Some(root));
+}
+
+#[test]
+fn record_of_an_unprotected_branch_has_its_last_tip() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (_, followers) = cluster.find_roles("hub-a");
+    for (policy, expected) in [(None, Some(root)), (Some(Policy::default()), None)] {
+        let branch = "main".to_owned();
+        let request = Request::Branch(BranchRequest::SetProtection { branch, policy });
+        cluster.request(&followers[0], request).unwrap();
+        let record = cluster.get_shown_record(&followers[0]).unwrap();
+        assert_eq!(record.former_tip, expected);
+    }
+}
