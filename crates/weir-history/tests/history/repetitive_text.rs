@@ -177,26 +177,30 @@ fn assert_conflict_with_repeated_block(repeated_text: &str) {
     let [base, ours, theirs] = ["a r s b", "a r x s b", repeated_text]
         .map(|text| [("file".to_owned(), text.replace(' ', "\n") + "\n")].into());
     let (_, conflicts) = merge_texts(&base, &ours, &theirs);
-    assert!(
-        !conflicts.is_empty(),
-        "known issue: a change inside a repeated block is merged into a guessed copy"
-    );
+    assert!(!conflicts.is_empty());
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a change inside a repeated block is merged into a guessed copy"
-)]
 fn change_inside_a_block_that_the_other_side_repeated_is_a_conflict() {
     assert_conflict_with_repeated_block("a y r s r s b");
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a change inside a repeated block is merged into a guessed copy"
-)]
 fn change_inside_a_block_that_was_repeated_between_new_lines_is_a_conflict() {
     assert_conflict_with_repeated_block("a y r s r s z b");
+}
+
+/// One side adds `r` before the old one, and the other after it.
+#[test]
+#[should_panic(expected = "known issue: two changes that give the same text are merged as one")]
+fn different_insertions_into_a_run_of_equal_lines_are_both_kept_or_a_conflict() {
+    let [base, ours, theirs, expected] = ["a r b", "a r r b", "a r r b", "a r r r b"]
+        .map(|text| [("file".to_owned(), text.replace(' ', "\n") + "\n")].into());
+    let (merged, conflicts) = merge_texts(&base, &ours, &theirs);
+    assert!(
+        merged == expected || !conflicts.is_empty(),
+        "known issue: two changes that give the same text are merged as one"
+    );
 }
 
 #[test]
