@@ -22,6 +22,20 @@ not examined, and the old rule was not run on them. Two constructed cases, `chan
 **Undone** (30d887b7): joining hunks if the lines between them occur again within 64 lines inside them. It settled one constructed case. On 96,000 generated merges it changed nothing: 4 were wrong and
 1,881 conflicted, with it and without. A tester (a model) then found that it added 3 false conflicts to 4,000 merges of real files.
 
+**Also undone** (the commit "Report a conflict where the other side repeats a change's context"). The first two columns are from 1,000,000 generated merges on their true bases. The last is from 6,399 merges
+of three successive versions of a file of this repository.
+
+| A conflict also if | Wrong | Conflicts | Real conflicts |
+|---|---|---|---|
+| The present rules | 41 | 8,425 | 2,567 |
+| The other hunk has a copy of all lines up to the change | 31 | 10,285 | 2,567 |
+| Within 4 lines of its hunk, the other side repeats the change's context, and the 1 or 2 lines between them | 15 | 12,443 | 2,567 |
+
+The last rule settled both constructed cases, and on 2,000,000 new merges it left 27 wrong of 102. But it failed the test that weir conflicts no more often than git, with 14 conflicts against 9 in 1,440 merges.
+
+Some wrong merges have no fix. If one side adds `r` before the `r` of `a r b` and the other after it, both have `a r r b`. Those are the inputs of one change that both sides made, which must merge cleanly.
+`different_insertions_into_a_run_of_equal_lines_are_both_kept_or_a_conflict` is expected to fail.
+
 No rule can be exact: a commit records texts and not edits, and an author who deletes a block and writes
 the same lines elsewhere leaves the same texts as one who does not.
 
