@@ -93,5 +93,6 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
 - When [its fix](reverted-fast-forward-is-continued.md) was undone, `child_of_a_reverted_fast_forward_is_refused` became an expected failure without its two negative assertions, and
   `only_its_pusher_continues_a_fast_forward_that_was_wholly_reverted` was deleted. That is weaker, and the README has the issue.
 - `landed_branch_does_not_mean_a_closed_child_of_its_commit`, a former expected failure, polls, since the leader closes a source after it answers. A tester (a model) found that weaker:
-  it allows the old meaning for that moment.
+  it allows the old meaning for that moment. That was [a bug](landed-branch-means-abandoned-child.md), and the single assertion is back.
+- `a_hub_that_was_down_does_not_land_a_deferred_write_again_on_a_new_branch_of_its_name` polled until two hubs agreed. It again reads the restarted hub once, and compares with an id that is known in advance.
 - When [the refusal after a reverted fast-forward](reverted-fast-forward-is-continued.md) was undone, its own test went too, and the earlier one is an expected failure again.

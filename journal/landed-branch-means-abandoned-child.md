@@ -1,4 +1,4 @@
-# A landed branch meant a closed child of its landed commit (partly open)
+# A landed branch meant a closed child of its landed commit
 
 **Found by** an independent tester (a model).
 
@@ -6,11 +6,13 @@
 
 **Cause.** The source had a child, so the leader did not close it, and no head recorded its landing. A closed descendant also took precedence over a landed head.
 
-**Fix.** The leader also closes a source whose children are all abandoned. Only a landed or deleted head takes precedence over a landed one.
+**First fix.** The leader also closed a source whose children were all abandoned. That missed a child that was closed after the landing, and the name kept its old meaning for 0.1 s after the answer,
+in which the next command could check it out.
 
-**Cost.** For a landed source that is no head, the leader lists its branch's heads and walks down to it.
+**Fix.** The leader closes every source on an unprotected branch, which gives the same manifests as a landing followed by a commit. If the source has a child, the answer waits for that. If its children were abandoned,
+`weir land` then pulls. Only a landed or deleted head takes precedence over a landed one.
 
-**Open.** If the child is closed after the landing, no head records that landing, and the name means the closed commit, as for any closed branch. Closing every source would add a head to each stacked
-task; that was not built. `landed_branch_does_not_mean_a_child_that_was_open_at_the_landing` is expected to fail.
+**Cost.** One closed head, and one more round of storage before the answer, for each landed source with a child. The first leader after an upgrade also closes the earlier ones. Neither was measured.
 
-**Test.** `landed_branch_does_not_mean_a_closed_child_of_its_commit` in crates/weir/tests/e2e/git_server/branches.rs.
+**Tests.** `source_with_a_child_is_closed_before_its_landing_is_answered` in weir-landing. `landed_branch_does_not_mean_a_closed_child_of_its_commit`, which no longer polls, and
+`landed_branch_does_not_mean_a_child_that_was_open_at_the_landing` in crates/weir/tests/e2e/git_server/branches.rs.

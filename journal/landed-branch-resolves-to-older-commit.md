@@ -20,5 +20,4 @@ A name that landed, was used again and was deleted by git before this change mea
 **A fault of this fix,** which another tester (a model) found: a branch that landed, was amended and was deleted meant the landed commit. A deletion now ranks with a landing, as
 `deleted_branch_does_not_mean_its_earlier_landing` shows.
 
-**Open.** If a commit lands after its child was closed, it is no head, so no manifest on the branch records the landing, and the name means the child. No fix was tried.
-`landed_branch_does_not_mean_a_closed_child_of_its_commit` is expected to fail.
+A landed commit with a closed child has [its own entry](landed-branch-means-abandoned-child.md).
