@@ -108,7 +108,7 @@ pub(crate) fn plan_group(
             *other
                 == BranchRecord {
                     is_adopting: other.is_adopting,
-                    former_tip: other.former_tip,
+                    former_tip: other.former_tip.clone(),
                     ..record.clone()
                 }
         };

@@ -184,7 +184,8 @@ impl ReplicatedState {
                     record.is_adopting = record.is_protected() && !is_adopted;
                     record.former_tip = (self.records.get(&record.branch))
                         .and_then(BranchRecord::get_tip)
-                        .filter(|_| !record.is_protected());
+                        .filter(|_| !record.is_protected())
+                        .map(Box::new);
                     self.set_record(record.clone());
                 }
             }

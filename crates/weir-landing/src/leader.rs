@@ -206,11 +206,10 @@ impl Leader {
             .filter(|(branch, _)| !is_adopting(*branch))
             .filter_map(|(branch, record)| Some((branch.clone(), record.get_tip()?)))
             .collect();
-        let mut former_tips = BTreeMap::from_iter(
-            self.records
-                .iter()
-                .filter_map(|(branch, record)| Some((branch.clone(), record.former_tip?))),
-        );
+        let mut former_tips =
+            BTreeMap::from_iter(self.records.iter().filter_map(|(branch, record)| {
+                Some((branch.clone(), *record.former_tip.as_deref()?))
+            }));
         former_tips.retain(|branch, _| {
             !self
                 .queues

@@ -52,7 +52,7 @@ pub struct BranchRecord {
     pub is_adopting: bool,
     /// The last tip of an unprotected branch, by which a leader recognizes the uncommitted landings that arrive later.
     /// A hub sets it as it applies the entry.
-    pub former_tip: Option<Id>,
+    pub former_tip: Option<Box<Id>>,
 }
 
 /// Asks the leader to merge a pushed commit into a branch.
@@ -269,7 +269,7 @@ impl BranchRecord {
                 head.write_to(output);
             }
         }
-        if let Some(id) = self.former_tip {
+        if let Some(id) = &self.former_tip {
             output.extend_from_slice(&id.0);
         }
         if !self.policy.is_empty() {
@@ -304,7 +304,7 @@ impl BranchRecord {
         }
         let former_tip = match state_byte & FORMER_TIP_FLAG {
             0 => None,
-            _ => Some(reader.read_id("former tip")?),
+            _ => Some(Box::new(reader.read_id("former tip")?)),
         };
         let policy = match state_byte & POLICY_FLAG {
             0 => Policy::default(),

@@ -322,7 +322,8 @@ impl Fixture {
             record.former_tip = self
                 .records
                 .get(&record.branch)
-                .and_then(BranchRecord::get_tip);
+                .and_then(BranchRecord::get_tip)
+                .map(Box::new);
         }
         self.records.insert(record.branch.clone(), record.clone());
         self.leader.handle_commit(record, &mut self.host);

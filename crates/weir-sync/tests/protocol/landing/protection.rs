@@ -298,6 +298,6 @@ fn record_of_an_unprotected_branch_has_its_last_tip() {
         let request = Request::Branch(BranchRequest::SetProtection { branch, policy });
         cluster.request(&followers[0], request).unwrap();
         let record = cluster.get_shown_record(&followers[0]).unwrap();
-        assert_eq!(record.former_tip, expected);
+        assert_eq!(record.former_tip, expected.map(Box::new));
     }
 }
