@@ -39,6 +39,7 @@ pub(super) struct BranchClient {
 struct HubRequest {
     request: BranchRequest,
     delivery: Delivery,
+    start_time: Time,
     attempt_count: u32,
 }
 
@@ -70,7 +71,7 @@ impl BranchClient {
         &self.tips
     }
 
-    pub(super) fn begin_request(&mut self, request_id: u64, request: BranchRequest) {
+    pub(super) fn begin_request(&mut self, now: Time, request_id: u64, request: BranchRequest) {
         let delivery = Delivery::Unsent {
             due_time: Time::ZERO,
         };
@@ -79,6 +80,7 @@ impl BranchClient {
             HubRequest {
                 request,
                 delivery,
+                start_time: now,
                 attempt_count: 0,
             },
         );
@@ -124,6 +126,12 @@ impl BranchClient {
         !self.requests.is_empty() || !self.waiters.is_empty()
     }
 
+    /// Whether an unanswered request needs the hubs to hold a commit, which may be one of this leaf's.
+    pub(super) fn has_commit_request(&self) -> bool {
+        let mut requests = self.requests.values();
+        requests.any(|pending| needs_commit(&pending.request))
+    }
+
     pub(super) fn cancel_request(&mut self, request_id: u64) {
         self.requests.remove(&request_id);
         self.waiters.remove(&request_id);
@@ -162,13 +170,15 @@ impl BranchClient {
             || self.tag_pages.is_overdue()
     }
 
-    /// `is_followed` says whether a branch is in the leaf's scope.
+    /// `is_followed` says whether a branch is in the leaf's scope, and `is_leaving_hub` whether the leaf is looking for
+    /// another hub.
     pub(super) fn handle_message(
         &mut self,
         replica: &mut Replica,
         connection: ConnectionId,
         message: BranchMessage,
         is_followed: impl Fn(&str) -> bool,
+        is_leaving_hub: bool,
     ) {
         match message {
             BranchMessage::Records(records) => self.add_records(replica, connection, &records),
@@ -222,7 +232,7 @@ impl BranchClient {
                 error,
             } => {
                 if let Some(request_id) = self.find_request_id(wire_id) {
-                    self.handle_rejection(replica, request_id, error);
+                    self.handle_rejection(replica, request_id, error, is_leaving_hub);
                 }
             }
             BranchMessage::Request { .. } | BranchMessage::FetchPages { .. } => {
@@ -289,7 +299,13 @@ impl BranchClient {
         }
     }
 
-    fn handle_rejection(&mut self, replica: &mut Replica, request_id: u64, error: SyncError) {
+    fn handle_rejection(
+        &mut self,
+        replica: &mut Replica,
+        request_id: u64,
+        error: SyncError,
+        is_leaving_hub: bool,
+    ) {
         if error.code == ErrorCode::Unavailable && replica.now >= self.next_hub_search_time {
             self.hub_search_end_time = replica.now + HUB_SEARCH_DURATION;
             self.next_hub_search_time = replica.now + HUB_SEARCH_INTERVAL;
@@ -303,6 +319,14 @@ impl BranchClient {
                 compute_backoff(MIN_RETRY_DELAY, pending.attempt_count - 1, MAX_RETRY_DELAY);
             pending.delivery = Delivery::Unsent {
                 due_time: replica.now + delay,
+            };
+        } else if error.code == ErrorCode::Unavailable
+            && is_leaving_hub
+            && replica.get_age(pending.start_time) < HUB_SEARCH_DURATION
+        {
+            // A move sends it at once.
+            pending.delivery = Delivery::Unsent {
+                due_time: pending.start_time + HUB_SEARCH_DURATION,
             };
         } else {
             self.requests.remove(&request_id);
@@ -392,6 +416,20 @@ impl BranchClient {
                 self.waiters.insert(request_id, waiter);
             }
         }
+    }
+}
+
+fn needs_commit(request: &BranchRequest) -> bool {
+    match request {
+        BranchRequest::Fenced(_, request) => needs_commit(request),
+        BranchRequest::Land(_)
+        | BranchRequest::CreateTag(_)
+        | BranchRequest::CreateTags(_)
+        | BranchRequest::SetCheck(..) => true,
+        BranchRequest::ConfirmTips
+        | BranchRequest::SetProtection { .. }
+        | BranchRequest::ListChecks(_)
+        | BranchRequest::Lock(_) => false,
     }
 }
 

@@ -189,6 +189,12 @@ impl HubLinks {
         self.current.as_ref()?.get_small_connection()
     }
 
+    /// Whether the current hub is lagging, and the leaf may still find one that is not.
+    pub(super) fn is_leaving_hub(&self, replica: &Replica) -> bool {
+        let current = self.current.as_ref();
+        self.is_serving() && current.is_some_and(|link| !self.is_acceptable(replica, link))
+    }
+
     /// Whether the leaf has tried every hub, and has found none that is serving.
     pub(crate) fn is_cut_off(&self) -> bool {
         !self.is_serving() && self.failure_count >= self.order.len()

@@ -259,8 +259,14 @@ impl Leaf {
                         .as_ref()
                         .is_none_or(|scope| scope.is_followed(branch))
                 };
-                self.branches
-                    .handle_message(&mut self.replica, id, message, is_followed);
+                let is_leaving_hub = self.hubs.is_leaving_hub(&self.replica);
+                self.branches.handle_message(
+                    &mut self.replica,
+                    id,
+                    message,
+                    is_followed,
+                    is_leaving_hub,
+                );
             }
             Message::HubChanges(changes) => self.hubs.apply_hub_changes(&mut self.replica, changes),
             _ => self.replica.refuse_message(id),
@@ -333,7 +339,10 @@ impl Leaf {
             (Request::WidenScope { .. } | Request::Flush, _) => {
                 self.replica.request_flush(request_id)
             }
-            (Request::Branch(request), _) => self.branches.begin_request(request_id, request),
+            (Request::Branch(request), _) => {
+                self.branches
+                    .begin_request(self.replica.now, request_id, request)
+            }
             (Request::FetchBranch { branch }, Some(scope))
                 if !scope.follows_tip(self.branches.tips(), &branch) =>
             {
@@ -582,6 +591,8 @@ impl StateMachine for Leaf {
             .probe_connections
             .splice(.., self.hubs.get_connections()[0]);
         if self.hubs.is_serving() {
+            // The two hubs that acknowledged the commit may be cut off from the current one.
+            self.outbox.is_audit_due |= self.branches.has_commit_request();
             self.outbox
                 .send(&mut self.replica, self.hubs.get_connections());
             if let Some(deadline) = self.hubs.get_hedge_deadline(&self.outbox)

@@ -4,6 +4,7 @@ mod disk_faults;
 mod following;
 mod forks;
 mod leader_changes;
+mod minority;
 mod protection;
 mod requests;
 mod tips;
