@@ -39,7 +39,6 @@ pub(super) struct BranchClient {
 struct HubRequest {
     request: BranchRequest,
     delivery: Delivery,
-    start_time: Time,
     attempt_count: u32,
 }
 
@@ -71,7 +70,7 @@ impl BranchClient {
         &self.tips
     }
 
-    pub(super) fn begin_request(&mut self, now: Time, request_id: u64, request: BranchRequest) {
+    pub(super) fn begin_request(&mut self, request_id: u64, request: BranchRequest) {
         let delivery = Delivery::Unsent {
             due_time: Time::ZERO,
         };
@@ -80,7 +79,6 @@ impl BranchClient {
             HubRequest {
                 request,
                 delivery,
-                start_time: now,
                 attempt_count: 0,
             },
         );
@@ -170,15 +168,13 @@ impl BranchClient {
             || self.tag_pages.is_overdue()
     }
 
-    /// `is_followed` says whether a branch is in the leaf's scope, and `is_leaving_hub` whether the leaf is looking for
-    /// another hub.
+    /// `is_followed` says whether a branch is in the leaf's scope.
     pub(super) fn handle_message(
         &mut self,
         replica: &mut Replica,
         connection: ConnectionId,
         message: BranchMessage,
         is_followed: impl Fn(&str) -> bool,
-        is_leaving_hub: bool,
     ) {
         match message {
             BranchMessage::Records(records) => self.add_records(replica, connection, &records),
@@ -232,7 +228,7 @@ impl BranchClient {
                 error,
             } => {
                 if let Some(request_id) = self.find_request_id(wire_id) {
-                    self.handle_rejection(replica, request_id, error, is_leaving_hub);
+                    self.handle_rejection(replica, request_id, error);
                 }
             }
             BranchMessage::Request { .. } | BranchMessage::FetchPages { .. } => {
@@ -299,13 +295,7 @@ impl BranchClient {
         }
     }
 
-    fn handle_rejection(
-        &mut self,
-        replica: &mut Replica,
-        request_id: u64,
-        error: SyncError,
-        is_leaving_hub: bool,
-    ) {
+    fn handle_rejection(&mut self, replica: &mut Replica, request_id: u64, error: SyncError) {
         if error.code == ErrorCode::Unavailable && replica.now >= self.next_hub_search_time {
             self.hub_search_end_time = replica.now + HUB_SEARCH_DURATION;
             self.next_hub_search_time = replica.now + HUB_SEARCH_INTERVAL;
@@ -319,14 +309,6 @@ impl BranchClient {
                 compute_backoff(MIN_RETRY_DELAY, pending.attempt_count - 1, MAX_RETRY_DELAY);
             pending.delivery = Delivery::Unsent {
                 due_time: replica.now + delay,
-            };
-        } else if error.code == ErrorCode::Unavailable
-            && is_leaving_hub
-            && replica.get_age(pending.start_time) < HUB_SEARCH_DURATION
-        {
-            // A move sends it at once.
-            pending.delivery = Delivery::Unsent {
-                due_time: pending.start_time + HUB_SEARCH_DURATION,
             };
         } else {
             self.requests.remove(&request_id);

@@ -180,19 +180,14 @@ impl HubLinks {
             .is_some_and(|link| link.state == Some(NodeState::Serving))
     }
 
-    /// Returns the connection on which to ask what the hub has. A hub that has lost its peers may be stale, so it
-    /// is asked only after every other has been tried.
-    pub(crate) fn get_readable_connection(&self) -> Option<ConnectionId> {
-        if !self.is_serving() && self.failure_count + 1 < self.order.len() {
+    /// Returns the connection on which to ask what the hub has. A hub that lags or has lost its peers may be stale, so
+    /// it is asked only after every other has been tried.
+    pub(crate) fn get_readable_connection(&self, replica: &Replica) -> Option<ConnectionId> {
+        let link = self.current.as_ref()?;
+        if !self.is_acceptable(replica, link) && self.failure_count + 1 < self.order.len() {
             return None;
         }
-        self.current.as_ref()?.get_small_connection()
-    }
-
-    /// Whether the current hub is lagging, and the leaf may still find one that is not.
-    pub(super) fn is_leaving_hub(&self, replica: &Replica) -> bool {
-        let current = self.current.as_ref();
-        self.is_serving() && current.is_some_and(|link| !self.is_acceptable(replica, link))
+        link.get_small_connection()
     }
 
     /// Whether the leaf has tried every hub, and has found none that is serving.

@@ -259,14 +259,8 @@ impl Leaf {
                         .as_ref()
                         .is_none_or(|scope| scope.is_followed(branch))
                 };
-                let is_leaving_hub = self.hubs.is_leaving_hub(&self.replica);
-                self.branches.handle_message(
-                    &mut self.replica,
-                    id,
-                    message,
-                    is_followed,
-                    is_leaving_hub,
-                );
+                self.branches
+                    .handle_message(&mut self.replica, id, message, is_followed);
             }
             Message::HubChanges(changes) => self.hubs.apply_hub_changes(&mut self.replica, changes),
             _ => self.replica.refuse_message(id),
@@ -339,10 +333,7 @@ impl Leaf {
             (Request::WidenScope { .. } | Request::Flush, _) => {
                 self.replica.request_flush(request_id)
             }
-            (Request::Branch(request), _) => {
-                self.branches
-                    .begin_request(self.replica.now, request_id, request)
-            }
+            (Request::Branch(request), _) => self.branches.begin_request(request_id, request),
             (Request::FetchBranch { branch }, Some(scope))
                 if !scope.follows_tip(self.branches.tips(), &branch) =>
             {
@@ -410,7 +401,7 @@ impl Leaf {
     }
 
     fn advance_pulls(&mut self) {
-        let connection = self.hubs.get_readable_connection();
+        let connection = self.hubs.get_readable_connection(&self.replica);
         if let Some(id) = connection {
             for request_id in self.pulls.take_unsent(self.replica.now) {
                 self.replica.send(id, &Message::Pull { request_id });
@@ -426,7 +417,7 @@ impl Leaf {
     }
 
     fn advance_branches(&mut self) {
-        let connection = self.hubs.get_readable_connection();
+        let connection = self.hubs.get_readable_connection(&self.replica);
         if let Some(connection) = connection {
             self.branches.send_requests(&mut self.replica, connection);
         }
@@ -516,7 +507,7 @@ impl Leaf {
                 .update(&self.replica, hub_connection, scope.is_busy());
         }
         let connections @ [feed_connection, _] = self.feed.get_connections();
-        let readable_connection = self.hubs.get_readable_connection();
+        let readable_connection = self.hubs.get_readable_connection(&self.replica);
         let is_stalled =
             self.feed_monitor
                 .update(&mut self.replica, connections, readable_connection);

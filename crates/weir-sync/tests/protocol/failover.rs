@@ -2,7 +2,7 @@
 
 use weir_format::Record;
 use weir_store::gate::Lookup;
-use weir_sync::{NodeState, Request};
+use weir_sync::{JobKind, NodeState, Request};
 
 use crate::support::*;
 
@@ -422,4 +422,32 @@ fn leaves_move_away_from_a_hub_whose_reads_hang() {
         assert!(cluster.is_visible(name, manifest.id), "{name}");
     }
     cluster.wait_until_visible("idle", manifest.id);
+}
+
+#[test]
+fn a_leaf_that_starts_at_a_lagging_hub_reads_from_another_if_it_can() {
+    for can_reach_others in [true, false] {
+        let mut cluster = Cluster::start(3);
+        cluster.network.get_node("hub-a").hung_job_kind = Some(JobKind::StoreFlush);
+        let manifests = [make_manifest("task", &[], None, &[])];
+        cluster.push_to_hub("hub-b", &manifests).unwrap();
+        cluster.run_for(seconds(10.0));
+        if !can_reach_others {
+            cluster.partition("leaf", &["hub-b", "hub-c"]);
+        }
+        cluster.start_leaf_with("leaf", "hub-a", |options| {
+            options.scope = Some(weir_sync::Scope {
+                branches: vec!["main".to_owned()],
+                ..Default::default()
+            })
+        });
+        let branch = "task".to_owned();
+        cluster
+            .request("leaf", Request::FetchBranch { branch })
+            .unwrap();
+        assert_eq!(
+            cluster.is_visible("leaf", manifests[0].id),
+            can_reach_others
+        );
+    }
 }
