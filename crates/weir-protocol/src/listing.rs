@@ -86,7 +86,7 @@ pub struct Listing {
     /// Visible manifests, each with the depth to which to hold it.
     pub entries: Vec<(Id, u32)>,
     /// Manifests that have a visible child on their branch, and so are not heads. For [`ListingQuery::Branch`], also
-    /// the unchecked closed heads that are newer than the listed one.
+    /// the other unchecked closed heads, if the listed one is not the newest.
     pub retired_heads: Vec<Id>,
     /// For heads and the timeline: the ordinal from which to follow the timeline.
     pub cursor: u64,

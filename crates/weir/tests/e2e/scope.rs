@@ -35,11 +35,25 @@ fn build_fork(author: &Agent, commit_count: usize) -> [String; 2] {
 
 #[test]
 fn branch_that_landed_twice_means_its_last_commit_on_a_leaf_that_lacks_those_between() {
+    check_name_after_landings(&[(1, "2027-01-08T09:32:00Z"), (28, "2027-01-08T09:31:00Z")]);
+}
+
+#[test]
+fn branch_that_landed_three_times_does_not_mean_its_second_commit() {
+    check_name_after_landings(&[
+        (1, "2027-01-08T09:33:00Z"),
+        (1, "2027-01-08T09:31:00Z"),
+        (28, "2027-01-08T09:32:00Z"),
+    ]);
+}
+
+/// Lands a task after each of `parts`, which are a number of commits and their time, and resolves it on a shallow leaf.
+fn check_name_after_landings(parts: &[(usize, &str)]) {
     let cluster = Cluster::start(2);
     let apis = ["hub-1", "hub-2"].map(|hub| Api::connect(&cluster, hub));
     let mut head = apis[0].push_manifest(&build_manifest(&[], "Root", json!([])));
     let agent = cluster.clone_agent("scoped", &["--branch", "main", "--depth", "1"]);
-    for (commit_count, time) in [(1, "2027-01-08T09:32:00Z"), (28, "2027-01-08T09:31:00Z")] {
+    for &(commit_count, time) in parts {
         for index in 0..commit_count {
             let entries =
                 json!([{"path": "work", "mode": "file", "text": format!("{time} {index}")}]);

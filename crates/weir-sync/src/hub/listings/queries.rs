@@ -122,11 +122,12 @@ fn list_branch(store: &Store, branch: &str, unchecked_heads: &[Id]) -> Result<Li
         let last_id = History::new(Arc::new(store.clone()))
             .select_last_closed_head(heads.iter().map(|head| head.id))
             .map_err(convert_history_error)?;
-        // A leaf that lacks the history between two closed heads would choose the newer.
-        listing.retired_heads = (heads.iter().map(|head| head.id))
-            .take_while(|&id| Some(id) != last_id)
-            .filter(|id| unchecked_heads.contains(id))
-            .collect();
+        // Any choice but the newest may depend on history that the leaf lacks.
+        if heads.first().map(|head| head.id) != last_id {
+            listing.retired_heads = (heads.iter().map(|head| head.id))
+                .filter(|&id| Some(id) != last_id && unchecked_heads.contains(&id))
+                .collect();
+        }
         heads.retain(|head| Some(head.id) == last_id);
     }
     for head in heads {
