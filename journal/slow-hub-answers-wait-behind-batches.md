@@ -9,7 +9,7 @@ That came on top of up to 5 s in the throttle.
 **Fix.** The round trip of ProbeLag measures that queue. A sender scales a lagging peer's window towards a round trip of 700 ms, so the backlog waits in the sender's log instead.
 The answer waits for no flush, so a slow disk does not shrink the window, which would lower that hub's rate further. The messages are unchanged.
 
-**Result.** [ageing.md](../docs/performance/ageing.md#a-slow-hub) has the runs. Clients that offer more than the slow hub can store still get retryable errors.
+**Result.** [soak.md](soak.md#a-slow-hub) has the runs. Clients that offer more than the slow hub can store still get retryable errors.
 
 **Cost.** After a peer has recovered, its window takes up to 13 probes, about 5 s, to return from 256 KiB to 4 MiB. A lagging peer whose link has a round trip over 700 ms kept the smallest window, which was [fixed later](link-latency-shrinks-credit-window.md).
 

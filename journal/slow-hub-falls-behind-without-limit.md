@@ -24,7 +24,7 @@ Their quotient is the time that the peer would need if the pushes stopped. At 5 
 
 ## Result
 
-[ageing.md](../docs/performance/ageing.md#a-slow-hub) has the runs on real hubs.
+[soak.md](soak.md#a-slow-hub) has the runs on real hubs.
 
 ## Cost
 
@@ -33,6 +33,9 @@ The hubs' logs name the slow hub, and stopping it lifts the limit. The cost on h
 
 **Left.** A hub that cannot store even the minimum rates, 256 KiB a second of small pushes from each peer, still falls behind, as does one that is too slow to finish its recovery.
 No rule bounds its lag without letting it slow the cluster to nothing. `a_hub_that_is_slower_than_the_minimum_rate_converges` is expected to fail.
+
+**An attempt for recovering hubs** applied the limit to them too. `a_slow_hub_converges_after_load_during_its_recovery` then converged, but `a_slow_hub_that_starts_empty_delays_no_push` got 44 of its 150 pushes.
+A replaced disk would slow the cluster for the whole copy, for a hub that answers no client meanwhile, so it was undone.
 
 [Slow flushes](slow-flushes-disable-backpressure.md) and [the slow hub's own clients](slow-hub-answers-wait-behind-batches.md) needed further fixes.
 

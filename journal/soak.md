@@ -79,10 +79,71 @@ Once one batch waited for a delta base, those behind it lacked their bases on ar
 | 80% | 111,000 of 167,000, then 11,000 a second | 68,000 of 154,000, then 13,000 a second |
 
 On the overloaded machine the follower still falls behind. It gets 0.7 cores there and needs at least 1. Its profile is flat: 22% verification, 22% the state machine, 8% index maintenance, and 6% searches for what deferred manifests lack.
-[ageing.md](../docs/performance/ageing.md#the-soak) has the three runs after the fixes. The third repeated the failed second when the machine's load had fallen, to get the model's check; it does not cancel that failure.
+[The next section](#shorter-runs) has the three runs after the fixes. The third repeated the failed second when the machine's load had fallen, to get the model's check; it does not cancel that failure.
 
 Any rate of catch-up has a backlog that takes over 60 s. Only slowing every hub to the slowest bounds it, and that lets one bad machine stop the cluster, so it was not built then.
 The task that took 60 s has [a cause of its own](slow-hub-answers-wait-behind-batches.md). [Backpressure with a minimum rate](slow-hub-falls-behind-without-limit.md) came later.
+
+## Shorter runs
+
+Of three runs at the full rate, one passed, one failed and one has no verdict. They ran on one virtual machine with 32 cores that other work overloaded, without LTO. Each hub was pinned to four cores, which it shared with that work. From the 60th second a follower
+was stopped with `SIGSTOP` for 45 ms of every 100. The last two runs had the same build and `--duration 520 --pushes 1516666 --seed 1`.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Load average | 100 to 266 | 96 to 269 | 33 to 123 |
+| Length, and that of the stops, s | 560, 300 | 520, 240 | 520, 240 |
+| The follower's largest lag, manifests | 244,000 | 147,000 | 37,000 |
+| From the wire clients' end to equal hubs, s | 42 | **About 80,** during the stops | 1 |
+| The leader's largest anonymous memory, MB | 847 | 702 | 836 |
+| A follower's | 740 | 557 | 628 |
+| Result | Stopped before the model's check | **Failed** after about 220 s: a task did not end in 60 s. Not checked | No violation in 149,247 landings. 10,729 requests failed; the five that the report prints were refusals by the lagging hub |
+
+A follower needs 1 to 1.5 cores at this rate. These runs precede [backpressure](../docs/protocol.md#backpressure), so with less it fell behind without limit. On four idle cores it catches up at about 13,000 manifests a second.
+
+The leader's memory was still rising slowly at the end, within [the recommended 2 GB](../docs/deployment.md). A heap profile shows caches that are filling, and no leak.
+
+### A slow hub
+
+A short soak, with `--files 10000 --duration 120 --pushes 120000 --agents 3 --rate 90`, on the same machine at a load average of 110 to 220. From the 15th second, signals held one of three hubs to a tenth of a core.
+Clients used the other two. Each column is one run: the first of a release build, the second of a development build.
+
+| | Without backpressure | With it |
+|---|---|---|
+| Manifests at the end | 132,555 | 60,071 |
+| The slow hub's largest lag, manifests | 70,900, at the end | 11,300 |
+| From the last push to equal hubs, s | **Over 115** | Under 10 |
+| Failed requests | 0 | 27,651 |
+
+The wire clients offer twice what that hub can store, and never retry a push that is rejected as overloaded.
+
+In three further runs, clients used the slow hub too. They lasted 100 s at the soak's full rate, with 10,000 files and a load average of 90 to 150. A follower had one shared core, and was stopped for 75 ms of every 100.
+
+| | A fixed credit window | An adjusted one, two runs |
+|---|---|---|
+| The slow hub's acknowledgements: the largest mean of about 6 s | 14.3 s | 5.7 and 6.2 s |
+| The longest task that landed | | 30 and 31 s |
+| From the start of the last task to equal hubs | | 5 and 14 s |
+| Result | **Failed:** a task did not end in 60 s | No violation. 59,179 and 61,254 requests failed |
+
+A run of 150 s with the full tree also passed, with a follower on four shared cores stopped for 45 ms of every 100, for 75 s. It had no violation in 36,085 landings, and 24,769 failed requests.
+The hubs were equal after 11 s, and the leader reached 655 MB.
+
+## Two full runs on one machine
+
+A model ran both, with the same rate, length and stops of a follower: from 480 to 1,440 s, and from 2,160 s. Their seeds were random.
+
+**The first failed** after 2,169 s, at commit aedc9f00: a task did not end in 60 s. The model's check did not run. It had passed the 960 s of stops, with a sampled lag of about 25,000 manifests and under 900 MB on the leader.
+From about 1,700 s other work took more of the machine, up to a load average of 234. All three hubs then got 0.8 to 1.2 cores, and need 1.6 to 2.2. Flushes took up to 150 ms, and there were three elections.
+Each hub was behind both peers, so by reading a push waited for the throttle and then for a peer's backlog. The mean was 12 to 14 s on two hubs, and a task has six such steps. The hubs were equal about 30 s after the clients had stopped.
+The real agents also could not keep up with their rate.
+
+**The cause was the setup.** The hubs ran with `nice -10`, but `cluster up` gives each a session, and Linux's autogroups divide the CPU between sessions before `nice` applies. Nothing in the product was changed for this failure:
+a cluster that is offered twice its capacity still takes over 10 s for a push.
+
+**The second passed,** at commit 5d6af33a, with the autogroups of the soak's processes at -10. [ageing.md](../docs/performance/ageing.md#the-soak) has its figures. It has the
+[fix of the credit window](link-latency-shrinks-credit-window.md), and precedes the [two](minority-push-never-lands.md) [fixes](leaf-without-daemon-reads-stalled-hub.md) of a leaf's move between hubs.
+Its report counts failures by kind, since five examples had hidden all but the commonest.
 
 ## Faults of the generator
 
