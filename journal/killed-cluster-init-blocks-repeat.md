@@ -9,6 +9,8 @@
 **Fix.** The file `weir-init-incomplete` exists until the last configuration is written. `client.toml` comes first, since only it has its token's secret. Once `admin.toml` exists, a repeat with the same hubs
 derives the missing files from it, so keys are still never overwritten.
 
+In a working tree, a failed first write left an empty `.gitignore`, and the repeat refused to write secrets there, as another tester (a model) found. A directory with only that file now counts as empty.
+
 **Rejected.** Renaming a temporary directory: the target may exist, have other files or be a mount point.
 
 **Cost.** Three more fsyncs. A `cluster up` that finishes an earlier one first serves 5 s later.

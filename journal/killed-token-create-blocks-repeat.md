@@ -9,7 +9,7 @@
 **Fix.** The marker is written first, and removed before the command reports success. With `--output` it has the name and the path, and only a command with the same two replaces that token and file:
 the file may work, and someone may have started to use it.
 
-A command that cannot print its result writes the marker again.
+A command that cannot print its result writes the marker again. Another tester (a model) found that a closed pipe ended the process before that. For this command it is now an error.
 
 **Cost.** Three more fsyncs. A command that is killed between the removal and its output, or that cannot write the cluster's directory, still needs `token revoke`.
 

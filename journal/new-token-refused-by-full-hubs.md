@@ -13,3 +13,5 @@
 **Test:** `a_hub_that_misses_a_new_token_refuses_it_retryably` in weir-sync.
 
 Another tester (a model) found the same on a hub whose flush hangs, which now counts after 5 s (`a_hub_whose_flush_hangs_refuses_a_new_token_retryably`).
+
+A third (a model) got the final refusal within those 5 s, since `token create` waits only 2 s for a hub. A flush now counts after 1 s, on both protocols, and that test also connects after 2 s.

@@ -20,8 +20,8 @@ mod policy;
 mod tag;
 
 pub use admin::{
-    ADMIN_TOKEN_NAME, Access, AdminChange, AdminKey, HubAddress, Membership, Removal, Token,
-    hash_token,
+    ADMIN_TOKEN_NAME, Access, AdminChange, AdminKey, HubAddress, Membership, Removal,
+    TOKEN_FLUSH_TIMEOUT, Token, hash_token,
 };
 pub use branch::{
     BranchRecord, BranchState, LandingConflict, LandingKind, LandingOutcome, LandingRequest,

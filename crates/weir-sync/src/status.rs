@@ -173,6 +173,7 @@ struct SharedFields {
     state: RwLock<NodeState>,
     membership: RwLock<Arc<Membership>>,
     may_lack_revocations: AtomicBool,
+    is_rolled_back: AtomicBool,
     is_in_minority: AtomicBool,
     read_fault: RwLock<Option<String>>,
     attempts: Mutex<HashMap<Reference, FetchAttempts>>,
@@ -196,6 +197,11 @@ impl SharedState {
     /// Whether a hub has lost data, and no peer has told it yet which tokens are revoked.
     pub fn may_lack_revocations(&self) -> bool {
         self.0.may_lack_revocations.load(Ordering::Acquire)
+    }
+
+    /// Whether a hub has found that it started with an older disk than it once had.
+    pub fn is_rolled_back(&self) -> bool {
+        self.0.is_rolled_back.load(Ordering::Acquire)
     }
 
     /// Whether a hub reaches no majority of the voters.
@@ -231,6 +237,10 @@ impl SharedState {
 
     pub(crate) fn set_may_lack_revocations(&self, value: bool) {
         self.0.may_lack_revocations.store(value, Ordering::Release);
+    }
+
+    pub(crate) fn mark_rolled_back(&self) {
+        self.0.is_rolled_back.store(true, Ordering::Release);
     }
 
     pub(crate) fn set_in_minority(&self, value: bool) {

@@ -12,9 +12,14 @@ const CLEAR_LINE: &str = "\r\x1b[K";
 const SIGPIPE_EXIT_STATUS: i32 = 141;
 
 /// Writes all of `bytes` to stdout. For a terminal, control characters are escaped.
-pub(crate) fn write_stdout(bytes: &[u8]) -> io::Result<()> {
+pub(crate) fn try_write_stdout(bytes: &[u8]) -> io::Result<()> {
     let escaped = io::stdout().is_terminal().then(|| escape_stream(bytes));
-    match crate::spool::write_output(escaped.as_deref().unwrap_or(bytes)) {
+    crate::spool::write_output(escaped.as_deref().unwrap_or(bytes))
+}
+
+/// As [`try_write_stdout`], but a closed pipe ends the process.
+pub(crate) fn write_stdout(bytes: &[u8]) -> io::Result<()> {
+    match try_write_stdout(bytes) {
         // The reader has all that it needs, as in `weir log | head`. End quietly, as SIGPIPE would.
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
             std::process::exit(SIGPIPE_EXIT_STATUS)

@@ -121,6 +121,17 @@ impl Context {
         document: &impl Serialize,
         format_text: impl FnOnce() -> String,
     ) -> ApiResult<()> {
+        Ok(write_stdout(
+            self.format_result(document, format_text).as_bytes(),
+        )?)
+    }
+
+    /// Returns the output of [`Self::print_result`].
+    pub(crate) fn format_result(
+        &self,
+        document: &impl Serialize,
+        format_text: impl FnOnce() -> String,
+    ) -> String {
         let mut text = if self.json {
             serde_json::to_string(document).expect("results serialize to JSON")
         } else {
@@ -129,7 +140,7 @@ impl Context {
         if !text.is_empty() && !text.ends_with('\n') {
             text.push('\n');
         }
-        Ok(write_stdout(text.as_bytes())?)
+        text
     }
 
     /// Records that stdout holds the start of a document, up to an element of an array. An error then ends

@@ -204,6 +204,13 @@ impl DriverHandle {
         self.0.machine_timer.get_stall_duration(now).is_some()
     }
 
+    /// Returns the duration of the running write to the log.
+    pub(crate) fn get_flush_duration(&self) -> Option<Duration> {
+        self.0
+            .flush_timer
+            .get_step_duration(std::time::Instant::now())
+    }
+
     /// Says which thread is blocked, or why reads fail. It does not wait for the state machine.
     pub(crate) fn describe_stall(&self) -> Option<String> {
         [

@@ -22,8 +22,12 @@ impl StallTimer {
 
     /// Returns the duration of the current step, if that is past the timeout.
     pub(super) fn get_stall_duration(&self, now: Instant) -> Option<Duration> {
-        let duration = now.saturating_duration_since((*self.step_start_time.lock())?);
-        (duration >= STALL_TIMEOUT).then_some(duration)
+        self.get_step_duration(now)
+            .filter(|&duration| duration >= STALL_TIMEOUT)
+    }
+
+    pub(super) fn get_step_duration(&self, now: Instant) -> Option<Duration> {
+        Some(now.saturating_duration_since((*self.step_start_time.lock())?))
     }
 }
 

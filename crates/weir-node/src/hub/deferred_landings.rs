@@ -6,6 +6,7 @@
 
 mod refusals;
 mod replication;
+mod visible_times;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
@@ -58,12 +59,27 @@ struct State {
     candidates: BTreeSet<Id>,
     /// The hashes of the tokens that wrote each of both sets.
     token_hashes: BTreeMap<Id, BTreeSet<Id>>,
+    /// Those that the file had at the start.
+    initial_ids: Vec<Id>,
     stored_count: usize,
     /// How many manifests have been forgotten since the file was last rewritten.
     finished_count: usize,
 }
 
 impl State {
+    /// Moves the manifests that have become visible from `deferred` to `candidates`.
+    fn scan_timeline(&mut self, store: &Store) -> Result<(), NodeError> {
+        let visible_count = store.get_visible_count();
+        while !self.deferred.is_empty() && self.checked_count < visible_count {
+            for info in store.list_timeline_after(self.checked_count, TIMELINE_PAGE_SIZE)? {
+                self.candidates.extend(self.deferred.take(&info.id));
+                self.checked_count = info.ordinal;
+            }
+        }
+        self.checked_count = visible_count;
+        Ok(())
+    }
+
     fn add_entry(&mut self, id: Id, token_hash: Id) {
         self.stored_count += 1;
         self.candidates.insert(id);
@@ -79,6 +95,7 @@ impl DeferredLandings {
             for [id, token_hash] in read_entries(&directory.join(FILE_NAME))? {
                 state.add_entry(id, token_hash);
             }
+            state.initial_ids = state.token_hashes.keys().copied().collect();
             let landings = Self {
                 disk: FileDisk::open(directory)?,
                 state: Mutex::new(state),
@@ -176,14 +193,7 @@ impl DeferredLandings {
     /// Returns the manifests that are visible, parents first, and whether any other is deferred.
     fn find_visible(&self, store: &Store) -> Result<(Vec<ManifestInfo>, bool), NodeError> {
         let state = &mut *self.state.lock();
-        let visible_count = store.get_visible_count();
-        while !state.deferred.is_empty() && state.checked_count < visible_count {
-            for info in store.list_timeline_after(state.checked_count, TIMELINE_PAGE_SIZE)? {
-                state.candidates.extend(state.deferred.take(&info.id));
-                state.checked_count = info.ordinal;
-            }
-        }
-        state.checked_count = visible_count;
+        state.scan_timeline(store)?;
         let mut visible = Vec::new();
         for id in state.candidates.clone() {
             match store.get_manifest_info(id)? {
@@ -207,6 +217,28 @@ impl DeferredLandings {
             self.rewrite_file(&mut state)?;
         }
         Ok(())
+    }
+
+    /// Forgets the manifests of a rolled-back file, if a peer's `refusals` are so much newer that it may have dropped
+    /// theirs. That peer then sends those that still wait.
+    fn discard_outdated_manifests(&self, refusals: &[[Id; 2]]) -> Result<(), NodeError> {
+        let known_refusals = self.refusals.lock();
+        let is_new = |entry: &&[Id; 2]| !known_refusals.contains(entry);
+        // Half, since each hub has its refusals in another order.
+        if refusals.iter().filter(is_new).count() < refusals::RETAINED_REFUSAL_COUNT / 2 {
+            return Ok(());
+        }
+        drop(known_refusals);
+        let mut state = self.state.lock();
+        for id in std::mem::take(&mut state.initial_ids) {
+            state.deferred.remove(&id);
+            state.candidates.remove(&id);
+            state.token_hashes.remove(&id);
+        }
+        self.rewrite_file(&mut state)?;
+        self.disk
+            .sync_directory()
+            .with_operation(|| format!("write {FILE_NAME}"))
     }
 
     fn rewrite_file(&self, state: &mut State) -> Result<(), NodeError> {
@@ -305,6 +337,7 @@ pub fn select_landing_sources(manifests: &[ManifestInfo]) -> Vec<LandingRequest>
 pub(super) async fn land_deferred_manifests(hub: &HubHandle) {
     tokio::select! {
         () = run_landing_loop(hub) => {}
+        () = visible_times::record_visible_times(hub) => {}
         () = hub.deferred_landings.replication.serve_peers(hub) => {}
     }
     hub.wait_until_stopped().await;
@@ -388,8 +421,8 @@ async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
     errors.into_values().next().map_or(Ok(has_deferred), Err)
 }
 
-/// Requests a landing for each token that wrote its source and is still valid. Returns whether one succeeded,
-/// or none is needed any more.
+/// Requests a landing for each token that wrote its source, is not revoked, and had not expired when that became visible.
+/// Returns whether one succeeded, or none is needed any more.
 async fn land_as_writers(
     hub: &HubHandle,
     mut request: LandingRequest,
@@ -403,8 +436,10 @@ async fn land_as_writers(
     }
     let membership = shared.get_membership();
     let replication = &hub.deferred_landings.replication;
+    let visible_time =
+        visible_times::find_visible_time(&token_hashes).unwrap_or_else(get_unix_time);
     for token_hash in token_hashes {
-        if let Ok(token) = membership.check_token(token_hash, get_unix_time()) {
+        if let Ok(token) = membership.check_token(token_hash, visible_time) {
             request.requested_by = Some(token.name.clone());
             let outcome = hub.land(request.clone(), LANDING_TIMEOUT).await?;
             if matches!(outcome, LandingOutcome::Landed { .. }) {

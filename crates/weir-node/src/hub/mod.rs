@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 use weir_format::Id;
 use weir_protocol::{
     ADMIN_TOKEN_NAME, BranchRequest, BranchResponse, LandingOutcome, LandingRequest,
+    TOKEN_FLUSH_TIMEOUT,
 };
 use weir_store::disk::FileDisk;
 use weir_store::{Store, StoreError, StoreOptions, VerifiedRecords};
@@ -250,7 +251,8 @@ impl HubHandle {
             secret,
             get_unix_time(),
             self.shared().get_state(),
-            self.check_stall().is_err(),
+            self.check_stall().is_err()
+                || self.driver.get_flush_duration() >= Some(TOKEN_FLUSH_TIMEOUT),
         )?;
         let cause = if token.name == ADMIN_TOKEN_NAME {
             return Ok(token.clone());

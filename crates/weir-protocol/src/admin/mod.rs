@@ -3,6 +3,7 @@
 mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use weir_format::Id;
 
@@ -12,6 +13,9 @@ use crate::{ErrorCode, NodeState, SyncError};
 
 /// The name of the token in `admin.toml`. It cannot be revoked, so no other token can have the name.
 pub const ADMIN_TOKEN_NAME: &str = "admin";
+
+/// The duration of a flush from which a hub may lack a new token. It is less than the wait of `token create` for a hub.
+pub const TOKEN_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The hubs and tokens of a cluster. It depends on the set of applied changes, never on their order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

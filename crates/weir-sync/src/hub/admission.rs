@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::{Id, Kind, Lane};
+use weir_protocol::TOKEN_FLUSH_TIMEOUT;
 use weir_store::{StoreError, VerifiedRecords};
 
 use super::Hub;
@@ -105,9 +106,7 @@ impl Hub {
             self.replica
                 .storage
                 .get_flush_start_time()
-                .is_some_and(|time| {
-                    self.replica.get_age(time) >= self.replica.tuning.connection_timeout
-                }),
+                .is_some_and(|time| self.replica.get_age(time) >= TOKEN_FLUSH_TIMEOUT),
         );
         let token = match (self.replica.get_state(), token) {
             (NodeState::Recovering, Ok(token)) => token,

@@ -407,12 +407,15 @@ fn a_hub_whose_flush_hangs_refuses_a_new_token_retryably() {
     let mut cluster = Cluster::start(3);
     cluster.network.get_node("hub-c").hung_job_kind = Some(JobKind::StoreFlush);
     apply_change(&mut cluster, "hub-a", &make_token("new", None));
-    cluster.run_for(seconds(6.0));
-    let answer = cluster.connect_client("client", "hub-c", "new");
-    assert!(
-        matches!(&answer, Message::Refused(error) if error.code.is_retryable()),
-        "{answer:?}"
-    );
+    // `token create` waits 2 s for each hub.
+    for (name, delay_seconds) in [("early", 2.0), ("client", 4.0)] {
+        cluster.run_for(seconds(delay_seconds));
+        let answer = cluster.connect_client(name, "hub-c", "new");
+        assert!(
+            matches!(&answer, Message::Refused(error) if error.code.is_retryable()),
+            "{answer:?}"
+        );
+    }
 }
 
 #[test]

@@ -21,7 +21,8 @@ use weir_store::{IntactFrames, LogPosition, StoreStatus, VerifyReport, verify_lo
 use weir_sync::{Request, TransferMeter};
 
 use super::backup_pull::{
-    PROGRESS_INTERVAL, find_serving_hubs, pull_while_progressing, update_backup,
+    PROGRESS_INTERVAL, find_serving_hubs, pull_while_progressing, retry_while_unavailable,
+    update_backup,
 };
 use super::directory::{is_present, wait_for_directory_lock};
 use super::hub::HubArguments;
@@ -97,7 +98,7 @@ pub(super) fn run_backup_command(command: BackupCommand, context: &Context) -> A
 
 fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) -> ApiResult<()> {
     config.token = context.environment.token.clone().unwrap_or(config.token);
-    find_serving_hubs(&config, &config.hubs)?;
+    retry_while_unavailable(context, || find_serving_hubs(&config, &config.hubs))?;
     let _lock = wait_for_directory_lock(directory, context)?;
     if is_present(&directory.join(LEAF_CONFIG_FILE))? {
         check_repository(directory, &config.repository)?;
@@ -114,14 +115,16 @@ fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) 
         scope: ScopeConfig::default(),
         ..config
     };
-    let mut backup = update_backup(directory, &config, context)?;
+    let run_update =
+        || retry_while_unavailable(context, || update_backup(directory, &config, context));
+    let mut backup = run_update()?;
     let log_files = check_log_files(&directory.join(LEAF_STORE_DIRECTORY))?;
     if backup.status.damaged_count > 0
         || !IntactFrames::is_whole_log(log_files, backup.status.log_bytes)
     {
         let summary = BackupSummary::from(&backup.status);
         verify_and_repair(directory, &config.token, &summary, context)?;
-        backup = update_backup(directory, &config, context)?;
+        backup = run_update()?;
     }
     let (store_status, hub_names) = (backup.status, backup.hub_names);
     let mut document = json!(VisibleSummary::from(&store_status));

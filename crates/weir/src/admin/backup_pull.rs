@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::slice;
 use std::time::Duration;
 
 use weir_format::codec::Reader;
@@ -22,7 +21,7 @@ use weir_sync::{
 };
 
 use super::directory::is_present;
-use super::membership::{call_any_hub, may_hold_last_copy};
+use super::membership::{call_hub_while_reachable, may_hold_last_copy};
 use super::status::{PROBE_TIMEOUT, map_hubs};
 use super::store_copy::list_files;
 use crate::context::Context;
@@ -30,6 +29,8 @@ use crate::context::Context;
 pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// How often an update pulls from every hub, while each round brings a new tag ahead of its commit.
 const MAX_ROUND_COUNT: usize = 10;
+const MAX_ATTEMPT_COUNT: usize = 3;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The backup's vector as of the last update from hubs that had given up some of its batches, as a rebuild does.
 const WAIVED_VECTOR_FILE: &str = "waived-vector";
 
@@ -41,6 +42,25 @@ pub(super) struct UpdatedBackup {
     pub status: StoreStatus,
     /// The hubs that answered a pull.
     pub hub_names: Vec<String>,
+}
+
+/// Repeats `attempt` a few times while it fails as unavailable, since a hub may have been silent only briefly.
+pub(super) fn retry_while_unavailable<T>(
+    context: &Context,
+    attempt: impl Fn() -> ApiResult<T>,
+) -> ApiResult<T> {
+    for _ in 1..MAX_ATTEMPT_COUNT {
+        match attempt() {
+            Err(error)
+                if error.code == ErrorCode::Unavailable
+                    && context.get_timeout() > RETRY_DELAY + 2 * PROBE_TIMEOUT =>
+            {
+                std::thread::sleep(RETRY_DELAY)
+            }
+            result => return result,
+        }
+    }
+    attempt()
 }
 
 /// Pulls every push that is acknowledged now, and the commit of every tag that comes with them.
@@ -147,27 +167,37 @@ fn pull_from_serving_hubs(
         };
         LeafHandle::create(directory, &leaf_config)?;
         exclude_backup_from_commits(directory)?;
-        let hub = slice::from_ref(leaf_config.find_hub(&name)?);
+        let hub = leaf_config.find_hub(&name)?;
         let timeout = context.get_timeout();
+        // It is `None` if the hub has failed since it reported its status.
         let can_pull = if is_incomplete {
-            (continues_records(&group, &merged_vector, records, vector)
-                || lacks_only_pushes(directory, config, &merged_vector, vector)?)
-                && call_any_hub(config, hub, timeout, async |client| {
+            if continues_records(&group, &merged_vector, records, vector)
+                || lacks_only_pushes(directory, config, &merged_vector, vector)?
+            {
+                call_hub_while_reachable(config, hub, timeout, async |client| {
                     preserves_records(client, &status, records).await
                 })?
-        } else {
-            let hub_vector = call_any_hub(config, hub, timeout, WireClient::fetch_vector)?;
+            } else {
+                Some(false)
+            }
+        } else if let Some(hub_vector) =
+            call_hub_while_reachable(config, hub, timeout, WireClient::fetch_vector)?
+        {
             merged_vector.merge(&hub_vector);
             let is_continued = continues_records(&group, &hub_vector, records, vector);
             // The pull brings records of the hub's group, after which nothing else shows that a rebuild came between.
             if is_continued && !hub_vector.includes(vector) {
                 waive_batches(directory, vector)?;
             }
-            is_continued
+            Some(is_continued)
+        } else {
+            None
         };
         let mut new_hubs = Vec::new();
-        has_pulled |= can_pull;
-        if can_pull {
+        if can_pull.is_none() {
+            serving_count -= 1;
+        } else if can_pull == Some(true) {
+            has_pulled = true;
             let leaf = LeafHandle::open(directory, Connectivity::Backup, Some(&config.token))?;
             pull_while_progressing(&leaf, context)?;
             // The leaf fails over by itself, and may be returning to the preferred hub as its pull ends.

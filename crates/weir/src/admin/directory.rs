@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use weir_lib::secrets::{check_secret_path, exclude_from_commits};
+use weir_lib::secrets::{IGNORE_FILE, check_secret_path, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{generate_cluster, generate_hub_config};
 use weir_node::{
@@ -137,7 +137,14 @@ impl ClusterDirectory {
                 .with_hint("choose another directory; a cluster's keys are never overwritten"));
             }
         }
-        if std::fs::read_dir(path)?.next().is_none() {
+        // An interrupted attempt may have left an empty ignore file.
+        let is_leftover = |entry: std::fs::DirEntry| {
+            entry.file_name() == IGNORE_FILE
+                && entry
+                    .metadata()
+                    .is_ok_and(|metadata| metadata.is_file() && metadata.len() == 0)
+        };
+        if std::fs::read_dir(path)?.all(|entry| entry.is_ok_and(is_leftover)) {
             exclude_from_commits(path)?;
         }
         paths

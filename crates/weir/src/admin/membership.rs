@@ -224,6 +224,40 @@ pub(super) fn call_any_hub<T>(
     timeout: Duration,
     call: impl AsyncFn(&mut WireClient) -> Result<T, NodeError>,
 ) -> Result<T, NodeError> {
+    call_hubs_until(config, hubs, timeout, call, std::future::pending())
+}
+
+/// As [`call_any_hub`] with only `hub`, but returns `None` once that hub has failed to accept two connections in a row.
+pub(super) fn call_hub_while_reachable<T>(
+    config: &ClientConfig,
+    hub: &HubAddress,
+    timeout: Duration,
+    call: impl AsyncFn(&mut WireClient) -> Result<T, NodeError>,
+) -> Result<Option<T>, NodeError> {
+    let failure = async {
+        let mut failure_count = 0;
+        while failure_count < 2 {
+            tokio::time::sleep(PROBE_TIMEOUT / 2).await;
+            let connection = WireClient::connect(config, hub, ADMIN_TOKEN_NAME, Lane::Small);
+            failure_count = match tokio::time::timeout(PROBE_TIMEOUT, connection).await {
+                Ok(Ok(_)) => 0,
+                _ => failure_count + 1,
+            };
+        }
+        None
+    };
+    let call = async |client: &mut WireClient| call(client).await.map(Some);
+    call_hubs_until(config, std::slice::from_ref(hub), timeout, call, failure)
+}
+
+/// Runs [`call_any_hub`], but returns the value of `fallback` if that is ready first.
+fn call_hubs_until<T>(
+    config: &ClientConfig,
+    hubs: &[HubAddress],
+    timeout: Duration,
+    call: impl AsyncFn(&mut WireClient) -> Result<T, NodeError>,
+    fallback: impl Future<Output = T>,
+) -> Result<T, NodeError> {
     let last_failure = Cell::new(None);
     let call_hub = async |hub| loop {
         let attempt = async {
@@ -240,7 +274,12 @@ pub(super) fn call_any_hub<T>(
         }
         tokio::time::sleep(RETRY_DELAY).await;
     };
-    let calls = select_ok(hubs.iter().map(|hub| Box::pin(call_hub(hub))));
+    let calls = async {
+        tokio::select! {
+            result = select_ok(hubs.iter().map(|hub| Box::pin(call_hub(hub)))) => result.map(|(value, _)| value),
+            value = fallback => Ok(value),
+        }
+    };
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()
@@ -248,6 +287,5 @@ pub(super) fn call_any_hub<T>(
     let result = runtime.block_on(async { tokio::time::timeout(timeout, calls).await });
     runtime.shutdown_background();
     let detail = last_failure.take();
-    let (value, _) = result.map_err(|_| NodeError::Timeout { timeout, detail })??;
-    Ok(value)
+    result.map_err(|_| NodeError::Timeout { timeout, detail })?
 }

@@ -1,6 +1,7 @@
 //! `weir branch protect` and `unprotect`.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use clap::Args;
 use serde_json::json;
@@ -10,9 +11,8 @@ use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::NodeError;
 use weir_protocol::{BranchRequest, BranchResponse, LandingOutcome, Policy};
 
-use super::consensus::ask_leader;
 use super::directory::{ClusterDirectory, DirectoryOption};
-use super::membership::list_pending_hubs;
+use super::membership::{call_hub_while_reachable, list_pending_hubs};
 use super::status::ClusterStatus;
 use super::token::report_pending_hubs;
 use crate::context::Context;
@@ -75,20 +75,29 @@ pub(crate) fn set_protection(
         branch: name.clone(),
         policy: policy.clone(),
     };
-    // Only one hub gets the request: a delayed copy could undo a later command.
     let status = ClusterStatus::collect(&cluster)?;
     let peers = status.hubs.iter().flat_map(|hub| &hub.peers);
     let hubs: BTreeMap<_, _> = peers
         .chain(cluster.get_hubs())
         .map(|hub| (&hub.name, hub))
         .collect();
-    let hub = hubs[status.choose_hub()?];
-    let records = match ask_leader(
-        &cluster,
-        std::slice::from_ref(hub),
-        &request,
-        context.get_timeout(),
-    ) {
+    // One hub at a time gets the request, since a copy could undo a concurrent command. Its fence protects later ones.
+    let mut hub = hubs[status.choose_hub()?];
+    let (start_time, timeout) = (Instant::now(), context.get_timeout());
+    let result = loop {
+        let remaining_time = timeout.saturating_sub(start_time.elapsed());
+        let result =
+            call_hub_while_reachable(&cluster.admin.client, hub, remaining_time, async |client| {
+                client.ask_leader(request.clone()).await
+            });
+        if let Some(result) = result.transpose() {
+            break result;
+        }
+        if let Ok(name) = ClusterStatus::collect(&cluster)?.choose_hub() {
+            hub = hubs.get(name).copied().unwrap_or(hub);
+        }
+    };
+    let records = match result {
         Ok(BranchResponse::ConfirmedTips(records)) => records,
         Ok(BranchResponse::Landing(LandingOutcome::Refused { message, .. })) => {
             return Err(ApiError::new(ErrorCode::AlreadyExists, message));
@@ -97,7 +106,8 @@ pub(crate) fn set_protection(
             let message = format!("{} answered with {response:?}", hub.name);
             return Err(ApiError::new(ErrorCode::Incompatible, message));
         }
-        Err(error @ NodeError::Timeout { .. }) => {
+        Err(NodeError::Timeout { detail, .. }) => {
+            let error = NodeError::Timeout { timeout, detail };
             return Err(
                 ApiError::new(ErrorCode::OutcomeUnknown, error.to_string()).with_hint(
                     "run `weir cluster status`; once there is a leader, run the same command again",

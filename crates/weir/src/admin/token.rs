@@ -19,6 +19,7 @@ use weir_sync::{Access, AdminChange, NodeState, Token, hash_token};
 use super::directory::{ClusterDirectory, DirectoryOption, is_present, remove_file_durably};
 use super::membership::{ClusterView, connect_as_admin, has_stored_changes, publish_changes};
 use super::status::map_hubs;
+use crate::console::try_write_stdout;
 use crate::context::Context;
 use crate::output::{escape_local_path, format_variant};
 
@@ -233,12 +234,13 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
         None => document["token"] = json!(secret),
     }
     report_pending_hubs(&pending_hubs, context);
-    let result = context.print_result(&document, || {
+    let text = context.format_result(&document, || {
         output_path
             .as_ref()
             .map_or(secret, |path| format!("Wrote {}", path.display()))
     });
-    result.inspect_err(|_| drop(std::fs::write(&marker_path, marker)))
+    let result = try_write_stdout(text.as_bytes());
+    Ok(result.inspect_err(|_| drop(std::fs::write(&marker_path, marker)))?)
 }
 
 fn list_tokens(path: &Path, context: &Context) -> ApiResult<()> {

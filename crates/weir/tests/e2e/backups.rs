@@ -721,3 +721,30 @@ fn pull_confirms_no_tip_of_a_lost_group_whose_epoch_is_ahead_of_the_clock() {
         assert_eq!([is_confirmed, is_shown], [keeps_position_files; 2]);
     }
 }
+
+/// Makes a backup that reaches hub-1 only on the connections whose indexes `is_forwarded` selects.
+fn create_backup_with_filter(cluster: &Cluster, is_forwarded: fn(usize) -> bool) -> Value {
+    let mut config = cluster.load_client_config();
+    let proxy = Proxy::start(&config.hubs[0].address);
+    proxy.filter_connections(is_forwarded);
+    config.hubs[0].address.clone_from(&proxy.address);
+    config.save(&cluster.get_root().join("proxy.toml")).unwrap();
+    run_backup(cluster, &["create", "proxy.toml", "backup"]).expect_json()
+}
+
+#[test]
+fn backup_is_retried_if_a_second_hub_is_briefly_unreachable() {
+    let cluster = Cluster::start(3);
+    cluster.push_check_in("hub-1", "saved");
+    cluster.kill_hub("hub-3");
+    let result = create_backup_with_filter(&cluster, |index| index >= 2);
+    assert_eq!(result["visible_count"], 1);
+}
+
+#[test]
+fn backup_omits_one_hub_that_fails_after_it_has_reported_its_status() {
+    let cluster = Cluster::start(3);
+    cluster.push_check_in("hub-1", "saved");
+    let result = create_backup_with_filter(&cluster, |index| index < 2);
+    assert_eq!(result["visible_count"], 1);
+}

@@ -133,11 +133,21 @@ fn repeated_token_create_replaces_only_the_token_of_a_failed_attempt() {
 #[test]
 fn token_create_that_cannot_print_its_secret_can_be_repeated() {
     let cluster = Cluster::start(2);
-    let output = build_command(["token", "create", "agent", "--directory", "cluster"])
-        .current_dir(cluster.get_root())
-        .stdout(std::fs::File::create("/dev/full").unwrap())
-        .output();
-    assert_eq!(output.unwrap().status.code(), Some(1));
+    // It fails writes as a closed pipe does, also while another test's child process has inherited its peer.
+    let (closed_socket, _peer) = std::os::unix::net::UnixStream::pair().unwrap();
+    closed_socket.shutdown(std::net::Shutdown::Write).unwrap();
+    let full_device = std::fs::File::create("/dev/full").unwrap();
+    for stdout in [
+        std::os::fd::OwnedFd::from(full_device),
+        closed_socket.into(),
+    ] {
+        let output = build_command(["token", "create", "agent", "--directory", "cluster"])
+            .current_dir(cluster.get_root())
+            .stdout(stdout)
+            .output();
+        assert_eq!(output.as_ref().unwrap().status.code(), Some(1));
+        assert!(!String::from_utf8_lossy(&output.unwrap().stderr).contains("already"));
+    }
     cluster
         .run_admin_command(&["token", "create", "agent"])
         .expect_success();

@@ -491,14 +491,18 @@ fn forced_checkout_leaves_a_lost_commit_and_saves_its_files() {
 #[test]
 fn interrupted_creation_of_a_cluster_is_finished_by_its_repeat() {
     let cluster = Cluster::start(2);
+    crate::support::run_git(&cluster.get_root().join("tree"), &["init"], b"");
     // Each limit, in blocks of 512 bytes, ends the command at its first larger file.
-    for block_count in 0..5 {
-        let command_line =
-            format!("cluster init --directory new-{block_count} --hub a=127.0.0.1:1 b=127.0.0.1:2");
+    for (parent, block_count) in (0..5).flat_map(|count| [(".", count), ("tree", count)]) {
+        let command_line = format!(
+            "cluster init --directory {parent}/new-{block_count} --hub a=127.0.0.1:1 b=127.0.0.1:2"
+        );
         let script =
             format!("ulimit -c 0 && ulimit -f {block_count} && exec \"$0\" {command_line}");
         assert_ne!(run_script(&cluster, &script).exit_status, Some(0));
-        let directory = cluster.get_root().join(format!("new-{block_count}"));
+        let directory = cluster
+            .get_root()
+            .join(format!("{parent}/new-{block_count}"));
         assert!(directory.exists());
         let read_keys = || fs::read(directory.join("admin.toml")).ok();
         let first_keys = read_keys();

@@ -1,7 +1,7 @@
 //! The JSON forms of manifests and blobs, and their conversion to records.
 
 use std::borrow::Cow;
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -10,7 +10,7 @@ use serde::Deserialize;
 use weir_format::limits::MAX_JSON_BODY_BYTES;
 use weir_format::{
     Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record,
-    Reference, unescape_path, validate_file_content,
+    Reference, escape_path, unescape_path, validate_file_content,
 };
 use weir_history::{FileSplitter, HistoryError};
 use weir_lib::{ApiResult, LocalQueries};
@@ -184,6 +184,29 @@ impl EncodedPush {
                 .map_err(|error| error.with_context(format!("entries[{index}]")))?;
             files.push((unescape_path(&entry.path), file));
         }
+        match baseline {
+            Some(Baseline::Auto) => {
+                for &parent in &header.parents {
+                    let result = queries.require_visible(parent);
+                    result.map_err(|error| {
+                        error.with_context("`\"baseline\": \"auto\"` needs visible parents")
+                    })?;
+                }
+                let paths =
+                    list_implied_deletions(&files, header.parents.first().copied(), queries)?;
+                files.extend(paths.into_iter().map(|path| (path.into(), None)));
+            }
+            // These entries are stored unchanged, since the id must not depend on whether the baseline has arrived.
+            Some(Baseline::Manifest(id)) if queries.store().is_visible(id)? => {
+                if let Some(path) = list_implied_deletions(&files, Some(id), queries)?.first() {
+                    return Err(create_input_error(format!(
+                        "an entry deletes a directory that contains {}: list each of its files, or use `\"baseline\": \"auto\"`",
+                        escape_path(path)
+                    )));
+                }
+            }
+            _ => {}
+        }
         let entries = files.iter().map(|(path, file)| Entry { path, file: *file });
         let manifest = match baseline {
             None => Manifest::build(&header, entries)?,
@@ -196,12 +219,6 @@ impl EncodedPush {
             )?,
             Some(Baseline::Auto) => {
                 let mut header = header;
-                for &parent in &header.parents {
-                    let result = queries.require_visible(parent);
-                    result.map_err(|error| {
-                        error.with_context("`\"baseline\": \"auto\"` needs visible parents")
-                    })?;
-                }
                 let first_parent = header.parents.first().copied();
                 if header.parents.len() > 1 {
                     let base = queries.history().load_tree(first_parent)?;
@@ -301,6 +318,30 @@ impl EncodedPush {
         self.content_records.extend(records);
         Ok(reference)
     }
+}
+
+/// Lists the files of `base` that are below a path that `entries` deletes, and have no entry.
+fn list_implied_deletions(
+    entries: &[(impl AsRef<[u8]>, Option<FileState>)],
+    base: Option<Id>,
+    queries: &LocalQueries,
+) -> ApiResult<BTreeSet<Vec<u8>>> {
+    let deletions = entries.iter().filter(|(_, file)| file.is_none());
+    let deleted_paths = BTreeSet::from_iter(deletions.map(|(path, _)| path.as_ref()));
+    let mut paths = BTreeSet::new();
+    if !deleted_paths.is_empty() {
+        let tree = queries.history().load_tree(base)?;
+        for directory in deleted_paths {
+            paths.extend(
+                tree.iterate_directory(directory)
+                    .map(|(path, _)| path.to_vec()),
+            );
+        }
+        for (path, _) in entries {
+            paths.remove(path.as_ref());
+        }
+    }
+    Ok(paths)
 }
 
 fn decode_content<'a>(

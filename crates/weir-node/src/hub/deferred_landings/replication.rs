@@ -38,8 +38,8 @@ struct RefusalBarrier {
     answered_peers: HashSet<String>,
 }
 
-/// For each peer that is being sent all entries, the nonce and the last manifest of the unanswered page.
-type Transfers = HashMap<String, (u64, Id)>;
+/// For each peer that is being sent all entries, the nonce of the unanswered page and the start of the next.
+type Transfers = HashMap<String, (u64, Bound<Id>)>;
 
 impl Replication {
     /// Sends `entries` to the connected peers, and returns once a member has stored them.
@@ -149,17 +149,20 @@ impl Replication {
                     for page in entries.chunks(PAGE_REFUSAL_COUNT) {
                         send_message(hub, Some(&peer), Message::Refused(page.to_vec())).await?;
                     }
-                    send_page(hub, peer, Bound::Unbounded, transfers).await?;
+                    // The first page is empty. The peer's refusals precede its answer, and may outdate this hub's entries.
+                    let (nonce, entries) = (rand::random(), Vec::new());
+                    send_message(hub, Some(&peer), Message::Store { nonce, entries }).await?;
+                    transfers.insert(peer, (nonce, Bound::Unbounded));
                 }
                 Event::Received(Message::Store { nonce, entries }) => {
                     new_entries.extend(entries);
                     requests.push((peer, nonce));
                 }
                 Event::Received(Message::Stored { nonce }) => {
-                    if let Some(&(page_nonce, last_id)) = transfers.get(&peer)
+                    if let Some(&(page_nonce, start)) = transfers.get(&peer)
                         && page_nonce == nonce
                     {
-                        send_page(hub, peer, Bound::Excluded(last_id), transfers).await?;
+                        send_page(hub, peer, start, transfers).await?;
                     } else if let Some(barrier) = barrier
                         && barrier.nonce == nonce
                     {
@@ -170,7 +173,17 @@ impl Replication {
                         answered_waiters.push((sender.clone(), peer));
                     }
                 }
-                Event::Received(Message::Refused(entries)) => refusals.extend(entries),
+                Event::Received(Message::Refused(entries)) => {
+                    refusals.extend_from_slice(&entries);
+                    if hub.shared().is_rolled_back()
+                        && let Err(error) = run_blocking(hub, move |landings| {
+                            landings.discard_outdated_manifests(&entries)
+                        })
+                        .await
+                    {
+                        tracing::warn!(%error, "outdated deferred landings are still in their file");
+                    }
+                }
             }
         }
         let refusal_count = run_blocking(hub, move |landings| {
@@ -239,7 +252,7 @@ async fn send_page(
     if let Some(&[last_id, _]) = entries.last() {
         let nonce = rand::random();
         send_message(hub, Some(&peer), Message::Store { nonce, entries }).await?;
-        transfers.insert(peer, (nonce, last_id));
+        transfers.insert(peer, (nonce, Bound::Excluded(last_id)));
     }
     Ok(())
 }

@@ -130,6 +130,12 @@ impl Recovery {
 
     /// Records the loss in the log first, because the catch-up that follows erases the other evidence.
     fn record_loss(&mut self, replica: &mut Replica, loss: Loss) {
+        if matches!(
+            loss,
+            Loss::BehindRecordedPosition | Loss::BehindAnnouncedPosition
+        ) {
+            replica.shared.mark_rolled_back();
+        }
         if !self.has_loss() {
             replica.set_metadata(METADATA_KEY, INCOMPLETE);
             replica.shared.set_may_lack_revocations(true);

@@ -1,15 +1,19 @@
 //! Protected branches.
 
+use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use weir_node::{AdminConfig, HubConfig, get_unix_time};
 
 use super::client::Reply;
 use super::events::EventStream;
 use super::{Api, build_manifest, hash_blob};
 use crate::stalls::inject_fault;
-use crate::support::proxy::Network;
-use crate::support::{Cluster, get_string, wait_until};
+use crate::support::hubs::generate_bytes;
+use crate::support::proxy::{BLOCKED, Network, Proxy};
+use crate::support::{Cluster, collect_field, get_string, wait_until};
 
 /// Returns a manifest on `branch` whose message is `text`, and that writes `text` to `path`.
 fn build_commit(branch: &str, parents: &[&str], path: &str, text: &str) -> Value {
@@ -586,15 +590,19 @@ fn count_entries(cluster: &Cluster, path: &str) -> usize {
         .map_or(0, |metadata| metadata.len() as usize / 64)
 }
 
-/// Starts the stopped hubs, and returns the tip of `main` once no hub has a landing to request.
-fn finish_deferred_landings(cluster: &Cluster) -> Value {
-    cluster.restart();
-    cluster.run_cluster_command(&["wait"]).expect_success();
+fn wait_for_deferred_landings(cluster: &Cluster) {
     for name in cluster.list_hub_names() {
         wait_until("the hub has no entry", || {
             count_entries(cluster, &format!("{name}.data/deferred-landings")) == 0
         });
     }
+}
+
+/// Starts the stopped hubs, and returns the tip of `main` once no hub has a landing to request.
+fn finish_deferred_landings(cluster: &Cluster) -> Value {
+    cluster.restart();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    wait_for_deferred_landings(cluster);
     get_main(&Api::connect(cluster, "hub-1"))["tip"].clone()
 }
 
@@ -796,4 +804,154 @@ fn a_deferred_write_to_an_unprotected_branch_blocks_no_other_while_two_hubs_are_
         api.send("POST", "/v1/blobs", text.as_bytes()).expect_json();
     }
     wait_until("the write has landed", || get_main(&api)["tip"] == id);
+}
+
+#[test]
+fn a_rolled_back_hub_does_not_land_a_deferred_write_whose_refusal_its_peers_have_dropped() {
+    for restored_names in [&["hub-3.data"][..], &["hub-3.data", "hub-3.position"]] {
+        let cluster = Cluster::start(3);
+        let (directory, snapshot) = (cluster.get_directory(), cluster.get_root());
+        let copy_files = |source: &Path, destination: &Path| {
+            let mut command = Command::new("cp");
+            command.arg("-a").args(restored_names).arg(destination);
+            assert!(command.current_dir(source).status().unwrap().success());
+        };
+        let allow_token = |pattern| {
+            cluster
+                .run_admin_command(&["branch", "protect", "main", "--allow-token", pattern])
+                .expect_success();
+        };
+        let [root, _] = write_deferred_commit(&cluster);
+        let api = Api::connect(&cluster, "hub-1");
+        // With a second refused write, each hub rewrites its file.
+        let [_, pending_id] = ["late", "last"].map(|text| {
+            let entries = json!([{"path": text, "mode": "file", "id": hash_blob(text)}]);
+            api.push_manifest(&build_manifest(&[&root], text, entries))
+        });
+        let wait_for_entries = |entry_count| {
+            for name in cluster.list_hub_names() {
+                wait_until("the hub has the entries", || {
+                    count_entries(&cluster, &format!("{name}.data/deferred-landings"))
+                        == entry_count
+                });
+            }
+        };
+        wait_for_entries(6);
+        allow_token("nobody");
+        cluster.kill_hub("hub-3");
+        copy_files(&directory, snapshot);
+        cluster.restart();
+        cluster.run_cluster_command(&["wait"]).expect_success();
+        api.send("POST", "/v1/blobs", b"late").expect_json();
+        wait_for_entries(2);
+        allow_token("*");
+        cluster.run_cluster_command(&["wait"]).expect_success();
+        cluster.stop();
+        // The files as they are after many later refusals.
+        for name in ["hub-1", "hub-2"] {
+            let path = directory.join(format!("{name}.data/refused-landings"));
+            std::fs::write(path, generate_bytes("refusals", 4096 * 64)).unwrap();
+        }
+        std::fs::remove_dir_all(directory.join("hub-3.data")).unwrap();
+        copy_files(snapshot, &directory);
+        cluster.restart();
+        let api = Api::connect(&cluster, "hub-1");
+        api.send("POST", "/v1/blobs", b"last").expect_json();
+        wait_until("a write has landed", || get_main(&api)["tip"] != root);
+        assert_eq!(
+            finish_deferred_landings(&cluster),
+            pending_id,
+            "{restored_names:?}"
+        );
+    }
+}
+
+#[test]
+fn a_deletion_of_a_directory_deletes_its_files_or_is_refused() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let build_file = |path| json!({"path": path, "mode": "file", "text": path});
+    let build_deletion = |path| json!({"path": path, "mode": "deleted"});
+    let files = ["old/a", "old/b", "old/nested/c", "older"].map(build_file);
+    let root = api.push_manifest(&build_manifest(&[], "Root", json!(files)));
+    let mut entries = Vec::from(["absent", "old", "old/a", "old/nested"].map(build_deletion));
+    entries.push(build_file("old/b"));
+    let mut manifest = build_manifest(&[&root], "Delete", json!(entries));
+    api.post_json("/v1/manifests", &manifest)
+        .expect_error(400, "invalid_input");
+    manifest["baseline"] = "auto".into();
+    let id = api.push_manifest(&manifest);
+    let files = api.list_records(&format!("/v1/manifests/{id}/files"), "files");
+    assert_eq!(collect_field(&files, "path"), ["old/b", "older"]);
+}
+
+#[test]
+fn a_deferred_write_lands_only_if_it_became_visible_before_its_token_expired() {
+    let cluster = Cluster::start(5);
+    let network = Network::interpose(&cluster);
+    let restart_with_expiry_time = |unix_time| {
+        for name in cluster.list_hub_names() {
+            let path = cluster.get_hub_config(&name);
+            let mut config = HubConfig::load(&path).unwrap();
+            for token in config
+                .tokens
+                .iter_mut()
+                .filter(|token| token.name != "admin")
+            {
+                token.expiry_time = Some(unix_time);
+            }
+            config.save(&path).unwrap();
+        }
+        cluster.restart();
+        cluster.run_cluster_command(&["wait"]).expect_success();
+    };
+    let [root, id] = write_deferred_commit(&cluster);
+    let entries = json!([{"path": "last", "mode": "file", "id": hash_blob("last")}]);
+    Api::connect(&cluster, "hub-1").push_manifest(&build_manifest(&[&root], "Last", entries));
+    cluster.stop();
+    restart_with_expiry_time(get_unix_time() + 86_400);
+    network.set_rates(BLOCKED, |sender, receiver| sender.max(receiver) > "hub-2");
+    let api = Api::connect(&cluster, "hub-1");
+    wait_until("the blob is stored", || {
+        api.send("POST", "/v1/blobs", b"late").status == 200
+    });
+    for name in ["hub-1", "hub-2"] {
+        wait_until("the hub has stored the time", || {
+            count_entries(&cluster, &format!("{name}.data/deferred-landings")) > 4
+        });
+    }
+    let expiry_time = get_unix_time() + 1;
+    cluster.stop();
+    network.heal();
+    wait_until("the token has expired", || get_unix_time() >= expiry_time);
+    restart_with_expiry_time(expiry_time);
+    let admin = AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
+    let api = Api::connect(&cluster, "hub-1")
+        .with_authorization(&format!("Bearer {}", admin.client.token));
+    api.send("POST", "/v1/blobs", b"last").expect_json();
+    wait_for_deferred_landings(&cluster);
+    assert_eq!(get_main(&api)["tip"], id);
+}
+
+#[test]
+fn protect_uses_another_hub_if_the_leader_becomes_unreachable() {
+    let cluster = Cluster::start(3);
+    let status = cluster.run_cluster_command(&["wait"]).expect_json();
+    let leader = get_string(&status["consensus"], "leader");
+    let path = cluster.get_directory().join("admin.toml");
+    let mut config = AdminConfig::load(&path).unwrap();
+    let hub = config
+        .client
+        .hubs
+        .iter_mut()
+        .find(|hub| hub.name == leader)
+        .unwrap();
+    let proxy = Proxy::start(&hub.address);
+    proxy.filter_connections(|index| index == 0);
+    hub.address.clone_from(&proxy.address);
+    config.save(&path).unwrap();
+    let result = cluster
+        .run_admin_command(&["branch", "protect", "release"])
+        .expect_json();
+    assert_eq!(result["protected"], true);
 }

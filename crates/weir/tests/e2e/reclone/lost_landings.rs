@@ -91,3 +91,25 @@ fn scoped_leaf_does_not_land_the_source_of_a_lost_landing_that_another_has_close
     agent.run_json(&["pull"]);
     assert!(agent.run_json(&["push"]).get("landed").is_none());
 }
+
+#[test]
+#[should_panic(expected = "known issue: push omits a lost landing of an earlier release")]
+fn push_lands_a_commit_whose_landing_by_an_earlier_release_the_hubs_have_lost() {
+    let cluster = start_cluster();
+    create_backup(&cluster);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.write_file("work", "content");
+    let id = agent.commit_and_push("Work");
+    // 0.4.0 kept no log of landings.
+    std::fs::remove_dir_all(cluster.get_root().join("agent/.weir/landed")).unwrap();
+    restore_hubs(&cluster);
+    agent.run_json(&["pull"]);
+    let result = agent.run_json(&["push"]);
+    agent.run_json(&["checkout", &id]);
+    agent.run_json(&["land"]);
+    agent.run(&["cat", "main", "work"]).expect_success();
+    assert_eq!(
+        result["landed"], true,
+        "known issue: push omits a lost landing of an earlier release"
+    );
+}

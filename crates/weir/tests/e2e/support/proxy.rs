@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
@@ -32,6 +32,7 @@ struct ProxyState {
     /// The request bytes after which replies are blocked.
     reply_cutoff_bytes: AtomicU64,
     request_bytes: AtomicU64,
+    connection_filter: OnceLock<fn(usize) -> bool>,
     is_stopped: AtomicBool,
 }
 
@@ -52,6 +53,7 @@ impl Proxy {
             reply_rate,
             reply_cutoff_bytes: u64::MAX.into(),
             request_bytes: 0.into(),
+            connection_filter: OnceLock::new(),
             is_stopped: false.into(),
         });
         let proxy = Self {
@@ -60,11 +62,19 @@ impl Proxy {
         };
         let target_address = target_address.to_owned();
         thread::spawn(move || {
-            for client in listener
+            for (index, client) in listener
                 .incoming()
                 .flatten()
                 .take_while(|_| !state.is_stopped.load(SeqCst))
+                .enumerate()
             {
+                if state
+                    .connection_filter
+                    .get()
+                    .is_some_and(|is_forwarded| !is_forwarded(index))
+                {
+                    continue;
+                }
                 let Ok(server) = TcpStream::connect(&target_address) else {
                     continue;
                 };
@@ -87,6 +97,11 @@ impl Proxy {
     pub fn set_rate(&self, bytes_per_second: u64) {
         self.state.request_rate.store(bytes_per_second, SeqCst);
         self.state.reply_rate.store(bytes_per_second, SeqCst);
+    }
+
+    /// Closes each connection for whose index, from 0, `is_forwarded` is false.
+    pub fn filter_connections(&self, is_forwarded: fn(usize) -> bool) {
+        assert!(self.state.connection_filter.set(is_forwarded).is_ok());
     }
 
     /// Blocks every reply once clients have sent `byte_count` more bytes. Their requests still arrive.
