@@ -21,3 +21,6 @@ expected failure, and `edit_after_a_mixed_reset_is_refused_after_a_stash_or_a_pl
 
 **No fix tells the two apart.** Take `git reset NEWER` or `git reset --hard NEWER`, write the same text to the file, and run `git stash` and `git stash pop`. Both resets log the same line. The stash is a hard reset itself, so
 it replaces the file and its index entry, and its commits hold only content, which is equal. Only a hook of weir's in `.git/hooks` could see the mode, and `core.hooksPath` would disable that.
+
+**Tried for the staged edit,** with git 2.47 and fixed times: a mixed and a hard reset in two copies of a repository, each followed by `rm`, the same write and `git add`. `diff -r` found the copies equal apart from
+the index, which had the same size, entries and flags. So any rule that refuses one refuses the ordinary edit after a hard reset.

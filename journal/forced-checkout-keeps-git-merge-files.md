@@ -11,3 +11,6 @@
 **Cost.** If the index adds files, it lists those commits' trees.
 
 **Test.** `forced_checkout_deletes_the_new_files_of_a_git_merge_and_a_private_commit` in `crates/weir/tests/e2e/git_directory/index.rs`.
+
+**A conflicted cherry-pick, rebase, revert or squash** left its new files too, as a tester (a model) found. Their commits are now read as well. `AUTO_MERGE` was rejected, since after `git stash pop` it has the user's
+own new files. Test: `forced_checkout_deletes_the_new_files_of_a_conflicted_git_command`.

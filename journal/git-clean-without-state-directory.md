@@ -15,3 +15,13 @@
 **Tests.** `unpushed_commit_survives_a_clean_in_another_repository_without_a_state_directory` in `crates/weir/tests/e2e/git_directory/deletion.rs`, and an expected failure in `known_issues/git.rs`.
 
 The test of failing calls then showed that one failed `stat` made weir's own `.git` count as another's. It no longer does.
+
+**Locations inside the repository,** tried with git 2.47 as root:
+
+| Location | After `git clean -ffdx` |
+|---|---|
+| A directory without write permission | Deleted |
+| A directory named `.git` in an untracked directory | Deleted |
+| The same in a tracked directory | Kept, but deleted once git has checked out a commit without that directory |
+
+The last also needs a tracked directory, and other tools would take it for a repository. None was adopted.

@@ -12,4 +12,8 @@
 
 **Test.** `landings_that_git_has_pulled_are_not_committed_as_the_tasks_changes` in `crates/weir/tests/e2e/git_server/trees.rs`.
 
-**Open** for a task's branch, which cannot be told from a contributor's branch on another server. `landings_in_a_task_that_git_has_pulled_are_not_committed` is expected to fail.
+**A task's branch, a squash, and a later fetch** are now refused too (`landings_in_a_task_that_git_has_pulled_are_not_committed`). Every branch from an HTTP server counts, apart from commits that the reflog shows
+to be local. `SQUASH_MSG` and the reflog's `pull` entries name what `FETCH_HEAD` no longer does. After a committed squash, a file counts if it equals the fetched version and weir has not moved the tree since the fetch.
+The cost is that a contributor's branch from another server needs `--allow`. Looking the commits up in the leaf was rejected on paper, since a leaf that is scoped or has not pulled lacks them.
+
+**Open** once none of these records remains. `landings_in_a_squashed_pull_are_not_committed_after_another_fetch` is expected to fail.

@@ -21,3 +21,6 @@ Making the landing a merge, so that git refuses: `-m 1` gets past that.
 
 **Three faults that a tester (a model) found in this fix,** each with a test there. If the previous tip had an ordinary commit, it could be the second parent, so `git revert -m 1` undid others' work: the header now
 gives the order. Pruning dropped that commit: it now keeps the real parents of the landings in use. `git rm` of the only file that a gap commit adds was taken for its revert: only a revert that names it counts.
+
+**Tried for the open case,** with git 2.47 and fixed times: `git revert --no-commit`, putting one of two files back and `git commit` in one copy of a repository, and `git rm` of the other file and `git commit` in another.
+`diff -r` found the copies equal, objects and reflogs included, apart from the index, which had the same size, entries and flags. No check afterwards can tell them apart, so only a gap commit helps.

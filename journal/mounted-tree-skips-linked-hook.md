@@ -11,3 +11,5 @@
 **Cost.** None. `git commit`, whose commits are private, still skips it.
 
 **Test.** `hook_that_links_to_a_file_of_a_mounted_tree_runs` in `crates/weir/tests/e2e/working_tree/mounts.rs`.
+
+**A link in place of `.git/hooks`** had the same effect, as a tester (a model) found. The fix and the test now cover it.

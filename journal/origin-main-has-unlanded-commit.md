@@ -11,3 +11,5 @@
 **Cost.** An update computes a merge base if the newest commit on `main` is no landing and is not `origin/main` yet.
 
 **Test.** `origin_main_lacks_an_unlanded_commit_after_the_tip_has_moved` in `crates/weir/tests/e2e/git_directory/fast_forwards.rs`.
+
+[A later fix](main-stays-behind-merged-tip.md) replaces the comparison of authors, and asks a hub.

@@ -11,3 +11,5 @@
 **Cost.** Each command lists the unlanded set. Once git has moved a branch, a `push` with such commits waits for the tree.
 
 **Test.** `push_lands_no_commit_that_git_has_taken_off_main` in `crates/weir/tests/e2e/git_directory/fast_forwards.rs`.
+
+[A later fix](push-follows-only-one-reset.md) covers several moves.

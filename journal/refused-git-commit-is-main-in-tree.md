@@ -8,6 +8,11 @@
 
 **Fix.** [The comparison with the tip](origin-main-has-unlanded-commit.md) also sets `main` for an imported commit, and the history continues to that merge base.
 
-**Cost.** An import that has not been pushed is not `main` in a task's tree either. From reading, a scoped leaf that lacks the history between the tip and that commit still takes it for landed.
+**Cost.** An import that has not been pushed is not `main` in a task's tree either.
 
 **Test.** `commit_of_a_refused_push_is_not_main_in_a_tree` in `crates/weir/tests/e2e/git_server/trees.rs`.
+
+**A scoped leaf** without the history between the tip and that commit still took it for landed. It now [asks a hub](main-stays-behind-merged-tip.md): `commit_of_a_refused_push_is_not_main_on_a_scoped_leaf`.
+
+**Open** if none answers. A push that landed as a fast-forward and a refused one are the same manifest. Trusting the leaf's tip was tried, and put `main` too far back after ordinary handoffs. Leaving `main` out would do
+so for every offline task that forked from a git push. `commit_of_a_refused_push_is_not_main_on_a_scoped_leaf_without_a_hub` is expected to fail.

@@ -11,3 +11,6 @@
 **Cost.** With a `.gitmodules`, one `stat` for each untracked directory. The submodule's files are still scanned.
 
 **Test.** `files_of_a_checked_out_submodule_do_not_replace_it` in `crates/weir/tests/e2e/git_directory/other_repositories.rs`.
+
+**A submodule that an update had moved** was committed at its old path, as a tester (a model) found. A repository in `.git/modules` now counts without a declaration.
+Test: `files_of_a_submodule_that_is_no_longer_declared_are_not_committed`.

@@ -12,7 +12,7 @@ use weir_history::History;
 
 use crate::links::{KnownAncestry, is_recorded_ancestor};
 use crate::objects::{ObjectCache, hash_object};
-use crate::plan::{Plan, allow_missing_history, is_fork_point, is_landed};
+use crate::plan::{Plan, UnlandedFork, allow_missing_history, is_fork_point, is_landed};
 use crate::record::{Ancestry, CommitRecord};
 use crate::refs::BRANCH_PREFIX;
 use crate::tree::TreeBuilder;
@@ -29,6 +29,7 @@ pub(crate) struct WrittenHistory {
     /// The tags, and the branches of the fork points, by full name.
     pub refs: BTreeMap<String, ObjectId>,
     pub lacks_history: bool,
+    pub unlanded_fork: Option<UnlandedFork>,
     /// The commit of each manifest in the history.
     pub git_ids: HashMap<Id, ObjectId>,
 }
@@ -50,6 +51,7 @@ impl CommitWriter<'_, '_> {
         &mut self,
         private_bases: Vec<(Id, ObjectId)>,
         previous_main: Option<ObjectId>,
+        previous_fork: Option<UnlandedFork>,
     ) -> Result<WrittenHistory> {
         let (target, history) = (self.target, self.target.history);
         let mut head_ids = Vec::new();
@@ -61,9 +63,9 @@ impl CommitWriter<'_, '_> {
             .records
             .iter()
             .find(|record| Some(record.git_id) == previous_main);
-        let mut unlanded_fork =
-            plan.find_unlanded_fork(target, previous.map(|record| record.manifest_id))?;
-        if let Some([_, landed_id]) = &mut unlanded_fork {
+        let previous_id = previous.map(|record| record.manifest_id);
+        let mut unlanded_fork = plan.find_unlanded_fork(target, previous_id, previous_fork)?;
+        if let Some(UnlandedFork { landed_id, .. }) = &mut unlanded_fork {
             *landed_id = find_git_manifest(history, *landed_id)?;
             plan = Plan::build(target, &head_ids, Some(*landed_id))?;
         }
@@ -122,11 +124,12 @@ impl CommitWriter<'_, '_> {
                 }
             }
         }
-        if let Some([fork_id, landed_id]) = unlanded_fork {
-            refs.insert(format!("{REMOTE_PREFIX}{MAIN_BRANCH}"), git_ids[&landed_id]);
+        if let Some(fork) = unlanded_fork {
+            let git_id = git_ids[&fork.landed_id];
+            refs.insert(format!("{REMOTE_PREFIX}{MAIN_BRANCH}"), git_id);
             // A refused git push leaves an imported commit on `main`.
-            if is_landed(history.read_manifest(fork_id)?.header()) {
-                refs.insert(format!("{BRANCH_PREFIX}{MAIN_BRANCH}"), git_ids[&landed_id]);
+            if !fork.contains_landed || is_landed(history.read_manifest(fork.id)?.header()) {
+                refs.insert(format!("{BRANCH_PREFIX}{MAIN_BRANCH}"), git_id);
             }
         }
         // Later commits on `main` have not landed.
@@ -148,6 +151,7 @@ impl CommitWriter<'_, '_> {
             head_ids: head_ids.iter().map(|id| git_ids[id]).collect(),
             refs,
             lacks_history,
+            unlanded_fork,
             git_ids,
         })
     }

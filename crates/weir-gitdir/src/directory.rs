@@ -18,7 +18,7 @@ use crate::pack::{PACK_DIRECTORY, Pack};
 use crate::pulls::list_pulled_paths;
 use crate::record::{Ancestry, RECORD_FILE, RECORD_VERSION, Record};
 use crate::reflog::{Reflog, find_branch_rewind, list_branch_targets};
-use crate::refs::{BRANCH_PREFIX, GitHead, Refs};
+use crate::refs::{BRANCH_PREFIX, GitHead, Refs, read_pseudoref, read_squashed_commit};
 use crate::replacements::REPLACEMENT_PREFIX;
 use crate::resets::{list_stashed_files, list_untracked_stashed_paths};
 use crate::update::{build_head, prepare_update};
@@ -302,14 +302,26 @@ impl GitDirectory {
         Ok(matches!(bases[..], [base] if target_ids.contains(&base.git_id)))
     }
 
-    /// If git's last move of `branch` from or to the manifest `id` has dropped that, returns the manifests to which it moved.
+    /// Returns the manifests at which git's last series of moves of `branch` from or to the manifest `id` has ended, or
+    /// just `id` if they contain it.
     pub fn find_branch_rewind(&self, branch: &str, id: Id) -> Result<Option<Vec<Id>>> {
-        Ok(find_branch_rewind(&self.files, &self.record, branch, id)?)
+        let find_target = |name: &str| {
+            let packed_refs_path = self.locate_guarded_file(GuardedFile::PackedRefs)?;
+            let targets = Refs::open(&self.files, &packed_refs_path)?.list_targets()?;
+            Ok(targets.get(name).copied())
+        };
+        Ok(find_branch_rewind(
+            &self.files,
+            &self.record,
+            branch,
+            id,
+            find_target,
+        )?)
     }
 
-    /// Returns the sorted paths that the private commits of `HEAD` have changed in a server's `main`.
-    pub fn list_pulled_paths(&self) -> Result<Vec<Vec<u8>>> {
-        Ok(list_pulled_paths(&self.files, &self.record)?)
+    /// Returns the sorted paths below `tree_root` that have changes of commits that git has fetched from a server.
+    pub fn list_pulled_paths(&self, tree_root: &Path) -> Result<Vec<Vec<u8>>> {
+        Ok(list_pulled_paths(&self.files, &self.record, tree_root)?)
     }
 
     /// Returns the ids of the private commits on the branch of `position`, if they descend from all of its parents. No
@@ -441,8 +453,17 @@ impl GitDirectory {
             )?;
             let head = refs.read_head(&self.locate_guarded_file(GuardedFile::Head)?)?;
             let graph = CommitGraph::open(&self.files, &self.record)?;
-            for &id in head.commit.iter().chain(&head.merge_commits) {
-                let files = graph.list_files(Some(graph.find_tree(id)?), b"")?;
+            let mut commit_ids = [head.commit.as_slice(), &head.merge_commits].concat();
+            commit_ids.extend(read_squashed_commit(&self.files)?);
+            for name in ["CHERRY_PICK_HEAD", "REBASE_HEAD"] {
+                commit_ids.extend(read_pseudoref(&self.files, name)?);
+            }
+            if let Some(id) = read_pseudoref(&self.files, "REVERT_HEAD")? {
+                commit_ids.extend(graph.list_parents(id)?);
+            }
+            // An outdated `REBASE_HEAD` may name a pruned commit.
+            for tree in commit_ids.iter().filter_map(|&id| graph.find_tree(id).ok()) {
+                let files = graph.list_files(Some(tree), b"")?;
                 let added_paths = added_files.keys().map(|path| path.0.clone());
                 paths.extend(added_paths.filter(|path| files.contains_key(path)));
             }

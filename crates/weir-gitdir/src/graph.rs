@@ -88,6 +88,13 @@ impl<'a> CommitGraph<'a> {
             .ok_or_else(|| io::Error::other(format!("the git object {id} is missing")))
     }
 
+    /// Returns the parents in the commit `id`.
+    pub(crate) fn list_parents(&self, id: ObjectId) -> io::Result<Vec<ObjectId>> {
+        let object = self.require_object(id)?;
+        let tokens = gix_object::CommitRefIter::from_bytes(&object, HASH_KIND);
+        Ok(tokens.parent_ids().collect())
+    }
+
     /// Returns the tree of the commit `id`.
     pub(crate) fn find_tree(&self, id: ObjectId) -> io::Result<ObjectId> {
         gix_object::CommitRefIter::from_bytes(&self.require_object(id)?, HASH_KIND)

@@ -82,8 +82,10 @@ pub struct Target<'a> {
     pub is_unpushed: &'a (dyn Fn(Id, Id) -> bool + Sync),
     /// Returns whether the working tree has made a manifest for a protected branch, and has not seen it land.
     pub is_awaiting_landing: &'a (dyn Fn(Id) -> bool + Sync),
-    /// The tip of `main`, whichever the working tree's branch is.
+    /// The leaf's tip of `main`, whichever the working tree's branch is. It may be outdated.
     pub main_tip: Option<Id>,
+    /// Returns the tip of `main`, if the leaf follows it or a hub answers.
+    pub find_current_main_tip: &'a (dyn Fn() -> Option<Id> + Sync),
     /// The directory through which the working trees of a leaf share packs. Its parent must exist.
     pub shared_pack_directory: &'a Path,
     /// The root of the working tree.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
 use weir_format::{GIT_HEADERS_EXTENSION, Id, ManifestHeader};
 use weir_git::{GitError, list_git_parents};
 use weir_history::HistoryError;
@@ -19,6 +20,16 @@ pub(crate) struct Plan {
     pub commits: Vec<(Id, Option<Vec<Id>>)>,
     /// Whether an ancestor could not be fetched.
     pub lacks_history: bool,
+}
+
+/// A plan's newest commit on `main`, which has not landed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct UnlandedFork {
+    pub id: Id,
+    /// The newest landed commit that the plan's heads contain.
+    pub landed_id: Id,
+    /// Whether `landed_id` is an ancestor of `id`.
+    pub contains_landed: bool,
 }
 
 /// Whether `header` is certain to be in the history of a protected branch.
@@ -73,7 +84,7 @@ impl Plan {
                 || (is_unlanded || !is_landed(header))
                     && (parents_by_id.len() < max_count || !adds_commits)
             {
-                if !is_fork_point(header) && !lacks_history {
+                if (!is_fork_point(header) || is_landed(header)) && !lacks_history {
                     lacks_history = !header
                         .parents
                         .iter()
@@ -91,48 +102,78 @@ impl Plan {
         })
     }
 
-    /// If the plan's newest commit on `main` has not landed, returns it with its nearest ancestor that has. It asks no
-    /// hub. `previous_id` is known to have landed.
+    /// Returns `None` if the plan's newest commit on `main` has landed, or is taken to. `previous_id` is known to have
+    /// landed, and `previous_fork` is the last result.
     pub(crate) fn find_unlanded_fork(
         &self,
         target: &Target<'_>,
         previous_id: Option<Id>,
-    ) -> Result<Option<[Id; 2]>> {
+        previous_fork: Option<UnlandedFork>,
+    ) -> Result<Option<UnlandedFork>> {
         let history = target.history;
-        let mut newest = None;
-        for &(id, _) in self.commits.iter().rev() {
+        let (mut fork_id, mut fork_ancestor_ids) = (None, HashSet::default());
+        // The ancestors of the commits whose merge bases with the leaf's tip, and with the current tip, are known.
+        let (mut compared_ids, mut resolved_ids) = (HashSet::default(), HashSet::default());
+        let mut landed_commits = Vec::new();
+        for &(id, ref parents) in self.commits.iter().rev() {
             let manifest = history.read_manifest(id)?;
             if manifest.header().branch == MAIN_BRANCH {
-                newest = manifest.header().get_landing_term().is_none().then_some(id);
-                break;
-            }
-        }
-        let Some((fork_id, tip)) = newest
-            .filter(|&id| Some(id) != previous_id)
-            .zip(target.main_tip)
-        else {
-            return Ok(None);
-        };
-        let mut landed_id = fork_id;
-        match history.find_nearby_merge_bases(tip, fork_id) {
-            Ok(bases) if bases.len() == 1 => landed_id = bases[0],
-            // A scoped leaf may lack the history of the tip. Only the tree's own commits then count as unlanded.
-            _ if (target.is_awaiting_landing)(fork_id) => {
-                let fork = history.read_manifest(fork_id)?;
-                for (id, parents) in self.commits.iter().rev() {
-                    if *id == landed_id
-                        && Some(*id) != previous_id
-                        && let Some(&parent) = parents.iter().flatten().next()
-                        && history.read_manifest(*id)?.header().author == fork.header().author
-                    {
-                        landed_id = parent;
+                fork_ancestor_ids.insert(*fork_id.get_or_insert(id));
+                let mut bases = Vec::new();
+                if manifest.header().get_landing_term().is_some() || Some(id) == previous_id {
+                    bases.push(id);
+                } else if let Some(tip) = target.main_tip
+                    && !resolved_ids.contains(&id)
+                    && compared_ids.insert(id)
+                {
+                    bases = history.find_nearby_merge_bases(tip, id).unwrap_or_default();
+                }
+                let is_landed = bases == [id];
+                if is_landed || !(target.is_awaiting_landing)(id) {
+                    if resolved_ids.insert(id) && !is_landed {
+                        bases = find_landed_ancestors(target, id, previous_fork);
                     }
+                } else {
+                    resolved_ids.extend(&bases);
+                }
+                for base in bases {
+                    let node = history.repository().get_graph_node(base)?;
+                    let order = node.map(|node| (node.generation, node.time_microseconds));
+                    landed_commits.push((order, fork_ancestor_ids.contains(&id), base));
                 }
             }
-            _ => {}
+            for ids in [&mut fork_ancestor_ids, &mut compared_ids, &mut resolved_ids] {
+                if ids.contains(&id) {
+                    ids.extend(parents.iter().flatten());
+                }
+            }
         }
-        Ok((landed_id != fork_id).then_some([fork_id, landed_id]))
+        let fork = fork_id.zip(landed_commits.into_iter().max());
+        let fork = fork.map(|(id, (_, contains_landed, landed_id))| UnlandedFork {
+            id,
+            landed_id,
+            contains_landed,
+        });
+        Ok(fork.filter(|fork| fork.id != fork.landed_id))
     }
+}
+
+/// Returns the merge bases of `id` and the current tip. If they are unknown, `id` counts as landed, unless it is
+/// `previous_fork`: the leaf's own tip may be outdated.
+fn find_landed_ancestors(
+    target: &Target<'_>,
+    id: Id,
+    previous_fork: Option<UnlandedFork>,
+) -> Vec<Id> {
+    (target.find_current_main_tip)()
+        .and_then(|tip| (target.find_merge_bases)([id, tip]))
+        .filter(|bases| bases.iter().all(|&base| (target.fetch_manifest)(base)))
+        .unwrap_or_else(|| {
+            let fork = previous_fork.filter(|fork| {
+                fork.id == id && fork.contains_landed && (target.fetch_manifest)(fork.landed_id)
+            });
+            vec![fork.map_or(id, |fork| fork.landed_id)]
+        })
 }
 
 pub(crate) fn allow_missing_history<T>(result: Result<T, GitError>) -> Result<Option<T>> {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use crate::files::Files;
+use crate::plan::UnlandedFork;
 use crate::refs::GitHead;
 use crate::{IndexState, Position, RefVersion, TreePath};
 
@@ -27,6 +28,8 @@ pub(crate) struct Record {
     pub ref_version: RefVersion,
     /// Whether the last update could not fetch an ancestor.
     pub lacks_history: bool,
+    /// What the last update found, for one that reaches no hub.
+    pub unlanded_fork: Option<UnlandedFork>,
     /// The refs that the last update wrote, by full name.
     pub refs: BTreeMap<String, ObjectId>,
     /// Parents precede children. Every object that one of them reaches is in `pack_names`.

@@ -103,32 +103,69 @@ pub(crate) fn find_branch_rewind(
     record: &Record,
     branch: &str,
     id: Id,
+    find_target: impl Fn(&str) -> io::Result<Option<ObjectId>>,
 ) -> io::Result<Option<Vec<Id>>> {
     let name = format!("{BRANCH_PREFIX}{branch}");
-    // git has no reflog for a name that the file system refuses.
-    if !is_valid_ref_name(&name) || !files.join("logs").join(&name).is_file() {
+    let Some(mut entries) = read_branch_reflog(files, &name)? else {
         return Ok(None);
+    };
+    // `git reflog expire` leaves an empty file.
+    if entries.is_empty()
+        && let Some((&old_id, new_id)) = record.refs.get(&name).zip(find_target(&name)?)
+    {
+        entries.push(ReflogEntry {
+            old_id,
+            new_id,
+            message: String::new(),
+        });
     }
-    let reflog = files.read_file(format!("logs/{name}"))?.unwrap_or_default();
     let graph = CommitGraph::open(files, record)?;
     let contains_manifest = |git_id| -> io::Result<bool> {
         let commits = graph.find_reachable_commits(&graph.find_bases(&[git_id])?);
         Ok(commits.values().any(|commit| commit.manifest_id == id))
     };
-    let text = reflog.to_str_lossy();
-    for entry in text
-        .lines()
-        .rev()
-        .take(MAX_EXAMINED_MOVE_COUNT)
-        .filter_map(parse_reflog_entry)
-    {
-        if contains_manifest(entry.new_id)? {
-            break;
+    let (mut later_old_id, mut final_id) = (None, None);
+    for entry in entries.iter().rev().take(MAX_EXAMINED_MOVE_COUNT) {
+        // weir does not log its own moves, so one of them lies between two entries that do not join.
+        if later_old_id.replace(entry.old_id) != Some(entry.new_id) {
+            final_id = Some(entry.new_id);
+            if contains_manifest(entry.new_id)? {
+                return Ok(Some(vec![id]));
+            }
         }
         if contains_manifest(entry.old_id)? {
-            let bases = graph.find_bases(&[entry.new_id])?;
+            let bases = graph.find_bases(final_id.as_slice())?;
             return Ok(Some(bases.iter().map(|base| base.manifest_id).collect()));
         }
+    }
+    Ok(None)
+}
+
+/// Returns the entries of the ref `name`. If git has renamed it, they are those before that.
+fn read_branch_reflog(files: &Files, name: &str) -> io::Result<Option<Vec<ReflogEntry>>> {
+    let read_entries = |path: &str| -> io::Result<Option<Vec<ReflogEntry>>> {
+        // git has no reflog for a name that the file system refuses.
+        if !is_valid_ref_name(path) || !files.join(path).is_file() {
+            return Ok(None);
+        }
+        let text = files.read_file(path)?.unwrap_or_default();
+        let text = text.to_str_lossy();
+        Ok(Some(text.lines().filter_map(parse_reflog_entry).collect()))
+    };
+    if let Some(entries) = read_entries(&format!("logs/{name}"))? {
+        return Ok(Some(entries));
+    }
+    let prefix = format!("Branch: renamed {name} to ");
+    let is_rename = |entry: &ReflogEntry| entry.message.starts_with(&prefix);
+    if let Some(rename) = read_entries(REFLOG_FILE)?
+        .into_iter()
+        .flatten()
+        .rfind(is_rename)
+        && let Some(mut entries) =
+            read_entries(&format!("logs/{}", &rename.message[prefix.len()..]))?
+    {
+        entries.truncate(entries.iter().rposition(is_rename).unwrap_or(0));
+        return Ok(Some(entries));
     }
     Ok(None)
 }

@@ -186,3 +186,16 @@ impl<'a> Refs<'a> {
         Ok(content)
     }
 }
+
+/// Returns the commit in the file `name`, such as `REVERT_HEAD`.
+pub(crate) fn read_pseudoref(files: &Files, name: &str) -> io::Result<Option<ObjectId>> {
+    let text = files.read_file(name)?.unwrap_or_default();
+    Ok(ObjectId::from_hex(text.trim_ascii()).ok())
+}
+
+/// Returns the newest commit of an uncommitted `git merge --squash`.
+pub(crate) fn read_squashed_commit(files: &Files) -> io::Result<Option<ObjectId>> {
+    let text = files.read_file("SQUASH_MSG")?.unwrap_or_default();
+    let mut lines = text.split(|&byte| byte == b'\n');
+    Ok(lines.find_map(|line| ObjectId::from_hex(line.strip_prefix(b"commit ")?).ok()))
+}

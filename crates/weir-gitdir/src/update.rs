@@ -30,8 +30,9 @@ use crate::{MAIN_BRANCH, Result, Target, TreePath};
 /// Where a ref with private commits is kept when weir needs its name.
 const REPLACED_PREFIX: &str = "refs/weir/replaced/";
 /// The state of a git command that stopped at a conflict. It is void once weir has replaced the index.
-const CONFLICT_STATE_FILES: [&str; 5] = [
+const CONFLICT_STATE_FILES: [&str; 6] = [
     "MERGE_MSG",
+    "SQUASH_MSG",
     "MERGE_MODE",
     "AUTO_MERGE",
     "CHERRY_PICK_HEAD",
@@ -105,7 +106,9 @@ pub(crate) fn prepare_update(
         new_commits: &mut new_commits,
     };
     let previous_main = record.refs.get(&format!("{REMOTE_PREFIX}{MAIN_BRANCH}"));
-    let mut written = writer.write_history(private_bases, previous_main.copied())?;
+    let mut written =
+        writer.write_history(private_bases, previous_main.copied(), record.unlanded_fork)?;
+    record.unlanded_fork = written.unlanded_fork;
     used_ids.extend(written.git_ids.keys());
     let ancestry = writer.write_merge_bases(used_ids)?;
     gaps.extend(writer.write_gap_commits(&ancestry)?);

@@ -147,7 +147,7 @@ impl From<Error> for ApiError {
             .with_detail("paths", escape_paths(&paths)),
             Error::PulledByGit(paths) => create_error(
                 ErrorCode::InvalidState,
-                "go back in git to before the pull, and run `weir pull` and `weir merge main`. \
+                "go back in git to before the pull, and run `weir pull` and `weir merge BRANCH`. \
                  If they come from another repository, take them with `weir commit --allow PATH`",
             )
             .with_detail("paths", escape_paths(&paths)),

@@ -195,16 +195,29 @@ pub(crate) fn ignores_file_modes(tree_root: &Path) -> Result<bool> {
 
 /// Whether the `.gitmodules` with `text` declares a submodule at `path`.
 pub(crate) fn has_submodule_path(text: &[u8], path: &[u8]) -> bool {
-    gix_config::File::from_bytes_no_includes(text, Metadata::api(), Default::default()).is_ok_and(
-        |config| {
-            let mut sections = config.sections_by_name("submodule").into_iter().flatten();
-            sections.any(|section| {
-                section
-                    .value("path")
-                    .is_some_and(|value| value[..] == *path)
-            })
-        },
-    )
+    list_submodule_paths(text).iter().any(|other| other == path)
+}
+
+fn list_submodule_paths(text: &[u8]) -> Vec<Vec<u8>> {
+    gix_config::File::from_bytes_no_includes(text, Metadata::api(), Default::default())
+        .map(|config| {
+            let sections = config.sections_by_name("submodule").into_iter().flatten();
+            Vec::from_iter(sections.filter_map(|section| Some(section.value("path")?.to_vec())))
+        })
+        .unwrap_or_default()
+}
+
+/// Returns the git directory of one of the submodules in `tree_root`. No weir commit has its edits or its commits.
+pub fn find_submodule_repository(tree_root: &Path) -> Result<Option<PathBuf>> {
+    let text = read_optional_file(&tree_root.join(".gitmodules"))?.unwrap_or_default();
+    let declared_paths = list_submodule_paths(&text).into_iter();
+    let mut paths = Vec::from_iter(
+        declared_paths.map(|path| tree_root.join(OsStr::from_bytes(&path)).join(".git")),
+    );
+    if let Ok(entries) = tree_root.join(".git/modules").read_dir() {
+        paths.extend(entries.flatten().map(|entry| entry.path()));
+    }
+    Ok(paths.into_iter().find(|path| path.exists()))
 }
 
 /// Whether `git worktree add` made `directory`.

@@ -10,7 +10,7 @@ use weir_history::Conflict;
 pub struct GitState<'a> {
     /// The files that git tracks and the manifest lacks. They are committed even if git's rules ignore them.
     pub added_paths: Vec<&'a [u8]>,
-    /// Those of `added_paths` that git's `HEAD` or `MERGE_HEAD` has. Only a forced checkout needs them.
+    /// Those of `added_paths` that are in git's `HEAD`, or in a commit that git is applying. Only a forced checkout needs them.
     pub committed_additions: BTreeSet<Vec<u8>>,
     /// The files of the manifest that git no longer tracks.
     pub removed_paths: Vec<&'a [u8]>,
@@ -29,7 +29,7 @@ pub struct GitState<'a> {
     /// The files that git left at an older version when it moved `HEAD`, each with whether the newer version is that of
     /// a merged manifest.
     pub stale_paths: Vec<(&'a [u8], bool)>,
-    /// The files that git has changed by pulling a server's `main`.
+    /// The files that git has changed by pulling from a server.
     pub pulled_paths: Vec<Vec<u8>>,
     /// The submodules in which git's index differs from the manifest, or from another parent of a merge by git.
     pub submodule_changes: Vec<GitSubmoduleChange>,

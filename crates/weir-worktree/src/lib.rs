@@ -59,7 +59,8 @@ pub use context::{Context, StageTimings};
 pub use credentials::find_credential;
 pub use error::{Error, Result, list_paths};
 pub use git::{
-    find_git_directory, find_hooks_directory, is_linked_git_worktree, protect_metadata_directory,
+    find_git_directory, find_hooks_directory, find_submodule_repository, is_linked_git_worktree,
+    protect_metadata_directory,
 };
 pub use git_state::{GitState, GitSubmoduleChange, HiddenKind};
 pub use journal::{PendingMerge, TreeState};

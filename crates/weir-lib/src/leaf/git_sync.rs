@@ -15,7 +15,8 @@ use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, sync_directory};
 use weir_worktree::mount::is_mounted_tree;
 use weir_worktree::{
-    ChangeKind, GitState, GitSubmoduleChange, HiddenKind, WorkingTree, protect_metadata_directory,
+    ChangeKind, GitState, GitSubmoduleChange, HiddenKind, WorkingTree, find_submodule_repository,
+    protect_metadata_directory,
 };
 
 use super::Session;
@@ -203,7 +204,7 @@ fn build_git_state<'a>(
     };
     if matches!(access, TreeAccess::Write | TreeAccess::Preview) {
         state.pulled_paths = directory
-            .list_pulled_paths()
+            .list_pulled_paths(session.tree_root)
             .map_err(|error| convert_git_error(error, session.tree_root))?;
         let stale_paths = directory.list_stale_paths(session.tree_root);
         state.stale_paths =
@@ -335,7 +336,7 @@ fn follow_git(
         )?;
     }
     if new.parents != old.parents && is_writable {
-        restore_rewound_commits(new, session)?;
+        restore_rewound_commits(directory, new, session)?;
     }
     let find_private_merge = |position| {
         directory
@@ -420,8 +421,16 @@ pub(crate) fn list_git_fork_points(session: &Session) -> Vec<(String, Id)> {
         .collect()
 }
 
-/// Fails if deleting the session's tree would lose a private commit, or an edit that git hides.
+/// Fails if deleting the session's tree would lose a private commit, a submodule's work, or an edit that git hides.
 pub(crate) fn require_no_private_commits(session: &Session, context: &Context) -> ApiResult<()> {
+    if let Some(path) = find_submodule_repository(session.tree_root)? {
+        let message = format!(
+            "the submodule with {} may have unpushed work",
+            path.display()
+        );
+        return Err(ApiError::new(ErrorCode::UncommittedChanges, message)
+            .with_hint("commit and push that work with git, and pass `--force`"));
+    }
     let mut hidden_changes = session.read_tree(context, |tree, tree_context| {
         let Some(git) = tree_context.git.filter(|git| !git.hidden_paths.is_empty()) else {
             return Ok(Vec::new());

@@ -17,8 +17,8 @@ use super::{Leaf, OutboxSink, Session};
 use crate::operations::pick_description::PickDescription;
 use crate::operations::reclone::list_latest_writes;
 use crate::operations::verified_tips::VerifiedTips;
-use crate::operations::{DEFAULT_BRANCH, is_awaiting_landing};
-use crate::{ApiError, ApiResult, ErrorCode};
+use crate::operations::{DEFAULT_BRANCH, build_leaf_query_config, is_awaiting_landing};
+use crate::{ApiError, ApiResult, ErrorCode, HubClient, Queries};
 
 /// The directory, in the leaf's, through which its working trees share packs.
 const SHARED_PACK_DIRECTORY: &str = "git-packs";
@@ -85,6 +85,7 @@ pub(super) fn update_git_directory(
     let new_ids = LazyLock::new(|| list_new_manifests(leaf).unwrap_or_default());
     let get_ordinal = |id| Some(leaf.node.store().get_manifest_info(id).ok()??.ordinal);
     let verified_tips = LazyLock::new(|| VerifiedTips::load(&Session::new(leaf, tree_root)));
+    let current_tip = LazyLock::new(|| find_current_main_tip(deadline, leaf));
     let target = Target {
         pick,
         is_unpushed: &|id, other_id| {
@@ -96,6 +97,7 @@ pub(super) fn update_git_directory(
             is_awaiting_landing(id, &Session::new(leaf, tree_root)).unwrap_or(false)
         },
         main_tip: leaf.queries.find_tip(DEFAULT_BRANCH)?,
+        find_current_main_tip: &|| *current_tip,
         history,
         fetch_manifest: &|id| fetch_manifest(id, deadline, leaf),
         find_merge_bases: &|heads| match verified_tips.find_ancestor(heads, history) {
@@ -167,6 +169,23 @@ fn fetch_manifest(id: Id, deadline: Instant, leaf: &Leaf) -> bool {
             .begin_request(Request::WaitUntilVisible { id })
             .wait(timeout)
             .is_ok()
+}
+
+/// Asks the hubs until `deadline`, unless the leaf is full and has a daemon. Only then does it get every new tip.
+fn find_current_main_tip(deadline: Instant, leaf: &Leaf) -> Option<Id> {
+    let config = build_leaf_query_config(leaf).ok()?;
+    if leaf.connectivity == Connectivity::Daemon && config.scope.is_full() {
+        return leaf.queries.find_tip(DEFAULT_BRANCH).ok()?;
+    }
+    let timeout = deadline.saturating_duration_since(Instant::now());
+    let timeout = timeout.checked_div(config.hubs.len() as u32)?;
+    if leaf.connectivity == Connectivity::Offline || leaf.is_stopping() || timeout.is_zero() {
+        return None;
+    }
+    config.hubs.iter().find_map(|hub| {
+        let client = HubClient::connect(&config, &hub.name, timeout).ok()?;
+        Some(client.resolve_revision(DEFAULT_BRANCH).ok()?.id)
+    })
 }
 
 /// Returns the merge bases of `heads`, if this leaf has their history or a hub answers by `deadline`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_format::Id;
 use weir_node::ClientConfig;
 
-use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Queries, Session};
+use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Leaf, Queries, Session};
 
 const MAX_ASKED_HUB_COUNT: usize = 3;
 /// How long a hub may be silent about a question that needs little work.
@@ -42,16 +42,17 @@ pub(super) fn ask_hubs<T>(
 
 /// Returns the leaf's configuration with the caller's token, and with the hubs to ask in order.
 fn build_query_config(session: &Session, context: &Context) -> ApiResult<ClientConfig> {
-    let mut config = session.leaf.node.get_config();
+    let mut config = build_leaf_query_config(session.leaf)?;
     if let Some(token) = &context.environment.token {
         config.token.clone_from(token);
     }
-    let own_hub = session
-        .leaf
-        .node
-        .get_status()?
-        .hub
-        .or(config.preferred_hub.clone());
+    Ok(config)
+}
+
+/// As [`build_query_config`], with the token of `leaf`.
+pub(crate) fn build_leaf_query_config(leaf: &Leaf) -> ApiResult<ClientConfig> {
+    let mut config = leaf.node.get_config();
+    let own_hub = leaf.node.get_status()?.hub.or(config.preferred_hub.clone());
     config
         .hubs
         .sort_by_key(|hub| Some(&hub.name) != own_hub.as_ref());

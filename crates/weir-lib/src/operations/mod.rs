@@ -59,6 +59,7 @@ use serde::de::DeserializeOwned;
 use weir_format::Id;
 use weir_node::Connectivity;
 
+pub(crate) use self::hub_queries::build_leaf_query_config;
 pub use self::outcome::CommitResult;
 pub use self::record::{OperationRecord, get_time_microseconds};
 pub use self::registry::{OPERATION_NAMES, OperationVisitor, visit_operation};

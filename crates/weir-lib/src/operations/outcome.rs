@@ -201,11 +201,17 @@ fn record_unlanded(
     context: &Context,
 ) -> ApiResult<Option<LandingTarget>> {
     let target = LandingTarget::find(manifest, session, context)?;
+    let superseded = UnlandedSet::of_superseded_commits(session);
     let mut needs_sync = false;
     // A merge may fast-forward to the tip.
     if let Some(LandingTarget::OwnBranch(branch) | LandingTarget::ConflictedLand(branch)) = &target
         && (push || session.leaf.queries.find_tip(branch)? != Some(manifest.id()))
     {
+        if unlanded.list()?.is_empty() {
+            for commit in superseded.list()? {
+                superseded.remove(commit.id)?;
+            }
+        }
         unlanded.insert(manifest.id(), branch)?;
         needs_sync = !push;
     }
@@ -232,7 +238,9 @@ fn record_unlanded(
             &target,
             Some(LandingTarget::OwnBranch(branch) | LandingTarget::ConflictedLand(branch)) if *branch == parent.branch
         );
-        if !lands_parent {
+        if lands_parent {
+            superseded.insert(parent.id, &parent.branch)?;
+        } else {
             let parent_manifest = session.leaf.queries.history().read_manifest(parent.id)?;
             if parent_manifest.header().branch != header.branch {
                 continue;

@@ -6,7 +6,6 @@ use weir_worktree::WorkingTree;
 
 use super::unlanded::{UnlandedCommit, UnlandedSet};
 use crate::leaf::{convert_git_error, find_git_fast_forward};
-use crate::text::escape_text;
 use crate::{ApiResult, Context, LandingStatus, Session};
 
 /// Brings the tree's unlanded commits up to date with git, for a command that need not open the tree otherwise.
@@ -25,6 +24,7 @@ pub(super) fn follow_git_rewinds(session: &Session, context: &Context) -> ApiRes
 }
 
 /// Replaces each unlanded commit that git has dropped with the ancestor that git has kept, if that has not landed either.
+/// A dropped commit that is on its branch again becomes unlanded again.
 pub(crate) fn cancel_rewound_commits(
     directory: &GitDirectory,
     tree: &WorkingTree,
@@ -32,20 +32,32 @@ pub(crate) fn cancel_rewound_commits(
     context: &Context,
 ) -> ApiResult<()> {
     let (unlanded, queries) = (UnlandedSet::of_tree(session), &session.leaf.queries);
-    for commit in unlanded.list()? {
-        let id = commit.id;
+    let rewound = UnlandedSet::of_rewound_commits(session);
+    let find_kept_ids = |id| {
         if !queries.store().is_visible(id)? {
-            continue;
+            return Ok(None);
         }
         let branch = queries.history().read_manifest(id)?.header().branch.clone();
         let state = tree.get_last_state();
-        if (state.id != Some(id) || state.branch != branch)
-            && let Some(kept_ids) = directory
-                .find_branch_rewind(&branch, id)
-                .map_err(|error| convert_git_error(error, session.tree_root))?
+        if state.id == Some(id) && state.branch == branch {
+            return Ok(Some(vec![id]));
+        }
+        directory
+            .find_branch_rewind(&branch, id)
+            .map_err(|error| convert_git_error(error, session.tree_root))
+    };
+    for commit in rewound.list()? {
+        if find_kept_ids(commit.id)? == Some(vec![commit.id]) {
+            insert_ancestor(commit.id, &commit, session)?;
+            rewound.remove(commit.id)?;
+        }
+    }
+    for commit in unlanded.list()? {
+        let id = commit.id;
+        if let Some(kept_ids) = find_kept_ids(id)?
+            && kept_ids != [id]
             && queries.get_landing_status(id, &commit.branch)? == LandingStatus::Unlanded
         {
-            let rewound = UnlandedSet::of_rewound_commits(session);
             rewound.insert(id, &commit.branch)?;
             rewound.sync()?;
             for kept_id in kept_ids {
@@ -53,16 +65,20 @@ pub(crate) fn cancel_rewound_commits(
             }
             unlanded.remove(id)?;
             unlanded.sync()?;
-            context.report_notice(&escape_text(&format!(
-                "git has taken {id:.12} off {branch}, so `weir push` does not land it; `weir close {id:.12}` closes it"
-            )));
+            context.report_notice(&format!(
+                "git has taken {id:.12} off its branch, so `weir push` does not land it"
+            ));
         }
     }
     Ok(())
 }
 
 /// Makes the commit at `position` unlanded again, if git has moved its branch back to it.
-pub(crate) fn restore_rewound_commits(position: &Position, session: &Session) -> ApiResult<()> {
+pub(crate) fn restore_rewound_commits(
+    directory: &GitDirectory,
+    position: &Position,
+    session: &Session,
+) -> ApiResult<()> {
     let (rewound, queries) = (
         UnlandedSet::of_rewound_commits(session),
         &session.leaf.queries,
@@ -72,16 +88,23 @@ pub(crate) fn restore_rewound_commits(position: &Position, session: &Session) ->
             || queries.get_landing_status(commit.id, &commit.branch)? != LandingStatus::Unlanded
         {
             rewound.remove(commit.id)?;
-        } else if let Some(&id) = position.parents.first()
-            && queries.history().read_manifest(commit.id)?.header().branch == position.branch
-        {
-            insert_ancestor(id, &commit, session)?;
+        } else if let Some(&id) = position.parents.first() {
+            let manifest = queries.history().read_manifest(commit.id)?;
+            let branch = &manifest.header().branch;
+            if *branch == position.branch
+                || directory
+                    .find_branch_rewind(branch, commit.id)
+                    .map_err(|error| convert_git_error(error, session.tree_root))?
+                    == Some(vec![id])
+            {
+                insert_ancestor(id, &commit, session)?;
+            }
         }
     }
     Ok(())
 }
 
-/// Makes `id` unlanded if it is `commit`, or an unlanded ancestor that the same author made on the protected branch.
+/// Makes `id` unlanded if it is `commit`, or an unlanded ancestor that the tree or the same author made for the protected branch.
 fn insert_ancestor(id: Id, commit: &UnlandedCommit, session: &Session) -> ApiResult<()> {
     let (queries, history) = (&session.leaf.queries, session.leaf.queries.history());
     if !queries.store().is_visible(id)? {
@@ -89,14 +112,16 @@ fn insert_ancestor(id: Id, commit: &UnlandedCommit, session: &Session) -> ApiRes
     }
     let manifest = history.read_manifest(id)?;
     let header = manifest.header();
-    if id == commit.id
+    let is_own = UnlandedSet::of_superseded_commits(session).contains(id)?
         || header.branch == commit.branch
             && header.get_landing_term().is_none()
-            && header.author == history.read_manifest(commit.id)?.header().author
-            && history
-                .find_nearby_merge_bases(id, commit.id)
-                .is_ok_and(|bases| bases == [id])
-            && queries.get_landing_status(id, &commit.branch)? == LandingStatus::Unlanded
+            && header.author == history.read_manifest(commit.id)?.header().author;
+    let is_ancestor = || {
+        let bases = history.find_nearby_merge_bases(id, commit.id);
+        bases.is_ok_and(|bases| bases == [id])
+    };
+    if (id == commit.id || is_own && is_ancestor())
+        && queries.get_landing_status(id, &commit.branch)? == LandingStatus::Unlanded
     {
         let unlanded = UnlandedSet::of_tree(session);
         unlanded.insert(id, &commit.branch)?;

@@ -135,7 +135,10 @@ pub(super) fn find_unlanded_fast_forward(
 
 /// Returns whether the tree has recorded `id` for a landing that it has not seen yet.
 pub(crate) fn is_awaiting_landing(id: Id, session: &Session) -> ApiResult<bool> {
-    Ok(UnlandedSet::of_tree(session).find_branch(id)?.is_some())
+    let unlanded = UnlandedSet::of_tree(session);
+    Ok(unlanded.contains(id)?
+        || UnlandedSet::of_superseded_commits(session).contains(id)?
+            && !unlanded.list()?.is_empty())
 }
 
 /// Returns `context` with a timeout of at most [`STATUS_HUB_TIMEOUT`].
@@ -165,6 +168,12 @@ impl UnlandedSet {
                 .join(LEAF_DIRECTORY)
                 .join("rewound-commits"),
         )
+    }
+
+    /// The commits that a child has replaced in [`Self::of_tree`] since that was last empty. No command lands them.
+    pub(super) fn of_superseded_commits(session: &Session) -> Self {
+        let state_directory = session.tree_root.join(LEAF_DIRECTORY);
+        Self(state_directory.join("superseded-commits"))
     }
 
     pub(super) fn of_imports(session: &Session) -> Self {
@@ -265,6 +274,10 @@ impl UnlandedSet {
         allow_absence(sync_directory(&self.0))
             .map(drop)
             .with_path(&self.0)
+    }
+
+    pub(super) fn contains(&self, id: Id) -> ApiResult<bool> {
+        Ok(self.find_branch(id)?.is_some())
     }
 
     /// Returns the branch that `id` is meant for, if the set has it.

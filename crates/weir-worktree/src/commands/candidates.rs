@@ -2,6 +2,8 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 
 use weir_format::path::{is_reserved, iterate_ancestors, split_path, to_prefix};
 use weir_format::validate_path;
@@ -9,7 +11,7 @@ use weir_format::validate_path;
 use super::git_checks::{list_forced_files, remove_hidden_files};
 use super::hidden_rules::apply_masked_rules;
 use crate::disk::list_subtree;
-use crate::git::{has_stash, has_submodule_path, read_optional_file};
+use crate::git::{find_git_directory, has_stash, has_submodule_path, read_optional_file};
 use crate::open_tree::OpenTree;
 use crate::scan::{
     Candidate, Exception, IgnoredMoves, Scanner, Scope, find_ignored_moves, list_masked_paths,
@@ -112,16 +114,31 @@ pub(crate) fn is_excluded(tree: &mut OpenTree, context: Context<'_>, path: &[u8]
 }
 
 /// Removes the `candidates` outside `allowed` that are in a checked-out submodule: a git working tree that a tracked
-/// `.gitmodules` declares, and that has no tracked file. They would replace that submodule.
+/// `.gitmodules` declares or whose repository is in `.git/modules`, and that has no tracked file.
 fn remove_submodule_files(
     scanner: Scanner<'_>,
     candidates: &mut Vec<Candidate>,
     allowed: &Scope,
 ) -> Result<()> {
     const GITMODULES_NAME: &str = ".gitmodules";
-    if scanner.index.get(GITMODULES_NAME.as_bytes()).is_none() {
+    let root = &scanner.disk.root_path;
+    let has_declarations = scanner.index.get(GITMODULES_NAME.as_bytes()).is_some();
+    let modules_path = root.join(".git/modules").canonicalize().ok();
+    if !has_declarations && modules_path.is_none() {
         return Ok(());
     }
+    let is_submodule = |directory: &[u8]| -> Result<bool> {
+        // The checkout stays when an update moves or removes the submodule.
+        if let Some(modules_path) = &modules_path
+            && let Ok(path) =
+                find_git_directory(&root.join(OsStr::from_bytes(directory)))?.canonicalize()
+            && path.starts_with(modules_path)
+        {
+            return Ok(true);
+        }
+        let text = read_optional_file(&root.join(GITMODULES_NAME))?;
+        Ok(has_declarations && text.is_some_and(|text| has_submodule_path(&text, directory)))
+    };
     let mut cursor = scanner.disk.create_cursor();
     let mut submodules = Scope::default();
     for directory in BTreeSet::from_iter(
@@ -131,8 +148,7 @@ fn remove_submodule_files(
     ) {
         if !scanner.index.is_tracked(directory)
             && cursor.stat(&[directory, b"/.git"].concat())?.is_some()
-            && let Some(text) = read_optional_file(&scanner.disk.root_path.join(GITMODULES_NAME))?
-            && has_submodule_path(&text, directory)
+            && is_submodule(directory)?
         {
             submodules.insert(directory);
         }

@@ -85,18 +85,19 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
             .transpose()?;
         let is_merging = merge_head.is_some();
         let result = runner.run_program("the pre-commit hook", &mut Command::new(hook), &[]);
-        // `git stash` deletes `MERGE_HEAD`, which would abort the merge.
+        // `git stash` without paths deletes `MERGE_HEAD`, which would abort the merge.
         if let Some((content, [old_head, old_stashes])) = merge_head.zip(old_refs)
-            && !merge_head_path.exists()
-        {
-            let [head, stashes] = original_index.read_refs(&git_directory)?;
+            && let [head, stashes] = original_index.read_refs(&git_directory)?
             // A stash that was not popped may have a part of any file's change. git does not log one that equals the last.
-            let has_left_stash = stashes != old_stashes
+            && let has_left_stash = (stashes != old_stashes
                 || !stashes.is_empty()
                     && original_index
                         .list_changed_paths(&["--cached", "refs/stash"])?
-                        .is_empty();
-            let stashed_paths = if has_left_stash {
+                        .is_empty())
+            && let is_aborted = !merge_head_path.exists()
+            && (is_aborted || has_left_stash)
+        {
+            let stashed_paths = if stashes != old_stashes || is_aborted && has_left_stash {
                 original_index.list_stashed_paths(&runner, &git_directory)?
             } else {
                 BTreeSet::new()
@@ -145,7 +146,7 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
 fn apply_index_changes(
     [original, runner]: [&HookRunner<'_>; 2],
     is_merging: bool,
-    request: &CommitRequest,
+    request: &mut CommitRequest,
     client: &LeafClient,
 ) -> ApiResult<()> {
     let old_paths = original.list_changed_paths(&["--cached"])?;
@@ -163,10 +164,14 @@ fn apply_index_changes(
             .iter()
             .map(|change| unescape_path(&change.path).to_vec()),
     );
+    // A file that the hook has restored to its version in a private commit is still a change for weir.
+    let edited_paths = runner.list_changed_paths(&[])?;
+    let mut added_paths = original.list_changed_paths(&["--cached", "--diff-filter=A"])?;
+    added_paths = &added_paths - &original.list_changed_paths(&["--diff-filter=D"])?;
     if !is_merging
-        && let Some(path) = old_paths
-            .difference(&new_paths)
-            .find(|path| paths.contains(*path))
+        && let Some(path) = old_paths.difference(&new_paths).find(|&path| {
+            paths.contains(path) && (edited_paths.contains(path) || added_paths.contains(path))
+        })
     {
         let message = format!(
             "the pre-commit hook has unstaged {}, so nothing was committed",
@@ -176,12 +181,17 @@ fn apply_index_changes(
             "name the other paths to `weir commit`, or skip the hooks with `--no-verify`",
         ));
     }
+    let ignored_paths = runner.list_ignored_paths()?;
     let mut input = Vec::new();
     for path in runner
         .list_changed_paths(&["--cached", "--diff-filter=A"])?
         .difference(&old_paths)
     {
-        if !paths.contains(path) {
+        if !paths.contains(path) && ignored_paths.contains(path) {
+            if !request.paths.is_empty() {
+                let full_path = runner.tree_root.join(OsStr::from_bytes(path));
+                request.paths.push(full_path.into());
+            }
             input.extend_from_slice(path);
             input.push(0);
         }
@@ -196,9 +206,24 @@ fn apply_index_changes(
     }
     .run_program(
         "`git update-index` for the hooks",
-        Command::new("git").args(["update-index", "--add", "--remove", "-z", "--stdin"]),
+        Command::new("git").args([
+            "update-index",
+            "--add",
+            "--remove",
+            "--replace",
+            "-z",
+            "--stdin",
+        ]),
         &input,
     )
+}
+
+/// Splits the `output` of a git command with `-z`.
+fn split_paths(output: &[u8]) -> BTreeSet<Vec<u8>> {
+    let paths = output
+        .split(|&byte| byte == 0)
+        .filter(|path| !path.is_empty());
+    paths.map(<[u8]>::to_vec).collect()
 }
 
 fn build_aborted_merge_error() -> ApiError {
@@ -233,17 +258,20 @@ fn restore_edited_message(request: &mut CommitRequest, tree_root: &Path) -> ApiR
     Ok(())
 }
 
-/// In a mounted tree `.git` is a symlink into `.weir`, so a hook's link to `../../FILE` dangles. Returns `FILE` then.
+/// In a mounted tree `.git` is a symlink into `.weir`, so a relative link from it to the tree's files dangles. Returns
+/// the intended file then.
 fn locate_hook(tree_root: &Path, hooks_directory: &Path, name: &str) -> PathBuf {
     let path = hooks_directory.join(name);
-    if let Ok(target) = path.read_link()
-        && let Ok(relative_path) = target.strip_prefix("../..")
-        && hooks_directory == tree_root.join(".git/hooks")
-        && !path.exists()
-    {
-        return tree_root.join(relative_path);
+    if hooks_directory != tree_root.join(".git/hooks") || path.exists() {
+        return path;
     }
-    path
+    let resolve_link = |link_path: &Path, root_prefix: &str| {
+        let target = link_path.read_link().ok()?;
+        Some(tree_root.join(target.strip_prefix(root_prefix).ok()?))
+    };
+    resolve_link(&path, "../..")
+        .or_else(|| Some(resolve_link(hooks_directory, "..")?.join(name)))
+        .unwrap_or(path)
 }
 
 /// Like git, it skips a hook that is not executable.
@@ -404,30 +432,39 @@ impl HookRunner<'_> {
 
     fn list_changed_paths(&self, arguments: &[&str]) -> ApiResult<BTreeSet<Vec<u8>>> {
         let arguments = [&["--name-only", "--no-renames", "-z"], arguments, &["--"]].concat();
-        let output = self.read_git_output("diff", &arguments)?;
-        let paths = output
-            .split(|&byte| byte == 0)
-            .filter(|path| !path.is_empty());
-        Ok(paths.map(<[u8]>::to_vec).collect())
+        Ok(split_paths(&self.read_git_output("diff", &arguments)?))
+    }
+
+    /// Returns the paths in the index that git's rules ignore.
+    fn list_ignored_paths(&self) -> ApiResult<BTreeSet<Vec<u8>>> {
+        let arguments = ["--cached", "--ignored", "--exclude-standard", "-z"];
+        Ok(split_paths(&self.read_git_output("ls-files", &arguments)?))
     }
 
     fn read_git_output(&self, subcommand: &str, arguments: &[&str]) -> ApiResult<Vec<u8>> {
         let output_path = self.index_path.with_extension("output");
-        let mut command = Command::new("git");
-        command
-            .args([subcommand, "--output"])
-            .arg(&output_path)
-            .args(arguments);
-        self.run_program(
+        let output = fs::File::create(&output_path).with_path(&output_path)?;
+        self.run_with_stdout(
             &format!("`git {subcommand}` for the hooks"),
-            &mut command,
+            Command::new("git").arg(subcommand).args(arguments),
             &[],
+            output.into(),
         )?;
         fs::read(&output_path).with_path(&output_path)
     }
 
     /// The program's stdout goes to stderr, so that `--json` still prints one document.
     fn run_program(&self, description: &str, command: &mut Command, input: &[u8]) -> ApiResult<()> {
+        self.run_with_stdout(description, command, input, io::stderr().into())
+    }
+
+    fn run_with_stdout(
+        &self,
+        description: &str,
+        command: &mut Command,
+        input: &[u8],
+        stdout: Stdio,
+    ) -> ApiResult<()> {
         command
             .current_dir(self.tree_root)
             .env_remove("GIT_DIR")
@@ -436,7 +473,7 @@ impl HookRunner<'_> {
             .envs(self.variables.iter().cloned())
             .env("GIT_EDITOR", ":")
             .stdin(Stdio::piped())
-            .stdout(io::stderr());
+            .stdout(stdout);
         let result = command.spawn().and_then(|mut child| {
             let written = child.stdin.take().expect("stdin is piped").write_all(input);
             let status = child.wait()?;

@@ -165,3 +165,83 @@ fn merge_moves_main_past_a_fork_point_whose_time_is_in_the_future() {
     bob.run_json(&["merge", "main"]);
     assert_eq!(bob.run_git("diff --name-only main"), "task.txt");
 }
+
+#[test]
+fn merge_moves_main_past_unlanded_commits_of_a_higher_generation() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    for text in ["1", "2", "3", "4", "5"] {
+        bob.write_file("task.txt", text);
+        bob.run_json(&["commit", "-m", text]);
+    }
+    bob.run_git("checkout -b task");
+    let check_merge = || {
+        bob.run_json(&["pull"]);
+        bob.run_json(&["merge", "main"]);
+        for name in ["main", "origin/main"] {
+            assert_eq!(bob.run_git(&format!("diff --name-only {name}")), "task.txt");
+        }
+    };
+    alice.write_file("library.txt", "edited");
+    alice.commit_and_push("Fast-forward");
+    check_merge();
+    super::land_task(&alice, "other", &["other.txt"]);
+    check_merge();
+}
+
+#[test]
+fn push_lands_the_commits_that_main_has_after_several_moves() {
+    for (commands, expected_count) in [
+        ("reset --hard HEAD~1; reset --hard HEAD~1", 1),
+        ("branch old; reset --hard old~2; reset --hard old~1", 2),
+        (
+            "reset --hard HEAD~1; weir status; reset --hard ORIG_HEAD; checkout -b next",
+            3,
+        ),
+        (
+            "branch old; reset --hard old~2; weir status; reset --hard old~1; checkout -b next",
+            2,
+        ),
+        ("reset --hard HEAD~1; weir checkout", 3),
+        ("reset --hard HEAD~1; weir checkout; weir checkout main", 2),
+        ("reset --hard HEAD~1; branch -m task", 2),
+        ("branch -m task; reset --hard HEAD~1", 3),
+        ("reset --hard HEAD~1; reflog expire --expire=now --all", 2),
+    ] {
+        let (_cluster, alice) = start_project();
+        let paths = ["first", "second", "third"];
+        let [.., last_id] = paths.map(|path| {
+            alice.write_file(path, path);
+            get_string(&alice.run_json(&["commit", "-m", path]), "id")
+        });
+        for command in commands.split("; ") {
+            match command {
+                "weir checkout main" => drop(alice.run_json(&["checkout", "main"])),
+                "weir status" => drop(alice.run_json(&["status"])),
+                "weir checkout" => drop(alice.run_json(&["checkout", &last_id])),
+                _ => drop(alice.run_git(command)),
+            }
+        }
+        alice.run_json(&["push"]);
+        let mut landed_paths = collect_field(&alice.run_json(&["files", "main"])["files"], "path");
+        landed_paths.retain(|path| paths.contains(&&**path));
+        assert_eq!(landed_paths, paths[..expected_count], "{commands}");
+    }
+}
+
+#[test]
+fn push_lands_the_commit_that_main_keeps_after_git_has_undone_a_merge() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.write_file("work", "text");
+    bob.run_json(&["commit", "-m", "Work"]);
+    bob.run_git("branch saved");
+    super::land_task(&alice, "other", &["other.txt"]);
+    bob.run_json(&["pull"]);
+    bob.run_json(&["merge", "main"]);
+    bob.run_git("reset --hard saved");
+    let notices = bob.run(&["push"]).stderr;
+    bob.run(&["cat", "main", "work"]).expect_success();
+    // Closing the merge would also cancel the commit.
+    assert!(!notices.contains("weir close"), "{notices}");
+}

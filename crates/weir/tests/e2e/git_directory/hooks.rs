@@ -182,3 +182,57 @@ fn commit_follows_what_a_hook_stages_and_unstages() {
         agent.run_json(&["commit", "-m", "One", "library.txt"]);
     }
 }
+
+#[test]
+fn commit_of_some_paths_takes_only_the_ignored_files_that_a_hook_adds() {
+    let (_cluster, agent) = start_project();
+    let script = "echo built >build.log; git add --force build.log; git add --all";
+    write_hook(&agent, ".git/hooks/pre-commit", script);
+    std::fs::remove_file(agent.directory.join("source/main.txt")).unwrap();
+    for path in ["library.txt", "local", "source/main.txt/file"] {
+        agent.write_file(path, "text");
+    }
+    agent.run_json(&["commit", "-m", "One", "library.txt"]);
+    assert_eq!(
+        agent.run_git("diff --name-only HEAD~1 HEAD"),
+        "build.log library.txt"
+    );
+    write_hook(&agent, ".git/hooks/commit-msg", "exit 1");
+    agent.write_file(".weirignore", "local");
+    agent
+        .try_json(&["commit", "-m", "All"])
+        .expect_error(1, "hook_failed");
+    assert_eq!(agent.run_git("ls-files local"), "");
+}
+
+#[test]
+fn hook_may_restore_the_content_of_a_private_commit() {
+    let (_cluster, agent) = start_project();
+    agent.write_file("library.txt", "formatted\n");
+    agent.run_git("commit --all -m Private");
+    let script = "echo formatted >library.txt; git add library.txt";
+    write_hook(&agent, ".git/hooks/pre-commit", script);
+    agent.write_file("library.txt", "  formatted\n");
+    agent.run_json(&["commit", "-m", "Edit"]);
+}
+
+#[test]
+fn hook_that_stashes_some_paths_does_not_undo_a_merge() {
+    let (_cluster, agent) = start_project();
+    super::start_task(&agent, "task");
+    agent.write_file("library.txt", "task\n");
+    agent.commit_and_push("Task");
+    super::land_task(&agent, "landed", &["library.txt", "source/main.txt"]);
+    agent.run_json(&["checkout", "task"]);
+    agent
+        .try_json(&["merge", "main"])
+        .expect_error(3, "merge_conflict");
+    agent.write_file("library.txt", "both\n");
+    write_hook(&agent, ".git/hooks/pre-commit", "git stash -- source");
+    for _ in 0..2 {
+        agent
+            .try_json(&["commit", "-m", "Merge"])
+            .expect_error(1, "hook_failed");
+        assert_eq!(agent.read_file("source/main.txt"), "landed\n");
+    }
+}

@@ -537,3 +537,31 @@ fn forced_checkout_deletes_the_new_files_of_a_git_merge_and_a_private_commit() {
     alice.run_json(&["checkout", "main", "--force", "--new-branch", "second"]);
     assert_eq!(list_changed_paths(&alice), ["staged"]);
 }
+
+#[test]
+fn forced_checkout_deletes_the_new_files_of_a_conflicted_git_command() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "side");
+    for path in ["library.txt", "new"] {
+        alice.write_file(path, "side");
+    }
+    alice.commit_and_push("Add");
+    alice.run_git("rm new");
+    alice.write_file("library.txt", "later");
+    alice.commit_and_push("Delete");
+    alice.run_git("branch saved");
+    start_task(&alice, "task");
+    alice.write_file("library.txt", "task");
+    alice.commit_and_push("Task");
+    for command_line in [
+        "cherry-pick saved~1",
+        "rebase HEAD saved~1",
+        "merge --squash saved~1",
+        "revert saved",
+    ] {
+        assert_eq!(alice.try_git(command_line).exit_status, Some(1));
+        assert!(alice.directory.join("new").exists(), "{command_line}");
+        alice.run_json(&["checkout", "task", "--force"]);
+        assert!(!alice.directory.join("new").exists(), "{command_line}");
+    }
+}

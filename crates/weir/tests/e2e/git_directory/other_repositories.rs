@@ -83,3 +83,36 @@ fn git_reads_a_branch_whose_commit_a_scoped_leaf_lacks() {
     bob.run_json(&["commit", "-m", "Add"]);
     assert_eq!(bob.run_git("status --short"), "");
 }
+
+#[test]
+fn files_of_a_submodule_that_is_no_longer_declared_are_not_committed() {
+    let (_cluster, agent) = start_project();
+    std::fs::create_dir(agent.directory.join(".git/modules")).unwrap();
+    agent.run_git("init --separate-git-dir .git/modules/lib lib");
+    for path in ["lib/file", "new"] {
+        agent.write_file(path, "text");
+    }
+    assert_eq!(list_changed_paths(&agent), ["new"]);
+}
+
+#[test]
+fn removing_a_tree_with_the_repository_of_a_submodule_needs_force() {
+    let (cluster, alice) = start_project();
+    alice.write_file(".gitmodules", "[submodule \"lib\"]\npath = lib\n");
+    alice.commit_and_push("Declare");
+    alice.run_json(&["worktree", "add", "../bob"]);
+    let root = cluster.get_root().join("bob");
+    let expect_refusal = || {
+        alice
+            .try_json(&["worktree", "remove", "../bob"])
+            .expect_error(1, "uncommitted_changes")
+    };
+    alice.run_git("init ../bob/lib");
+    alice.write_file("../bob/lib/file", "text");
+    expect_refusal();
+    std::fs::remove_dir_all(root.join("lib")).unwrap();
+    alice.run_git("init --bare ../bob/.git/modules/lib");
+    expect_refusal();
+    std::fs::remove_dir_all(root.join(".git/modules/lib")).unwrap();
+    alice.run_json(&["worktree", "remove", "../bob"]);
+}

@@ -2,6 +2,7 @@
 
 use super::{read_file, start_repository};
 use crate::git_directory::{GitUser, land_task, start_task};
+use crate::support::{Agent, Cluster};
 
 #[test]
 fn landings_that_git_has_pulled_are_not_committed_as_the_tasks_changes() {
@@ -52,12 +53,56 @@ fn commit_of_a_refused_push_is_not_main_in_a_tree() {
     bob.run_git("fsck --strict");
 }
 
+/// Returns a scoped leaf at the commit of a refused push. It lacks the history of the tip, and git has not run in it.
+fn check_out_refused_push_on_scoped_leaf() -> (Cluster, Agent) {
+    let (cluster, alice, _server, person) = start_repository(2);
+    for name in ["one", "two", "three"] {
+        land_task(&alice, name, &["file"]);
+    }
+    person.commit_file("file", "conflict");
+    person.commit_file("unreviewed", "text");
+    assert_ne!(
+        person.try_git(&["push", "origin", "main"]).exit_status,
+        Some(0)
+    );
+    person.run_git(&["push", "origin", "HEAD:refs/heads/proposal"]);
+    let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1"]);
+    bob.run_json(&["checkout", "proposal"]);
+    (cluster, bob)
+}
+
 #[test]
-#[should_panic(expected = "known issue: landings in a pulled task are committed")]
-fn landings_in_a_task_that_git_has_pulled_are_not_committed() {
+fn commit_of_a_refused_push_is_not_main_on_a_scoped_leaf() {
+    let (_cluster, bob) = check_out_refused_push_on_scoped_leaf();
+    for name in ["main", "origin/main"] {
+        assert_eq!(
+            bob.run_git(&format!("diff --name-only {name}...HEAD")),
+            "file unreviewed"
+        );
+    }
+    bob.run_git("fsck --strict");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a refused push is main on an offline scoped leaf")]
+fn commit_of_a_refused_push_is_not_main_on_a_scoped_leaf_without_a_hub() {
+    let (cluster, bob) = check_out_refused_push_on_scoped_leaf();
+    for name in ["hub-1", "hub-2"] {
+        cluster.kill_hub(name);
+    }
+    assert_ne!(
+        bob.try_git("diff --quiet main --").exit_status,
+        Some(0),
+        "known issue: a refused push is main on an offline scoped leaf"
+    );
+}
+
+/// Runs git's `commands` in a task that lacks a landing of `file`, which the branch `side` has. `URL` is the server's.
+fn run_git_with_server(commands: &str) -> (Cluster, Agent) {
     let (cluster, alice, server, person) = start_repository(2);
     let bob = cluster.clone_agent("bob", &[]);
     start_task(&bob, "task");
+    person.run_git(&["push", "origin", "HEAD:refs/heads/old"]);
     land_task(&alice, "other", &["file"]);
     start_task(&alice, "side");
     alice.write_file("side.txt", "side");
@@ -66,16 +111,70 @@ fn landings_in_a_task_that_git_has_pulled_are_not_committed() {
         "config http.sslCAInfo {}",
         server.certificate_path
     ));
-    person.run_git(&[
-        "-C",
-        "../bob",
-        "pull",
-        &server.format_url(&person.token),
-        "side",
-    ]);
-    assert_ne!(
-        bob.run(&["commit", "-m", "Task", "file"]).exit_status,
-        Some(0),
-        "known issue: landings in a pulled task are committed"
+    bob.write_file("task.txt", "task");
+    let commands = commands.replace("URL", &server.format_url(&person.token));
+    for command in commands.split("; ") {
+        person.run_git(&Vec::from_iter(format!("-C ../bob {command}").split(' ')));
+    }
+    (cluster, bob)
+}
+
+#[test]
+fn landings_in_a_task_that_git_has_pulled_are_not_committed() {
+    for commands in [
+        "pull URL side",
+        "pull --squash URL side",
+        "pull --squash URL side; commit -m Squashed",
+        "add task.txt; commit -m Own; pull --rebase URL side; fetch URL old",
+        "add task.txt; commit -m Own; pull --no-rebase --no-edit URL side; fetch URL old",
+    ] {
+        let (_cluster, bob) = run_git_with_server(commands);
+        let error = bob
+            .try_json(&["commit", "-m", "Task"])
+            .expect_error(1, "invalid_state");
+        let expected = serde_json::json!(["file", "side.txt"]);
+        assert_eq!(error["paths"], expected, "{commands}");
+        bob.run_json(&["commit", "-m", "Task", "--allow", "."]);
+        bob.write_file("file", "edited");
+        bob.run_json(&["commit", "-m", "Edit"]);
+    }
+}
+
+#[test]
+fn fetch_from_a_server_refuses_no_commit_or_merge() {
+    let (_cluster, bob) = run_git_with_server(
+        "add task.txt; commit -m Own; push URL HEAD:refs/heads/own; fetch URL own side main",
     );
+    bob.write_file("side.txt", "own");
+    bob.run_json(&["commit", "-m", "Task"]);
+    bob.run_json(&["pull"]);
+    bob.run_json(&["merge", "main"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: landings in a squashed pull are committed")]
+fn landings_in_a_squashed_pull_are_not_committed_after_another_fetch() {
+    let (_cluster, bob) =
+        run_git_with_server("pull --squash URL main; commit -m Squashed; fetch URL old");
+    assert_ne!(
+        bob.run(&["commit", "-m", "Task"]).exit_status,
+        Some(0),
+        "known issue: landings in a squashed pull are committed"
+    );
+}
+
+#[test]
+fn main_is_the_fork_point_after_a_handoff_to_a_leaf_with_an_outdated_tip() {
+    let (cluster, alice, _server, person) = start_repository(2);
+    let bob = cluster.clone_agent("bob", &["--no-daemon", "--branch", "task*"]);
+    bob.run_json(&["checkout", "main"]);
+    person.commit_file("landed", "text");
+    person.run_git(&["push", "origin", "main"]);
+    cluster
+        .run_admin_command(&["cluster", "wait"])
+        .expect_json();
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "task");
+    bob.run_json(&["checkout", &alice.commit_and_push("Task")]);
+    assert_eq!(bob.run_git("diff --name-only main"), "task.txt");
 }

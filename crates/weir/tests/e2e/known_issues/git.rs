@@ -160,3 +160,40 @@ fn git_checkout_of_one_of_two_renames_keeps_the_other_sides_edit() {
         "known issue: the stage of a renamed file lacks the merged edit"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the first parent of a merge on main is the other side")]
+fn first_parent_of_a_merge_on_main_is_the_previous_head_in_git() {
+    let (_cluster, alice) = start_project();
+    let [left, right] = ["left", "right"].map(|name| {
+        alice.run_json(&["checkout", "main"]);
+        alice.write_file(name, name);
+        let commit = alice.run_json(&["commit", "-m", name]);
+        crate::support::get_string(&commit, "id")
+    });
+    for (ours, theirs) in [(&left, &right), (&right, &left)] {
+        alice.run_json(&["checkout", ours]);
+        let expected = alice.run_git("rev-parse HEAD");
+        alice.run_json(&["merge", theirs]);
+        assert_eq!(
+            alice.run_git("rev-parse HEAD~1"),
+            expected,
+            "known issue: the first parent of a merge on main is the other side"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: push lands a dropped commit whose reflog is gone")]
+fn push_lands_no_commit_that_git_has_dropped_and_removed_from_the_reflog() {
+    let (_cluster, alice) = start_project();
+    alice.write_file("mistake", "text");
+    alice.run_json(&["commit", "-m", "Mistake"]);
+    alice.run_git("reset --hard HEAD~1");
+    alice.run_git("switch -c task");
+    alice.run_git("branch -D main");
+    assert!(
+        alice.run_json(&["push"]).get("landed").is_none(),
+        "known issue: push lands a dropped commit whose reflog is gone"
+    );
+}

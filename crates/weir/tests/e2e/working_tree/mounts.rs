@@ -491,8 +491,12 @@ fn hook_that_links_to_a_file_of_a_mounted_tree_runs() {
     let agent = cluster.clone_agent("agent", &["--mount"]);
     let script =
         "printf '#!/bin/sh\\nexit 1' >lint; chmod +x lint; ln -s ../../lint .git/hooks/pre-commit";
-    run_script(&agent, script);
-    agent
-        .try_json(&["commit", "-m", "Add"])
-        .expect_error(1, "hook_failed");
+    let directory_script =
+        "mkdir hooks; mv lint hooks/pre-commit; rm -r .git/hooks; ln -s ../hooks .git/hooks";
+    for script in [script, directory_script] {
+        run_script(&agent, script);
+        agent
+            .try_json(&["commit", "-m", "Add"])
+            .expect_error(1, "hook_failed");
+    }
 }

@@ -1,0 +1,13 @@
+# A hook's stash of some paths undid part of a merge
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `pre-commit` ran `git stash -- .`. The merge was committed without the other side's change, and its landing undid that.
+
+**Cause.** The check ran only if `MERGE_HEAD` was gone, and a stash with paths keeps that.
+
+**Fix.** It also runs if the hook has left a stash.
+
+**Cost.** One or two more git processes for a merge with that hook. Not measured.
+
+**Test.** `hook_that_stashes_some_paths_does_not_undo_a_merge` in `crates/weir/tests/e2e/git_directory/hooks.rs`.
