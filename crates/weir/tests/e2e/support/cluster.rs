@@ -174,12 +174,22 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        let mut pids: Vec<u32> = self
-            .hubs
-            .get_mut()
-            .iter()
-            .filter_map(|hub| hub.pid)
+        // `cluster status` omits a hub that the directory no longer lists, but it still locks its file.
+        let read_lock_owner = |path: PathBuf| {
+            let file = std::fs::File::open(path).ok()?;
+            let lock = fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)).ok()??;
+            Some(lock.pid?.as_raw_pid() as u32)
+        };
+        let entries = std::fs::read_dir(self.get_directory()).into_iter();
+        let mut pids: Vec<u32> = entries
+            .flatten()
+            .filter_map(|entry| Some(entry.ok()?.path()))
+            .filter(|path| path.extension().is_some_and(|extension| extension == "pid"))
+            .filter_map(read_lock_owner)
+            .chain(self.hubs.get_mut().iter().filter_map(|hub| hub.pid))
             .collect();
+        pids.sort_unstable();
+        pids.dedup();
         pids.retain(|pid| is_process_in(*pid, self.get_root()));
         pids.iter().for_each(|pid| send_signal(*pid, Signal::KILL));
         wait_until("the hubs have exited", || {
