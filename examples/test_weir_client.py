@@ -10,7 +10,7 @@ from itertools import islice
 from pathlib import Path
 from unittest.mock import patch
 
-from weir_client import Client, WeirError
+from weir_client import MAX_ATTEMPT_COUNT, Client, WeirError
 
 CHUNKED_FILE_SIZE_BYTES = 5 << 20
 
@@ -56,6 +56,21 @@ class ClientTest(unittest.TestCase):
         with patch.object(self.client, "send_once", send_request):
             second_id = self.client.push_files({"b": b"2"}, "stale", "Second")["id"]
         self.assertEqual(self.client.read_file(second_id, "a"), b"1")
+
+    def test_first_stream_is_retried_until_a_majority_returns(self) -> None:
+        manifest_id = self.client.push_files({"a": b"1"}, "outage", "First")["id"]
+        send_once = self.client.send_once
+        errors: list[Exception] = [ConnectionRefusedError()] * (2 * MAX_ATTEMPT_COUNT)
+        errors.append(WeirError({"code": "unavailable", "message": "", "retryable": True}))
+
+        def send_request(method: str, target: str, body: bytes | None) -> http.client.HTTPResponse:
+            if errors:
+                raise errors.pop()
+            return send_once(method, target, body)
+
+        with patch.object(self.client, "send_once", send_request), patch("time.sleep"):
+            events = self.client.follow_events("start")
+            self.assertIn(manifest_id, (event["id"] for event in events))
 
     def test_branch_that_has_only_a_fork_names_no_commit(self) -> None:
         with patch.object(self.client, "list_records", return_value=[{"id": "", "fork": True}]):

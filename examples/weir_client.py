@@ -165,14 +165,23 @@ class Client:
     def follow_events(self, cursor: str | None = None, **filters: str) -> Iterator[JsonObject]:
         """Yields each new manifest, or each new tip of `branch`, after `cursor`, at least once.
 
-        Once a stream has opened, it waits out any outage of the hubs.
+        Once a hub has answered, it waits out any outage of the hubs.
         """
         has_connected = False
+
+        def open_stream(target: str) -> http.client.HTTPResponse:
+            nonlocal has_connected
+            try:
+                return self.send_once("GET", target, None)
+            except WeirError:
+                has_connected = True
+                raise
+
         while True:
             parameters = filters if cursor is None else filters | {"cursor": cursor}
             target = f"/v1/events?{urlencode(parameters)}"
             try:
-                response = self.run_with_retries(partial(self.send_once, "GET", target, None))
+                response = self.run_with_retries(partial(open_stream, target))
             except (OSError, http.client.HTTPException):
                 if has_connected:
                     continue

@@ -8,6 +8,6 @@
 
 **Fix.** A branch's stream treats 2.5 s without a majority of the voters as an isolation. The timeline's stream continues, since pushes still arrive.
 
-**Cost.** While no majority is up, a follower of a branch gets retryable errors instead of waiting. That would have ended the example CI runner, so the example client now keeps reconnecting once a stream has opened.
+**Cost.** While no majority is up, a follower of a branch gets retryable errors instead of waiting. That would have ended the example CI runner, so the example client now keeps reconnecting once [a hub has answered](ci-runner-ends-without-majority.md).
 
 **Test.** `http::events::a_hub_without_a_majority_ends_and_refuses_only_branch_streams`.
