@@ -17,3 +17,6 @@
 `side_branch_from_a_leaf_without_main_leaves_its_git_ids` is expected to fail.
 
 **Test.** `side_branch_leaves_the_git_ids_of_a_main_that_began_in_weir` in crates/weir/tests/e2e/git/sha256.rs.
+
+Another tester (a model) found that the import wrote no marker after that of a SHA-1 branch, or if its branch was `main` and stayed a fork. Now only an earlier SHA-256 root prevents it
+(`side_branches_of_both_hash_functions_leave_the_git_ids_of_main` and `imported_fork_leaves_the_git_ids_of_main`).

@@ -10,7 +10,7 @@ use crate::{Bridge, Result};
 const MARKER_BRANCH: &str = "weir/keep-hash-function";
 
 impl Bridge<'_> {
-    /// Writes the manifest of [`MARKER_BRANCH`] if `new_manifests`, on other branches, would change the git ids of `main`.
+    /// Writes the manifest of [`MARKER_BRANCH`] if `new_manifests` would change the git ids of `main`.
     pub(crate) fn keep_hash_function(
         &self,
         new_manifests: &[Manifest],
@@ -20,9 +20,8 @@ impl Bridge<'_> {
         let is_sha256_root = |header: &ManifestHeader| {
             header.parents.is_empty() && header.get_git_id().map(str::len) == Some(SHA256_ID_LENGTH)
         };
-        if headers.clone().any(is_sha256_root)
-            && headers.all(|header| header.branch != "main")
-            && self.store.list_imported_roots()?.is_empty()
+        if headers.any(is_sha256_root)
+            && (self.store.list_imported_roots()?.iter()).all(|root| root.len() != SHA256_ID_LENGTH)
             && !self.store.list_heads(Some("main"), false)?.is_empty()
         {
             let header = ManifestHeader {

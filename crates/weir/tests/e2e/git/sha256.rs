@@ -197,21 +197,31 @@ fn alias_from_another_tree_is_not_committed() {
 
 #[test]
 fn side_branch_leaves_the_git_ids_of_a_main_that_began_in_weir() {
-    check_git_id_of_main_after_import(true);
+    check_git_id_of_main_after_import(true, "vendor", false);
+}
+
+#[test]
+fn side_branches_of_both_hash_functions_leave_the_git_ids_of_main() {
+    check_git_id_of_main_after_import(true, "vendor", true);
+}
+
+#[test]
+fn imported_fork_leaves_the_git_ids_of_main() {
+    check_git_id_of_main_after_import(true, "main", false);
 }
 
 #[test]
 #[should_panic(expected = "a SHA-256 side branch changes the git ids of main")]
 fn side_branch_from_a_leaf_without_main_leaves_its_git_ids() {
-    check_git_id_of_main_after_import(false);
+    check_git_id_of_main_after_import(false, "vendor", false);
 }
 
-fn check_git_id_of_main_after_import(has_importer_main: bool) {
+fn check_git_id_of_main_after_import(has_importer_main: bool, branch: &str, has_sha1_branch: bool) {
     let cluster = Cluster::start(2);
     let source = cluster.get_root().join("source");
     run_git(&source, &["init", "--bare", "--object-format=sha256"], b"");
     let stream = format!(
-        "commit refs/heads/vendor\ncommitter A <a> 1 +0000\ndata 0\nM 160000 {:064} lib\n",
+        "commit refs/heads/{branch}\ncommitter A <a> 1 +0000\ndata 0\nM 160000 {:064} lib\n",
         1
     );
     run_git(&source, &["fast-import"], stream.as_bytes());
@@ -228,6 +238,14 @@ fn check_git_id_of_main_after_import(has_importer_main: bool) {
         agent.run_json(&["git", "export", &format!("../{name}")]);
         run_git(&cluster.get_root().join(name), &["rev-parse", "main"], b"")
     };
+    if has_sha1_branch {
+        let source = cluster.get_root().join("sha1");
+        run_git(&source, &["init", "--bare", "--object-format=sha1"], b"");
+        // Its id sorts after that of the SHA-256 root.
+        let stream = b"commit refs/heads/pages\ncommitter A <a> 1 +0000\ndata 0\n";
+        run_git(&source, &["fast-import"], stream);
+        importer.run_json(&["git", "import", "../sha1", "--push"]);
+    }
     let expected = export_main("before");
     importer.run_json(&["pull"]);
     importer.run_json(&["git", "import", "../source"]);
