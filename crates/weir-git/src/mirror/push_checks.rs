@@ -65,6 +65,9 @@ impl PushImporter<'_> {
             {
                 Ok(Ok(()))
             }
+            _ if self.bridge.store.list_heads(Some(branch), true)?.is_empty() => refuse(&format!(
+                "the branch has landed with other commits; run `git pull origin {branch}` first, or push again with `--force`"
+            )),
             _ => refuse(&format!(
                 "the branch has other commits; run `git pull origin {branch}` first"
             )),

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
 
 use lru::LruCache;
 use weir_format::{Id, validate_branch};
@@ -18,9 +19,15 @@ pub(super) const MANIFEST_NAMESPACE: &str = "refs/weir/";
 /// A prefix with more open heads than this lists only protected branches and [`NamedRefs`].
 const MAX_LISTED_HEAD_COUNT: usize = 1000;
 const MAX_NAMED_REF_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+/// How long pushes are shown a landed branch that a client has named. A fetch does not list it, so meanwhile a lease
+/// on its absence fails, and `git push --prune` deletes it.
+const LANDED_REF_LIFETIME: Duration = Duration::from_secs(600);
+/// How many such branches a push is shown. It writes their refs, and the next fetch deletes them.
+const MAX_LANDED_REF_COUNT: usize = 16;
 
-/// The branches that clients have fetched by name or pushed most recently, as ref names.
-pub(super) struct NamedRefs(LruCache<String, ()>);
+/// The branches that clients have fetched by name or pushed most recently, as ref names. One that had no open head
+/// then has the time of that request.
+pub(super) struct NamedRefs(LruCache<String, Option<Instant>>);
 
 impl NamedRefs {
     pub(super) fn from_names<'a>(names: impl Iterator<Item = &'a String>) -> Self {
@@ -31,25 +38,36 @@ impl NamedRefs {
         named_refs
     }
 
-    /// Returns the prefixes whose refs a push is shown. They include each name without an open head: only git knows
-    /// whether a push is forced, so it must see a landed branch to check the ancestry.
-    pub(super) fn list_push_prefixes(&self, bridge: &Bridge<'_>) -> Result<Vec<String>> {
-        let mut prefixes = vec![BRANCH_PREFIX.to_owned()];
-        for (name, ()) in self.0.iter().rev() {
-            if bridge
-                .store
-                .list_heads(name.strip_prefix(BRANCH_PREFIX), true)?
-                .is_empty()
+    /// Returns the prefixes whose refs a push is shown. Only git knows whether a push is forced, so they include the
+    /// landed branches that clients have just named, unless git cannot hold one beside an open or more recent one.
+    pub(super) fn list_push_prefixes(&mut self, bridge: &Bridge<'_>) -> Result<Vec<String>> {
+        let mut landed_names = Vec::new();
+        for (name, request_time) in &self.0 {
+            if request_time.is_some_and(|time| time.elapsed() < LANDED_REF_LIFETIME)
+                && !has_open_head(bridge, name)?
             {
-                prefixes.push(name.clone());
+                landed_names.push(name.clone());
             }
+        }
+        landed_names.truncate(MAX_LANDED_REF_COUNT);
+        let mut prefixes = vec![BRANCH_PREFIX.to_owned()];
+        if !landed_names.is_empty() {
+            let mut used_names = Selection::build(bridge, &prefixes, self)?.used_names;
+            prefixes.extend(landed_names.into_iter().filter(|name| {
+                check_ref_name(name, &used_names).is_ok() && used_names.insert(name.clone())
+            }));
         }
         Ok(prefixes)
     }
 
     pub(super) fn insert(&mut self, name: &str) {
-        self.0.put(name.to_owned(), ());
+        self.0.put(name.to_owned(), None);
     }
+}
+
+fn has_open_head(bridge: &Bridge<'_>, name: &str) -> Result<bool> {
+    let branch = name.strip_prefix(BRANCH_PREFIX);
+    Ok(!bridge.store.list_heads(branch, true)?.is_empty())
 }
 
 /// The refs of one request.
@@ -96,10 +114,11 @@ impl Selection {
                 && let Some(head) = find_named_head(bridge, name)?
             {
                 selection.add_ref(name, head);
-                // Each push lists the landed branches, which must not displace the open ones.
+                // A push's listing of a landed branch is no request for it.
                 let is_listing = prefixes[0] == BRANCH_PREFIX && named_refs.0.contains(name);
                 if name.starts_with(BRANCH_PREFIX) && !is_listing {
-                    named_refs.insert(name);
+                    let request_time = (!has_open_head(bridge, name)?).then(Instant::now);
+                    named_refs.0.put(name.clone(), request_time);
                 }
             }
         }
@@ -124,7 +143,7 @@ impl Selection {
             .list_open_heads(prefix, MAX_LISTED_HEAD_COUNT + 1)?;
         if heads.len() > MAX_LISTED_HEAD_COUNT {
             heads.clear();
-            for (name, ()) in &named_refs.0 {
+            for (name, _) in &named_refs.0 {
                 let branch = &name[BRANCH_PREFIX.len()..];
                 if branch.starts_with(prefix) && !self.heads.contains_key(name) {
                     heads.extend(bridge.store.list_heads(Some(branch), true)?);

@@ -318,11 +318,12 @@ fn landed_branch_does_not_mean_a_newer_head_that_was_abandoned() {
 
 #[test]
 fn deleted_branch_does_not_mean_its_earlier_landing() {
-    let (_cluster, agent, _server, person) = start_repository(2);
+    let (_cluster, agent, server, person) = start_repository(2);
     let parent = person.run_git(&["rev-parse", "main"]);
     push_commit_with_time(&person, "landed", 10, &parent);
-    agent.run_json(&["checkout", "task"]);
-    agent.run_json(&["land"]);
+    land_and_wait_until_closed(&agent);
+    server.leaf.run_json(&["pull"]);
+    person.run_git(&["fetch", "origin", "task"]);
     push_commit_with_time(&person, "amended", 20, &parent);
     person.run_git(&["push", "origin", ":task"]);
     person.expect_failure(&["fetch", "origin", "task"], "couldn't find remote ref");
@@ -330,7 +331,13 @@ fn deleted_branch_does_not_mean_its_earlier_landing() {
 
 #[test]
 fn landed_branch_does_not_mean_a_closed_child_of_its_commit() {
-    let (_cluster, agent) = crate::git_directory::start_project();
+    assert_closed_child_is_ignored(&[]);
+    assert_closed_child_is_ignored(&["--no-daemon"]);
+}
+
+fn assert_closed_child_is_ignored(clone_options: &[&str]) {
+    let (cluster, _agent) = crate::git_directory::start_project();
+    let agent = cluster.clone_agent("author", clone_options);
     crate::git_directory::start_task(&agent, "task");
     let [landed_id, abandoned_id] = ["landed", "abandoned"].map(|text| {
         agent.write_file("work", text);
@@ -389,7 +396,7 @@ fn land_and_wait_until_closed(agent: &crate::support::Agent) {
 
 #[test]
 fn landed_branch_takes_a_diverged_push_only_if_it_is_forced_and_can_be_deleted() {
-    let (_cluster, agent, _server, person) = start_repository(2);
+    let (_cluster, agent, server, person) = start_repository(2);
     let parent = person.run_git(&["rev-parse", "main"]);
     let diverged = push_commit_with_time(&person, "diverged", 10, &parent);
     push_commit_with_time(&person, "landed", 20, &parent);
@@ -398,6 +405,8 @@ fn landed_branch_takes_a_diverged_push_only_if_it_is_forced_and_can_be_deleted()
     person.expect_failure(&["push", "origin", &refspec], "rejected");
     person.run_git(&["push", "--force", "origin", &refspec]);
     land_and_wait_until_closed(&agent);
+    server.leaf.run_json(&["pull"]);
+    person.run_git(&["fetch", "origin", "task"]);
     person.run_git(&["push", "origin", ":task"]);
     person.expect_failure(&["fetch", "origin", "task"], "couldn't find remote ref");
 }
@@ -490,4 +499,100 @@ fn parent_of_a_rewound_branch_lacks_its_commit() {
         Some(0),
         "known issue: the parent of a rewound git branch is its own commit"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a reused name means its earlier landing")]
+fn reused_branch_name_means_the_commit_that_landed_last() {
+    let (_cluster, agent, server, person) = start_repository(2);
+    let parent = person.run_git(&["rev-parse", "main"]);
+    let [_, expected] = [("first", 20), ("second", 10)].map(|(path, seconds)| {
+        let commit = push_commit_with_time(&person, path, seconds, &parent);
+        land_and_wait_until_closed(&agent);
+        server.leaf.run_json(&["pull"]);
+        person.run_git(&["fetch", "origin", "task"]);
+        commit
+    });
+    assert_eq!(
+        person.run_git(&["rev-parse", "FETCH_HEAD"]),
+        expected,
+        "known issue: a reused name means its earlier landing"
+    );
+}
+
+#[test]
+fn landed_branch_does_not_hide_a_branch_with_a_conflicting_name_from_a_push() {
+    let (_cluster, agent, server, person) = start_repository(2);
+    let land_branch = |branch: &str| {
+        person.commit_file(&branch.replace('/', "-"), "landed");
+        person.run_git(&["push", "origin", &format!("HEAD:refs/heads/{branch}")]);
+        person.run_git(&["push", "origin", "HEAD:main"]);
+        wait_until("the branch is closed", || {
+            list_open_heads(&agent, branch).is_empty()
+        });
+        server.leaf.run_json(&["pull"]);
+        person.run_git(&["fetch", "origin", branch]);
+        person.run_git(&["fetch", "--prune"]);
+    };
+    for (landed, open) in [("docs", "docs/api"), ("test/unit", "test")] {
+        land_branch(landed);
+        let refspec = format!("HEAD:refs/heads/{open}");
+        person.commit_file("work", open);
+        person.run_git(&["push", "origin", &refspec]);
+        person.run_git(&["commit", "--amend", "-m", "Amended"]);
+        person.run_git(&["push", "--force-with-lease", "origin", &refspec]);
+        person.run_git(&["push", "origin", "--delete", open]);
+    }
+    land_branch("docs/guide");
+    person.run_git(&["push", "origin", "--delete", "docs/guide"]);
+}
+
+/// Lands `task`, and returns whether `git push --prune` from a clone without it keeps it.
+fn is_landed_branch_kept_by_pruning(is_fetched_by_name: bool) -> bool {
+    let (_cluster, agent, server, person) = start_repository(2);
+    push_commit_with_time(
+        &person,
+        "landed",
+        10,
+        &person.run_git(&["rev-parse", "main"]),
+    );
+    land_and_wait_until_closed(&agent);
+    server.leaf.run_json(&["pull"]);
+    person.run_git(&["branch", "-D", "task"]);
+    if is_fetched_by_name {
+        person.run_git(&["fetch", "origin", "task"]);
+    }
+    person.run_git(&["push", "--prune", "origin", "refs/heads/*:refs/heads/*"]);
+    person.try_git(&["fetch", "origin", "task"]).exit_status == Some(0)
+}
+
+#[test]
+fn pruning_push_keeps_a_landed_branch() {
+    assert!(is_landed_branch_kept_by_pruning(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a pruning push deletes a landed branch")]
+fn pruning_push_keeps_a_landed_branch_that_was_just_fetched_by_name() {
+    assert!(
+        is_landed_branch_kept_by_pruning(true),
+        "known issue: a pruning push deletes a landed branch"
+    );
+}
+
+#[test]
+fn lease_on_the_absence_of_a_landed_branch_holds() {
+    let (_cluster, agent, server, person) = start_repository(2);
+    push_commit_with_time(
+        &person,
+        "landed",
+        10,
+        &person.run_git(&["rev-parse", "main"]),
+    );
+    land_and_wait_until_closed(&agent);
+    server.leaf.run_json(&["pull"]);
+    person.run_git(&["fetch", "--prune"]);
+    person.run_git(&["checkout", "task"]);
+    person.commit_file("more", "more");
+    person.run_git(&["push", "--force-with-lease", "origin", "task"]);
 }
