@@ -32,6 +32,30 @@ pub(crate) struct WrittenHistory {
     pub unlanded_fork: Option<UnlandedFork>,
     /// The commit of each manifest in the history.
     pub git_ids: HashMap<Id, ObjectId>,
+    /// The manifests on `main`, in the order of the plan.
+    main_ids: Vec<Id>,
+}
+
+impl WrittenHistory {
+    /// Moves `main` to its newest descendant in the history. A scoped leaf orders the plan by time, which clocks can skew.
+    pub(crate) fn advance_main(&mut self, ancestry: &KnownAncestry) {
+        let (Some(&old_id), None) = (self.main_ids.last(), self.unlanded_fork) else {
+            return;
+        };
+        let (mut new_id, mut descendants) = (old_id, ancestry.find_descendants(old_id));
+        for &id in self.main_ids.iter().rev() {
+            if id != new_id && descendants.contains(&id) {
+                (new_id, descendants) = (id, ancestry.find_descendants(id));
+            }
+        }
+        for prefix in [BRANCH_PREFIX, REMOTE_PREFIX] {
+            if let Some(git_id) = self.refs.get_mut(&format!("{prefix}{MAIN_BRANCH}"))
+                && *git_id == self.git_ids[&old_id]
+            {
+                *git_id = self.git_ids[&new_id];
+            }
+        }
+    }
 }
 
 pub(crate) struct CommitWriter<'a, 'b> {
@@ -77,7 +101,7 @@ impl CommitWriter<'_, '_> {
         let mut lacks_history = plan.lacks_history;
         let mut git_ids = HashMap::default();
         let mut earlier_commits = private_bases;
-        let mut refs = BTreeMap::new();
+        let (mut refs, mut main_ids) = (BTreeMap::new(), Vec::new());
         for (id, parents) in plan.commits {
             let manifest = history.read_manifest(id)?;
             let git_id = if let Some(parents) = parents {
@@ -117,6 +141,7 @@ impl CommitWriter<'_, '_> {
                 self.write_boundary(&manifest, parents, tagged_id)?
             };
             git_ids.insert(id, git_id);
+            main_ids.extend((manifest.header().branch == MAIN_BRANCH).then_some(id));
             if is_fork_point(manifest.header()) {
                 earlier_commits.push((id, git_id));
                 for prefix in [BRANCH_PREFIX, REMOTE_PREFIX] {
@@ -153,6 +178,7 @@ impl CommitWriter<'_, '_> {
             lacks_history,
             unlanded_fork,
             git_ids,
+            main_ids,
         })
     }
 

@@ -284,7 +284,7 @@ impl KnownAncestry {
     }
 
     /// Returns `id` and its descendants.
-    fn find_descendants(&self, id: Id) -> HashSet<Id> {
+    pub(crate) fn find_descendants(&self, id: Id) -> HashSet<Id> {
         let mut children: HashMap<Id, Vec<Id>> = HashMap::default();
         for (&child, ancestors) in &self.ancestors {
             for &ancestor in ancestors {

@@ -114,7 +114,8 @@ impl Plan {
         let (mut fork_id, mut fork_ancestor_ids) = (None, HashSet::default());
         // The ancestors of the commits whose merge bases with the leaf's tip, and with the current tip, are known.
         let (mut compared_ids, mut resolved_ids) = (HashSet::default(), HashSet::default());
-        let mut landed_commits = Vec::new();
+        // Each landed commit, with whether the fork contains it.
+        let mut landed_commits = HashMap::<Id, bool>::default();
         for &(id, ref parents) in self.commits.iter().rev() {
             let manifest = history.read_manifest(id)?;
             if manifest.header().branch == MAIN_BRANCH {
@@ -137,9 +138,7 @@ impl Plan {
                     resolved_ids.extend(&bases);
                 }
                 for base in bases {
-                    let node = history.repository().get_graph_node(base)?;
-                    let order = node.map(|node| (node.generation, node.time_microseconds));
-                    landed_commits.push((order, fork_ancestor_ids.contains(&id), base));
+                    *landed_commits.entry(base).or_default() |= fork_ancestor_ids.contains(&id);
                 }
             }
             for ids in [&mut fork_ancestor_ids, &mut compared_ids, &mut resolved_ids] {
@@ -148,11 +147,11 @@ impl Plan {
                 }
             }
         }
-        let fork = fork_id.zip(landed_commits.into_iter().max());
-        let fork = fork.map(|(id, (_, contains_landed, landed_id))| UnlandedFork {
+        let fork = fork_id.zip(sort_by_age(target, landed_commits.keys())?.pop());
+        let fork = fork.map(|(id, landed_id)| UnlandedFork {
             id,
             landed_id,
-            contains_landed,
+            contains_landed: landed_commits[&landed_id],
         });
         Ok(fork.filter(|fork| fork.id != fork.landed_id))
     }
@@ -183,21 +182,30 @@ pub(crate) fn allow_missing_history<T>(result: Result<T, GitError>) -> Result<Op
     }
 }
 
-/// Sorts parents before children, and otherwise by generation and time, so that a fork point follows the earlier ones.
+/// Sorts `ids` by generation and time, or by time alone if a scoped leaf's generations are only hints.
+fn sort_by_age<'a>(target: &Target<'_>, ids: impl Iterator<Item = &'a Id>) -> Result<Vec<Id>> {
+    let mut nodes = Vec::new();
+    for &id in ids {
+        nodes.push((target.history.repository().get_graph_node(id)?, id));
+    }
+    let mut present_nodes = nodes.iter().filter_map(|(node, _)| node.as_ref());
+    let is_exact = present_nodes.all(|node| node.has_complete_history);
+    nodes.sort_by_key(|(node, id)| {
+        let key = node
+            .as_ref()
+            .map(|node| (is_exact.then_some(node.generation), node.time_microseconds));
+        (key, *id)
+    });
+    Ok(nodes.into_iter().map(|(_, id)| id).collect())
+}
+
+/// Sorts parents before children, and otherwise by age, so that a fork point follows the earlier ones.
 fn sort_commits(
     target: &Target<'_>,
     parents_by_id: &HashMap<Id, Option<Vec<Id>>>,
 ) -> Result<Vec<(Id, Option<Vec<Id>>)>> {
-    let mut timed_ids = Vec::new();
-    for &id in parents_by_id.keys() {
-        let node = target.history.repository().get_graph_node(id)?;
-        timed_ids.push((
-            node.map(|node| (node.generation, node.time_microseconds)),
-            id,
-        ));
-    }
-    timed_ids.sort();
-    let mut stack: Vec<Id> = timed_ids.into_iter().rev().map(|(_, id)| id).collect();
+    let mut stack = sort_by_age(target, parents_by_id.keys())?;
+    stack.reverse();
     let (mut commits, mut sorted_ids) = (Vec::new(), HashSet::default());
     while let Some(id) = stack.pop() {
         let parents = &parents_by_id[&id];

@@ -111,6 +111,7 @@ pub(crate) fn prepare_update(
     record.unlanded_fork = written.unlanded_fork;
     used_ids.extend(written.git_ids.keys());
     let ancestry = writer.write_merge_bases(used_ids)?;
+    written.advance_main(&ancestry);
     gaps.extend(writer.write_gap_commits(&ancestry)?);
     record
         .aliased_submodule_ids

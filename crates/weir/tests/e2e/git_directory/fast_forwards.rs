@@ -156,14 +156,22 @@ fn merge_moves_main_past_a_fork_point_whose_time_is_in_the_future() {
         "commit refs/heads/main\ncommitter A <a@example.com> {time} +0000\ndata 0\nM 644 inline base\ndata 0\n\ndone\n"
     ));
     alice.run_json(&["git", "import", "../stream", "--push"]);
-    let bob = cluster.clone_agent("bob", &[]);
-    start_task(&bob, "task");
+    let scope = ["--branch", "main", "--depth", "1", "--no-daemon"];
+    let agents = [("full", &[][..]), ("scoped", &scope)].map(|(name, options)| {
+        let agent = cluster.clone_agent(name, options);
+        start_task(&agent, name);
+        agent
+    });
     super::land_task(&alice, "other", &["other.txt"]);
-    bob.write_file("task.txt", "task");
-    bob.commit_and_push("Task");
-    bob.run_json(&["pull"]);
-    bob.run_json(&["merge", "main"]);
-    assert_eq!(bob.run_git("diff --name-only main"), "task.txt");
+    for agent in agents {
+        agent.write_file("task.txt", "task");
+        agent.commit_and_push("Task");
+        agent.run_json(&["pull"]);
+        agent.run_json(&["merge", "main"]);
+        agent.write_file("task.txt", "edited");
+        agent.run_json(&["commit", "-m", "Edit"]);
+        assert_eq!(agent.run_git("diff --name-only main"), "task.txt");
+    }
 }
 
 #[test]
@@ -244,4 +252,32 @@ fn push_lands_the_commit_that_main_keeps_after_git_has_undone_a_merge() {
     bob.run(&["cat", "main", "work"]).expect_success();
     // Closing the merge would also cancel the commit.
     assert!(!notices.contains("weir close"), "{notices}");
+}
+
+#[test]
+fn merge_moves_main_to_a_tip_whose_history_a_scoped_leaf_lacks() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1", "--no-daemon"]);
+    // On this leaf the fork point gets a high generation, and the tip a low one.
+    for text in ["1", "2", "3", "4", "5"] {
+        bob.write_file("library.txt", text);
+        bob.commit_and_push(text);
+    }
+    start_task(&bob, "task");
+    bob.write_file("task.txt", "task");
+    bob.commit_and_push("Task");
+    for index in 0..12 {
+        super::land_task(
+            &alice,
+            &format!("other-{index}"),
+            &["library.txt", "source/main.txt"],
+        );
+        if index % 3 == 2 {
+            bob.run_json(&["pull"]);
+            bob.run_json(&["merge", "main"]);
+            for name in ["main", "origin/main"] {
+                assert_eq!(bob.run_git(&format!("diff --name-only {name}")), "task.txt");
+            }
+        }
+    }
 }
