@@ -6,7 +6,7 @@
 
 **Cause.** The check ran only if `MERGE_HEAD` was gone, and a stash with paths keeps that.
 
-**Fix.** It also runs if the hook has left a stash.
+**Fix.** It also runs if the hook has left a stash, and then counts only the files whose whole change is gone. Counting every edit refused a formatter that stores a backup, as a tester (a model) found.
 
 **Cost.** One or two more git processes for a merge with that hook. Not measured.
 

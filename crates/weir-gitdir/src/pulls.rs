@@ -1,42 +1,24 @@
 //! Finds the landings that `git pull` has brought. This `.git` has no record of them, so they look like private commits.
 
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
 
 use bstr::ByteSlice;
 use foldhash::HashSet;
 use gix_hash::ObjectId;
 
-use crate::MAIN_BRANCH;
 use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::record::Record;
 use crate::reflog::{Reflog, ReflogEntry};
 use crate::refs::read_squashed_commit;
-use crate::resets::hash_file;
-
-const FETCH_HEAD_FILE: &str = "FETCH_HEAD";
-
-/// A line of `FETCH_HEAD`.
-struct FetchedHead {
-    id: ObjectId,
-    /// Whether it is `main`, or was fetched for a merge.
-    is_merge_candidate: bool,
-}
 
 /// Returns the sorted paths that have changes of commits that git has fetched over HTTP.
-pub(crate) fn list_pulled_paths(
-    files: &Files,
-    record: &Record,
-    tree_root: &Path,
-) -> io::Result<Vec<Vec<u8>>> {
-    let Some(text) = files.read_file(FETCH_HEAD_FILE)? else {
+pub(crate) fn list_pulled_paths(files: &Files, record: &Record) -> io::Result<Vec<Vec<u8>>> {
+    let Some(text) = files.read_file("FETCH_HEAD")? else {
         return Ok(Vec::new());
     };
-    let heads = Vec::from_iter(text.to_str_lossy().lines().filter_map(parse_fetched_head));
+    let fetched_ids = Vec::from_iter(text.to_str_lossy().lines().filter_map(parse_fetched_head));
     let (graph, reflog) = (
         CommitGraph::open(files, record)?,
         Reflog::read(files, record)?,
@@ -54,61 +36,29 @@ pub(crate) fn list_pulled_paths(
     let mut head_ids = [record.head.commit.as_slice(), &record.head.merge_commits].concat();
     head_ids.extend(read_squashed_commit(files)?);
     let (_, private_ids) = graph.walk_private_commits(&head_ids)?;
-    let mut paths = BTreeSet::new();
-    if !private_ids.is_empty() {
-        let mut ids = list_fetched_ids(&Vec::from_iter(heads.iter().map(|head| head.id)))?;
-        // Each fetch replaces `FETCH_HEAD`.
-        for entry in &reflog.entries {
-            if entry.message.starts_with("pull ")
-                && has_http_url(&entry.message)
-                && private_ids.contains(&entry.new_id)
-            {
-                if entry.message.contains(": Merge made by ") {
-                    let parent_ids = graph.list_parents(entry.new_id)?;
-                    ids.extend(list_fetched_ids(parent_ids.get(1..).unwrap_or_default())?);
-                } else if entry.message.ends_with(": Fast-forward")
-                    || entry.message.contains("(start): ")
-                {
-                    ids.extend(list_fetched_ids(&[entry.new_id])?);
-                }
-            }
-        }
-        ids.retain(|id| private_ids.contains(id));
-        paths = list_changed_paths(&graph, ids)?;
+    if private_ids.is_empty() {
+        return Ok(Vec::new());
     }
-
-    // A committed squash keeps no parent, so only the content shows it. A pending merge may bring the same content.
-    let fetch_time = files.join(FETCH_HEAD_FILE).metadata()?.modified()?;
-    let position = record.position.as_ref();
-    if Some(fetch_time) >= record.move_time && position.is_some_and(|at| at.parents.len() == 1) {
-        for head in heads.iter().filter(|head| head.is_merge_candidate) {
-            let fetched_paths = list_changed_paths(&graph, list_fetched_ids(&[head.id])?)?;
-            if !fetched_paths.is_subset(&paths)
-                && let [base] = graph.find_bases(record.head.commit.as_slice())?[..]
+    let mut ids = list_fetched_ids(&fetched_ids)?;
+    // Each fetch replaces `FETCH_HEAD`.
+    for entry in &reflog.entries {
+        if entry.message.starts_with("pull ")
+            && has_http_url(&entry.message)
+            && private_ids.contains(&entry.new_id)
+        {
+            if entry.message.contains(": Merge made by ") {
+                let parent_ids = graph.list_parents(entry.new_id)?;
+                ids.extend(list_fetched_ids(parent_ids.get(1..).unwrap_or_default())?);
+            } else if entry.message.ends_with(": Fast-forward")
+                || entry.message.contains("(start): ")
             {
-                let trees = [graph.find_tree(base.git_id)?, graph.find_tree(head.id)?];
-                graph.visit_changes(trees.map(Some), |path, [_, fetched_file]| {
-                    let full_path = tree_root.join(OsStr::from_bytes(path));
-                    if fetched_paths.contains(path)
-                        && hash_file(&full_path).is_ok_and(|file| file == fetched_file)
-                    {
-                        paths.insert(path.to_vec());
-                    }
-                    true
-                })?;
+                ids.extend(list_fetched_ids(&[entry.new_id])?);
             }
         }
     }
-    Ok(paths.into_iter().collect())
-}
-
-/// Returns the paths in which one of `commit_ids` differs from its first parent.
-fn list_changed_paths(
-    graph: &CommitGraph<'_>,
-    commit_ids: HashSet<ObjectId>,
-) -> io::Result<BTreeSet<Vec<u8>>> {
+    ids.retain(|id| private_ids.contains(id));
     let mut paths = BTreeSet::new();
-    for id in commit_ids {
+    for id in ids {
         // A shallow fetch omits commits.
         if let Ok(tree) = graph.find_tree(id) {
             let parent_id = graph.list_parents(id)?.first().copied();
@@ -119,7 +69,7 @@ fn list_changed_paths(
             })?;
         }
     }
-    Ok(paths)
+    Ok(paths.into_iter().collect())
 }
 
 /// Whether the command of `entry` has created its commit.
@@ -145,13 +95,9 @@ fn has_http_url(text: &str) -> bool {
         .any(|word| word.starts_with("https://") || word.starts_with("http://"))
 }
 
-/// Returns `None` unless `line` names a server.
-fn parse_fetched_head(line: &str) -> Option<FetchedHead> {
+/// Returns the commit of a `line` of `FETCH_HEAD`, if that names a server.
+fn parse_fetched_head(line: &str) -> Option<ObjectId> {
     let mut fields = line.split('\t');
-    let (id, flag, source) = (fields.next()?, fields.next()?, fields.next()?);
-    let is_main = source.starts_with(&format!("branch '{MAIN_BRANCH}' of "));
-    has_http_url(source).then_some(FetchedHead {
-        id: id.parse().ok()?,
-        is_merge_candidate: flag.is_empty() || is_main,
-    })
+    let (id, source) = (fields.next()?, fields.nth(1)?);
+    id.parse().ok().filter(|_| has_http_url(source))
 }

@@ -97,7 +97,7 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
             && let is_aborted = !merge_head_path.exists()
             && (is_aborted || has_left_stash)
         {
-            let stashed_paths = if stashes != old_stashes || is_aborted && has_left_stash {
+            let stashed_paths = if is_aborted && has_left_stash {
                 original_index.list_stashed_paths(&runner, &git_directory)?
             } else {
                 BTreeSet::new()

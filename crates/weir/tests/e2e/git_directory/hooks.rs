@@ -235,4 +235,8 @@ fn hook_that_stashes_some_paths_does_not_undo_a_merge() {
             .expect_error(1, "hook_failed");
         assert_eq!(agent.read_file("source/main.txt"), "landed\n");
     }
+    let script =
+        "git stash store $(git stash create); echo formatted >library.txt; git add library.txt";
+    write_hook(&agent, ".git/hooks/pre-commit", script);
+    agent.run_json(&["commit", "-m", "Merge"]);
 }

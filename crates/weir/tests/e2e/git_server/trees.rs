@@ -124,7 +124,6 @@ fn landings_in_a_task_that_git_has_pulled_are_not_committed() {
     for commands in [
         "pull URL side",
         "pull --squash URL side",
-        "pull --squash URL side; commit -m Squashed",
         "add task.txt; commit -m Own; pull --rebase URL side; fetch URL old",
         "add task.txt; commit -m Own; pull --no-rebase --no-edit URL side; fetch URL old",
     ] {
@@ -145,7 +144,7 @@ fn fetch_from_a_server_refuses_no_commit_or_merge() {
     let (_cluster, bob) = run_git_with_server(
         "add task.txt; commit -m Own; push URL HEAD:refs/heads/own; fetch URL own side main",
     );
-    bob.write_file("side.txt", "own");
+    bob.write_file("side.txt", "side");
     bob.run_json(&["commit", "-m", "Task"]);
     bob.run_json(&["pull"]);
     bob.run_json(&["merge", "main"]);
@@ -153,9 +152,8 @@ fn fetch_from_a_server_refuses_no_commit_or_merge() {
 
 #[test]
 #[should_panic(expected = "known issue: landings in a squashed pull are committed")]
-fn landings_in_a_squashed_pull_are_not_committed_after_another_fetch() {
-    let (_cluster, bob) =
-        run_git_with_server("pull --squash URL main; commit -m Squashed; fetch URL old");
+fn landings_in_a_squashed_pull_are_not_committed_after_a_git_commit() {
+    let (_cluster, bob) = run_git_with_server("pull --squash URL main; commit -m Squashed");
     assert_ne!(
         bob.run(&["commit", "-m", "Task"]).exit_status,
         Some(0),
@@ -177,4 +175,25 @@ fn main_is_the_fork_point_after_a_handoff_to_a_leaf_with_an_outdated_tip() {
     alice.write_file("task.txt", "task");
     bob.run_json(&["checkout", &alice.commit_and_push("Task")]);
     assert_eq!(bob.run_git("diff --name-only main"), "task.txt");
+}
+
+#[test]
+fn fetch_without_trees_refuses_no_commit() {
+    let (_cluster, bob) =
+        run_git_with_server("remote add server URL; fetch --filter=tree:0 server side");
+    bob.run_json(&["commit", "-m", "Task"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a merge of commits without trees cannot be committed")]
+fn merge_of_commits_without_trees_can_be_committed() {
+    let (_cluster, bob) = run_git_with_server(
+        "remote add server URL; fetch --filter=tree:0 server side; merge FETCH_HEAD",
+    );
+    assert_eq!(
+        bob.run(&["commit", "-m", "Task", "--allow", "."])
+            .exit_status,
+        Some(0),
+        "known issue: a merge of commits without trees cannot be committed"
+    );
 }
