@@ -15,3 +15,6 @@ the stored manifests, since its source may be a clone of a tree. Both refuse an 
 A `.git` of an earlier release goes on without aliases, since git would take the first for an addition. The changelog has the upgrade step.
 
 **Tests.** `rebased_task_keeps_its_upgrade` and the five after it in crates/weir/tests/e2e/git/sha256.rs.
+
+**Open** in a `.git` of 0.4.0: `task_rebased_in_a_git_directory_without_aliases_keeps_its_upgrade` is expected to fail. Its commits cannot gain aliases without changing their ids, on which private commits build.
+weir could refuse a commit after git has left a manifest with other submodules. That was not tried.

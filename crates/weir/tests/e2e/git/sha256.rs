@@ -116,19 +116,47 @@ fn imported_rebase_keeps_its_upgrade() {
     assert_eq!(read_main_submodule(&cluster, &importer), 2);
 }
 
+/// Makes the agent's `.git` omit SHA-256 submodules, as one of 0.4.0 does. The agent must have no daemon.
+fn disable_aliases(agent: &Agent) {
+    let path = agent.directory.join(".git/weir/record.json");
+    let mut record: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    for name in ["aliased_submodule_ids", "commits", "position"] {
+        record.as_object_mut().unwrap().remove(name);
+    }
+    std::fs::write(path, record.to_string()).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: git rebase drops a submodule's upgrade in a .git of 0.4.0")]
+fn task_rebased_in_a_git_directory_without_aliases_keeps_its_upgrade() {
+    let (cluster, importer) = import_repository();
+    let agent = cluster.clone_agent("rebaser", &["--no-daemon"]);
+    disable_aliases(&agent);
+    import_upgrade(&cluster, &importer, "task");
+    land_task(&agent, "other", &["other"]);
+    agent.run_json(&["pull"]);
+    agent.run_git("branch newest");
+    agent.run_json(&["checkout", "task"]);
+    agent.run_git("rebase newest");
+    if agent.try_json(&["commit", "-m", "Rebased"]).exit_status != Some(0) {
+        agent.run_json(&["commit", "-m", "Rebased", "--allow", "lib"]);
+    }
+    agent.run_json(&["land"]);
+    assert_eq!(
+        read_main_submodule(&cluster, &agent),
+        2,
+        "known issue: git rebase drops a submodule's upgrade in a .git of 0.4.0"
+    );
+}
+
 /// Returns an agent on `task`, whose git branch `newest` is a `main` that has upgraded `lib` since the task started.
 /// Unless `has_aliases`, its `.git` lacks the submodule, as one of 0.4.0 does.
 fn start_task_before_upgrade(has_aliases: bool) -> (Cluster, Agent) {
     let (cluster, importer) = import_repository();
     let agent = cluster.clone_agent("merger", &["--no-daemon"]);
     if !has_aliases {
-        let path = agent.directory.join(".git/weir/record.json");
-        let mut record: serde_json::Value =
-            serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-        for name in ["aliased_submodule_ids", "commits", "position"] {
-            record.as_object_mut().unwrap().remove(name);
-        }
-        std::fs::write(path, record.to_string()).unwrap();
+        disable_aliases(&agent);
     }
     start_task(&agent, "task");
     agent.write_file("work", "");
