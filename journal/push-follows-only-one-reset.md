@@ -13,3 +13,6 @@
 **Cost.** A tree with a dropped commit reads that branch's reflog in each command. Not measured.
 
 **Test.** `push_lands_the_commits_that_main_has_after_several_moves` and `push_lands_the_commit_that_main_keeps_after_git_has_undone_a_merge` in `crates/weir/tests/e2e/git_directory/fast_forwards.rs`. `push_lands_no_commit_that_git_has_dropped_and_removed_from_the_reflog` in `known_issues/git.rs` is expected to fail.
+
+**A new commit** at first cleared `superseded-commits`, so a later reset to a dropped merge's parent landed nothing, as a tester (a model) found. The ancestors of dropped commits now stay.
+Test: `push_lands_the_parent_of_a_dropped_merge_to_which_git_returns_after_another_commit`.

@@ -208,9 +208,7 @@ fn record_unlanded(
         && (push || session.leaf.queries.find_tip(branch)? != Some(manifest.id()))
     {
         if unlanded.list()?.is_empty() {
-            for commit in superseded.list()? {
-                superseded.remove(commit.id)?;
-            }
+            super::rewound_commits::prune_superseded_commits(session)?;
         }
         unlanded.insert(manifest.id(), branch)?;
         needs_sync = !push;

@@ -129,3 +129,19 @@ fn insert_ancestor(id: Id, commit: &UnlandedCommit, session: &Session) -> ApiRes
     }
     Ok(())
 }
+
+/// Forgets the superseded commits, except the ancestors of a dropped one, to which git may return.
+pub(super) fn prune_superseded_commits(session: &Session) -> ApiResult<()> {
+    let superseded = UnlandedSet::of_superseded_commits(session);
+    let rewound_commits = UnlandedSet::of_rewound_commits(session).list()?;
+    let history = session.leaf.queries.history();
+    for UnlandedCommit { id, .. } in superseded.list()? {
+        if !rewound_commits.iter().any(|commit| {
+            let bases = history.find_nearby_merge_bases(id, commit.id);
+            bases.is_ok_and(|bases| bases == [id])
+        }) {
+            superseded.remove(id)?;
+        }
+    }
+    Ok(())
+}

@@ -170,7 +170,7 @@ impl UnlandedSet {
         )
     }
 
-    /// The commits that a child has replaced in [`Self::of_tree`] since that was last empty. No command lands them.
+    /// The commits that a child has replaced in [`Self::of_tree`]. No command lands them.
     pub(super) fn of_superseded_commits(session: &Session) -> Self {
         let state_directory = session.tree_root.join(LEAF_DIRECTORY);
         Self(state_directory.join("superseded-commits"))

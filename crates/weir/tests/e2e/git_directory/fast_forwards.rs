@@ -281,3 +281,21 @@ fn merge_moves_main_to_a_tip_whose_history_a_scoped_leaf_lacks() {
         }
     }
 }
+
+#[test]
+fn push_lands_the_parent_of_a_dropped_merge_to_which_git_returns_after_another_commit() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    bob.write_file("work", "text");
+    bob.run_json(&["commit", "-m", "Work"]);
+    bob.run_git("branch saved");
+    super::land_task(&alice, "other", &["other.txt"]);
+    bob.run_json(&["pull"]);
+    bob.run_json(&["merge", "main"]);
+    bob.run_git("reset --hard saved~1");
+    bob.write_file("attempt", "text");
+    bob.run_json(&["commit", "-m", "Attempt"]);
+    bob.run_git("reset --hard saved");
+    bob.run_json(&["push"]);
+    bob.run(&["cat", "main", "work"]).expect_success();
+}
