@@ -130,6 +130,10 @@ impl From<Error> for ApiError {
                 let paths = Vec::from_iter(changes.into_iter().map(|change| change.path));
                 create_error(ErrorCode::InvalidState, &hint).with_detail("paths", escape_paths(&paths))
             }
+            Error::SubmoduleIdTruncated(_) => create_error(
+                ErrorCode::InvalidState,
+                "commit that change in a SHA-256 git clone, and push or import it; `weir commit` without `--allow` says how to drop it here",
+            ),
             Error::SubmoduleReplacedByFiles(_) => create_error(
                 ErrorCode::InvalidState,
                 "add its path to `.weirignore`, or move the files out of the tree",

@@ -91,6 +91,9 @@ pub enum Error {
     /// The commit was to take the submodule at this path from git, and has files that replace it.
     #[error("the commit has files at the path of the submodule {}, which would replace it", escape_path(.0))]
     SubmoduleReplacedByFiles(Vec<u8>),
+    /// git's index has only the first 40 digits of the SHA-256 id of the submodule at this path.
+    #[error("git has only a part of the SHA-256 id of the submodule {}", escape_path(.0))]
+    SubmoduleIdTruncated(Vec<u8>),
     /// An update would change files in this directory, whose tracked files a mount hides.
     #[error("this would change files in {}, which a mount hides", escape_path(.0))]
     MaskedDirectory(Vec<u8>),

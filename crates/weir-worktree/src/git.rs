@@ -193,6 +193,14 @@ pub(crate) fn ignores_file_modes(tree_root: &Path) -> Result<bool> {
     })
 }
 
+/// Returns whether `directory` is the root of a git working tree whose repository uses SHA-256.
+pub(crate) fn uses_sha256(directory: &Path) -> Result<bool> {
+    query_config(directory, |config, _| {
+        let format = config.string("extensions.objectFormat");
+        Ok(format.is_some_and(|format| format.eq_ignore_ascii_case(b"sha256")))
+    })
+}
+
 /// Whether the `.gitmodules` with `text` declares a submodule at `path`.
 pub(crate) fn has_submodule_path(text: &[u8], path: &[u8]) -> bool {
     list_submodule_paths(text).iter().any(|other| other == path)

@@ -7,9 +7,12 @@ use std::os::unix::ffi::OsStrExt;
 
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::{Manifest, ManifestHeader};
-use weir_history::{Submodules, encode_submodules, find_submodules, is_submodule_alias};
+use weir_history::{
+    SHA1_ID_LENGTH, SHA256_ID_LENGTH, Submodules, encode_submodules, find_submodules,
+    is_submodule_alias,
+};
 
-use crate::git::{has_submodule_path, read_optional_file};
+use crate::git::{has_submodule_path, read_optional_file, uses_sha256};
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
 use crate::{Context, Error, GitSubmoduleChange, Result};
@@ -65,6 +68,15 @@ pub(super) fn select_submodule_changes<'a>(
     }
     if !refused_changes.is_empty() {
         return Err(Error::SubmodulesChangedInGit(refused_changes));
+    }
+    // git cuts a checkout's SHA-256 id to the length of those in its index.
+    for change in &changes {
+        if change.new_commit.as_ref().map(String::len) == Some(SHA1_ID_LENGTH)
+            && (inherited.get(&change.path).map(String::len) == Some(SHA256_ID_LENGTH)
+                || uses_sha256(&root_path.join(OsStr::from_bytes(&change.path))).unwrap_or(false))
+        {
+            return Err(Error::SubmoduleIdTruncated(change.path.clone()));
+        }
     }
     Ok(changes)
 }

@@ -224,6 +224,28 @@ fn alias_from_another_tree_is_not_committed() {
 }
 
 #[test]
+fn truncated_id_of_a_submodule_is_not_committed() {
+    for path in ["lib", "added"] {
+        let (_cluster, agent) = import_repository();
+        start_task(&agent, "task");
+        if path == "added" {
+            agent.run_git("init --object-format=sha256 added");
+            agent.write_file(".gitmodules", "[submodule \"added\"]\npath = added\n");
+        }
+        agent.run_git(&format!(
+            "update-index --add --cacheinfo 160000,{:040},{path}",
+            2
+        ));
+        let outcome = agent.try_json(&["commit", "-m", "Upgrade", "--allow", path]);
+        let message = outcome.parse_json()["error"]["message"].to_string();
+        assert!(
+            message.contains("only a part of the SHA-256 id"),
+            "{path}: {message}"
+        );
+    }
+}
+
+#[test]
 fn side_branch_leaves_the_git_ids_of_a_main_that_began_in_weir() {
     check_git_id_of_main_after_import(true, "vendor", false);
 }

@@ -596,3 +596,21 @@ fn lease_on_the_absence_of_a_landed_branch_holds() {
     person.commit_file("more", "more");
     person.run_git(&["push", "--force-with-lease", "origin", "task"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a landed branch means its earlier, empty landing")]
+fn landed_branch_does_not_mean_its_earlier_empty_manifest() {
+    let (_cluster, agent, server, person) = start_repository(2);
+    person.run_git(&["push", "origin", "main:refs/heads/task"]);
+    land_and_wait_until_closed(&agent);
+    let expected =
+        push_commit_with_time(&person, "work", 10, &person.run_git(&["rev-parse", "main"]));
+    land_and_wait_until_closed(&agent);
+    server.leaf.run_json(&["pull"]);
+    person.run_git(&["fetch", "origin", "task"]);
+    assert_eq!(
+        person.run_git(&["rev-parse", "FETCH_HEAD"]),
+        expected,
+        "known issue: a landed branch means its earlier, empty landing"
+    );
+}
