@@ -11,3 +11,6 @@
 **Cost.** That wait, which was not measured.
 
 **Tests** in weir-landing: `unprotect_directly_after_a_fast_forward_leaves_the_tip_open` and `tip_is_closed_across_an_election_only_if_it_landed_after_its_protection`.
+
+Another tester (a model) found that repeating the tip's landing after `unprotect` closed it too. An `already_landed` answer now leaves a former tip open (`repeated_landing_of_a_former_tip_leaves_it_open`).
+So one that first lands after `unprotect` stays open if the leader dies before it has closed it.

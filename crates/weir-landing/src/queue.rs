@@ -463,7 +463,10 @@ impl Queue {
             self.merged_ids.append(merged_ids);
             let source = source.take().expect("the sequencer has set it");
             let source_record = records.get(&source.branch);
+            let former_tip = source_record.and_then(|record| record.former_tip.as_deref());
+            // A former tip may have first landed while its branch was protected.
             let stays_open = source.branch == self.branch
+                || *already_landed && former_tip == Some(&source.id)
                 || source_record.is_some_and(BranchRecord::is_protected);
             // Until a source with a child is closed, its branch's name may mean that child although it is abandoned.
             // A later leader closes no source on a branch that was ever protected.

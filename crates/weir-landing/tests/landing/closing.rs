@@ -361,3 +361,16 @@ fn tip_is_closed_across_an_election_only_if_it_landed_after_its_protection() {
         );
     }
 }
+
+#[test]
+fn repeated_landing_of_a_former_tip_leaves_it_open() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let tip = fixture.commit("feature", &[root], &[("work", "work")]);
+    fixture.set_protection("feature", true);
+    let landing_id = fixture.land_cleanly(tip);
+    fixture.set_protection("feature", false);
+    let ticket = fixture.submit(tip, "main");
+    fixture.run_until_idle();
+    assert_eq!(fixture.get_landing(ticket), (landing_id, true));
+    assert!(fixture.list_open_heads().contains(&tip));
+}
