@@ -129,6 +129,7 @@ impl LeafHandle {
         let mut machine = Leaf::new(Duration::ZERO, options, writer)?;
         if connectivity == Connectivity::Backup {
             machine.hide_new_tags()?;
+            machine.accept_lagging_preferred_hub();
         }
         let dialer = Dialer {
             tls_config: build_client_config(&config.ca_certificate, WIRE_PROTOCOL, None)?,

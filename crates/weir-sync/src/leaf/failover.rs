@@ -71,6 +71,7 @@ pub(super) struct HubLinks {
     /// The hubs that the current search has passed over because they are lagging.
     lagging_hubs: BTreeSet<String>,
     lag_tolerance_end_time: Time,
+    pub(super) accepts_lagging_preferred_hub: bool,
     last_error: Option<String>,
     /// Recent moves away from a hub that was slow to answer. Each doubles the time that an answer may take, so
     /// overload or a slow link does not make the leaf move forever.
@@ -140,6 +141,7 @@ impl HubLinks {
             final_refusal: None,
             lagging_hubs: BTreeSet::new(),
             lag_tolerance_end_time: Time::ZERO,
+            accepts_lagging_preferred_hub: false,
             last_error: None,
             timeout_backoff_exponent: 0,
             silent_move_count: 0,
@@ -356,7 +358,10 @@ impl HubLinks {
 
     fn is_acceptable(&self, replica: &Replica, link: &Link) -> bool {
         link.state == Some(NodeState::Serving)
-            && (!link.is_lagging || replica.now < self.lag_tolerance_end_time)
+            && (!link.is_lagging
+                || replica.now < self.lag_tolerance_end_time
+                || (self.accepts_lagging_preferred_hub
+                    && self.preferred_hub.as_ref() == Some(&link.hub.name)))
     }
 
     fn is_feed_silent(&self, replica: &Replica, usage: &HubUsage<'_>, id: ConnectionId) -> bool {

@@ -400,6 +400,11 @@ impl Leaf {
         }
     }
 
+    /// Keeps the leaf at its preferred hub although that lags. A backup needs the pushes that only such hubs hold.
+    pub fn accept_lagging_preferred_hub(&mut self) {
+        self.hubs.accepts_lagging_preferred_hub = true;
+    }
+
     fn advance_pulls(&mut self) {
         let connection = self.hubs.get_readable_connection(&self.replica);
         if let Some(id) = connection {

@@ -146,6 +146,34 @@ fn copy_of_a_backup_with_the_index_of_its_next_update_restores_its_log() {
 }
 
 #[test]
+fn backup_has_the_pushes_of_both_sides_of_a_partition() {
+    let cluster = Cluster::start(5);
+    let network = Network::interpose(&cluster);
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let minority = ["hub-4", "hub-5"];
+    network.set_rates(BLOCKED, |sender, receiver| {
+        minority.contains(&sender) != minority.contains(&receiver)
+    });
+    for name in minority {
+        cluster.wait_for_status(name, "has lost the majority", |status| {
+            status
+                .node
+                .peers
+                .iter()
+                .filter(|peer| peer.connected)
+                .count()
+                == 1
+        });
+    }
+    for name in ["hub-1", "hub-4"] {
+        let agent = cluster.clone_pinned_agent(name, name);
+        agent.write_file(name, name);
+        agent.run_json(&["commit", "-m", "Add a file", "--branch", name, "--push"]);
+    }
+    assert_eq!(create_backup(&cluster).expect_json()["visible_count"], 2);
+}
+
+#[test]
 fn backup_fails_while_both_holders_of_a_push_are_down() {
     let cluster = Cluster::start(4);
     let [holders, others] = [["hub-1", "hub-2"], ["hub-3", "hub-4"]];
