@@ -11,3 +11,5 @@
 **Cost.** One or two more git processes for a merge with that hook. Not measured.
 
 **Test.** `hook_that_stashes_some_paths_does_not_undo_a_merge` in `crates/weir/tests/e2e/git_directory/hooks.rs`.
+
+**An edit after the stash** still hid the loss, as a tester (a model) found. An edited file now counts too if the hook's index no longer stages it. The same test covers that.

@@ -99,6 +99,12 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
         {
             let stashed_paths = if is_aborted && has_left_stash {
                 original_index.list_stashed_paths(&runner, &git_directory)?
+            } else if has_left_stash {
+                // A stash of paths unstages them, and a backup stash does not.
+                let mut paths = original_index.list_stashed_paths(&runner, &git_directory)?;
+                let staged_paths = runner.list_changed_paths(&["--cached", "HEAD"])?;
+                paths.retain(|path| !staged_paths.contains(path));
+                paths
             } else {
                 BTreeSet::new()
             };

@@ -1,6 +1,7 @@
-//! A leaf that reaches all five hubs, and prefers one of the two that are cut off from the others.
+//! A leaf that prefers a hub of a minority that is cut off from the other hubs.
 
 use weir_format::Id;
+use weir_sync::Request;
 
 use crate::support::{Cluster, seconds};
 
@@ -43,4 +44,23 @@ fn leaf_that_starts_at_a_minority_confirms_tips() {
     cluster.run_for(seconds(7.0));
     cluster.start_leaf("leaf", &minority[0]);
     assert_eq!(cluster.confirm_tip("leaf"), Ok(Some(root)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a read in a partitioned site waits for the silent hubs")]
+fn a_read_in_a_partitioned_site_does_not_wait_for_the_silent_hubs() {
+    let (mut cluster, _) = Cluster::start_with_root(12);
+    let hubs = Vec::from_iter(('a'..='l').map(|letter| format!("hub-{letter}")));
+    let remote_hubs = Vec::from_iter(hubs[..8].iter().map(String::as_str));
+    for name in hubs[8..].iter().map(String::as_str).chain(["leaf"]) {
+        cluster.partition(name, &remote_hubs);
+    }
+    cluster.run_for(seconds(10.0));
+    cluster.start_leaf("leaf", "hub-i");
+    let start_time = cluster.network.now;
+    cluster.request("leaf", Request::Pull).unwrap();
+    assert!(
+        cluster.network.now < start_time + seconds(2.0),
+        "known issue: a read in a partitioned site waits for the silent hubs"
+    );
 }

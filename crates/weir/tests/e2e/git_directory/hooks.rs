@@ -235,6 +235,12 @@ fn hook_that_stashes_some_paths_does_not_undo_a_merge() {
             .expect_error(1, "hook_failed");
         assert_eq!(agent.read_file("source/main.txt"), "landed\n");
     }
+    let script = "git stash -q -- source/main.txt; echo stamp >>source/main.txt";
+    write_hook(&agent, ".git/hooks/pre-commit", script);
+    agent
+        .try_json(&["commit", "-m", "Merge"])
+        .expect_error(1, "hook_failed");
+    assert_eq!(agent.read_file("source/main.txt"), "landed\n");
     let script =
         "git stash store $(git stash create); echo formatted >library.txt; git add library.txt";
     write_hook(&agent, ".git/hooks/pre-commit", script);

@@ -197,3 +197,37 @@ fn merge_of_commits_without_trees_can_be_committed() {
         "known issue: a merge of commits without trees cannot be committed"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: an edit after a discarded squash counts as pulled")]
+fn edit_after_a_discarded_squash_is_committed() {
+    let (_cluster, bob) =
+        run_git_with_server("pull --squash URL side; restore --staged --worktree .");
+    bob.write_file("side.txt", "own");
+    assert!(
+        try_plain_commit(&bob, "side.txt"),
+        "known issue: an edit after a discarded squash counts as pulled"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a pushed commit of a linked tree counts as pulled")]
+fn pushed_commit_of_a_linked_tree_is_committed() {
+    let (_cluster, bob) = run_git_with_server(
+        "add task.txt; stash; worktree add ../linked -b own; -C ../linked stash pop; -C ../linked commit -am Own; \
+         push URL own; merge own; fetch URL own",
+    );
+    assert!(
+        try_plain_commit(&bob, "task.txt"),
+        "known issue: a pushed commit of a linked tree counts as pulled"
+    );
+}
+
+/// Commits, with `--allow path` if the first attempt fails. Returns whether the first attempt succeeded.
+fn try_plain_commit(agent: &Agent, path: &str) -> bool {
+    let is_committed = agent.run(&["commit", "-m", "Task"]).exit_status == Some(0);
+    if !is_committed {
+        agent.run_json(&["commit", "-m", "Task", "--allow", path]);
+    }
+    is_committed
+}
