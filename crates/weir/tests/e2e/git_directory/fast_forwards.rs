@@ -168,6 +168,7 @@ fn merge_moves_main_past_a_fork_point_whose_time_is_in_the_future() {
         agent.commit_and_push("Task");
         agent.run_json(&["pull"]);
         agent.run_json(&["merge", "main"]);
+        assert_eq!(agent.run_git("diff --name-only main"), "task.txt");
         agent.write_file("task.txt", "edited");
         agent.run_json(&["commit", "-m", "Edit"]);
         assert_eq!(agent.run_git("diff --name-only main"), "task.txt");
