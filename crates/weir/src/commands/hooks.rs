@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::SystemTime;
 
 use rustix::fs::Access;
 use weir_format::{escape_path, unescape_path};
@@ -84,6 +85,10 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
             .map(|_| original_index.read_refs(&git_directory))
             .transpose()?;
         let is_merging = merge_head.is_some();
+        let auto_merge_path = git_directory.join("AUTO_MERGE");
+        let read_auto_merge =
+            || allow_absence(fs::read(&auto_merge_path)).with_path(&auto_merge_path);
+        let (old_auto_merge, start_time) = (read_auto_merge()?, SystemTime::now());
         let result = runner.run_program("the pre-commit hook", &mut Command::new(hook), &[]);
         // `git stash` without paths deletes `MERGE_HEAD`, which would abort the merge.
         if let Some((content, [old_head, old_stashes])) = merge_head.zip(old_refs)
@@ -97,14 +102,14 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
             && let is_aborted = !merge_head_path.exists()
             && (is_aborted || has_left_stash)
         {
-            let stashed_paths = if is_aborted && has_left_stash {
-                original_index.list_stashed_paths(&runner, &git_directory)?
-            } else if has_left_stash {
-                // A stash of paths unstages them, and a backup stash does not.
-                let mut paths = original_index.list_stashed_paths(&runner, &git_directory)?;
-                let staged_paths = runner.list_changed_paths(&["--cached", "HEAD"])?;
-                paths.retain(|path| !staged_paths.contains(path));
-                paths
+            let stashed_paths = if has_left_stash
+                && (is_aborted || has_pushed_stash([&old_stashes, &stashes], start_time))
+            {
+                // `git stash apply` sets this ref. A stash without paths deletes it, and one of paths keeps that of a `git merge`.
+                let auto_merge = read_auto_merge()?;
+                let is_applied =
+                    auto_merge.is_some() && (is_aborted || auto_merge != old_auto_merge);
+                original_index.list_stashed_paths(&runner, is_applied)?
             } else {
                 BTreeSet::new()
             };
@@ -222,6 +227,26 @@ fn apply_index_changes(
         ]),
         &input,
     )
+}
+
+/// Whether `git stash push`, which resets files, has run since `start_time`. A backup by `git stash store` resets none.
+fn has_pushed_stash([old_reflog, reflog]: [&[u8]; 2], start_time: SystemTime) -> bool {
+    let [old_reflog, reflog] = [old_reflog, reflog].map(String::from_utf8_lossy);
+    let start_seconds = start_time
+        .duration_since(SystemTime::UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_secs();
+    let old_lines = BTreeSet::from_iter(old_reflog.lines());
+    reflog.lines().any(|line| {
+        let (header, message) = line.split_once('\t').unwrap_or_default();
+        // git does not log a stash that equals the last, which needs the same time. Its clock can lag by a tick.
+        let seconds = header.rsplit(' ').nth(1).and_then(|word| word.parse().ok());
+        let is_recent = seconds
+            .is_some_and(|seconds: u64| seconds >= start_seconds.saturating_sub(1))
+            || std::env::var_os("GIT_COMMITTER_DATE").is_some();
+        (message.starts_with("WIP on ") || message.starts_with("On "))
+            && (is_recent || !old_lines.contains(line))
+    })
 }
 
 /// Splits the `output` of a git command with `-z`.
@@ -358,10 +383,10 @@ impl HookRunner<'_> {
     fn list_stashed_paths(
         &self,
         hook_runner: &Self,
-        git_directory: &Path,
+        is_applied: bool,
     ) -> ApiResult<BTreeSet<Vec<u8>>> {
-        // `git stash` deletes this ref, and `git stash apply` sets it to the files that it has written.
-        if git_directory.join("AUTO_MERGE").exists() {
+        // `AUTO_MERGE` then has the files that `git stash apply` has written.
+        if is_applied {
             return self.list_changed_paths(&["--cached", "AUTO_MERGE"]);
         }
         // With `--keep-index`, the files stay as the hook's index has them.

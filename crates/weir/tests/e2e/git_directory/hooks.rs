@@ -216,9 +216,9 @@ fn hook_may_restore_the_content_of_a_private_commit() {
     agent.run_json(&["commit", "-m", "Edit"]);
 }
 
-#[test]
-fn hook_that_stashes_some_paths_does_not_undo_a_merge() {
-    let (_cluster, agent) = start_project();
+/// Returns an agent that has resolved the conflict of a merge, in which only the other side changes `source/main.txt`.
+fn resolve_merge_of_main() -> (crate::support::Cluster, Agent) {
+    let (cluster, agent) = start_project();
     super::start_task(&agent, "task");
     agent.write_file("library.txt", "task\n");
     agent.commit_and_push("Task");
@@ -228,6 +228,12 @@ fn hook_that_stashes_some_paths_does_not_undo_a_merge() {
         .try_json(&["merge", "main"])
         .expect_error(3, "merge_conflict");
     agent.write_file("library.txt", "both\n");
+    (cluster, agent)
+}
+
+#[test]
+fn hook_that_stashes_some_paths_does_not_undo_a_merge() {
+    let (_cluster, agent) = resolve_merge_of_main();
     write_hook(&agent, ".git/hooks/pre-commit", "git stash -- source");
     for _ in 0..2 {
         agent
@@ -241,8 +247,36 @@ fn hook_that_stashes_some_paths_does_not_undo_a_merge() {
         .try_json(&["commit", "-m", "Merge"])
         .expect_error(1, "hook_failed");
     assert_eq!(agent.read_file("source/main.txt"), "landed\n");
+    // git would not log a backup that equals the last stash.
+    agent.run_git("stash clear");
     let script =
         "git stash store $(git stash create); echo formatted >library.txt; git add library.txt";
     write_hook(&agent, ".git/hooks/pre-commit", script);
     agent.run_json(&["commit", "-m", "Merge"]);
+}
+
+#[test]
+fn hook_that_stages_its_edit_of_a_stashed_path_does_not_undo_a_merge() {
+    for is_merged_by_git in [false, true] {
+        let (_cluster, agent) = resolve_merge_of_main();
+        if is_merged_by_git {
+            agent.run_git("branch landed MERGE_HEAD");
+            agent.run_json(&["merge", "--abort"]);
+            agent.run_git("merge --no-commit --strategy-option=ours landed");
+            agent.write_file("library.txt", "both\n");
+        }
+        for stash in ["stash -q", "stash -q", "stash push -q -m Saved"] {
+            let script =
+                format!("git {stash} -- source; echo stamp >>source/main.txt; git add source");
+            write_hook(&agent, ".git/hooks/pre-commit", &script);
+            agent
+                .try_json(&["commit", "-m", "Merge"])
+                .expect_error(1, "hook_failed");
+            assert_eq!(agent.read_file("source/main.txt"), "landed\n");
+        }
+        let script = "git stash -q -- source; git stash apply -q; echo stamp >>source/main.txt; git add source";
+        write_hook(&agent, ".git/hooks/pre-commit", script);
+        agent.run_json(&["commit", "-m", "Merge"]);
+        assert_eq!(agent.read_file("source/main.txt"), "landed\nstamp\n");
+    }
 }
