@@ -95,6 +95,8 @@ pub(super) fn list_unlanded_commits(
     context: &Context,
 ) -> ApiResult<Vec<UnlandedCommit>> {
     let hub_context = build_hub_context(context);
+    // This follows git, which can change the sets.
+    let fast_forward = find_git_fast_forward(session, context)?;
     let mut commits = Vec::new();
     for set in UnlandedSet::list_sets(session) {
         for commit in set.list()? {
@@ -108,7 +110,7 @@ pub(super) fn list_unlanded_commits(
         }
     }
     let mut other_commits = list_lost_landings(session, &hub_context)?;
-    if let Some(commit) = find_git_fast_forward(session, context)?
+    if let Some(commit) = fast_forward
         && commit.get_landing_status(session, &hub_context)? == LandingStatus::Unlanded
     {
         other_commits.push(commit);
@@ -170,10 +172,16 @@ impl UnlandedSet {
         )
     }
 
-    /// The commits that a child has replaced in [`Self::of_tree`]. No command lands them.
+    /// The commits that a child has replaced in [`Self::of_tree`] since that was last empty. No command lands them.
     pub(super) fn of_superseded_commits(session: &Session) -> Self {
         let state_directory = session.tree_root.join(LEAF_DIRECTORY);
         Self(state_directory.join("superseded-commits"))
+    }
+
+    /// The former [`Self::of_superseded_commits`] below a dropped commit. They may have landed, and no command lands them.
+    pub(super) fn of_rewound_ancestors(session: &Session) -> Self {
+        let state_directory = session.tree_root.join(LEAF_DIRECTORY);
+        Self(state_directory.join("rewound-ancestors"))
     }
 
     pub(super) fn of_imports(session: &Session) -> Self {

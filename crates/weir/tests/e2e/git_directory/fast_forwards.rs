@@ -300,3 +300,35 @@ fn push_lands_the_parent_of_a_dropped_merge_to_which_git_returns_after_another_c
     bob.run_json(&["push"]);
     bob.run(&["cat", "main", "work"]).expect_success();
 }
+
+#[test]
+fn origin_main_has_a_landed_ancestor_of_a_dropped_commit_on_a_scoped_leaf() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1", "--no-daemon"]);
+    for name in ["first", "second", "dropped"] {
+        bob.write_file(name, "text");
+        bob.run_json(&["commit", "-m", name]);
+    }
+    super::land_task(&alice, "other", &["other.txt"]);
+    bob.run_git("reset --hard HEAD~1");
+    bob.run_json(&["push"]);
+    bob.run_git("reset --hard HEAD~1");
+    for name in ["before", "after"] {
+        super::land_task(&alice, name, &[name]);
+    }
+    bob.write_file("new", "text");
+    bob.run_json(&["commit", "-m", "New"]);
+    assert_eq!(bob.run_git("diff --name-only origin/main"), "new");
+}
+
+#[test]
+fn checkout_does_not_say_that_push_lands_a_dropped_commit() {
+    let (_cluster, alice) = start_project();
+    alice.write_file("dropped", "text");
+    let id = get_string(&alice.run_json(&["commit", "-m", "Dropped"]), "id");
+    alice.run_git("reset --hard HEAD~1");
+    alice.run_json(&["checkout", &id]);
+    let notices = alice.run(&["checkout", "main"]).stderr;
+    assert!(notices.contains("does not land it"), "{notices}");
+    assert!(!notices.contains("lands it"), "{notices}");
+}
