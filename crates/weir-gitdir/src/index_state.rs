@@ -204,7 +204,7 @@ impl IndexState {
             sides,
             is_unwritten,
         )?;
-        let merged_paths = if is_merged_by_git(record, &reflog, &graph)? {
+        let merged_paths = if is_merged_by_git(files, record, &reflog, &graph)? {
             list_merged_submodule_paths(&base_submodules, record, &graph)?
         } else {
             BTreeSet::new()

@@ -8,6 +8,7 @@ use weir_format::path::{iterate_ancestors, to_prefix};
 use weir_history::{SHA1_ID_LENGTH, convert_submodule_id};
 
 use crate::TreePath;
+use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::record::Record;
 use crate::reflog::Reflog;
@@ -28,6 +29,7 @@ pub struct SubmoduleChange {
 
 /// Whether git, and not weir, merged the parents of the position in `record`.
 pub(crate) fn is_merged_by_git(
+    files: &Files,
     record: &Record,
     reflog: &Reflog,
     graph: &CommitGraph<'_>,
@@ -42,8 +44,12 @@ pub(crate) fn is_merged_by_git(
         }
     }
     // git may have aborted weir's merge and then merged the same parents.
+    // Only git writes `MERGE_MODE`, which exists until it commits.
     let mut entries = reflog.get_new_entries().iter();
-    Ok(record.has_parents_from_git || entries.any(|entry| entry.message.starts_with("merge ")))
+    Ok(record.has_parents_from_git
+        || entries.any(|entry| entry.message.starts_with("merge "))
+        || files.read_file("MERGE_MODE")?.is_some()
+        || reflog.has_committed_merge_after_reset())
 }
 
 /// Returns the paths at which the other parents of the pending merge have other submodules than `base`.

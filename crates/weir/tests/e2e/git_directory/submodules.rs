@@ -255,10 +255,9 @@ fn git_merge_that_replaces_a_weir_merge_and_omits_an_upgrade_is_refused() {
     expect_refusal(&agent, &["commit", "-m", "Merge"]);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a merge that git repeated takes the upgrade")]
-fn upgrade_that_git_leaves_out_after_aborting_a_weir_merge_is_not_committed() {
-    let (_cluster, agent) = start_imported_task(&format_submodule(2));
+/// Returns an agent whose weir merge of the branch `upgraded`, which upgrades the submodule, git has aborted.
+fn abort_weir_merge_of_an_upgrade_with_git() -> (Cluster, Agent) {
+    let (cluster, agent) = start_imported_task(&format_submodule(2));
     agent.write_file("both", "theirs\n");
     let id = agent.commit_and_push("Theirs");
     agent.run_git("branch upgraded");
@@ -267,12 +266,26 @@ fn upgrade_that_git_leaves_out_after_aborting_a_weir_merge_is_not_committed() {
     agent.commit_and_push("Ours");
     assert_eq!(agent.try_json(&["merge", &id]).exit_status, Some(3));
     agent.run_git("merge --abort");
-    agent.run_git("merge --no-commit --strategy=ours upgraded");
-    agent.try_json(&["commit", "-m", "Merge"]);
-    agent.try_json(&["commit", "-m", "Merge", "--allow", "lib"]);
-    assert_eq!(
-        read_submodule(&agent, "merged"),
-        Some(1),
-        "known issue: a merge that git repeated takes the upgrade"
-    );
+    (cluster, agent)
+}
+
+#[test]
+fn upgrade_that_git_leaves_out_after_aborting_a_weir_merge_is_not_committed() {
+    for commands in [
+        &[][..],
+        &["commit --no-edit"],
+        &["status", "commit --no-edit"],
+    ] {
+        let (_cluster, agent) = abort_weir_merge_of_an_upgrade_with_git();
+        agent.run_git("merge --no-commit --strategy=ours upgraded");
+        for &command in commands {
+            match command {
+                "status" => drop(agent.run_json(&["status"])),
+                _ => drop(agent.run_git(command)),
+            }
+        }
+        expect_refusal(&agent, &["commit", "-m", "Merge"]);
+        agent.run_json(&["commit", "-m", "Merge", "--allow", "lib"]);
+        assert_eq!(read_submodule(&agent, "merged"), Some(1), "{commands:?}");
+    }
 }
