@@ -1,10 +1,15 @@
-# A commit refuses the user's own changes as pulled
+# A commit refused the user's own changes as pulled
 
-**Found by** an independent tester (a model). Both cases are regressions of [the check for pulls](git-pull-relands-reverted-work.md).
+**Found by** an independent tester (a model). Both cases were regressions of [the check for pulls](git-pull-relands-reverted-work.md).
 
-| Trigger | Cause | Expected failure, in crates/weir/tests/e2e/git_server/trees.rs |
-|---|---|---|
-| An edit after `git pull --squash` and `git restore` | `SQUASH_MSG` remains | `edit_after_a_discarded_squash_is_committed` |
-| A linked tree's commit is pushed, merged and fetched | Only the main tree's reflog shows that a commit is local | `pushed_commit_of_a_linked_tree_is_committed` |
+| Trigger | Cause | Fix | Test, in crates/weir/tests/e2e/git_server/trees.rs |
+|---|---|---|---|
+| An edit after `git pull --squash` and `git restore` | `SQUASH_MSG` remains | A file that has none of the squash's changes of lines is not refused | `edit_after_a_discarded_squash_is_committed` |
+| A linked tree's commit is pushed, merged and fetched | Only the main tree's reflog showed that a commit is local | The reflogs of branches and linked trees are read too | `pushed_commit_of_a_linked_tree_is_committed` |
 
-**Open.** No fix was tried, for lack of time. The check stays, since it prevents a loss, and `--allow` ends the refusal.
+**Rejected on paper.** Trusting the index: `git restore --staged` alone leaves the pulled lines in the files (`squash_that_is_unstaged_and_edited_is_not_committed`).
+
+**Cost.** A tree with `FETCH_HEAD` and private commits reads those reflogs for each commit. Not measured.
+
+**Open** if the edit replaces a line that the pull had replaced. The files and `SQUASH_MSG` are then the same as after an edit of the pulled line, and git logs no `restore`.
+`edit_of_the_same_line_after_a_discarded_squash_is_committed` is expected to fail.

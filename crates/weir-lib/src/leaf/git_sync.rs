@@ -204,7 +204,7 @@ fn build_git_state<'a>(
     };
     if matches!(access, TreeAccess::Write | TreeAccess::Preview) {
         state.pulled_paths = directory
-            .list_pulled_paths()
+            .list_pulled_paths(session.tree_root)
             .map_err(|error| convert_git_error(error, session.tree_root))?;
         let stale_paths = directory.list_stale_paths(session.tree_root);
         state.stale_paths =

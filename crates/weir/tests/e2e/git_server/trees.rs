@@ -198,36 +198,54 @@ fn merge_of_commits_without_trees_can_be_committed() {
     );
 }
 
+const DISCARDED_SQUASH: &str = "pull --squash URL side; restore --staged --worktree .";
+
+#[test]
+fn edit_after_a_discarded_squash_is_committed() {
+    let (_cluster, bob) = run_git_with_server(DISCARDED_SQUASH);
+    for path in ["file", "side.txt"] {
+        let text = std::fs::read_to_string(bob.directory.join(path)).unwrap_or_default();
+        bob.write_file(path, format!("{text}\nown\n"));
+    }
+    bob.run_json(&["commit", "-m", "Task"]);
+}
+
+#[test]
+fn squash_that_is_unstaged_and_edited_is_not_committed() {
+    let (_cluster, bob) = run_git_with_server("pull --squash URL side; restore --staged .");
+    for path in ["file", "side.txt"] {
+        bob.write_file(path, format!("{}\nown\n", bob.read_file(path)));
+    }
+    let error = bob
+        .try_json(&["commit", "-m", "Task"])
+        .expect_error(1, "invalid_state");
+    assert_eq!(error["paths"], serde_json::json!(["file", "side.txt"]));
+}
+
 #[test]
 #[should_panic(expected = "known issue: an edit after a discarded squash counts as pulled")]
-fn edit_after_a_discarded_squash_is_committed() {
-    let (_cluster, bob) =
-        run_git_with_server("pull --squash URL side; restore --staged --worktree .");
-    bob.write_file("side.txt", "own");
-    assert!(
-        try_plain_commit(&bob, "side.txt"),
+fn edit_of_the_same_line_after_a_discarded_squash_is_committed() {
+    let (_cluster, bob) = run_git_with_server(DISCARDED_SQUASH);
+    bob.write_file("file", "own");
+    let exit_status = bob.run(&["commit", "-m", "Task"]).exit_status;
+    bob.run_json(&["commit", "-m", "Task", "--allow", "file"]);
+    assert_eq!(
+        exit_status,
+        Some(0),
         "known issue: an edit after a discarded squash counts as pulled"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: a pushed commit of a linked tree counts as pulled")]
 fn pushed_commit_of_a_linked_tree_is_committed() {
-    let (_cluster, bob) = run_git_with_server(
-        "add task.txt; stash; worktree add ../linked -b own; -C ../linked stash pop; -C ../linked commit -am Own; \
-         push URL own; merge own; fetch URL own",
-    );
-    assert!(
-        try_plain_commit(&bob, "task.txt"),
-        "known issue: a pushed commit of a linked tree counts as pulled"
-    );
-}
-
-/// Commits, with `--allow path` if the first attempt fails. Returns whether the first attempt succeeded.
-fn try_plain_commit(agent: &Agent, path: &str) -> bool {
-    let is_committed = agent.run(&["commit", "-m", "Task"]).exit_status == Some(0);
-    if !is_committed {
-        agent.run_json(&["commit", "-m", "Task", "--allow", path]);
+    for (option, last_command) in [
+        ("-b own", "worktree remove ../linked"),
+        ("--detach", "status"),
+    ] {
+        let (_cluster, bob) = run_git_with_server(&format!(
+            "add task.txt; stash; worktree add ../linked {option}; -C ../linked stash pop; -C ../linked commit -am Own; \
+             -C ../linked push URL HEAD:refs/heads/own; pull URL own; {last_command}"
+        ));
+        bob.run_json(&["commit", "-m", "Task"]);
     }
-    is_committed
 }
