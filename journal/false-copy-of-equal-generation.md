@@ -6,9 +6,11 @@
 
 **Cause.** Parents were compared only if the generations differed.
 
-**Fix.** At equal generations, the parents in git must have the same seconds.
+**A first fix** required the parents to have the same seconds. Different parents of one second still matched.
 
-**Cost.** The parents are read for each match. Commits without a git id still match if their different parents have one second too, or if the node lacks their history.
-`commits_whose_different_parents_have_one_time_are_no_copies` is expected to fail; no fix was tried.
+**Fix.** The ancestors in git are compared in pairs, by second, files and submodules, down to a common manifest or git id. Their messages and headers are not compared: a stream drops signatures, and no merge reads them.
+A scoped leaf compares those that it has. A search remembers the pairs that differ, since it goes on with their parents.
 
-**Test.** `commits_of_one_generation_whose_parents_have_other_times_are_no_copies` in crates/weir/tests/e2e/git/copies.rs.
+**Cost.** One comparison of two trees for each copied commit without a git id on both sides.
+
+**Tests.** `commits_whose_different_parents_have_one_time_are_no_copies` and `long_histories_that_differ_only_at_the_start_are_no_copies` in crates/weir/tests/e2e/git/copies.rs.

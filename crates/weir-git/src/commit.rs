@@ -219,16 +219,9 @@ pub fn skip_ref_manifests(history: &History, id: Id) -> Result<Id> {
     Ok(history.skip_ref_manifests(id)?)
 }
 
-/// Returns the parents of `header` in git, with the mainline first.
+/// As [`History::list_git_parents`], with this crate's error.
 pub fn list_git_parents(history: &History, header: &ManifestHeader) -> Result<Vec<Id>> {
-    let mut parents = Vec::new();
-    for parent in history.order_parents(header)? {
-        let git_parent = skip_ref_manifests(history, parent)?;
-        if !parents.contains(&git_parent) {
-            parents.push(git_parent);
-        }
-    }
-    Ok(parents)
+    Ok(history.list_git_parents(header)?)
 }
 
 /// Decodes UTF-8, or else Latin-1, and cuts the text to `max_bytes`. The exact bytes are kept elsewhere.

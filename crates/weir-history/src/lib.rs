@@ -45,7 +45,7 @@ pub use blame::BlamedLine;
 pub use content::{ContentChunks, hash_file};
 pub use error::{HistoryError, Result};
 pub use graph::{
-    CopyIndex, CopyKey, DELETED_REF_VALUE, KnownMergeBases, Log, LogFilter,
+    CopyIndex, CopyKey, CopyMatcher, DELETED_REF_VALUE, KnownMergeBases, Log, LogFilter,
     MAX_COMPARED_CLOSED_HEAD_COUNT, REF_EXTENSION,
 };
 pub use grouper::RecordGrouper;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use foldhash::{HashMap, HashSet};
 use weir_format::Id;
-use weir_history::{CopyIndex, CopyKey, HistoryError};
+use weir_history::{CopyIndex, CopyKey, CopyMatcher, HistoryError};
 use weir_store::ManifestInfo;
 
 use crate::job::Context;
@@ -143,9 +143,10 @@ impl MainlineIndex {
         pinned_number: i64,
     ) -> Result<bool, HistoryError> {
         if let Relation::Diverged(Divergence { commits, .. }) = relation {
+            let mut matcher = CopyMatcher::new(&context.history);
             for commit in commits {
                 if self
-                    .find_copy(context, commit, pinned_number + 1)?
+                    .find_copy(&mut matcher, commit, pinned_number + 1)?
                     .is_some()
                 {
                     return Ok(true);
@@ -158,13 +159,13 @@ impl MainlineIndex {
     /// Returns a copy of `commit` whose label has at least `min_number`.
     fn find_copy(
         &self,
-        context: &Context,
+        matcher: &mut CopyMatcher<'_>,
         commit: &ManifestInfo,
         min_number: i64,
     ) -> Result<Option<Id>, HistoryError> {
         let candidates = self.copies.iterate_candidates(make_copy_key(commit));
         let candidates = candidates.filter(|id| self.labels[id].number >= min_number);
-        context.history.find_copy(commit.id, candidates)
+        matcher.find_copy(commit.id, candidates)
     }
 
     /// Returns each of `commits`, children first, of which the tip has a copy, with that copy. Leaves out their ancestors.
@@ -173,10 +174,11 @@ impl MainlineIndex {
         context: &Context,
         commits: &[ManifestInfo],
     ) -> Result<Vec<(Id, Id)>, HistoryError> {
+        let mut matcher = CopyMatcher::new(&context.history);
         let (mut copies, mut copied_ids) = (Vec::new(), HashSet::<Id>::default());
         for commit in commits {
             if !copied_ids.contains(&commit.id) {
-                let Some(copy) = self.find_copy(context, commit, i64::MIN)? else {
+                let Some(copy) = self.find_copy(&mut matcher, commit, i64::MIN)? else {
                     continue;
                 };
                 copies.push((commit.id, copy));

@@ -8,7 +8,7 @@ use std::collections::BinaryHeap;
 use foldhash::{HashMap, HashSet};
 use weir_format::Id;
 
-use crate::{CopyIndex, CopyKey, GraphNode, History, HistoryError, Result};
+use crate::{CopyIndex, CopyKey, CopyMatcher, GraphNode, History, HistoryError, Result};
 
 const LEFT: u8 = 1;
 const RIGHT: u8 = 2;
@@ -295,6 +295,7 @@ impl<'a> Ancestry<'a> {
                 .trim_end()
                 .to_owned())
         };
+        let mut matcher = CopyMatcher::new(self.history);
         larger_side.sort_unstable_by_key(|&(id, node)| (node.generation, id));
         let (mut copies, mut earlier_ids) = (Vec::new(), HashSet::<Id>::default());
         for (id, node) in larger_side.into_iter().rev() {
@@ -318,7 +319,7 @@ impl<'a> Ancestry<'a> {
                     continue;
                 };
                 let candidates = message_index.iterate_candidates(key);
-                let Some(copy) = self.history.find_copy(id, candidates)? else {
+                let Some(copy) = matcher.find_copy(id, candidates)? else {
                     continue;
                 };
                 copies.push([id, copy]);

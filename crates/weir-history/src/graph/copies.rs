@@ -3,9 +3,11 @@
 //! A manifest has a branch and a git commit has none, so two nodes that import one commit independently can store
 //! two manifests. A commit of which both sides of a merge have a copy counts as a common ancestor.
 
-use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
 
-use weir_format::{GIT_HEADERS_EXTENSION, Id};
+use foldhash::{HashMap, HashSet};
+use weir_format::{GIT_HEADERS_EXTENSION, Id, Manifest, ManifestHeader};
 
 use crate::{History, HistoryError, REF_EXTENSION, Result, find_submodules};
 
@@ -102,91 +104,140 @@ impl History {
         }
     }
 
+    /// Returns the parents of `header` in git, with the mainline first.
+    pub fn list_git_parents(&self, header: &ManifestHeader) -> Result<Vec<Id>> {
+        let mut parents = Vec::new();
+        for parent in self.order_parents(header)? {
+            let git_parent = self.skip_ref_manifests(parent)?;
+            if !parents.contains(&git_parent) {
+                parents.push(git_parent);
+            }
+        }
+        Ok(parents)
+    }
+}
+
+/// Compares the candidates of one search for copies.
+pub struct CopyMatcher<'a> {
+    history: &'a History,
+    /// The pairs whose histories differ. A search goes on with their parents, and would otherwise take quadratic time.
+    different_pairs: HashSet<[Id; 2]>,
+}
+
+impl<'a> CopyMatcher<'a> {
+    /// Returns a matcher for the manifests of `history`.
+    pub fn new(history: &'a History) -> Self {
+        Self {
+            history,
+            different_pairs: HashSet::default(),
+        }
+    }
+
     /// Returns the first of the visible `candidates`, which a [`CopyIndex`] has found, that is a copy of `id`.
-    pub fn find_copy(&self, id: Id, candidates: impl Iterator<Item = Id>) -> Result<Option<Id>> {
+    pub fn find_copy(
+        &mut self,
+        id: Id,
+        candidates: impl Iterator<Item = Id>,
+    ) -> Result<Option<Id>> {
         for candidate in candidates {
-            if self.are_copies(id, candidate)? {
+            if self.have_equal_text([id, candidate])? && self.have_equal_history([id, candidate])? {
                 return Ok(Some(candidate));
             }
         }
         Ok(None)
     }
 
-    /// A commit from a stream has no git id, and any writer can claim one, so the content decides.
-    fn are_copies(&self, left: Id, right: Id) -> Result<bool> {
-        let manifests = [self.read_manifest(left)?, self.read_manifest(right)?];
+    fn have_equal_text(&self, ids: [Id; 2]) -> Result<bool> {
+        let manifests = self.read_manifests(ids)?;
         let headers = manifests.each_ref().map(|manifest| manifest.header());
         let git_headers = headers.map(|header| header.extensions.get(GIT_HEADERS_EXTENSION));
         Ok(git_headers != [None, None]
             && are_equal_if_present(git_headers)
             && are_equal_if_present(headers.map(|header| header.get_git_id()))
-            && headers[0].message.trim_end() == headers[1].message.trim_end()
-            && are_equal_if_present(headers.map(find_submodules))
-            && self.diff(Some(left), Some(right))?.is_empty()
-            && self.have_matching_ancestry([left, right])?)
+            && headers[0].message.trim_end() == headers[1].message.trim_end())
     }
 
-    /// Whether the generations of `ids` differ only by manifests that stand for a git ref, and the parents have equal
-    /// times, if the generations are exact.
-    fn have_matching_ancestry(&self, mut ids: [Id; 2]) -> Result<bool> {
-        loop {
-            let nodes = [
-                self.get_visible_node(ids[0])?,
-                self.get_visible_node(ids[1])?,
-            ];
-            let seconds = (nodes.each_ref())
-                .map(|node| node.time_microseconds.max(0) / MICROSECONDS_PER_SECOND);
-            if seconds[0] != seconds[1] {
+    /// Whether `ids` and their ancestors in git have pairwise equal times and content, down to common manifests or git
+    /// ids. A commit from a stream has no git id, and any writer can claim one, so the content decides.
+    fn have_equal_history(&mut self, ids: [Id; 2]) -> Result<bool> {
+        let mut children = HashMap::from_iter([(ids, None)]);
+        let mut pending_pairs = VecDeque::from([ids]);
+        while let Some(pair) = pending_pairs.pop_front() {
+            let Some(parent_pairs) = self.compare_commits(pair)? else {
+                let descendants = std::iter::successors(Some(pair), |pair| children[pair]);
+                self.different_pairs.extend(descendants);
                 return Ok(false);
-            }
-            if ids[0] == ids[1] || nodes.iter().any(|node| !node.has_complete_history) {
-                return Ok(true);
-            }
-            if nodes[0].generation == nodes[1].generation {
-                return Ok(self.list_parent_seconds(ids[0])? == self.list_parent_seconds(ids[1])?);
-            }
-            match (self.find_git_parent(ids[0])?, self.find_git_parent(ids[1])?) {
-                (Some(left), Some(right)) => ids = [left, right],
-                _ => return Ok(false),
-            }
-        }
-    }
-
-    /// Returns the times, in seconds, of the parents that `id` has in git.
-    fn list_parent_seconds(&self, id: Id) -> Result<BTreeSet<i64>> {
-        let mut pending_ids = self.get_visible_node(id)?.parents.to_vec();
-        let mut seconds = BTreeSet::new();
-        while let Some(parent) = pending_ids.pop() {
-            let manifest = self.read_manifest(parent)?;
-            let header = manifest.header();
-            match header.parents[..] {
-                [commit] if header.extensions.contains_key(REF_EXTENSION) => {
-                    pending_ids.push(commit)
+            };
+            for parent_pair in parent_pairs {
+                if let Entry::Vacant(entry) = children.entry(parent_pair) {
+                    entry.insert(Some(pair));
+                    pending_pairs.push_back(parent_pair);
                 }
-                _ => _ = seconds.insert(header.time_microseconds.max(0) / MICROSECONDS_PER_SECOND),
             }
         }
-        Ok(seconds)
+        Ok(true)
     }
 
-    /// Returns the first parent that `id` has in git.
-    fn find_git_parent(&self, mut id: Id) -> Result<Option<Id>> {
-        while let Some(&parent) = self
-            .order_parents(self.read_manifest(id)?.header())?
-            .first()
-        {
-            if !self
-                .read_manifest(parent)?
-                .header()
-                .extensions
-                .contains_key(REF_EXTENSION)
-            {
-                return Ok(Some(parent));
-            }
-            id = parent;
+    /// Returns the pairs of parents that remain to be compared, or `None` if the commits `ids` differ. Parents beyond a
+    /// scoped leaf's horizon count as equal.
+    fn compare_commits(&self, ids: [Id; 2]) -> Result<Option<Vec<[Id; 2]>>> {
+        if self.different_pairs.contains(&ids) {
+            return Ok(None);
         }
-        Ok(None)
+        let manifests = self.read_manifests(ids)?;
+        let headers = manifests.each_ref().map(|manifest| manifest.header());
+        if !are_equal_if_present(headers.map(find_submodules))
+            || !self.history.diff(Some(ids[0]), Some(ids[1]))?.is_empty()
+        {
+            return Ok(None);
+        }
+        if let [Some(left), Some(right)] = headers.map(|header| header.get_git_id())
+            && left == right
+        {
+            return Ok(Some(Vec::new()));
+        }
+        match headers.map(|header| self.list_parent_seconds(header)) {
+            [Err(HistoryError::HistoryMissing { .. }), _]
+            | [_, Err(HistoryError::HistoryMissing { .. })] => Ok(Some(Vec::new())),
+            [left, right] => Ok(pair_parents([&left?, &right?])),
+        }
     }
+
+    /// Returns the parents that `header` has in git, each with its time in seconds.
+    fn list_parent_seconds(&self, header: &ManifestHeader) -> Result<Vec<(Id, i64)>> {
+        let mut parents = Vec::new();
+        for id in self.history.list_git_parents(header)? {
+            let time_microseconds = self.history.get_visible_node(id)?.time_microseconds;
+            parents.push((id, time_microseconds.max(0) / MICROSECONDS_PER_SECOND));
+        }
+        Ok(parents)
+    }
+
+    fn read_manifests(&self, [left, right]: [Id; 2]) -> Result<[Manifest; 2]> {
+        Ok([
+            self.history.read_manifest(left)?,
+            self.history.read_manifest(right)?,
+        ])
+    }
+}
+
+/// Pairs each parent that only one side has with one of its second on the other side, preferably at the same index.
+/// Returns `None` if one has none. The counts may differ, since two copies that were merged are one parent in git.
+fn pair_parents(sides: [&[(Id, i64)]; 2]) -> Option<Vec<[Id; 2]>> {
+    let mut pairs = Vec::new();
+    for side in 0..2 {
+        let others = sides[1 - side];
+        for (index, parent @ (id, seconds)) in sides[side].iter().enumerate() {
+            if !others.contains(parent) {
+                let mut candidates = others.get(index).into_iter().chain(others);
+                let (other_id, _) = candidates.find(|other| other.1 == *seconds)?;
+                let mut pair = [*id, *other_id];
+                pair.rotate_left(side);
+                pairs.push(pair);
+            }
+        }
+    }
+    Some(pairs)
 }
 
 fn are_equal_if_present<T: PartialEq>([left, right]: [Option<T>; 2]) -> bool {

@@ -11,7 +11,7 @@ mod walk_trace;
 
 pub(crate) use self::ancestry::Ancestry;
 pub use self::closed_heads::{DELETED_REF_VALUE, MAX_COMPARED_CLOSED_HEAD_COUNT, REF_EXTENSION};
-pub use self::copies::{CopyIndex, CopyKey};
+pub use self::copies::{CopyIndex, CopyKey, CopyMatcher};
 pub use self::known_bases::KnownMergeBases;
 pub use self::log::{Log, LogFilter};
 pub(crate) use self::spans::SpanCache;

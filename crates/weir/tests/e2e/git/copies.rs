@@ -309,13 +309,66 @@ fn commits_of_one_generation_whose_parents_have_other_times_are_no_copies() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: different commits of a stream are taken for copies")]
 fn commits_whose_different_parents_have_one_time_are_no_copies() {
-    assert_eq!(
-        land_similar_commits(12),
-        "1",
-        "known issue: different commits of a stream are taken for copies"
-    );
+    assert_eq!(land_similar_commits(12), "1");
+}
+
+#[test]
+fn long_histories_that_differ_only_at_the_start_are_no_copies() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let format_commit = |branch: &str, seconds: u32, parent: &str, flag: u32| {
+        format!(
+            "commit refs/heads/{branch}\ncommitter A <a> {seconds} +0000\ndata 0\n{parent}\
+             M 644 inline flag\ndata 1\n{flag}\n"
+        )
+    };
+    // Both branches start at one commit, which a scoped leaf can take for its horizon.
+    let mut stream = format_commit("main", 1, "", 0) + &format_commit("main", 2, "", 0);
+    for (branch, parent, flag) in [("task", "from refs/heads/main\n", 2), ("main", "", 3)] {
+        stream += &format_commit(branch, 3, parent, flag);
+        stream.extend((4..200).map(|seconds| format_commit(branch, seconds, "", 1)));
+    }
+    stream += &format_commit("main", 200, "", 0);
+    std::fs::write(cluster.get_root().join("stream"), stream).unwrap();
+    agent.run_json(&["git", "import", "../stream", "--push"]);
+    let expected = get_string(&agent.run_json(&["show", "main~198"]), "id");
+    let options = ["--branch", "main", "--branch", "task", "--depth", "199"];
+    for leaf in [&agent, &cluster.clone_agent("scoped", &options)] {
+        let base = leaf.run_json(&["merge-base", "main", "task"]);
+        assert_eq!(base["id"], expected);
+    }
+    agent.run_json(&["checkout", "task"]);
+    agent.run_json(&["land"]);
+    assert_eq!(agent.run_json(&["cat", "main", "flag"])["content"], "1");
+}
+
+#[test]
+fn merges_from_a_stream_are_copies() {
+    let cluster = Cluster::start(2);
+    let agent = import_base(&cluster);
+    let source = cluster.get_root().join("source");
+    agent.run_json(&["checkout", "main", "--new-branch", "side"]);
+    agent.write_file("first", "first");
+    agent.commit_and_push("First");
+    agent.run_json(&["checkout", "main", "--new-branch", "feature"]);
+    agent.write_file("second", "second");
+    agent.commit_and_push("Second");
+    agent.run_json(&["merge", "side", "--push"]);
+    agent.run_json(&["git", "export", "../source", "--branch", "feature"]);
+    run_git(&source, &["branch", "-M", "feature", "main"], b"");
+    let stream = run_git(&source, &["fast-export", "main"], b"");
+    std::fs::write(cluster.get_root().join("stream"), stream + "\n").unwrap();
+    let importer = cluster.clone_agent("importer", &["--branch", "main"]);
+    let report = importer.run_json(&["git", "import", "../stream", "--push"]);
+    assert_eq!(report["imported_count"], 3);
+    push_deletion(&agent, "first");
+    agent.run_json(&["pull"]);
+    let base = agent.run_json(&["merge-base", "main", "feature"]);
+    assert_eq!(base["id"], agent.run_json(&["show", "feature~1"])["id"]);
+    agent.run_json(&["land"]);
+    agent.run_json(&["checkout", "main"]);
+    assert_eq!(list_present_files(&agent), ["base", "second"]);
 }
 
 /// Lands a task with a commit that equals one of `main` but for its parent. Returns the resulting file `flag`.
