@@ -254,7 +254,7 @@ impl MainlineIndex {
         let mut continued_landings = Vec::new();
         // The ancestors of common ancestors, which are no merge bases.
         let mut earlier_ids = HashSet::default();
-        let mut min_generation = 0;
+        let (mut min_generation, mut fork_number) = (0, i64::MIN);
         while let Some((generation, id)) = queue.pop() {
             min_generation = generation;
             if !effort.try_spend() || !self.extend_to(context, generation, &mut effort)? {
@@ -274,6 +274,9 @@ impl MainlineIndex {
             };
             if id == source {
                 return Ok(Some(Relation::Landed(label.id)));
+            }
+            if id == label.id {
+                fork_number = fork_number.max(label.number);
             }
             if !earlier_ids.contains(&id) {
                 common_ancestors.push((id, label));
@@ -303,7 +306,13 @@ impl MainlineIndex {
                 }
             }
         }
-        if !self.label_possible_copies(context, &commits, min_generation, &mut effort)? {
+        if !self.label_possible_copies(
+            context,
+            &commits,
+            min_generation,
+            fork_number,
+            &mut effort,
+        )? {
             return Ok(None);
         }
         for (id, copy) in self.list_copies(context, &commits)?.into_iter().rev() {
@@ -357,20 +366,24 @@ impl MainlineIndex {
         Ok(true)
     }
 
-    /// Labels every possible copy of `commits`, whose search has reached `min_generation`. Returns false if `effort` runs
-    /// out.
+    /// Labels every possible copy of `commits`, whose search has reached `min_generation` and the mainline commit
+    /// `fork_number`. Returns false if `effort` runs out.
     fn label_possible_copies(
         &mut self,
         context: &Context,
         commits: &[ManifestInfo],
         min_generation: u64,
+        fork_number: i64,
         effort: &mut Effort,
     ) -> Result<bool, HistoryError> {
-        // A copy may lie below the fork point, but not once the frontier has only that one's ancestor.
-        for offset in 1..=CopyIndex::MAX_GENERATION_OFFSET.min(min_generation) {
-            if self.frontier.len() > 1
-                && !self.extend_to(context, min_generation - offset, effort)?
-            {
+        // A copy may lie below the fork point, on a branch that has landed since.
+        let lowest_generation = min_generation.saturating_sub(CopyIndex::MAX_GENERATION_OFFSET);
+        while self.frontier.len() > 1
+            && let Some((&(generation, _), _)) = (self.frontier)
+                .range((lowest_generation, Id([0; 32]))..)
+                .rfind(|(_, (label, _))| label.number > fork_number)
+        {
+            if !self.extend_to(context, generation, effort)? {
                 return Ok(false);
             }
         }

@@ -12,8 +12,10 @@ use weir_format::{GIT_HEADERS_EXTENSION, Id, Manifest, ManifestHeader};
 use crate::{History, HistoryError, REF_EXTENSION, Result, find_submodules};
 
 const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
-/// How many manifests of one second beyond [`CopyIndex::MAX_GENERATION_OFFSET`] are candidates.
-const MAX_DISTANT_CANDIDATE_COUNT: usize = 16;
+/// The difference in generation up to which all manifests of one second are candidates.
+const MAX_NEAR_GENERATION_OFFSET: u64 = 32;
+/// How many other manifests of that second are candidates. A rebase gives many commits one second.
+const MAX_DISTANT_CANDIDATE_COUNT: usize = 256;
 
 /// A manifest, with what [`CopyIndex`] compares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,9 +33,9 @@ pub struct CopyKey {
 pub struct CopyIndex(BTreeSet<CopyKey>);
 
 impl CopyIndex {
-    /// The difference in generation up to which two copies are always found. Each manifest that only stands for a git
+    /// The difference in generation up to which searches look for a copy. Each manifest that only stands for a git
     /// ref, among the ancestors of just one of them, adds at most 1.
-    pub const MAX_GENERATION_OFFSET: u64 = 32;
+    pub const MAX_GENERATION_OFFSET: u64 = 4096;
 
     /// Adds a manifest.
     pub fn insert(&mut self, key: CopyKey) {
@@ -57,9 +59,9 @@ impl CopyIndex {
         let start_time = key.time_microseconds - fraction;
         let start = make_bound(
             start_time,
-            key.generation.saturating_sub(Self::MAX_GENERATION_OFFSET),
+            key.generation.saturating_sub(MAX_NEAR_GENERATION_OFFSET),
         );
-        let end = make_bound(start_time, key.generation + Self::MAX_GENERATION_OFFSET + 1);
+        let end = make_bound(start_time, key.generation + MAX_NEAR_GENERATION_OFFSET + 1);
         let fraction_start = make_bound(start_time + 1, 0);
         let lower = self.0.range(make_bound(start_time, 0)..start).rev();
         let higher = self.0.range(end..fraction_start);
@@ -73,7 +75,7 @@ impl CopyIndex {
         let get_offset = |other: &&CopyKey| other.generation.abs_diff(key.generation);
         candidates.sort_by_key(get_offset);
         let near_count =
-            candidates.partition_point(|other| get_offset(other) <= Self::MAX_GENERATION_OFFSET);
+            candidates.partition_point(|other| get_offset(other) <= MAX_NEAR_GENERATION_OFFSET);
         candidates.truncate(near_count + MAX_DISTANT_CANDIDATE_COUNT);
         candidates.into_iter().map(|other| other.id)
     }

@@ -174,12 +174,33 @@ fn copies_are_bases_whichever_side_has_the_higher_generation() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: copies that are 40 generations apart are not matched")]
 fn copies_are_bases_after_many_manifests_that_stand_for_a_ref() {
+    for pointer_count in [40, 4000] {
+        check_copies_are_bases(pointer_count);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: copies that are 4,200 generations apart are not matched")]
+fn copies_are_bases_at_any_generation_offset() {
     assert!(
-        std::panic::catch_unwind(|| check_copies_are_bases(40)).is_ok(),
-        "known issue: copies that are 40 generations apart are not matched"
+        std::panic::catch_unwind(|| check_copies_are_bases(4200)).is_ok(),
+        "known issue: copies that are 4,200 generations apart are not matched"
     );
+}
+
+#[test]
+fn copies_are_candidates_among_the_commits_of_a_long_rebase() {
+    let make_key = |generation: u64| CopyKey {
+        time_microseconds: 1_000_000,
+        generation,
+        id: Id([generation as u8; 32]),
+    };
+    let mut index = CopyIndex::default();
+    for generation in 0..256 {
+        index.insert(make_key(generation));
+    }
+    assert_eq!(index.iterate_candidates(make_key(1000)).count(), 256);
 }
 
 #[test]
