@@ -193,7 +193,9 @@ impl CommitWriter<'_, '_> {
                 break;
             }
             for &id in &ids {
-                self.write_boundary(&target.history.read_manifest(id)?, Vec::new(), None)?;
+                // Not the imported original: git takes no parents from the replacement of a shallow commit.
+                let ancestry = Ancestry::Abridged { tagged_id: None };
+                self.write_commit(&target.history.read_manifest(id)?, Vec::new(), ancestry)?;
             }
             used_ids.extend(ids);
             ancestry = KnownAncestry::build(target, self.records, &used_ids)?;

@@ -2,6 +2,7 @@
 
 pub mod copies;
 mod sha256;
+mod unlanded_imports;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
