@@ -173,8 +173,9 @@ fn shallow_clone_has_exactly_the_files_of_its_manifest_while_the_branch_moves() 
             ("old", ["--rev", &first_id]),
         ] {
             let agent = cluster.clone_agent(name, &options);
+            // The stop syncs the new files, which takes as long as other processes keep the disk busy.
+            agent.run_json(&["daemon", "stop", "--timeout", "600"]);
             // With its stat cache deleted, the tree compares every file's content with the manifest.
-            agent.run_json(&["daemon", "stop"]);
             std::fs::remove_file(agent.directory.join(".weir/worktree/index")).unwrap();
             let status = agent.run_json(&["status"]);
             assert_eq!(status["changes"], serde_json::json!([]), "{name}");

@@ -1,11 +1,11 @@
 //! Leaves that outlive a restore of every hub from a backup.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::{SCOPE, commit_file};
 use crate::support::{
-    Agent, Cluster, CommandExt, build_command, collect_field, run_git, wait_until,
+    Agent, Cluster, CommandExt, TEST_TIMEOUT, build_command, collect_field, run_git, wait_until,
 };
 
 /// Starts a cluster with one commit on `main`.
@@ -174,9 +174,14 @@ fn commit_on_lost_history_fails_finally_and_blocks_no_later_work() {
         let error = agent.try_json(&["push"]).expect_error(1, "history_missing");
         assert!(error.to_string().contains(&id), "{error}");
     }
-    agent
-        .try_json(&["reclone", "--timeout", "10"])
-        .expect_error(1, "history_missing");
+    // An isolated hub cannot show that a commit is lost, so only then may the error be retryable.
+    let mut outcome = agent.try_json(&["reclone"]);
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while outcome.get_text().contains("has lost its peers") && Instant::now() < deadline {
+        outcome.expect_error(4, "timeout");
+        outcome = agent.try_json(&["reclone"]);
+    }
+    outcome.expect_error(1, "history_missing");
     agent.run_json(&["pull"]);
     agent.run_json(&["checkout", "main", "--new-branch", "again"]);
     agent.run_json(&["daemon", "stop"]);
