@@ -206,3 +206,15 @@ fn parse_hub(hub: &Value) -> Hub {
         data_directory: get_string(hub, "data_directory").into(),
     }
 }
+
+#[test]
+fn dropping_a_cluster_stops_a_hub_that_its_status_omits() {
+    let cluster = Cluster::start(2);
+    let pid = cluster.hubs.lock().pop().unwrap().pid.unwrap();
+    drop(cluster);
+    let is_running = is_process_running(pid);
+    if is_running {
+        send_signal(pid, Signal::KILL);
+    }
+    assert!(!is_running);
+}
