@@ -181,12 +181,9 @@ fn copies_are_bases_after_many_manifests_that_stand_for_a_ref() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: copies that are 4,200 generations apart are not matched")]
+#[should_panic(expected = "copies that are 4200 generations apart are not matched")]
 fn copies_are_bases_at_any_generation_offset() {
-    assert!(
-        std::panic::catch_unwind(|| check_copies_are_bases(4200)).is_ok(),
-        "known issue: copies that are 4,200 generations apart are not matched"
-    );
+    check_copies_are_bases(4200);
 }
 
 #[test]
@@ -218,6 +215,7 @@ fn check_copies_are_bases(pointer_count: usize) {
 }
 
 fn check_copy_layouts(pointer_count: usize, layouts: &[(bool, bool)]) {
+    let message = format!("copies that are {pointer_count} generations apart are not matched");
     for &(is_source_higher, is_offset_shared) in layouts {
         let mut graph = Graph::new();
         let context = graph.context.clone();
@@ -255,9 +253,13 @@ fn check_copy_layouts(pointer_count: usize, layouts: &[(bool, bool)]) {
         let source = graph.commit("task", &[copies[1]]);
         let relation = MainlineIndex::search_exhaustively(&context, tip, source).unwrap();
         assert!(
-            matches!(relation, Relation::Diverged(divergence) if divergence.bases.contains(&copies[0]))
+            matches!(relation, Relation::Diverged(divergence) if divergence.bases.contains(&copies[0])),
+            "{message}"
         );
         let bases = context.history.find_merge_bases(tip, source).unwrap();
-        assert!(matches!(bases[..], [base] if copies.contains(&base)));
+        assert!(
+            matches!(bases[..], [base] if copies.contains(&base)),
+            "{message}"
+        );
     }
 }

@@ -288,4 +288,6 @@ fn a_damaged_write_fails_a_push_while_the_hub_receives_bulk_data() {
         cluster.has_reply("leaf", request_id),
         "the push reports the damage"
     );
+    let error = cluster.wait_for_reply("leaf", request_id).unwrap_err();
+    assert_eq!(error.code, ErrorCode::DamagedWrite);
 }
