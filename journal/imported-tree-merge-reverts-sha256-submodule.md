@@ -10,4 +10,4 @@
 
 **Cost.** A search for merge bases for each such merge.
 
-**Test.** `imported_private_merge_keeps_the_upgrade_of_its_second_parent` in crates/weir/tests/e2e/git/sha256.rs. The refusal has none.
+**Test.** `imported_private_merge_has_the_submodule_that_git_chose` in crates/weir/tests/e2e/git/sha256.rs. The refusal has none.

@@ -1,6 +1,6 @@
 # A former tip's check results were ignored under a new protection
 
-**Found by** an independent tester (a model), as a regression of [09d89c70](former-tip-taken-for-proposal.md). Its fixer (a model) found the case of a closed tip.
+**Found by** an independent tester (a model), as a regression of [09d89c70](former-tip-taken-for-proposal.md). The author of the fix (a model) found the case of a closed tip.
 
 **How it showed.** The check `unit` passed on the tip of `main`. After `branch unprotect`, a newer fork and `branch protect --require-check unit`, the former tip's
 work stayed a fork: `main requires checks that have no result yet`. A failed check gave the retryable `checks_pending`, and not `forbidden`.

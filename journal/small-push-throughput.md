@@ -121,7 +121,7 @@ Each change of timing sent the simulator's known seeds along new paths. Both fau
 
 ## The state machine's 50 µs
 
-This round was measured on virtual machines that ran nothing else, although their hosts did. The first finding was that **the unchanged binary saturates at 22,000 to 25,000
+These changes were measured on virtual machines that ran nothing else, although their hosts did. The first finding was that **the unchanged binary saturates at 22,000 to 25,000
 a second there** (once at 17,000, as a machine's first run). Much of the miss above was the other work on the machine, which I had ruled out.
 
 The plan was to publish frames on another thread. I dropped it after the first profile: the state machine, the 12 cores and the disk were all
