@@ -1,17 +1,21 @@
 //! The git id of each manifest that was exported to a repository, kept in that repository.
 //!
 //! It is a cache, which spares later exports and imports the conversion of those commits. A manifest always exports
-//! to the same commit, so an entry never becomes wrong, and a lost one costs only time.
+//! to the same commit, so an entry never becomes wrong, and a lost one costs only time. The exception is what
+//! 0.3.0 exported, whose ids can differ (journal/export-fails-after-upgrade.md).
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use bstr::ByteSlice;
 use redb::{
     Builder, ConcurrencyMode, Database, DatabaseError, ReadOnlyDatabase, ReadTransaction,
     ReadableDatabase, StorageError, TableDefinition, TableError,
 };
+use tempfile::NamedTempFile;
 use weir_format::Id;
 
+use crate::commit::is_git_id;
 use crate::{GitError, Result};
 
 /// A redb database in the git directory.
@@ -20,6 +24,8 @@ const FILE_NAME: &str = "weir-commits";
 const COMMITS_TABLE: TableDefinition<[u8; 32], (&str, bool)> = TableDefinition::new("commits");
 /// A manifest for each git id.
 const MANIFESTS_TABLE: TableDefinition<&str, [u8; 32]> = TableDefinition::new("manifests");
+/// The git ids that 0.3.0 recorded, by manifest.
+const LEGACY_TABLE: TableDefinition<[u8; 32], &str> = TableDefinition::new("legacy");
 /// Enough for the inner pages. The keys are hashes, so a leaf page is rarely used twice, and the kernel caches it too.
 const CACHE_BYTES: usize = 8 << 20;
 
@@ -29,6 +35,8 @@ pub(crate) struct ExportedCommit {
     pub git_id: String,
     /// If true, a child need not search the history for inherited submodules.
     pub lacks_submodules: bool,
+    /// Whether 0.3.0 wrote it. Its submodules may then differ from the manifest's.
+    pub is_legacy: bool,
 }
 
 pub(crate) struct IdMap {
@@ -43,12 +51,12 @@ enum Handle {
 }
 
 impl IdMap {
-    /// Opens or creates the map. A file in another format is replaced.
+    /// Opens or creates the map. A file in another format is replaced, keeping any entries of 0.3.0.
     pub(crate) fn open(git_directory: &Path) -> Result<Self> {
         let path = git_directory.join(FILE_NAME);
         let mut result = create_builder().create(&path);
         if result.as_ref().is_err_and(is_format_error) {
-            fs::remove_file(&path)?;
+            convert_legacy_file(git_directory, &path)?;
             result = create_builder().create(&path);
         }
         let handle = Handle::Writable(result.map_err(|error| convert_error(&path, error.into()))?);
@@ -68,9 +76,18 @@ impl IdMap {
     pub(crate) fn find_commit(&self, id: Id) -> Result<Option<ExportedCommit>> {
         self.read_entry(|transaction| {
             let entry = transaction.open_table(COMMITS_TABLE)?.get_owned(id.0)?;
+            if let Some(entry) = entry {
+                return Ok(Some(ExportedCommit {
+                    git_id: entry.value().0.to_owned(),
+                    lacks_submodules: entry.value().1,
+                    is_legacy: false,
+                }));
+            }
+            let entry = transaction.open_table(LEGACY_TABLE)?.get_owned(id.0)?;
             Ok(entry.map(|entry| ExportedCommit {
-                git_id: entry.value().0.to_owned(),
-                lacks_submodules: entry.value().1,
+                git_id: entry.value().to_owned(),
+                lacks_submodules: false,
+                is_legacy: true,
             }))
         })
     }
@@ -117,6 +134,34 @@ impl IdMap {
             result => result.map_err(|error| convert_error(&self.path, error.into())),
         }
     }
+}
+
+/// Replaces the file at `path` with a database of its lines `MANIFEST_ID GIT_ID`, in one rename.
+fn convert_legacy_file(git_directory: &Path, path: &Path) -> Result<()> {
+    let text = fs::read(path)?;
+    let entries = text.lines().filter_map(|line| {
+        let (id, git_id) = line.to_str().ok()?.split_once(' ')?;
+        Some((id.parse::<Id>().ok()?, git_id)).filter(|_| is_git_id(git_id.as_bytes()))
+    });
+    let file = NamedTempFile::new_in(git_directory)?;
+    let write_entries = || -> Result<(), redb::Error> {
+        let database = create_builder().create(file.path())?;
+        let transaction = database.begin_write()?;
+        {
+            transaction.open_table(COMMITS_TABLE)?;
+            let mut commits = transaction.open_table(LEGACY_TABLE)?;
+            let mut manifests = transaction.open_table(MANIFESTS_TABLE)?;
+            for (id, git_id) in entries {
+                commits.insert(id.0, git_id)?;
+                manifests.insert(git_id, id.0)?;
+            }
+        }
+        Ok(transaction.commit()?)
+    };
+    write_entries().map_err(|error| convert_error(path, error))?;
+    fs::set_permissions(file.path(), path.metadata()?.permissions())?;
+    file.persist(path).map_err(io::Error::from)?;
+    Ok(())
 }
 
 fn create_builder() -> Builder {

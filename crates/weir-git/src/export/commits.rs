@@ -100,6 +100,7 @@ impl CommitExporter<'_> {
                         ExportedCommit {
                             git_id,
                             lacks_submodules,
+                            is_legacy: false,
                         },
                     )
                 },

@@ -128,6 +128,7 @@ fn plan_export(
             .map(|git_id| ExportedCommit {
                 git_id: git_id.to_owned(),
                 lacks_submodules: false,
+                is_legacy: false,
             }))
     };
     let tips = refs.iter().map(|exported| exported.id);

@@ -7,8 +7,8 @@ use bstr::ByteSlice;
 use gix_validate::path::component;
 use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, Reference, escape_path};
 use weir_history::{
-    Change, SHA1_ID_LENGTH, SHA256_ID_LENGTH, SubmoduleCache, Tree, convert_submodule_id,
-    get_git_mode, is_occupied, quote_path,
+    Change, SHA1_ID_LENGTH, SHA256_ID_LENGTH, SubmoduleCache, Submodules, Tree,
+    convert_submodule_id, get_git_mode, is_occupied, quote_path,
 };
 
 use super::ExportedRef;
@@ -369,7 +369,10 @@ impl<'a> StreamWriter<'a> {
         let history = self.bridge.history;
         let submodules = self.submodules.load_submodules(history, id)?;
         let old_submodules = match parent {
-            Some(parent) => self.submodules.load_submodules(history, parent)?,
+            Some(parent) => match self.read_legacy_submodules(parent)? {
+                Some(submodules) => submodules.into(),
+                None => self.submodules.load_submodules(history, parent)?,
+            },
             None => Default::default(),
         };
         for path in self.submodules.iterate_conflicted_paths(id) {
@@ -399,6 +402,26 @@ impl<'a> StreamWriter<'a> {
             }
         }
         Ok(commands)
+    }
+
+    /// Returns the submodules in the destination's commit of `id`, if 0.3.0 wrote that. It dropped some in merges.
+    fn read_legacy_submodules(&self, id: Id) -> Result<Option<Submodules>> {
+        let commit = self.plan.existing_commits.get(&id);
+        let (Some(commit), Some(destination)) =
+            (commit.filter(|commit| commit.is_legacy), &self.destination)
+        else {
+            return Ok(None);
+        };
+        let listing = destination
+            .repository
+            .run(&["ls-tree", "-r", "-z", "--full-tree", &commit.git_id], b"")?;
+        let entries = listing.split_str("\0").filter_map(|entry| {
+            let (git_id, path) = entry
+                .strip_prefix(b"160000 commit ")?
+                .split_once_str("\t")?;
+            Some((path.to_vec(), git_id.to_str_lossy().into_owned()))
+        });
+        Ok(Some(entries.collect()))
     }
 
     fn read_id_length(&mut self) -> Result<Option<usize>> {

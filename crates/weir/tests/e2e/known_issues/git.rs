@@ -22,32 +22,6 @@ fn a_commit_with_an_lfs_file_has_its_export_id_in_the_git_directory_of_a_tree() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: an export of 0.3.0 with an LFS file cannot be continued")]
-fn export_continues_one_that_has_the_content_of_an_lfs_file() {
-    let cluster = Cluster::start(2);
-    let agent = cluster.clone_agent("agent", &[]);
-    agent.write_file(".gitattributes", "*.bin filter=lfs\n");
-    agent.write_file("model.bin", "content");
-    let manifest_id = agent.commit_and_push("Add a model");
-    // A tree's `.git` has the content instead of a pointer, as an export of 0.3.0 does.
-    run_git(
-        cluster.get_root(),
-        &["clone", "--bare", "--no-local", "agent", "exported"],
-        b"",
-    );
-    let git_id = agent.run_git("rev-parse main");
-    let id_map = format!("{manifest_id} {}\n", git_id.trim());
-    std::fs::write(cluster.get_root().join("exported/weir-commits"), id_map).unwrap();
-    agent.write_file("file", "");
-    agent.commit_and_push("Add a file");
-    assert_eq!(
-        agent.run(&["git", "export", "../exported"]).exit_status,
-        Some(0),
-        "known issue: an export of 0.3.0 with an LFS file cannot be continued"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: tar cannot read a .git in which git has never run")]
 fn tar_reads_a_new_tree() {
     let cluster = Cluster::start(2);
