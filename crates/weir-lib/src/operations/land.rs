@@ -8,10 +8,9 @@ use weir_protocol::{
     BranchRecord, BranchRequest, LandingKind, LandingOutcome, LandingRequest, RefusalReason,
 };
 use weir_sync::{Request, is_abandoned};
-use weir_worktree::{MergeCommit, MergeRequest};
+use weir_worktree::{CheckoutRequest, MergeCommit, MergeRequest, TreeState};
 
 use super::branch::{check_branch_name, is_in_protected_branch, release_branch_name};
-use super::checkout::update_tree;
 use super::history::merge_with_history;
 use super::landing_message::{find_landing_message, save_landing_message};
 use super::merge::build_conflict_error;
@@ -22,7 +21,7 @@ use super::revision::require_current_id;
 use super::status::require_clean_tree;
 use super::unlanded::UnlandedSet;
 use super::{Access, DEFAULT_BRANCH, Operation, check_message};
-use crate::leaf::WithoutMajority;
+use crate::leaf::{TreeAccess, WithoutMajority};
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
 /// Pushes the checked-out commit, and has the hubs merge it into the tip of a branch, which is
@@ -52,6 +51,8 @@ pub struct LandResult {
 /// An acknowledged landing.
 pub(super) struct Landing {
     pub id: Id,
+    /// The requested commit, or the tree's merge of it with a tip.
+    source: Id,
     already_landed: bool,
     /// A committed tip that is `id` or descends from it.
     tip: Id,
@@ -97,6 +98,7 @@ impl Operation for LandRequest {
             Some(source) => source,
             None => record.run_attempt(&[], session, context, |_| Ok(current_id))?,
         };
+        OperationRecord::record_later_commit(source, session.tree_root)?;
         let scan_time = Instant::now();
         session
             .push_manifest(source, context)
@@ -141,7 +143,7 @@ impl Operation for LandRequest {
         }
         let landing_time = Instant::now();
         let changed_file_count = self
-            .check_out_landing(&landing, branch, session, context)
+            .check_out_landing(&landing, branch, &state, session, context)
             .map_err(|error| {
                 error
                     .with_context(format!(
@@ -174,11 +176,12 @@ impl Operation for LandRequest {
 }
 
 impl LandRequest {
-    /// Returns how many files were written or deleted.
+    /// Returns how many files were written or deleted. It leaves the tree alone if another command has moved it from `start`.
     fn check_out_landing(
         &self,
         landing: &Landing,
         branch: &str,
+        start: &TreeState,
         session: &Session,
         context: &Context,
     ) -> ApiResult<usize> {
@@ -193,7 +196,31 @@ impl LandRequest {
             landing.id
         };
         leaf.wait_until_visible(id, context)?;
-        update_tree(id, Some(branch), false, session, context)
+        let request = CheckoutRequest {
+            id,
+            branch: Some(branch),
+            force: false,
+        };
+        let file_count = session.access_tree(
+            context,
+            "Writing files",
+            TreeAccess::Write,
+            |tree, tree_context| {
+                let state = tree.get_state(tree_context)?;
+                if state.branch != start.branch
+                    || ![start.id, Some(landing.source)].contains(&state.id)
+                {
+                    return Ok(None);
+                }
+                tree.checkout(tree_context, request).map(Some)
+            },
+        )?;
+        if file_count.is_none() {
+            context.report_notice(
+                "another command has moved the working tree, so the landing is not checked out",
+            );
+        }
+        Ok(file_count.unwrap_or(0))
     }
 }
 
@@ -272,6 +299,7 @@ pub(super) fn land_or_merge(
                 })?;
                 return Ok(Some(Landing {
                     id,
+                    source: request.source,
                     already_landed,
                     tip: require_tip(&record)?,
                     stored_by,
@@ -282,11 +310,11 @@ pub(super) fn land_or_merge(
             }
             LandingOutcome::Conflicted { record, .. } => require_tip(&record)?,
         };
+        session.leaf.wait_until_visible(tip, context)?;
         if session.get_current_id(context)? != Some(request.source) {
             let source = request.source;
-            let message = format!(
-                "{source:.12}, which an interrupted run of this command chose, conflicts with the tip"
-            );
+            let message =
+                format!("{source:.12}, which is no longer checked out, conflicts with the tip");
             return Err(
                 ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
                     "run `weir checkout {source:.12}`, then `weir land --into {}`",
@@ -294,7 +322,6 @@ pub(super) fn land_or_merge(
                 )),
             );
         }
-        session.leaf.wait_until_visible(tip, context)?;
         let merge = MergeRequest {
             others: &[tip],
             keep_all_parents: false,

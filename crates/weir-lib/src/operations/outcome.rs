@@ -8,6 +8,7 @@ use weir_protocol::{LandingKind, LandingRequest};
 
 use super::land::land_or_merge;
 use super::push::{LandingRecord, LandingReport, land_pushed_commit};
+use super::record::OperationRecord;
 use super::status::ConflictRecord;
 use super::unlanded::{UnlandedCommit, UnlandedSet};
 use crate::context::Context;
@@ -73,6 +74,10 @@ impl CommitOutcome {
             record_unlanded(&manifest, &unlanded, push, session, context)
                 .map_err(|error| describe_push_error(error, id))?
         };
+        if !is_merge_input {
+            OperationRecord::record_later_commit(id, session.tree_root)
+                .map_err(|error| describe_push_error(error, id))?;
+        }
         let mut timings = session.build_timings(&[
             ("scan", local_duration.saturating_sub(flush_duration)),
             ("durable", flush_duration),

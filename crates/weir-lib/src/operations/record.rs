@@ -58,6 +58,8 @@ pub(super) struct Attempt {
     pub awaits_push: bool,
     /// The commit that it made or ended at.
     pub result_id: Option<Id>,
+    /// Whether the tree has committed or landed another manifest since `result_id`.
+    pub has_later_commit: bool,
 }
 
 impl OperationRecord {
@@ -104,21 +106,42 @@ impl OperationRecord {
 
     /// Returns the records of a working tree whose operations a push completes.
     pub(super) fn list_awaiting_push(tree_root: &Path) -> ApiResult<Vec<Self>> {
+        let attempts = Self::list_attempts(tree_root)?.into_iter();
+        Ok(attempts
+            .filter_map(|(record, attempt)| attempt.awaits_push.then_some(record))
+            .collect())
+    }
+
+    /// Notes in the record of each earlier merge, revert or cherry-pick that the tree commits or lands `id`.
+    pub(super) fn record_later_commit(id: Id, tree_root: &Path) -> ApiResult<()> {
+        for (record, attempt) in Self::list_attempts(tree_root)? {
+            if !attempt.target_ids.is_empty()
+                && attempt.result_id.is_some_and(|result_id| result_id != id)
+                && !attempt.has_later_commit
+            {
+                record.write_attempt(&Attempt {
+                    has_later_commit: true,
+                    ..attempt
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn list_attempts(tree_root: &Path) -> ApiResult<Vec<(Self, Attempt)>> {
         let directory = tree_root.join(LEAF_DIRECTORY);
-        let mut records = Vec::new();
+        let mut attempts = Vec::new();
         for entry in fs::read_dir(&directory).with_path(&directory)? {
             let name = entry.with_path(&directory)?.file_name();
             let link_path = directory.join(&name);
             let record = OperationRecord { link_path };
             if name.as_encoded_bytes().starts_with(LINK_PREFIX.as_bytes())
-                && record
-                    .read_attempt()?
-                    .is_some_and(|attempt| attempt.awaits_push)
+                && let Some(attempt) = record.read_attempt()?
             {
-                records.push(record);
+                attempts.push((record, attempt));
             }
         }
-        Ok(records)
+        Ok(attempts)
     }
 
     /// Returns the earlier attempt whose final outcome the caller has not seen, if there is one.
@@ -158,6 +181,7 @@ impl OperationRecord {
                     time_microseconds: get_time_microseconds(),
                     awaits_push: false,
                     result_id: None,
+                    has_later_commit: false,
                 };
                 self.write_attempt(&attempt)?;
                 attempt
@@ -254,10 +278,11 @@ impl Attempt {
             .map(|id| id.map(|id| id.to_string()).unwrap_or_default());
         let target_ids: Vec<_> = self.target_ids.iter().map(Id::to_string).collect();
         format!(
-            "{start_id}:{}:{}:{}:{result_id}",
+            "{start_id}:{}:{}:{}:{result_id}:{}",
             target_ids.join(","),
             self.time_microseconds,
-            self.awaits_push
+            self.awaits_push,
+            self.has_later_commit
         )
     }
 
@@ -270,6 +295,7 @@ impl Attempt {
             time_microseconds: fields.next()?.parse().ok()?,
             awaits_push: fields.next()?.parse().ok()?,
             result_id: fields.next().and_then(|field| field.parse().ok()),
+            has_later_commit: fields.next() == Some("true"),
         })
     }
 }
@@ -309,6 +335,7 @@ mod tests {
             time_microseconds: 7,
             awaits_push: true,
             result_id: None,
+            has_later_commit: false,
         };
         let attempt = Attempt::decode(&format!(":{id}:7:true"));
         assert_eq!(attempt, Some(expected_attempt));

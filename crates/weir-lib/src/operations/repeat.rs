@@ -59,14 +59,15 @@ pub(super) fn classify_repeat(
         .or(is_unrecorded_result.then_some(current_id));
     let has_same_targets = attempt.target_ids.starts_with(command.named_ids);
     if let Some(id) = result_id {
-        let has_committed_since = header.parents.len() == 1
-            && header.author == context.environment.author
-            && header.time_microseconds > attempt.time_microseconds;
-        // After a later commit, a merge may be meant to take newer heads, and a revert to undo that commit.
+        let has_committed_since = attempt.has_later_commit
+            || header.parents.len() == 1
+                && header.author == context.environment.author
+                && header.time_microseconds > attempt.time_microseconds;
+        // After a later commit, a merge may be meant to take newer heads, and a revert or cherry-pick a newer commit.
         let may_be_new = if command.is_merge {
             has_committed_since || command.named_ids.is_empty()
         } else {
-            has_committed_since && command.named_ids == [current_id]
+            has_committed_since && !has_same_targets
         };
         if id == current_id || !may_be_new && is_result_in_use(id, command.push, session, context)?
         {

@@ -215,7 +215,7 @@ fn tag_is_refused_the_name_of_a_branch_that_the_leaf_has_not_pulled() {
 }
 
 /// Returns once every thread of the hub has stopped. They all run until one of them has taken the signal.
-fn pause_hub(cluster: &Cluster, name: &str) {
+pub(crate) fn pause_hub(cluster: &Cluster, name: &str) {
     let directory = format!("/proc/{}/task", cluster.get_hub(name).pid.unwrap());
     cluster.signal_hub(name, Signal::STOP);
     wait_until("every thread of the hub has stopped", || {

@@ -6,9 +6,10 @@ use std::net::Shutdown;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Agent, Cluster, collect_field, get_string};
+use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
 
 /// Runs a command to its end in the daemon, but loses the daemon's last reply, the outcome. The caller sees
 /// what it would if the daemon were killed just before that.
@@ -557,4 +558,94 @@ fn commit_of_a_merge_with_reordered_parents_is_repeated() {
     agent.write_file("file", "resolved");
     let [first, second] = [(); 2].map(|()| agent.run_json(&["commit", "--push"]));
     assert_eq!(first["id"], second["id"]);
+}
+
+#[test]
+fn revert_after_further_work_does_not_return_an_earlier_commit() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_file(&agent, "root", "root");
+    for (revision, is_committed_before) in [("HEAD", false), ("main", true)] {
+        let start_task = || {
+            agent.run_json(&[
+                "checkout",
+                "main",
+                "--new-branch",
+                &format!("task-{revision}"),
+            ]);
+            commit_file(&agent, "bad", "bad");
+        };
+        if is_committed_before {
+            start_task();
+        }
+        land_file(&agent, &format!("wrong-{revision}"));
+        let arguments = ["revert", revision, "--push"];
+        run_and_lose_outcome(&agent, &arguments);
+        if is_committed_before {
+            agent.run_json(&["checkout", &format!("task-{revision}")]);
+        } else {
+            start_task();
+        }
+        agent.run_json(&["land"]);
+        agent.try_json(&arguments).expect_error(1, "invalid_state");
+        agent.run_json(&arguments);
+        assert_eq!(list_paths(&agent, "main"), ["root"]);
+    }
+}
+
+#[test]
+fn merge_after_another_merge_does_not_return_an_earlier_commit() {
+    let cluster = Cluster::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    let root_id = commit_file(&bob, "root", "root");
+    alice.run_json(&["checkout", &root_id, "--new-branch", "task"]);
+    commit_file(&alice, "task", "task");
+    bob.run_json(&["checkout", &root_id, "--new-branch", "helper"]);
+    let helper_id = commit_file(&bob, "helper", "helper");
+    land_file(&bob, "first");
+    alice.run_json(&["pull"]);
+    let arguments = ["merge", "main", "--push"];
+    run_and_lose_outcome(&alice, &arguments);
+    land_file(&bob, "second");
+    alice.run_json(&["pull"]);
+    alice.run_json(&["merge", &helper_id]);
+    alice.try_json(&arguments).expect_error(1, "invalid_state");
+    alice.run_json(&arguments);
+    assert_eq!(alice.read_file("second"), "second");
+}
+
+#[test]
+fn slow_land_leaves_the_tree_at_its_next_task() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_file(&agent, "root", "root");
+    agent.run_json(&["checkout", "--new-branch", "first"]);
+    commit_file(&agent, "first", "first");
+    let hub_names = ["hub-1", "hub-2"];
+    for name in hub_names {
+        crate::policy::pause_hub(&cluster, name);
+    }
+    std::thread::scope(|scope| {
+        scope.spawn(|| agent.run_json(&["land", "--timeout", "120"]));
+        wait_until("`land` has chosen its source", || {
+            let mut entries = fs::read_dir(agent.directory.join(".weir"))
+                .unwrap()
+                .flatten();
+            entries.any(|entry| {
+                entry
+                    .file_name()
+                    .to_string_lossy()
+                    .starts_with("operation-")
+            })
+        });
+        agent.run_json(&["checkout", "--new-branch", "second"]);
+        agent.write_file("second", "second");
+        agent.run_json(&["commit", "-m", "Second"]);
+        for name in hub_names {
+            cluster.signal_hub(name, Signal::CONT);
+        }
+    });
+    assert_eq!(agent.run_json(&["status"])["branch"], "second");
+    assert_eq!(agent.read_file("second"), "second");
+    assert_eq!(list_paths(&agent, "main"), ["first", "root"]);
 }
