@@ -52,9 +52,9 @@ impl PositionFile {
         check_writable(path)?;
         let content = read_unless_damaged(|| allow_absence(fs::read(path)))
             .with_operation(|| format!("read {}", path.display()))?;
-        // The first start gives a new cluster's empty file a header, so a later empty one has been truncated.
+        // The first start writes a header, so a file that is absent or empty later has been lost or truncated.
         let content =
-            content.filter(|content| !(has_run && content.as_ref().is_some_and(Vec::is_empty)));
+            content.filter(|content| !(has_run && content.as_ref().is_none_or(Vec::is_empty)));
         let is_readable = content.is_some();
         // An unreadable file is ahead of every log, so it counts as a loss until the hub has recovered.
         let content =

@@ -88,15 +88,20 @@ fn hub_with_an_empty_disk_waits_for_the_only_other_copy() {
 
 #[test]
 fn hub_with_an_old_disk_notices_the_rollback_from_its_position_file() {
-    assert_rollback_is_noticed(false);
+    assert_rollback_is_noticed(|_| ());
 }
 
 #[test]
 fn hub_with_an_old_disk_takes_an_empty_position_file_for_a_loss() {
-    assert_rollback_is_noticed(true);
+    assert_rollback_is_noticed(|path| fs::write(path, "").unwrap());
 }
 
-fn assert_rollback_is_noticed(truncates_position_file: bool) {
+#[test]
+fn hub_with_an_old_disk_takes_an_absent_position_file_for_a_loss() {
+    assert_rollback_is_noticed(|path| fs::remove_file(path).unwrap());
+}
+
+fn assert_rollback_is_noticed(change_position_file: fn(&Path)) {
     let cluster = Cluster::start(3);
     let old_check_in = cluster.push_check_in("hub-1", "old");
     cluster.assert_converged(&HUBS, std::slice::from_ref(&old_check_in));
@@ -110,9 +115,7 @@ fn assert_rollback_is_noticed(truncates_position_file: bool) {
     let check_in = cluster.push_check_in("hub-1", "on hub-1 and hub-2");
     cluster.stop();
     drop(hubs);
-    if truncates_position_file {
-        fs::write(cluster.get_directory().join("hub-1.position"), "").unwrap();
-    }
+    change_position_file(&cluster.get_directory().join("hub-1.position"));
     fs::remove_dir_all(&data_directory).unwrap();
     fs::rename(snapshot, &data_directory).unwrap();
     let _hubs = ["hub-1", "hub-3"].map(|name| cluster.spawn_hub(name));
