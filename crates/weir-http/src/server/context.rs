@@ -132,10 +132,7 @@ impl Context {
     /// Fails while the hub may lack something that it showed or confirmed before (I9), or follows no peers.
     pub(super) fn check_caught_up(&self) -> ApiResult<()> {
         let (code, reason) = match self.hub().shared().get_state() {
-            NodeState::Serving
-            | NodeState::Isolated
-            | NodeState::DiskFull
-            | NodeState::Draining => {
+            NodeState::Serving | NodeState::Isolated | NodeState::DiskFull => {
                 return Ok(());
             }
             NodeState::Recovering => (ErrorCode::Recovering, "is catching up with its peers"),
@@ -143,7 +140,9 @@ impl Context {
                 ErrorCode::Unavailable,
                 "is reopening its store after a failed write",
             ),
-            NodeState::Removed => (ErrorCode::Unavailable, "has been removed from the cluster"),
+            NodeState::Draining | NodeState::Removed => {
+                (ErrorCode::Unavailable, "has been removed from the cluster")
+            }
         };
         let name = self.hub().name();
         Err(

@@ -141,11 +141,19 @@ pub(crate) fn publish_changes(
             error => error.into(),
         }
     })?;
+    Ok(list_hubs_without_changes(cluster, hubs, changes))
+}
 
-    Ok(list_pending_hubs(cluster, hubs, |client| {
+/// Waits briefly until each of `hubs` has applied `changes`. Returns the names of the others.
+pub(super) fn list_hubs_without_changes(
+    cluster: &ClusterDirectory,
+    hubs: &[HubAddress],
+    changes: &[AdminChange],
+) -> Vec<String> {
+    list_pending_hubs(cluster, hubs, |client| {
         let membership = client.get_membership()?;
         Ok(apply_changes(&membership, changes) == membership)
-    }))
+    })
 }
 
 fn sign_changes(cluster: &ClusterDirectory, changes: &[AdminChange]) -> ApiResult<Vec<Record>> {

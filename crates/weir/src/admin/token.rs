@@ -13,11 +13,13 @@ use weir_lib::secrets::check_secret_path;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{ADMIN_TOKEN_NAME, generate_token};
-use weir_node::{ClientConfig, get_unix_time, write_private_file};
+use weir_node::{ClientConfig, get_unix_time, keep_known_addresses, write_private_file};
 use weir_sync::{Access, AdminChange, NodeState, Token, hash_token};
 
 use super::directory::{ClusterDirectory, DirectoryOption, is_present, remove_file_durably};
-use super::membership::{ClusterView, connect_as_admin, has_stored_changes, publish_changes};
+use super::membership::{
+    ClusterView, connect_as_admin, has_stored_changes, list_hubs_without_changes, publish_changes,
+};
 use super::status::map_hubs;
 use crate::console::try_write_stdout;
 use crate::context::Context;
@@ -307,7 +309,16 @@ fn revoke_token(name: &str, path: &Path, context: &Context) -> ApiResult<()> {
             && has_stored_changes(&cluster, hub, &changes);
         (!is_stored).then(|| hub.name.clone())
     });
-    let pending_hubs = Vec::from_iter(results.into_iter().flatten());
+    let mut pending_hubs = Vec::from_iter(results.into_iter().flatten());
+    // A draining hub that is cut off may not know of its removal, and then still answers clients.
+    let mut draining_hubs =
+        keep_known_addresses(view.membership.list_peers().collect(), cluster.get_hubs());
+    draining_hubs.retain(|hub| view.membership.is_draining(&hub.name));
+    pending_hubs.extend(list_hubs_without_changes(
+        &cluster,
+        &draining_hubs,
+        &changes,
+    ));
     // A leaked token must not wait for absent hubs, so this check comes after the revocation.
     view.check_complete().map_err(|error| {
         error.with_context(format!(

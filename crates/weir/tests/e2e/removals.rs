@@ -3,11 +3,12 @@
 use weir_format::Lane;
 use weir_node::{AdminConfig, WireClient};
 use weir_protocol::{BranchRequest, LockAction, LockRequest};
+use weir_sync::{AdminChange, AdminKey, Removal};
 
 use crate::backups::create_backup;
-use crate::support::Cluster;
 use crate::support::hubs::{block_on, generate_bytes};
-use crate::support::proxy::Network;
+use crate::support::proxy::{BLOCKED, Network};
+use crate::support::{Cluster, wait_until};
 
 const HOLDERS: [&str; 2] = ["hub-1", "hub-2"];
 
@@ -98,4 +99,59 @@ fn replacement_of_a_live_hub_waits_for_the_lock_of_another_removal() {
     cluster
         .run_cluster_command(&["replace-hub", "hub-1", "hub-3"])
         .expect_success();
+}
+
+/// Sends hub-1 the first record of the removal of the hub `name`.
+fn start_drain(cluster: &Cluster, name: &str) {
+    let admin = AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
+    let removal = AdminChange::RemoveHub {
+        name: name.to_owned(),
+        removal: Removal::Draining,
+    };
+    let record = AdminKey::from_seed(&admin.admin_private_key).sign_change(&removal);
+    cluster.push("hub-1", &[record.unwrap()], false);
+}
+
+#[test]
+fn revocation_lists_a_draining_hub_that_has_missed_it() {
+    let cluster = Cluster::start(3);
+    let network = Network::interpose(&cluster);
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let revoke_token = |name| {
+        let outcome = cluster.run_admin_command(&["token", "revoke", name]);
+        outcome.expect_json()["pending_hubs"].clone()
+    };
+    cluster
+        .run_admin_command(&["token", "create", "other"])
+        .expect_success();
+    network.isolate_hub("hub-3");
+    start_drain(&cluster, "hub-3");
+    let is_pending = |name| {
+        revoke_token(name)
+            .as_array()
+            .unwrap()
+            .contains(&"hub-3".into())
+    };
+    assert!(is_pending("other"));
+
+    network.heal();
+    cluster.wait_for_state("hub-3", weir_sync::NodeState::Removed);
+    wait_until("hub-3 has the revocation", || !is_pending("other"));
+}
+
+#[test]
+fn draining_hub_answers_no_read() {
+    let cluster = Cluster::start(3);
+    let network = Network::interpose(&cluster);
+    let check_in = cluster.push_check_in("hub-1", "secret");
+    cluster.assert_converged(&cluster.list_hub_names(), std::slice::from_ref(&check_in));
+    // With one peer, hub-3 cannot finish its drain.
+    network.set_rates(BLOCKED, |sender, receiver| {
+        sender != "hub-1" && receiver != "hub-1"
+    });
+    cluster.push_check_in("hub-3", "later");
+    start_drain(&cluster, "hub-3");
+    cluster.wait_for_state("hub-3", weir_sync::NodeState::Draining);
+    let result = check_in.check_served_by(&cluster.connect_http("hub-3").unwrap());
+    assert!(result.is_err_and(|error| error.retryable));
 }
