@@ -1044,7 +1044,7 @@ components:
         has_reached_bound: { type: boolean, description: Whether it has caught up since its start. }
         needs_rebuild: { type: boolean, description: Whether too many voters have lost their logs. }
         lineage: { type: array, items: { type: array, items: { type: integer } }, description: Each epoch of its history with its greatest known log index. }
-        min_epoch: { type: integer, description: The least epoch that the last rebuild allows. }
+        min_epoch: { type: integer, description: The least epoch that the last `weir cluster rebuild` allows. }
         diverged_hubs: { type: array, items: { type: string }, description: The peers whose group has another history of landings. }
         flush_error: { type: [string, "null"], description: Why it cannot write its tip log. }
 

@@ -66,7 +66,7 @@ pub struct ConsensusStatus {
     /// Each epoch of this hub's history, with the greatest index of a known record.
     #[serde(default)]
     pub lineage: Vec<(u64, u64)>,
-    /// The epoch below which the last rebuild has given up every group, or 0.
+    /// The epoch below which the last `weir cluster rebuild` has given up every group, or 0.
     #[serde(default)]
     pub min_epoch: u64,
     /// The peers that this hub refuses, because the later of their two groups started without a commit of the earlier.

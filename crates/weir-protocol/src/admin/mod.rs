@@ -27,6 +27,8 @@ pub struct Membership {
     tokens: BTreeMap<Id, Token>,
     revoked_tokens: BTreeSet<Id>,
     min_epoch: u64,
+    #[serde(default)]
+    explicit_min_epoch: u64,
     /// The addresses in this node's configuration, which may be those of gateways.
     #[serde(skip)]
     configured_addresses: BTreeMap<String, String>,
@@ -70,6 +72,10 @@ impl Membership {
                 *entry = token.min(entry.clone());
             }
             AdminChange::RebuildGroup { min_epoch } => {
+                self.min_epoch = self.min_epoch.max(min_epoch);
+                self.explicit_min_epoch = self.explicit_min_epoch.max(min_epoch);
+            }
+            AdminChange::RebuildAfterRemoval { min_epoch } => {
                 self.min_epoch = self.min_epoch.max(min_epoch)
             }
             AdminChange::RevokeToken { hash } => {
@@ -94,6 +100,7 @@ impl Membership {
         }
         self.revoked_tokens.extend(&other.revoked_tokens);
         self.min_epoch = self.min_epoch.max(other.min_epoch);
+        self.explicit_min_epoch = self.explicit_min_epoch.max(other.explicit_min_epoch);
     }
 
     /// Whether `name` is a hub that has not been removed.
@@ -169,6 +176,11 @@ impl Membership {
     /// Returns the lowest epoch that a consensus group may have, which each rebuild raises.
     pub fn get_min_epoch(&self) -> u64 {
         self.min_epoch
+    }
+
+    /// Returns the same as [`Self::get_min_epoch`] for only the rebuilds of `weir cluster rebuild`.
+    pub fn get_explicit_min_epoch(&self) -> u64 {
+        self.explicit_min_epoch
     }
 
     /// Returns the greatest removal of `name`, if there is one.

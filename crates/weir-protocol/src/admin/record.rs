@@ -70,6 +70,8 @@ pub enum AdminChange {
     RevokeToken { hash: Id },
     /// Makes the hubs abandon a consensus group whose epoch is below `min_epoch`, and form one from their stored tips.
     RebuildGroup { min_epoch: u64 },
+    /// The same as part of a forced removal, which gives up no landing that a backup holds.
+    RebuildAfterRemoval { min_epoch: u64 },
 }
 
 /// How far a hub has been removed. Each variant overrides those before it.
@@ -188,6 +190,10 @@ impl AdminChange {
                 output.push(7);
                 write_varint(output, *min_epoch);
             }
+            Self::RebuildAfterRemoval { min_epoch } => {
+                output.push(10);
+                write_varint(output, *min_epoch);
+            }
             Self::RevokeToken { hash } => {
                 output.push(4);
                 output.extend_from_slice(&hash.0);
@@ -239,6 +245,9 @@ impl AdminChange {
                 removal: Removal::Revoked,
             },
             7 => Self::RebuildGroup {
+                min_epoch: reader.read_varint("minimum epoch")?,
+            },
+            10 => Self::RebuildAfterRemoval {
                 min_epoch: reader.read_varint("minimum epoch")?,
             },
             tag => {

@@ -237,11 +237,11 @@ fn is_required_reporter(group: &ConsensusStatus, name: &str) -> bool {
         .any(|reporter| reporter == name)
 }
 
-/// Returns the change that makes the hubs form a group with a later epoch than any of them knows.
-pub(super) fn make_rebuild_change(
+/// Returns the `min_epoch` of a rebuild: a later one than any hub knows.
+pub(super) fn choose_rebuild_epoch(
     cluster: &ClusterDirectory,
     membership: &Membership,
-) -> ApiResult<AdminChange> {
+) -> ApiResult<u64> {
     let status = ClusterStatus::collect(cluster)?;
     if !status.consensus.diverged_hubs.is_empty() {
         let message = format!(
@@ -255,9 +255,7 @@ pub(super) fn make_rebuild_change(
     let known_epochs = status.list_groups().map(|group| group.known_epoch);
     let known_epoch = known_epochs.fold(membership.get_min_epoch(), u64::max);
     let unix_milliseconds = jiff::Timestamp::now().as_millisecond().unsigned_abs();
-    Ok(AdminChange::RebuildGroup {
-        min_epoch: unix_milliseconds.max(known_epoch + 1),
-    })
+    Ok(unix_milliseconds.max(known_epoch + 1))
 }
 
 /// `weir cluster rebuild`. Without `force` it leaves a group that has a majority alone, so it can be repeated.
@@ -285,11 +283,11 @@ pub(super) fn rebuild_group(
             )),
         );
     }
-    let change = make_rebuild_change(&cluster, &view.membership)?;
+    let min_epoch = choose_rebuild_epoch(&cluster, &view.membership)?;
     publish_changes(
         &cluster,
         &cluster.list_members(&view.membership),
-        &[change],
+        &[AdminChange::RebuildGroup { min_epoch }],
         context,
     )?;
     wait_until_stable(&cluster, context)

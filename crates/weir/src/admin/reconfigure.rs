@@ -13,7 +13,7 @@ use weir_sync::{AdminChange, HubAddress, NodeState, Removal};
 
 use super::cluster::{parse_hub, spawn_stopped_hubs, stop_hubs, wait_until_serving};
 use super::consensus::{
-    VoterRemoval, make_rebuild_change, plan_voter_removal, wait_for_leader,
+    VoterRemoval, choose_rebuild_epoch, plan_voter_removal, wait_for_leader,
     wait_until_voter_removed,
 };
 use super::directory::{ClusterDirectory, check_file_name, is_present};
@@ -196,7 +196,8 @@ impl Reconfiguration {
         }
         if voter_removal == VoterRemoval::Rebuild {
             context.print_notice("Another hub may have lost data too, so the voters are rebuilt");
-            changes.push(make_rebuild_change(cluster, &view.membership)?);
+            let min_epoch = choose_rebuild_epoch(cluster, &view.membership)?;
+            changes.push(AdminChange::RebuildAfterRemoval { min_epoch });
         }
         // A draining hub stays listed, so that `cluster status` shows it and a repeated command finds it.
         let listed_hubs: Vec<_> = draining.iter().chain(&members).cloned().collect();

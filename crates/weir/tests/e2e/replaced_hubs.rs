@@ -45,6 +45,46 @@ fn backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing() {
 }
 
 #[test]
+fn forced_removal_that_loses_a_landing_does_not_let_the_hubs_replace_the_backup() {
+    for has_lost_landing in [true, false] {
+        let cluster = Cluster::start(3);
+        let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+        let land_file = |name: &str| {
+            agent.write_file(name, name);
+            agent.commit_and_push(name);
+        };
+        land_file("base");
+        cluster.run_cluster_command(&["wait"]).expect_success();
+        cluster.assert_converged(&cluster.list_hub_names(), &[]);
+        if has_lost_landing {
+            cluster.kill_hub("hub-3");
+            land_file("lost");
+        }
+        create_backup(&cluster).expect_success();
+        cluster.stop();
+        std::fs::remove_dir_all(cluster.get_directory().join("hub-2.data")).unwrap();
+        let _hubs = ["hub-2", "hub-3"].map(|name| cluster.spawn_hub(name));
+        cluster.wait_for_status("hub-2", "waits only for hub-1", |status| {
+            status.node.waiting_for == ["hub-1"]
+        });
+        cluster
+            .run_cluster_command(&["remove-hub", "hub-1", "--force"])
+            .expect_success();
+        cluster.run_cluster_command(&["wait"]).expect_success();
+        if has_lost_landing {
+            create_backup(&cluster).expect_error(1, "invalid_state");
+            cluster
+                .run_cluster_command(&["rebuild", "--force"])
+                .expect_success();
+        }
+        for name in ["first", "second"] {
+            create_backup(&cluster).expect_success();
+            cluster.push_check_in("hub-2", name);
+        }
+    }
+}
+
+#[test]
 fn restored_cluster_removes_two_hubs_whose_addresses_were_used_again() {
     const NAMES: [&str; 2] = ["hub-4", "hub-5"];
     let cluster = Cluster::start(3);

@@ -149,8 +149,8 @@ impl Lineage {
     }
 }
 
-/// Whether the hub that reports `group` and `hub_vector` has lost none of `records` except by a rebuild. `vector` is that
-/// of their store.
+/// Whether the hub that reports `group` and `hub_vector` has lost none of `records` except by `weir cluster rebuild`. `vector` is
+/// that of their store.
 pub fn continues_records(
     group: &ConsensusStatus,
     hub_vector: &VersionVector,

@@ -63,6 +63,7 @@ pub(super) struct Branches {
     /// The peers whose last connection was refused for its lineage.
     diverged_peers: BTreeMap<Arc<str>, LaterGroup>,
     min_epoch: u64,
+    explicit_min_epoch: u64,
     /// The last commit in the position file at the start.
     recorded_commit: TipPosition,
     /// The group of the last committed records.
@@ -104,6 +105,7 @@ impl Branches {
             records,
             diverged_peers: BTreeMap::new(),
             min_epoch: 0,
+            explicit_min_epoch: 0,
             recorded_commit: TipPosition::default(),
             committed_epoch: 0,
             history: History::new(Arc::new(replica.store.clone())),
@@ -144,6 +146,7 @@ impl Branches {
             };
         }
         self.min_epoch = group.min_epoch;
+        self.explicit_min_epoch = membership.get_explicit_min_epoch();
         self.diverged_peers
             .retain(|name, _| group.members.contains(&**name) || group.draining.contains(&**name));
         self.mesh
@@ -362,7 +365,7 @@ impl Branches {
         ConsensusStatus {
             diverged_hubs: self.diverged_peers.keys().map(Arc::to_string).collect(),
             lineage: self.lineage.list_indexes(),
-            min_epoch: self.min_epoch,
+            min_epoch: self.explicit_min_epoch,
             ..self.consensus.get_status()
         }
     }
