@@ -30,9 +30,12 @@ use weir_worktree::mount::is_mounted_tree;
 use self::lost_manifests::{create_lag_error, push_lost_manifests};
 use self::own_commits::OwnCommits;
 use super::history::fetch_merge_history;
+use super::hub_queries::{HUB_TIMEOUT, build_leaf_query_config};
 use super::unlanded::UnlandedSet;
 use crate::location::LeafLock;
-use crate::{ApiError, ApiResult, Context, ErrorCode, Leaf, PathContext, Session};
+use crate::{
+    ApiError, ApiResult, Context, ErrorCode, HubClient, Leaf, PathContext, Queries, Session,
+};
 
 /// The name in the socket API.
 pub const RECLONE_OPERATION: &str = "reclone";
@@ -151,6 +154,8 @@ fn open_new_leaf(old_leaf: &Leaf, lock: &LeafLock, context: &Context) -> ApiResu
         .hub
         .or(config.preferred_hub.take());
     config.preferred_hub = preferred_hub.filter(|name| config.find_hub(name).is_ok());
+    // A relay would supply the manifests that restored hubs have lost, which must be pushed again.
+    config.relay = None;
     config.scope = match list_scope_rules(old_leaf.node.store())?.into_iter().next() {
         Some(rule) => ScopeConfig {
             branches: rule.branches,
@@ -304,6 +309,16 @@ fn fetch_retained_manifest(
             .get_presence(Reference::manifest(id))?
             != Presence::Absent
     {
+        return Err(error);
+    }
+    // The fetch may only have been slow.
+    let config = build_leaf_query_config(new_leaf)?;
+    let is_absent_on_hub = status.hub.is_some_and(|name| {
+        HubClient::connect(&config, &name, HUB_TIMEOUT)
+            .and_then(|client| client.resolve_revision(&id.to_string()))
+            .is_err_and(|error| matches!(error.code, ErrorCode::UnknownId | ErrorCode::NotVisible))
+    });
+    if !is_absent_on_hub {
         return Err(error);
     }
     let message = format!(

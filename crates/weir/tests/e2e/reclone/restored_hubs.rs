@@ -4,6 +4,8 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use super::{SCOPE, commit_file};
+use crate::support::hubs::generate_bytes;
+use crate::support::proxy::{Proxy, UNLIMITED};
 use crate::support::{
     Agent, Cluster, CommandExt, TEST_TIMEOUT, build_command, collect_field, run_git, wait_until,
 };
@@ -101,6 +103,29 @@ fn reclone_during_pushes_pushes_the_lost_commits_of_other_agents() {
     assert_reclone_pushes_lost_commits(&[]);
 }
 
+#[test]
+fn reclone_of_a_relayed_leaf_pushes_the_lost_commits_of_other_agents() {
+    let cluster = start_cluster();
+    create_backup(&cluster);
+    let author = cluster.clone_agent("author", &SCOPE);
+    let id = push_task(&author, "task");
+    author.run_json(&["daemon", "stop"]);
+    let relay = cluster.clone_agent("relay", &[]);
+    let relay_path = relay.directory.to_str().unwrap();
+    let agent = cluster.clone_agent("agent", &["--relay", relay_path]);
+    restore_hubs(&cluster);
+    relay.run_json(&["pull"]);
+    agent.run_json(&["pull"]);
+    agent.run_json(&["reclone"]);
+    let outcome = agent.run(&["cat", &id, "task", "--hub", "hub-1", "--timeout", "15"]);
+    assert_eq!(outcome.expect_success(), "task");
+    wait_until("the new store takes the relay's feed", || {
+        agent.run_json(&["status"])["connection"]["uses_relay"] == true
+    });
+    let next_id = push_task(&relay, "next");
+    assert_eq!(agent.run_json(&["checkout", &next_id])["id"], next_id);
+}
+
 fn assert_reclone_pushes_lost_commits(clone_options: &[&str]) {
     let cluster = start_cluster();
     create_backup(&cluster);
@@ -194,6 +219,31 @@ fn commit_on_lost_history_fails_finally_and_blocks_no_later_work() {
     for id in lost_ids.iter().chain([&id]) {
         other.run_json(&["wait", id]);
     }
+    agent.run_json(&["reclone"]);
+}
+
+#[test]
+fn reclone_that_times_out_after_a_restore_reports_no_commit_as_lost() {
+    let cluster = start_cluster();
+    let mut config = cluster.load_client_config();
+    let proxies = Vec::from_iter(config.hubs.iter_mut().map(|hub| {
+        let proxy = Proxy::start(&hub.address);
+        hub.address.clone_from(&proxy.address);
+        proxy
+    }));
+    config.scope.branches = vec!["main".to_owned()];
+    config.scope.depth = Some(1);
+    let agent = cluster.clone_with_config("agent", &config);
+    agent.run_json(&["checkout", "main", "--new-branch", "task"]);
+    agent.write_file("large", generate_bytes("large", 900_000));
+    agent.commit_and_push("Add a file");
+    create_backup(&cluster);
+    restore_hubs(&cluster);
+    agent.run_json(&["pull"]);
+    proxies.iter().for_each(|proxy| proxy.set_rate(100_000));
+    let outcome = agent.try_json(&["reclone", "--timeout", "4"]);
+    assert_eq!(outcome.exit_status, Some(4));
+    proxies.iter().for_each(|proxy| proxy.set_rate(UNLIMITED));
     agent.run_json(&["reclone"]);
 }
 
