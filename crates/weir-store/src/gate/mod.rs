@@ -257,6 +257,11 @@ impl Gate {
         self.sequences.contains_key(&reference)
     }
 
+    /// Whether `reference` is in the watch window of a deferred artifact.
+    pub fn is_watched(&self, reference: Reference) -> bool {
+        self.watchers.contains(reference)
+    }
+
     /// Returns the entry of a deferred artifact.
     pub fn get_deferred(&self, reference: Reference) -> Option<Arc<Deferred>> {
         self.sequences

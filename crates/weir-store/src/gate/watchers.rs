@@ -41,6 +41,11 @@ impl Watchers {
         }
     }
 
+    /// Whether `reference`, or any reference with its hash, has a watcher.
+    pub(super) fn contains(&self, reference: Reference) -> bool {
+        self.table.contains_key(&self.hasher.hash_one(reference))
+    }
+
     /// Removes and returns the watchers of `reference`, and those of any reference with its hash.
     pub(super) fn take(&mut self, reference: Reference) -> Option<Vec<u64>> {
         if self.table.is_empty() {

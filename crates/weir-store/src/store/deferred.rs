@@ -16,6 +16,11 @@ impl Store {
         self.shared.gate.lock().get_deferred(reference)
     }
 
+    /// Whether `reference` is among the first missing references of a deferred artifact.
+    pub fn is_watched(&self, reference: Reference) -> bool {
+        self.shared.gate.lock().is_watched(reference)
+    }
+
     /// Returns up to `limit` deferred manifests and chunk lists, in arrival order.
     pub fn list_deferred(&self, after_sequence: u64, limit: usize) -> Vec<Arc<Deferred>> {
         self.shared.gate.lock().list_deferred(after_sequence, limit)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::{Id, Kind, Lane};
+use weir_format::{Id, Kind, Lane, Record};
 use weir_protocol::TOKEN_FLUSH_TIMEOUT;
 use weir_store::{StoreError, VerifiedRecords};
 
@@ -311,17 +311,23 @@ impl Hub {
         records: &VerifiedRecords,
     ) -> Result<(), SyncError> {
         self.check_capacity(admitted)?;
+        let mut quota_result = Ok(());
         for artifact in records.artifacts() {
             if artifact.reference().kind == Kind::Admin {
                 self.administration.verify_record(artifact.content())?;
             } else if artifact.reference().kind == Kind::LedgerPage {
                 let message = "only the leader writes ledger pages";
                 return Err(SyncError::new(ErrorCode::PermissionDenied, message));
-            } else {
-                self.quotas.check_sender(&self.replica, &admitted.sender)?;
+            } else if quota_result.is_ok() {
+                quota_result = self.quotas.check_sender(&self.replica, &admitted.sender);
             }
         }
-        Ok(())
+        // A token that is over its quota must be able to supply what its manifests lack.
+        let is_watched = |record: &Record| self.replica.store.is_watched(record.reference());
+        if quota_result.is_err() && records.records().iter().any(is_watched) {
+            return Ok(());
+        }
+        quota_result
     }
 
     fn check_capacity(&self, admitted: &AdmittedPush) -> Result<(), SyncError> {

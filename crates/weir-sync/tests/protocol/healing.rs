@@ -204,3 +204,28 @@ fn a_token_past_its_quota_can_push_only_blobs() {
     cluster.run_for(seconds(2.0));
     cluster.push_from_client("sender", &next, false).unwrap();
 }
+
+#[test]
+fn a_token_over_its_quota_supplies_the_parent_that_its_manifests_lack() {
+    let tuning = Tuning {
+        max_deferred_count_per_token: 10,
+        ..Tuning::default()
+    };
+    let mut cluster = Cluster::start_with(2, tuning);
+    cluster.connect_client("sender", "hub-a", WRITE_TOKEN);
+    let root = make_manifest("task", &[], None, &[]);
+    let parent = make_manifest("task", &[root.id], None, &[]);
+    let children = Vec::from_iter(
+        (0..11).map(|index| make_manifest(&format!("b{index}"), &[parent.id], None, &[])),
+    );
+    cluster
+        .push_from_client("sender", &children, false)
+        .unwrap();
+    cluster.run_for(seconds(2.0));
+    let result = cluster.push_from_client("sender", std::slice::from_ref(&root), false);
+    assert_eq!(result.unwrap_err().code, ErrorCode::QuotaExceeded);
+    cluster
+        .push_from_client("sender", &[root, parent], true)
+        .unwrap();
+    cluster.wait_until(|cluster| cluster.is_visible("hub-b", children[0].id));
+}
