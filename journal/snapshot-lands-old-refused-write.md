@@ -8,7 +8,7 @@
 
 **Fix.** A hub that knows of its rollback forgets the manifests that it started with, if a peer sends 2,048 refusals that it lacks. That peer then sends those that still wait. Every hub now sends its entries only after the peer's refusals have arrived, so outdated ones do not spread.
 
-Discarding them after every rollback was rejected: hubs that are all rolled back would lose every pending landing. Two hubs that are rolled back at once can still send each other such entries.
+Discarding them after every rollback was rejected: hubs that are all rolled back would lose every pending landing. Two hubs that are rolled back at once needed [a further fix](two-rolled-back-hubs-land-refused-write.md).
 
 **Cost.** One more round trip before the entries on each new connection between hubs.
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use weir_format::Id;
-use weir_protocol::{DeferredLandingMessage as Message, ErrorCode, SyncError};
+use weir_protocol::{DeferredLandingMessage as Message, ErrorCode, NodeState, SyncError};
 use weir_sync::{DeferredLandingEvent as Event, Request, Response};
 
 use super::refusals::RETAINED_REFUSAL_COUNT;
@@ -40,6 +40,32 @@ struct RefusalBarrier {
 
 /// For each peer that is being sent all entries, the nonce of the unanswered page and the start of the next.
 type Transfers = HashMap<String, (u64, Bound<Id>)>;
+
+/// The transfers whose peer has sent its refusals, and that have not sent their first entries.
+#[derive(Default)]
+struct ReadyTransfers {
+    peers: HashSet<String>,
+    /// The peers whose refusals this process has received.
+    answered_peers: HashSet<String>,
+}
+
+impl ReadyTransfers {
+    /// Removes and returns `peers`, unless `hub` is rolled back and lacks the refusals of a peer, which may outdate its entries.
+    fn take_peers(&mut self, hub: &HubHandle) -> HashSet<String> {
+        let shared = hub.shared();
+        let is_absent = |name: &String| name != hub.name() && !self.answered_peers.contains(name);
+        if shared.is_rolled_back()
+            && shared.get_state() == NodeState::Recovering
+            && shared
+                .get_membership()
+                .list_peers()
+                .any(|peer| is_absent(&peer.name))
+        {
+            return HashSet::new();
+        }
+        std::mem::take(&mut self.peers)
+    }
+}
 
 impl Replication {
     /// Sends `entries` to the connected peers, and returns once a member has stored them.
@@ -116,13 +142,14 @@ impl Replication {
     /// Handles the connections and messages of the peers, until `hub` stops.
     pub(super) async fn serve_peers(&self, hub: &HubHandle) {
         let (mut transfers, mut barrier) = (Transfers::new(), None);
+        let mut ready = ReadyTransfers::default();
         let receive_events = || {
             hub.driver
                 .run_request(Request::ReceiveDeferredLandings, Duration::MAX)
         };
         while let Ok(Response::DeferredLandings(events)) = receive_events().await {
             if let Err(error) = self
-                .handle_events(hub, events, &mut transfers, &mut barrier)
+                .handle_events(hub, events, &mut transfers, &mut ready, &mut barrier)
                 .await
             {
                 tracing::warn!(%error, "the deferred landings of a peer were not stored");
@@ -135,6 +162,7 @@ impl Replication {
         hub: &HubHandle,
         events: Vec<(String, Event)>,
         transfers: &mut Transfers,
+        ready: &mut ReadyTransfers,
         barrier: &mut Option<RefusalBarrier>,
     ) -> Result<(), NodeError> {
         // These share one fsync.
@@ -144,6 +172,7 @@ impl Replication {
             match event {
                 Event::Connected => {
                     *barrier = None;
+                    ready.peers.remove(&peer);
                     let entries =
                         run_blocking(hub, |landings| Ok(landings.list_refusals())).await?;
                     for page in entries.chunks(PAGE_REFUSAL_COUNT) {
@@ -162,7 +191,12 @@ impl Replication {
                     if let Some(&(page_nonce, start)) = transfers.get(&peer)
                         && page_nonce == nonce
                     {
-                        send_page(hub, peer, start, transfers).await?;
+                        if start == Bound::Unbounded {
+                            ready.answered_peers.insert(peer.clone());
+                            ready.peers.insert(peer);
+                        } else {
+                            send_page(hub, peer, start, transfers).await?;
+                        }
                     } else if let Some(barrier) = barrier
                         && barrier.nonce == nonce
                     {
@@ -204,6 +238,9 @@ impl Replication {
         }
         for (peer, nonce) in requests {
             send_message(hub, Some(&peer), Message::Stored { nonce }).await?;
+        }
+        for peer in ready.take_peers(hub) {
+            send_page(hub, peer, Bound::Unbounded, transfers).await?;
         }
         advance_barrier(hub, barrier, refusal_count).await
     }

@@ -5,15 +5,17 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use weir_lib::HubClient;
 use weir_node::{AdminConfig, HubConfig, get_unix_time};
 
 use super::client::Reply;
 use super::events::EventStream;
 use super::{Api, build_manifest, hash_blob};
+use crate::backups::run_while_stopped;
 use crate::stalls::inject_fault;
 use crate::support::hubs::generate_bytes;
 use crate::support::proxy::{BLOCKED, Network, Proxy};
-use crate::support::{Cluster, collect_field, get_string, wait_until};
+use crate::support::{Cluster, TEST_TIMEOUT, collect_field, get_string, wait_until};
 
 /// Returns a manifest on `branch` whose message is `text`, and that writes `text` to `path`.
 fn build_commit(branch: &str, parents: &[&str], path: &str, text: &str) -> Value {
@@ -864,6 +866,54 @@ fn a_rolled_back_hub_does_not_land_a_deferred_write_whose_refusal_its_peers_have
             "{restored_names:?}"
         );
     }
+}
+
+#[test]
+fn two_rolled_back_hubs_send_each_other_no_deferred_write_whose_refusal_is_dropped() {
+    let cluster = Cluster::start(5);
+    run_while_stopped(&cluster, "cp -a cluster/hub-4.data .");
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let allow_token = |pattern| {
+        cluster
+            .run_admin_command(&["branch", "protect", "main", "--allow-token", pattern])
+            .expect_success();
+    };
+    let [root, _] = write_deferred_commit(&cluster);
+    let wait_for_entries = |entry_count| {
+        for name in cluster.list_hub_names() {
+            wait_until("the hub has the entries", || {
+                count_entries(&cluster, &format!("{name}.data/deferred-landings")) == entry_count
+            });
+        }
+    };
+    wait_for_entries(2);
+    allow_token("nobody");
+    run_while_stopped(&cluster, "cp -a cluster/hub-5.data .");
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let api = Api::connect(&cluster, "hub-1");
+    api.send("POST", "/v1/blobs", b"late").expect_json();
+    wait_for_entries(0);
+    allow_token("*");
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    cluster.stop();
+    let directory = cluster.get_directory();
+    for name in ["hub-1", "hub-2", "hub-3"] {
+        // The file as it is after many later refusals.
+        let path = directory.join(format!("{name}.data/refused-landings"));
+        std::fs::write(path, generate_bytes("refusals", 4096 * 64)).unwrap();
+    }
+    for name in ["hub-4.data", "hub-5.data"] {
+        std::fs::remove_dir_all(directory.join(name)).unwrap();
+        std::fs::rename(cluster.get_root().join(name), directory.join(name)).unwrap();
+    }
+    let _hubs = ["hub-4", "hub-5"].map(|name| cluster.spawn_hub(name));
+    let admin = AdminConfig::load(&directory.join("admin.toml")).unwrap();
+    wait_until("the two hubs are connected", || {
+        HubClient::connect(&admin.client, "hub-4", TEST_TIMEOUT)
+            .and_then(|hub| hub.get_status())
+            .is_ok_and(|status| status.node.peers.iter().any(|peer| peer.connected))
+    });
+    assert_eq!(finish_deferred_landings(&cluster), root);
 }
 
 #[test]
