@@ -7,7 +7,11 @@ A daemon's reads stalled for 4 to 5 s or more each time its tolerance of lagging
 
 **Cause.** A regression of [the fix of stale reads](leaf-without-daemon-reads-stalled-hub.md). A lagging hub gets reads only after the others have been tried, and six silent hubs fill `MAX_CANDIDATE_COUNT` for their timeout of 5 s.
 
-**Open.** No fix was tried, for lack of time. The earlier fix stays, since a stale answer is worse than a wait.
-Ending the wait after 1 s should help, but would give stale answers again if a healthy hub takes longer to find.
+**Fix, for a daemon.** It starts the next search 10 s before its tolerance ends, and goes on reading meanwhile. It reads from a lagging hub no longer after a failed search than before, so no answer is older.
 
-**Test.** `a_read_in_a_partitioned_site_does_not_wait_for_the_silent_hubs` in crates/weir-sync/tests/protocol/landing/minority.rs is expected to fail.
+**Cost.** In such a site a daemon searches after about 20 s instead of 30.
+
+**Open, for a leaf's first read,** which is every command without a daemon. Until the connection timeout, a silent hub cannot be told from a distant or busy one that has newer commits.
+So any shorter wait gives a stale answer in the run in which that hub replies just after it. Dialing all hubs at once would still leave the 5 s of that timeout.
+
+**Tests,** in crates/weir-sync/tests/protocol/landing/minority.rs: `only_the_first_read_of_a_leaf_in_a_partitioned_site_waits` failed before. `a_read_in_a_partitioned_site_does_not_wait_for_the_silent_hubs` is expected to fail.

@@ -38,6 +38,8 @@ const MAX_MISSED_HEARTBEAT_COUNT: u32 = 2;
 const SILENCE_BACKOFF_DURATION: Duration = Duration::from_secs(10);
 /// How long the leaf accepts lagging hubs after it has found no other, as when most voters are down.
 const LAG_TOLERANCE_DURATION: Duration = Duration::from_secs(30);
+/// How long before the end of that time the next search starts, so that no read waits for its silent hubs.
+const LAG_SEARCH_DURATION: Duration = Duration::from_secs(10);
 
 /// What the rest of the leaf is waiting for at the current hub.
 pub(super) struct HubUsage<'a> {
@@ -186,7 +188,7 @@ impl HubLinks {
     /// it is asked only after every other has been tried.
     pub(crate) fn get_readable_connection(&self, replica: &Replica) -> Option<ConnectionId> {
         let link = self.current.as_ref()?;
-        if !self.is_acceptable(replica, link) && self.failure_count + 1 < self.order.len() {
+        if !self.is_acceptable_at(replica.now, link) && self.failure_count + 1 < self.order.len() {
             return None;
         }
         link.get_small_connection()
@@ -357,9 +359,13 @@ impl HubLinks {
     }
 
     fn is_acceptable(&self, replica: &Replica, link: &Link) -> bool {
+        self.is_acceptable_at(replica.now + LAG_SEARCH_DURATION, link)
+    }
+
+    fn is_acceptable_at(&self, time: Time, link: &Link) -> bool {
         link.state == Some(NodeState::Serving)
             && (!link.is_lagging
-                || replica.now < self.lag_tolerance_end_time
+                || time < self.lag_tolerance_end_time
                 || (self.accepts_lagging_preferred_hub
                     && self.preferred_hub.as_ref() == Some(&link.hub.name)))
     }

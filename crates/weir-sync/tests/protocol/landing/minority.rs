@@ -46,9 +46,8 @@ fn leaf_that_starts_at_a_minority_confirms_tips() {
     assert_eq!(cluster.confirm_tip("leaf"), Ok(Some(root)));
 }
 
-#[test]
-#[should_panic(expected = "known issue: a read in a partitioned site waits for the silent hubs")]
-fn a_read_in_a_partitioned_site_does_not_wait_for_the_silent_hubs() {
+/// Starts a leaf in a site with 4 of 12 hubs, which reaches none of the others.
+fn start_leaf_in_partitioned_site() -> Cluster {
     let (mut cluster, _) = Cluster::start_with_root(12);
     let hubs = Vec::from_iter(('a'..='l').map(|letter| format!("hub-{letter}")));
     let remote_hubs = Vec::from_iter(hubs[..8].iter().map(String::as_str));
@@ -57,6 +56,25 @@ fn a_read_in_a_partitioned_site_does_not_wait_for_the_silent_hubs() {
     }
     cluster.run_for(seconds(10.0));
     cluster.start_leaf("leaf", "hub-i");
+    cluster
+}
+
+#[test]
+fn only_the_first_read_of_a_leaf_in_a_partitioned_site_waits() {
+    let mut cluster = start_leaf_in_partitioned_site();
+    cluster.request("leaf", Request::Pull).unwrap();
+    for _ in 0..150 {
+        cluster.run_for(seconds(1.0));
+        let start_time = cluster.network.now;
+        cluster.request("leaf", Request::Pull).unwrap();
+        assert!(cluster.network.now < start_time + seconds(0.5));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a read in a partitioned site waits for the silent hubs")]
+fn a_read_in_a_partitioned_site_does_not_wait_for_the_silent_hubs() {
+    let mut cluster = start_leaf_in_partitioned_site();
     let start_time = cluster.network.now;
     cluster.request("leaf", Request::Pull).unwrap();
     assert!(
