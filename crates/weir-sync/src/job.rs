@@ -94,6 +94,8 @@ pub(crate) enum Output {
     Hub(HubOutput),
     /// A leaf's acknowledged writes, to ask a hub about.
     AuditPageRead(crate::leaf::AuditPage),
+    /// The writes in a leaf's outbox that need its damaged artifacts.
+    BlockedWritesFound(crate::leaf::BlockedWrites),
     /// A write in a leaf's outbox was read back.
     OutboxRead {
         lane: Lane,

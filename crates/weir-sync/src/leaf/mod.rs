@@ -28,6 +28,7 @@ use weir_store::{Store, StoreError, StoreWriter};
 
 pub use self::failover::load_membership;
 use self::loss_recovery::LossRecovery;
+pub(crate) use self::outbox::BlockedWrites;
 pub(crate) use self::outbox_audit::AuditPage;
 pub use self::own_commits::{list_inherited_commits, list_unresolvable_commits};
 pub use self::scope::EpochBoundary;
@@ -151,6 +152,9 @@ impl Leaf {
                 Event::JobFinished(Output::AuditPageRead(page)) => {
                     self.outbox.finish_audit_read(&mut self.replica, page)
                 }
+                Event::JobFinished(Output::BlockedWritesFound(blocked)) => self
+                    .outbox
+                    .finish_blocked_search(&mut self.replica, blocked),
                 Event::JobFinished(output) => {
                     unreachable!("a leaf starts no job that returns {output:?}")
                 }

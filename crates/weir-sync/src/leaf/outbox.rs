@@ -3,6 +3,7 @@
 //! The writes are the stream [`Origin::OUTBOX`] in the log, and a note holds the end of its acknowledged prefix. A
 //! write is sent while its local fsync runs. Its sequence number is the request id of its push.
 
+mod blocked;
 mod unresolvable;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use weir_format::{Id, Kind, Lane, Origin, Reference};
 use weir_store::{StoreError, VerifiedRecords};
 
+pub(crate) use self::blocked::BlockedWrites;
 use self::unresolvable::{UnresolvableWrites, make_unresolvable_error};
 use super::bulk_writes::BulkWrites;
 use super::metadata::AcknowledgedWrites;
@@ -49,6 +51,7 @@ pub(super) struct Outbox {
     unresolvable: UnresolvableWrites,
     pub coverage: OutboxCoverage,
     damage_queries: DamageQueries,
+    is_searching_blocked: bool,
     waiters: OutboxWaiters,
     last_hubs: Vec<String>,
     /// The end of the acknowledged prefix in the note.
@@ -558,7 +561,8 @@ impl Outbox {
         references: &[Reference],
     ) {
         if self.damage_queries.handle_answer(request_id, references) {
-            return self.fail_blocked_waiters(replica);
+            self.fail_blocked_waiters(replica, &BTreeSet::new());
+            return self.begin_blocked_search(replica);
         }
         let covered_sequence = self.coverage.get_confirmed_sequence();
         let mut absent = references.to_vec();
@@ -630,14 +634,18 @@ impl Outbox {
             self.fail_waiters(replica, sequence, &error);
         }
         self.last_error = Some(error);
-        self.fail_blocked_waiters(replica);
+        self.fail_blocked_waiters(replica, &BTreeSet::new());
     }
 
-    /// Fails the waiters for which only a damaged write remains, and writes that the hub rejects without it.
-    fn fail_blocked_waiters(&mut self, replica: &mut Replica) {
+    /// Fails the waiters for which only a damaged write remains, and writes that the hub rejects without it or that
+    /// are among `blocked_sequences`.
+    fn fail_blocked_waiters(&mut self, replica: &mut Replica, blocked_sequences: &BTreeSet<u64>) {
         let mut first_damage = None;
         let mut first_live_sequence = u64::MAX;
         for (&sequence, write) in &self.writes {
+            if write.damage.is_none() && blocked_sequences.contains(&sequence) {
+                continue;
+            }
             if write.rejection_count == 0 || !(write.lacks_dependency || write.damage.is_some()) {
                 first_live_sequence = sequence;
                 break;

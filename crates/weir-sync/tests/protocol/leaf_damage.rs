@@ -268,26 +268,39 @@ fn a_pull_does_not_succeed_on_a_store_that_failed_during_a_promotion() {
 }
 
 #[test]
-#[should_panic(expected = "the push reports the damage")]
 fn a_damaged_write_fails_a_push_while_the_hub_receives_bulk_data() {
-    let mut cluster = Cluster::start(2);
-    cluster.start_leaf("other", "hub-a");
-    start_offline_leaf(&mut cluster);
-    let blob = make_blob(0, 200);
-    let manifest = make_manifest("damaged", &[], None, &[blob.reference()]);
-    cluster.write("leaf", std::slice::from_ref(&blob));
-    cluster.write("leaf", &[manifest]);
-    damage_leaf(&mut cluster, &[".log"], &blob.payload);
-    cluster.start_leaf("leaf", "hub-a");
-    let request_id = cluster.begin_request("leaf", Request::WaitUntilAcknowledged);
-    for seed in 1..=10 {
-        cluster.write("other", &[make_blob(seed, 2 << 20)]);
-        cluster.run_for(seconds(3.0));
+    for has_own_write in [true, false] {
+        let mut cluster = Cluster::start(2);
+        cluster.start_leaf("other", "hub-a");
+        start_offline_leaf(&mut cluster);
+        let blob = make_blob(0, 200);
+        let manifest = make_manifest("damaged", &[], None, &[blob.reference()]);
+        if has_own_write {
+            cluster.write("leaf", std::slice::from_ref(&blob));
+            cluster.write("leaf", std::slice::from_ref(&manifest));
+        } else {
+            cluster.write("leaf", &[blob.clone(), manifest.clone()]);
+        }
+        let child_id = cluster.commit("leaf", "damaged", &[manifest.id]);
+        let unrelated_id = cluster.commit("leaf", "unrelated", &[]);
+        let last_id = cluster.commit("leaf", "damaged", &[child_id]);
+        damage_leaf(&mut cluster, &[".log"], &blob.payload);
+        cluster.start_leaf("leaf", "hub-a");
+        let request_id = cluster.begin_request("leaf", Request::WaitUntilAcknowledged);
+        for seed in 1..=10 {
+            cluster.write("other", &[make_blob(seed, 2 << 20)]);
+            cluster.run_for(seconds(3.0));
+        }
+        assert!(
+            cluster.has_reply("leaf", request_id),
+            "the push reports the damage"
+        );
+        let error = cluster.wait_for_reply("leaf", request_id).unwrap_err();
+        assert_eq!(error.code, ErrorCode::DamagedWrite);
+        assert!(cluster.is_visible("hub-b", unrelated_id));
+
+        cluster.write("leaf", &[blob]);
+        cluster.push("leaf");
+        assert!(cluster.is_visible("hub-b", last_id));
     }
-    assert!(
-        cluster.has_reply("leaf", request_id),
-        "the push reports the damage"
-    );
-    let error = cluster.wait_for_reply("leaf", request_id).unwrap_err();
-    assert_eq!(error.code, ErrorCode::DamagedWrite);
 }
