@@ -97,5 +97,7 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
 - `a_hub_that_was_down_does_not_land_a_deferred_write_again_on_a_new_branch_of_its_name` polled until two hubs agreed. It again reads the restarted hub once, and compares with an id that is known in advance.
 - When [the refusal after a reverted fast-forward](reverted-fast-forward-is-continued.md) was undone, its own test went too, and the earlier one is an expected failure again.
 - `deleted_branch_does_not_mean_its_earlier_landing` and `landed_branch_takes_a_diverged_push_only_if_it_is_forced_and_can_be_deleted` first fetch the landed branch by name, since [a push sees only those](pushes-see-every-landed-branch.md).
-  A tester (a model) found that looser: without the fetch, the first forced push is refused, and a deletion finds no ref.
+  A tester (a model) found that looser: without the fetch, the first forced push is refused, and a deletion finds no ref. Both fetches are gone again.
+- Since [a pushed branch stays listed](pushes-see-every-landed-branch.md), the tests of a pruning push and of a lease on an absent branch use an agent's branch, and the test of conflicting names prunes once more.
+  The expected failure that a pruning push keeps a listed branch was wrong, since a stock remote deletes it. A comparison with one replaced it.
 - `merge_moves_main_past_a_fork_point_whose_time_is_in_the_future` briefly asserted only after a further commit. Two testers found that looser, and it now asserts at both points.

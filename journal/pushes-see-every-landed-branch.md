@@ -7,11 +7,19 @@ With 256 of them, a push and a fetch took 1,552 ms instead of 258 ms.
 
 **Cause.** Each push listed every landed branch that had ever been pushed or named, before the open ones. The next fetch deleted those refs again.
 
-**Fix.** A push is shown only the last 16 that were named after their landing, for ten minutes. A refused push names its branch too. An open branch, or a more recent name, takes precedence.
+**The first fix** showed a push only the last 16 that were named after their landing, for ten minutes. Fetches and pushes still disagreed in that time, so a lease failed, and a mirror push deleted the name.
+A tester (a model) found that `git pull --prune; git push --force-with-lease` failed on each repeat. A forced push was also refused once, and a deletion found no ref, unless a fetch by name preceded them.
 
-**Cost.** A forced, diverged push to a landed branch is refused once, unless a fetch by name precedes it. Two tests gained that fetch.
+**No rule without memory exists.** A forced and an unforced push send the same bytes, and so do a deletion and a pruning push. Only the client can tell them apart, and only for a branch that it is shown.
+That listing precedes the push's names, and a lease compares it with the last fetch. So a server that forgets nothing must list every landed branch, of which a fleet has millions,
+and one that lists none must accept [every diverged push](landed-branch-accepts-non-fast-forward.md) or none.
 
-**Open.** In those ten minutes a lease still fails, and a pruning push deletes the name. The protocol says neither whether a push is forced nor, at the listing, which refs it will update, so all clients get one listing.
+**Fix.** Fetches and pushes get one listing, without a timer. It has the last 256 branches that git pushed to this server, also after they have landed and after a restart, and the last 16 that clients named after their landing.
+An open branch takes precedence over a landed one that git cannot hold beside it.
 
-**Tests** in crates/weir/tests/e2e/git_server/branches.rs: `landed_branch_does_not_hide_a_branch_with_a_conflicting_name_from_a_push`, `lease_on_the_absence_of_a_landed_branch_holds` and `pruning_push_keeps_a_landed_branch`.
-`pruning_push_keeps_a_landed_branch_that_was_just_fetched_by_name` is an expected failure. No test checks the time.
+**Cost.** `git fetch --prune` no longer drops a pushed branch when it lands, and `git push --prune` from a clone without it deletes it. A stock remote does both.
+After `docs` has landed, a clone needs a `git fetch --prune` to track a new `docs/api`; a stock remote refuses that branch until `docs` is deleted.
+Each listing looks up the heads of up to 272 more branches. COST
+
+**Tests** in crates/weir/tests/e2e/git_server/landed_branches.rs. `pushed_branch_behaves_as_on_a_stock_remote_after_it_has_landed` runs each command against the server and a bare repository, and compares the exit status,
+the listing and the remote-tracking branch.

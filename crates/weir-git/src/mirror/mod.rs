@@ -90,7 +90,7 @@ impl Mirror {
         bridge.create_absent_repository(&git_directory, &tips.collect(), &SETTINGS)?;
         let repository = GitRepository(&git_directory);
         let refs = MirrorRefs::load(&repository)?;
-        let named_refs = NamedRefs::from_names(refs.iterate_names(BRANCH_PREFIX));
+        let named_refs = NamedRefs::load(&git_directory, refs.iterate_names(BRANCH_PREFIX))?;
         Ok(Self {
             id_map: IdMap::open(&git_directory)?,
             lfs_store: LfsStore::open(&repository)?,
@@ -125,8 +125,7 @@ impl Mirror {
     /// Returns the heads of the unprotected branches that [`Mirror::advertise`] lists.
     pub fn list_advertised_heads(&self, bridge: &Bridge<'_>) -> Result<Vec<Id>> {
         let named_refs = &mut self.state.lock().named_refs;
-        let prefixes = named_refs.list_push_prefixes(bridge)?;
-        let mut selection = Selection::build(bridge, &prefixes, named_refs)?;
+        let mut selection = Selection::build(bridge, &[BRANCH_PREFIX.to_owned()], named_refs)?;
         selection
             .heads
             .retain(|name, _| !selection.protected_names.contains(name));
@@ -145,11 +144,7 @@ impl Mirror {
         let mut state = needs_update.then(|| self.state.lock());
         let mut arguments = Vec::new();
         if let Some(state) = &mut state {
-            let prefixes = match service {
-                Service::ReceivePack => state.named_refs.list_push_prefixes(bridge)?,
-                _ => vec![BRANCH_PREFIX.to_owned()],
-            };
-            let mut heads = self.update_refs(bridge, state, &prefixes)?;
+            let mut heads = self.update_refs(bridge, state, &[BRANCH_PREFIX.to_owned()])?;
             if service == Service::ReceivePack {
                 heads.retain(|_, head| hidden_heads.contains(head));
                 for name in state.refs.protected_names.iter().chain(heads.keys()) {

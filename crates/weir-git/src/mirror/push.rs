@@ -180,12 +180,11 @@ impl PushImporter<'_> {
             if let (Ok(()), Some(new_id)) = (&outcome, &update.new_id) {
                 transaction += &format!("create {} {new_id}\n", update.name);
                 accepted_names.insert(update.name.clone());
-                if update.name.starts_with(BRANCH_PREFIX) {
-                    self.mirror.state.lock().named_refs.insert(&update.name);
-                }
             }
             outcomes.push(outcome);
         }
+        let names = accepted_names.iter();
+        self.mirror.state.lock().named_refs.record_push(names)?;
         self.repository
             .run(&["update-ref", "--stdin"], transaction.as_bytes())?;
         let prepared = self.prepare_commits(updates, &mut outcomes)?;

@@ -5,13 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
-use std::time::{Duration, Instant};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use lru::LruCache;
 use weir_format::{Id, validate_branch};
 
 use super::BRANCH_PREFIX;
 use crate::export::{check_ref_name, find_landed_source};
+use crate::process::join_lines;
 use crate::{Bridge, Result};
 
 /// `refs/weir/ID` is the commit of the manifest ID.
@@ -19,55 +21,81 @@ pub(super) const MANIFEST_NAMESPACE: &str = "refs/weir/";
 /// A prefix with more open heads than this lists only protected branches and [`NamedRefs`].
 const MAX_LISTED_HEAD_COUNT: usize = 1000;
 const MAX_NAMED_REF_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
-/// How long pushes are shown a landed branch that a client has named. A fetch does not list it, so meanwhile a lease
-/// on its absence fails, and `git push --prune` deletes it.
-const LANDED_REF_LIFETIME: Duration = Duration::from_secs(600);
-/// How many such branches a push is shown. It writes their refs, and the next fetch deletes them.
-const MAX_LANDED_REF_COUNT: usize = 16;
+const MAX_FETCHED_LANDED_REF_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+/// Has the names of `NamedRefs::pushed`, oldest first, one on each line.
+const PUSHED_NAMES_FILE_NAME: &str = "weir-pushed-refs";
 
-/// The branches that clients have fetched by name or pushed most recently, as ref names. One that had no open head
-/// then has the time of that request.
-pub(super) struct NamedRefs(LruCache<String, Option<Instant>>);
-
-impl NamedRefs {
-    pub(super) fn from_names<'a>(names: impl Iterator<Item = &'a String>) -> Self {
-        let mut named_refs = Self(LruCache::new(MAX_NAMED_REF_COUNT));
-        for name in names {
-            named_refs.insert(name);
-        }
-        named_refs
-    }
-
-    /// Returns the prefixes whose refs a push is shown. Only git knows whether a push is forced, so they include the
-    /// landed branches that clients have just named, unless git cannot hold one beside an open or more recent one.
-    pub(super) fn list_push_prefixes(&mut self, bridge: &Bridge<'_>) -> Result<Vec<String>> {
-        let mut landed_names = Vec::new();
-        for (name, request_time) in &self.0 {
-            if request_time.is_some_and(|time| time.elapsed() < LANDED_REF_LIFETIME)
-                && !has_open_head(bridge, name)?
-            {
-                landed_names.push(name.clone());
-            }
-        }
-        landed_names.truncate(MAX_LANDED_REF_COUNT);
-        let mut prefixes = vec![BRANCH_PREFIX.to_owned()];
-        if !landed_names.is_empty() {
-            let mut used_names = Selection::build(bridge, &prefixes, self)?.used_names;
-            prefixes.extend(landed_names.into_iter().filter(|name| {
-                check_ref_name(name, &used_names).is_ok() && used_names.insert(name.clone())
-            }));
-        }
-        Ok(prefixes)
-    }
-
-    pub(super) fn insert(&mut self, name: &str) {
-        self.0.put(name.to_owned(), None);
-    }
+/// The branches that clients have fetched by name or pushed most recently, as ref names.
+pub(super) struct NamedRefs {
+    /// Listed while they are open, however many others are.
+    recent: LruCache<String, ()>,
+    /// Listed also after they have landed, as by any git remote.
+    pushed: LruCache<String, CachedSource>,
+    /// Named after they had landed, and listed since then.
+    landed: LruCache<String, CachedSource>,
+    pushed_names_path: PathBuf,
 }
 
-fn has_open_head(bridge: &Bridge<'_>, name: &str) -> Result<bool> {
-    let branch = name.strip_prefix(BRANCH_PREFIX);
-    Ok(!bridge.store.list_heads(branch, true)?.is_empty())
+/// The result of [`find_landed_source`] for `head_ids`. For a reused name, that walks the history between its landings.
+#[derive(Default)]
+struct CachedSource {
+    head_ids: Vec<Id>,
+    source: Option<Id>,
+}
+
+impl NamedRefs {
+    /// `names` are the branches of the mirror in `git_directory`.
+    pub(super) fn load<'a>(
+        git_directory: &Path,
+        names: impl Iterator<Item = &'a String>,
+    ) -> Result<Self> {
+        let mut named_refs = Self {
+            recent: LruCache::new(MAX_NAMED_REF_COUNT),
+            pushed: LruCache::new(MAX_NAMED_REF_COUNT),
+            landed: LruCache::new(MAX_FETCHED_LANDED_REF_COUNT),
+            pushed_names_path: git_directory.join(PUSHED_NAMES_FILE_NAME),
+        };
+        for name in names {
+            named_refs.recent.put(name.clone(), ());
+        }
+        let content = match fs::read(&named_refs.pushed_names_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            result => result?,
+        };
+        for name in String::from_utf8_lossy(&content).lines() {
+            named_refs.insert_pushed_name(name);
+        }
+        Ok(named_refs)
+    }
+
+    /// Adds the branches among the ref `names` of a push. A crash can lose some, which are then fetched by name.
+    pub(super) fn record_push<'a>(
+        &mut self,
+        names: impl Iterator<Item = &'a String>,
+    ) -> Result<()> {
+        names.for_each(|name| self.insert_pushed_name(name));
+        let names = self.pushed.iter().rev().map(|(name, _)| name.clone());
+        Ok(fs::write(&self.pushed_names_path, join_lines(names))?)
+    }
+
+    /// Also drops the names that git cannot hold beside `name`, so that they do not return after its deletion.
+    fn insert_pushed_name(&mut self, name: &str) {
+        if parse_branch(name).is_none() {
+            return;
+        }
+        let is_below = |path: &str, directory: &str| {
+            (path.strip_prefix(directory)).is_some_and(|suffix| suffix.starts_with('/'))
+        };
+        for names in [&mut self.pushed, &mut self.landed] {
+            let others = names.iter().map(|(other, _)| other);
+            let conflicts = others.filter(|other| is_below(name, other) || is_below(other, name));
+            for other in Vec::from_iter(conflicts.cloned()) {
+                names.pop(&other);
+            }
+        }
+        self.recent.put(name.to_owned(), ());
+        self.pushed.put(name.to_owned(), CachedSource::default());
+    }
 }
 
 /// The refs of one request.
@@ -84,6 +112,8 @@ pub(super) struct Selection {
 
 impl Selection {
     /// Selects the protected branches, the refs that are one of `prefixes`, and then those that start with one.
+    ///
+    /// Fetches and pushes get the same selection: git compares the two for a lease, and for `--mirror`.
     pub(super) fn build(
         bridge: &Bridge<'_>,
         prefixes: &[String],
@@ -111,14 +141,15 @@ impl Selection {
         for name in prefixes {
             if !selection.heads.contains_key(name)
                 && !selection.committed_names.contains(name)
-                && let Some(head) = find_named_head(bridge, name)?
+                && let Some(head) = find_named_head(bridge, name, &mut CachedSource::default())?
             {
                 selection.add_ref(name, head);
-                // A push's listing of a landed branch is no request for it.
-                let is_listing = prefixes[0] == BRANCH_PREFIX && named_refs.0.contains(name);
-                if name.starts_with(BRANCH_PREFIX) && !is_listing {
-                    let request_time = (!has_open_head(bridge, name)?).then(Instant::now);
-                    named_refs.0.put(name.clone(), request_time);
+                if let Some(branch) = parse_branch(name) {
+                    named_refs.recent.put(name.clone(), ());
+                    if bridge.store.list_heads(Some(branch), true)?.is_empty() {
+                        let landed = &mut named_refs.landed;
+                        landed.get_or_insert(name.clone(), CachedSource::default);
+                    }
                 }
             }
         }
@@ -129,7 +160,31 @@ impl Selection {
                 selection.add_open_branches(bridge, branch_prefix, named_refs)?;
             }
         }
+        selection.add_retained_branches(bridge, prefixes, named_refs)?;
         Ok(selection)
+    }
+
+    /// Adds the `landed` and `pushed` ones of `named_refs` that start with one of `prefixes`, if git can hold them.
+    /// Only git knows whether a push is forced, so it must be shown a landed branch to check the ancestry.
+    fn add_retained_branches(
+        &mut self,
+        bridge: &Bridge<'_>,
+        prefixes: &[String],
+        named_refs: &mut NamedRefs,
+    ) -> Result<()> {
+        let NamedRefs { landed, pushed, .. } = named_refs;
+        for (name, cache) in landed.iter_mut().chain(pushed) {
+            if prefixes.iter().any(|prefix| name.starts_with(prefix))
+                && !self.heads.contains_key(name)
+                && !self.protected_names.contains(name)
+                && check_ref_name(name, &self.protected_names).is_ok()
+                && check_ref_name(name, &self.used_names).is_ok()
+                && let Some(head) = find_named_head(bridge, name, cache)?
+            {
+                self.add_ref(name, head);
+            }
+        }
+        Ok(())
     }
 
     fn add_open_branches(
@@ -143,7 +198,7 @@ impl Selection {
             .list_open_heads(prefix, MAX_LISTED_HEAD_COUNT + 1)?;
         if heads.len() > MAX_LISTED_HEAD_COUNT {
             heads.clear();
-            for (name, _) in &named_refs.0 {
+            for (name, ()) in &named_refs.recent {
                 let branch = &name[BRANCH_PREFIX.len()..];
                 if branch.starts_with(prefix) && !self.heads.contains_key(name) {
                     heads.extend(bridge.store.list_heads(Some(branch), true)?);
@@ -178,22 +233,34 @@ impl Selection {
 }
 
 /// Returns what the ref `name` means, unless that is a tip. A landed branch means its last commit.
-fn find_named_head(bridge: &Bridge<'_>, name: &str) -> Result<Option<Id>> {
+fn find_named_head(
+    bridge: &Bridge<'_>,
+    name: &str,
+    cache: &mut CachedSource,
+) -> Result<Option<Id>> {
     if let Some(id) = name
         .strip_prefix(MANIFEST_NAMESPACE)
         .and_then(|id| id.parse().ok())
     {
         return Ok(bridge.is_visible(id)?.then_some(id));
     }
-    let Some(branch) = name
-        .strip_prefix(BRANCH_PREFIX)
-        .filter(|branch| validate_branch(branch).is_ok())
-    else {
+    let Some(branch) = parse_branch(name) else {
         return Ok(None);
     };
     let heads = bridge.store.list_heads(Some(branch), false)?;
-    match heads.iter().find(|head| !head.closed) {
-        Some(open_head) => Ok(Some(open_head.id)),
-        None => find_landed_source(bridge, &heads),
+    if let Some(open_head) = heads.iter().find(|head| !head.closed) {
+        return Ok(Some(open_head.id));
     }
+    let head_ids = Vec::from_iter(heads.iter().map(|head| head.id));
+    if cache.head_ids != head_ids {
+        let source = find_landed_source(bridge, &heads)?;
+        *cache = CachedSource { head_ids, source };
+    }
+    Ok(cache.source)
+}
+
+/// Returns the branch of the ref `name`, if it has a valid one.
+fn parse_branch(name: &str) -> Option<&str> {
+    name.strip_prefix(BRANCH_PREFIX)
+        .filter(|branch| validate_branch(branch).is_ok())
 }

@@ -1,6 +1,7 @@
 //! Stock git clients against `git serve`.
 
 mod branches;
+mod landed_branches;
 mod lfs;
 mod mirror;
 mod tags;

@@ -318,12 +318,10 @@ fn landed_branch_does_not_mean_a_newer_head_that_was_abandoned() {
 
 #[test]
 fn deleted_branch_does_not_mean_its_earlier_landing() {
-    let (_cluster, agent, server, person) = start_repository(2);
+    let (_cluster, agent, _server, person) = start_repository(2);
     let parent = person.run_git(&["rev-parse", "main"]);
     push_commit_with_time(&person, "landed", 10, &parent);
     land_and_wait_until_closed(&agent);
-    server.leaf.run_json(&["pull"]);
-    person.run_git(&["fetch", "origin", "task"]);
     push_commit_with_time(&person, "amended", 20, &parent);
     person.run_git(&["push", "origin", ":task"]);
     person.expect_failure(&["fetch", "origin", "task"], "couldn't find remote ref");
@@ -385,7 +383,7 @@ fn landed_branch_does_not_mean_an_earlier_deletion_of_a_newer_commit() {
     assert_eq!(person.run_git(&["rev-parse", "FETCH_HEAD"]), expected);
 }
 
-fn land_and_wait_until_closed(agent: &crate::support::Agent) {
+pub(super) fn land_and_wait_until_closed(agent: &crate::support::Agent) {
     agent.run_json(&["pull"]);
     agent.run_json(&["checkout", "task"]);
     agent.run_json(&["land"]);
@@ -396,7 +394,7 @@ fn land_and_wait_until_closed(agent: &crate::support::Agent) {
 
 #[test]
 fn landed_branch_takes_a_diverged_push_only_if_it_is_forced_and_can_be_deleted() {
-    let (_cluster, agent, server, person) = start_repository(2);
+    let (_cluster, agent, _server, person) = start_repository(2);
     let parent = person.run_git(&["rev-parse", "main"]);
     let diverged = push_commit_with_time(&person, "diverged", 10, &parent);
     push_commit_with_time(&person, "landed", 20, &parent);
@@ -405,8 +403,6 @@ fn landed_branch_takes_a_diverged_push_only_if_it_is_forced_and_can_be_deleted()
     person.expect_failure(&["push", "origin", &refspec], "rejected");
     person.run_git(&["push", "--force", "origin", &refspec]);
     land_and_wait_until_closed(&agent);
-    server.leaf.run_json(&["pull"]);
-    person.run_git(&["fetch", "origin", "task"]);
     person.run_git(&["push", "origin", ":task"]);
     person.expect_failure(&["fetch", "origin", "task"], "couldn't find remote ref");
 }
@@ -539,62 +535,14 @@ fn landed_branch_does_not_hide_a_branch_with_a_conflicting_name_from_a_push() {
         let refspec = format!("HEAD:refs/heads/{open}");
         person.commit_file("work", open);
         person.run_git(&["push", "origin", &refspec]);
+        // A stock remote refuses that push until `landed` is deleted. Its remote-tracking branch must go either way.
+        person.run_git(&["fetch", "--prune"]);
         person.run_git(&["commit", "--amend", "-m", "Amended"]);
         person.run_git(&["push", "--force-with-lease", "origin", &refspec]);
         person.run_git(&["push", "origin", "--delete", open]);
     }
     land_branch("docs/guide");
     person.run_git(&["push", "origin", "--delete", "docs/guide"]);
-}
-
-/// Lands `task`, and returns whether `git push --prune` from a clone without it keeps it.
-fn is_landed_branch_kept_by_pruning(is_fetched_by_name: bool) -> bool {
-    let (_cluster, agent, server, person) = start_repository(2);
-    push_commit_with_time(
-        &person,
-        "landed",
-        10,
-        &person.run_git(&["rev-parse", "main"]),
-    );
-    land_and_wait_until_closed(&agent);
-    server.leaf.run_json(&["pull"]);
-    person.run_git(&["branch", "-D", "task"]);
-    if is_fetched_by_name {
-        person.run_git(&["fetch", "origin", "task"]);
-    }
-    person.run_git(&["push", "--prune", "origin", "refs/heads/*:refs/heads/*"]);
-    person.try_git(&["fetch", "origin", "task"]).exit_status == Some(0)
-}
-
-#[test]
-fn pruning_push_keeps_a_landed_branch() {
-    assert!(is_landed_branch_kept_by_pruning(false));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a pruning push deletes a landed branch")]
-fn pruning_push_keeps_a_landed_branch_that_was_just_fetched_by_name() {
-    assert!(
-        is_landed_branch_kept_by_pruning(true),
-        "known issue: a pruning push deletes a landed branch"
-    );
-}
-
-#[test]
-fn lease_on_the_absence_of_a_landed_branch_holds() {
-    let (_cluster, agent, server, person) = start_repository(2);
-    push_commit_with_time(
-        &person,
-        "landed",
-        10,
-        &person.run_git(&["rev-parse", "main"]),
-    );
-    land_and_wait_until_closed(&agent);
-    server.leaf.run_json(&["pull"]);
-    person.run_git(&["fetch", "--prune"]);
-    person.run_git(&["checkout", "task"]);
-    person.commit_file("more", "more");
-    person.run_git(&["push", "--force-with-lease", "origin", "task"]);
 }
 
 #[test]
