@@ -19,7 +19,7 @@ An open branch takes precedence over a landed one that git cannot hold beside it
 
 **Cost.** `git fetch --prune` no longer drops a pushed branch when it lands, and `git push --prune` from a clone without it deletes it. A stock remote does both.
 After `docs` has landed, a clone needs a `git fetch --prune` to track a new `docs/api`; a stock remote refuses that branch until `docs` is deleted.
-Each listing looks up the heads of up to 272 more branches. COST
+Each listing looks up the heads of up to 272 more branches. With 256 of them, a push and a fetch took 607 ms instead of 383 ms: the mean of ten, once, in a development build on an overloaded machine.
 
 **Tests** in crates/weir/tests/e2e/git_server/landed_branches.rs. `pushed_branch_behaves_as_on_a_stock_remote_after_it_has_landed` runs each command against the server and a bare repository, and compares the exit status,
 the listing and the remote-tracking branch.
