@@ -11,6 +11,4 @@ and it cannot help commits of weir, or those pushed before the other landing.
 
 **Test:** `reused_branch_name_means_the_commit_that_landed_last`, an expected failure.
 
-Another tester (a model) found the same if the first landing was of an empty manifest, and a child of its commit has an earlier date: that child does not descend from the manifest. No fix was written.
-From reading, comparing with the manifest's commit instead would let a deleted descendant outrank a branch that was rewound and then landed.
-`landed_branch_does_not_mean_its_earlier_empty_manifest` is an expected failure.
+The same after the landing of an empty manifest [is fixed](landed-branch-means-earlier-empty-landing.md).

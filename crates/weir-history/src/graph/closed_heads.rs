@@ -2,7 +2,7 @@
 
 use weir_format::{Id, ManifestHeader};
 
-use crate::{History, Result};
+use crate::{History, HistoryError, Result};
 
 /// Marks a manifest that only gives a branch a head, or closes one. In git it is its parent.
 pub const REF_EXTENSION: &str = "git-ref";
@@ -24,11 +24,8 @@ impl History {
         if heads.len() < 2 {
             return Ok(heads.first().copied());
         }
-        let is_landed_or_deleted = |header: &ManifestHeader| {
-            header.get_landed_source().is_some()
-                || (header.extensions.get(REF_EXTENSION))
-                    .is_some_and(|value| value == DELETED_REF_VALUE)
-        };
+        let is_landed_or_deleted =
+            |header: &ManifestHeader| header.get_landed_source().is_some() || is_deletion(header);
         let is_kept_by_git = |header: &ManifestHeader| {
             (header.extensions.get(REF_EXTENSION)).is_none_or(|value| value == DELETED_REF_VALUE)
         };
@@ -36,7 +33,10 @@ impl History {
         for is_eligible in [is_landed_or_deleted, is_kept_by_git] {
             for &head in &heads {
                 let is_later = match last_head {
-                    Some(last_head) => self.continues_closed_head(head, last_head)?,
+                    Some(last_head) => {
+                        self.continues_closed_head(head, last_head)?
+                            || self.continues_empty_landing(head, last_head, &heads)?
+                    }
                     None => true,
                 };
                 if is_later && is_eligible(self.read_manifest(head)?.header()) {
@@ -70,4 +70,36 @@ impl History {
                 && self.find_independent_heads(&[commit, head])? == [head],
         )
     }
+
+    /// Whether `earlier_head` closes a landed manifest that only points at a commit, and `head` a landed descendant of
+    /// that commit. After a deletion among `heads`, the commit may have been pushed later, so the times decide.
+    fn continues_empty_landing(&self, head: Id, earlier_head: Id, heads: &[Id]) -> Result<bool> {
+        let find_source =
+            |id| -> Result<_> { Ok(self.read_manifest(id)?.header().get_landed_source()) };
+        let skip_pointers = |id| match self.skip_ref_manifests(id) {
+            Err(HistoryError::HistoryMissing { .. }) => Ok(id),
+            result => result,
+        };
+        let Some(pointer) = find_source(earlier_head)? else {
+            return Ok(false);
+        };
+        let commit = skip_pointers(pointer)?;
+        if commit == pointer {
+            return Ok(false);
+        }
+        match find_source(head)? {
+            Some(source) if skip_pointers(source)? != commit => {}
+            _ => return Ok(false),
+        }
+        for &other in heads {
+            if is_deletion(self.read_manifest(other)?.header()) {
+                return Ok(false);
+            }
+        }
+        Ok(self.find_independent_heads(&[commit, head])? == [head])
+    }
+}
+
+fn is_deletion(header: &ManifestHeader) -> bool {
+    (header.extensions.get(REF_EXTENSION)).is_some_and(|value| value == DELETED_REF_VALUE)
 }

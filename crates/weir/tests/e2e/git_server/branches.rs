@@ -546,9 +546,8 @@ fn landed_branch_does_not_hide_a_branch_with_a_conflicting_name_from_a_push() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a landed branch means its earlier, empty landing")]
 fn landed_branch_does_not_mean_its_earlier_empty_manifest() {
-    let (_cluster, agent, server, person) = start_repository(2);
+    let (cluster, agent, server, person) = start_repository(2);
     person.run_git(&["push", "origin", "main:refs/heads/task"]);
     land_and_wait_until_closed(&agent);
     let expected =
@@ -556,9 +555,8 @@ fn landed_branch_does_not_mean_its_earlier_empty_manifest() {
     land_and_wait_until_closed(&agent);
     server.leaf.run_json(&["pull"]);
     person.run_git(&["fetch", "origin", "task"]);
-    assert_eq!(
-        person.run_git(&["rev-parse", "FETCH_HEAD"]),
-        expected,
-        "known issue: a landed branch means its earlier, empty landing"
-    );
+    assert_eq!(person.run_git(&["rev-parse", "FETCH_HEAD"]), expected);
+    for leaf in [&agent, &cluster.clone_agent("full", &[])] {
+        assert_eq!(read_file(leaf, "task", "work"), "");
+    }
 }
