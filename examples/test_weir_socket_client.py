@@ -49,6 +49,10 @@ class LeafClientTest(unittest.TestCase):
             changes = linked.run_operation("status")["changes"]
         self.assertEqual(changes, [{"path": "file", "kind": "deleted"}])
 
+    def test_tree_with_a_long_path_is_served(self) -> None:
+        leaf = self.clone_leaf("d" * 120)
+        self.assertEqual(leaf.run_operation("status")["changes"], [])
+
     def test_error_has_its_fields_and_leaves_the_connection_usable(self) -> None:
         unknown_id = "1" * 64
         with self.assertRaises(WeirError) as context:

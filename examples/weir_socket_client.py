@@ -11,6 +11,7 @@ docs/socket-api.md lists the operations.
 """
 
 import json
+import os
 import socket
 import sys
 from contextlib import AbstractContextManager
@@ -20,6 +21,20 @@ from weir_client import JsonObject, WeirError
 
 # The daemon sends a heartbeat every second, however long an operation takes.
 SILENCE_TIMEOUT_SECONDS = 30.0
+# The capacity of `sun_path` on Linux.
+MAX_SOCKET_PATH_BYTES = 107
+
+
+def connect_socket(connection: socket.socket, path: Path) -> None:
+    """Connects to the Unix socket at `path`, which may be of any length."""
+    if len(os.fsencode(path)) <= MAX_SOCKET_PATH_BYTES:
+        connection.connect(str(path))
+        return
+    descriptor = os.open(path.parent, os.O_PATH)
+    try:
+        connection.connect(f"/proc/self/fd/{descriptor}/{path.name}")
+    finally:
+        os.close(descriptor)
 
 
 class LeafClient(AbstractContextManager["LeafClient"]):
@@ -32,7 +47,7 @@ class LeafClient(AbstractContextManager["LeafClient"]):
         leaf_directory = leaf_link if leaf_link.is_symlink() else leaf_link.parent
         with socket.socket(socket.AF_UNIX) as connection:
             connection.settimeout(SILENCE_TIMEOUT_SECONDS)
-            connection.connect(str(leaf_directory / "daemon.sock"))
+            connect_socket(connection, leaf_directory / "daemon.sock")
             # The descriptor stays open until the stream is closed too.
             self.stream = connection.makefile("rwb")
 
