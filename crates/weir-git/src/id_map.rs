@@ -72,6 +72,11 @@ impl IdMap {
         Self { path, handle }
     }
 
+    /// Returns the git directory that has the map.
+    pub(crate) fn get_git_directory(&self) -> &Path {
+        self.path.parent().expect("the path ends in a file name")
+    }
+
     /// Returns the commit of the manifest `id`. git may have pruned it since.
     pub(crate) fn find_commit(&self, id: Id) -> Result<Option<ExportedCommit>> {
         self.read_entry(|transaction| {

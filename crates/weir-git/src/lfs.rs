@@ -14,6 +14,7 @@ use weir_os::files::allow_absence;
 
 use crate::Result;
 use crate::process::GitRepository;
+use crate::sync::sync_paths;
 
 /// The [`LfsChanges`] of an imported commit: for each, `+` or `-`, the path and a NUL byte.
 const LFS_EXTENSION: &str = "git-lfs";
@@ -197,7 +198,12 @@ impl LfsStore {
         let pointer = hasher.finish();
         let path = self.get_object_path(&pointer);
         fs::create_dir_all(path.with_file_name(""))?;
-        file.persist(path).map_err(io::Error::from)?;
+        file.persist(&path).map_err(io::Error::from)?;
+        sync_paths(
+            path.ancestors()
+                .skip(1)
+                .take_while(|ancestor| ancestor.starts_with(&self.directory)),
+        )?;
         Ok(pointer)
     }
 

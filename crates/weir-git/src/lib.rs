@@ -17,6 +17,7 @@ mod mirror;
 mod process;
 mod ref_manifests;
 mod stream;
+mod sync;
 mod tags;
 mod trees;
 mod warning;

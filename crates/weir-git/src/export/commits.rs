@@ -1,7 +1,7 @@
 //! Writing commits into a git repository. `git fast-import` writes the trees; each commit that it cannot write exactly
 //! is then written as an object, so signed commits and their descendants keep their ids.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs;
 
 use weir_format::Id;
@@ -13,6 +13,7 @@ use crate::commit::{encode_commit, get_tree_id};
 use crate::id_map::{ExportedCommit, IdMap};
 use crate::lfs::LfsStore;
 use crate::process::{GitRepository, join_lines};
+use crate::sync::sync_paths;
 use crate::trees::{TREES_EXTENSION, restore_tree};
 use crate::{Bridge, Result, Warning, WarningKind};
 
@@ -106,8 +107,23 @@ impl CommitExporter<'_> {
                 },
             )
             .collect();
+        self.sync_object_directories(&entries)?;
         self.id_map.insert_commits(&entries)?;
         Ok(entries)
+    }
+
+    /// Makes the names of the packs and loose objects of `entries` durable. A mirror trusts the id map alone.
+    fn sync_object_directories(&self, entries: &[(Id, ExportedCommit)]) -> Result<()> {
+        let mut names = BTreeSet::from(["pack".to_owned(), ".".to_owned()]);
+        for (id, commit) in entries {
+            names.insert(commit.git_id[..2].to_owned());
+            let manifest = self.bridge.history.read_manifest(*id)?;
+            if manifest.header().extensions.contains_key(TREES_EXTENSION) {
+                names.extend((0..=u8::MAX).map(|byte| format!("{byte:02x}")));
+            }
+        }
+        let directory = self.id_map.get_git_directory().join("objects");
+        Ok(sync_paths(names.iter().map(|name| directory.join(name)))?)
     }
 
     /// Adds the git id of each of `commits` to `git_ids`, and returns a warning for each that is not its original

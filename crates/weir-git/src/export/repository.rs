@@ -12,6 +12,7 @@ use super::{CommitExporter, ExportPlan, ExportReport, ExportedRef, refs};
 use crate::id_map::{ExportedCommit, IdMap};
 use crate::lfs::LfsStore;
 use crate::process::{GitRepository, join_lines};
+use crate::sync::sync_paths;
 use crate::{Bridge, Result};
 
 /// Exists in a new repository until `git init` has succeeded.
@@ -33,6 +34,7 @@ fn claim_new_directory(path: &Path) -> Result<bool> {
         }
     }
     fs::write(marker_path, "")?;
+    sync_paths([path])?;
     Ok(true)
 }
 
@@ -106,7 +108,9 @@ impl Bridge<'_> {
         for [name, value] in settings {
             repository.run(&["config", name, value], b"")?;
         }
-        Ok(fs::remove_file(path.join(INCOMPLETE_MARKER))?)
+        sync_paths(["HEAD", "config", "objects", "refs", "."].map(|name| path.join(name)))?;
+        fs::remove_file(path.join(INCOMPLETE_MARKER))?;
+        Ok(sync_paths([path])?)
     }
 }
 

@@ -29,6 +29,7 @@ use crate::export::{CommitExporter, ExportPlan, ExportedTags};
 use crate::id_map::IdMap;
 use crate::lfs::LfsStore;
 use crate::process::GitRepository;
+use crate::sync::sync_paths;
 use crate::tags::TAG_PREFIX;
 use crate::{Bridge, GitError, Result, skip_ref_manifests};
 
@@ -345,6 +346,7 @@ impl Mirror {
         if guard.is_some() && !packs::remove_keep_files(&repository)? && bridge.uses_sha256()? {
             repository.run(&["config", "core.repositoryFormatVersion", "1"], b"")?;
             repository.run(&["config", "extensions.objectFormat", "sha256"], b"")?;
+            sync_paths(["config", "."].map(|name| self.git_directory.join(name)))?;
         }
         let plan = ExportPlan::build(bridge.history, ids.iter().copied(), find_commit)?;
         let exporter = CommitExporter {

@@ -8,6 +8,7 @@ use weir_os::files::allow_absence;
 
 use crate::Result;
 use crate::process::{GitRepository, join_lines};
+use crate::sync::sync_paths;
 
 /// With more packs than this, they are merged.
 const MAX_PACK_COUNT: usize = 48;
@@ -34,6 +35,7 @@ pub(super) fn merge_packs(repository: &GitRepository<'_>) -> Result<()> {
         "objects/pack/pack",
     ];
     let hashes = repository.run(&arguments, &join_lines(packs.iter().map(|(name, _)| name)))?;
+    sync_paths([&directory])?;
     for (name, _) in packs {
         if !hashes
             .lines()

@@ -1,6 +1,7 @@
 //! `git import` and `git export` against a running cluster. The crate weir-git tests the conversion in depth.
 
 pub mod copies;
+mod durability;
 mod legacy_exports;
 mod sha256;
 mod unlanded_imports;
