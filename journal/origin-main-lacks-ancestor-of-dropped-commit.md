@@ -6,6 +6,8 @@
 
 **Cause.** The ancestors of a dropped commit stayed in `superseded-commits`, whose entries count as unlanded without a question to a hub.
 
-**Fix.** They move to `.weir/rewound-ancestors`, which only shows that the tree made them.
+**Fix.** A landing removes its source's ancestors from that set.
 
-**Test.** `origin_main_has_a_landed_ancestor_of_a_dropped_commit_on_a_scoped_leaf` in `crates/weir/tests/e2e/git_directory/fast_forwards.rs`.
+**Tried and undone.** A second set for those ancestors, whose entries did not count as unlanded. In 425 random runs, `origin/main` once had such a commit that had not landed, and once still lacked a landed one, after git had restored its child.
+
+**Tests.** The three whose names start with `origin_main_` and mention a dropped or restored commit, in `crates/weir/tests/e2e/git_directory/fast_forwards.rs`.

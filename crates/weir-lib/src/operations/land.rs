@@ -356,6 +356,7 @@ fn record_landing(source: Id, branch: &str, session: &Session) -> ApiResult<()> 
     // If the source was committed on another protected branch, `land --into` has replaced that target.
     unlanded.remove(source)?;
     unlanded.remove_ancestors(source, branch, session)?;
+    UnlandedSet::of_superseded_commits(session).remove_ancestors(source, branch, session)?;
     UnlandedSet::of_offline_commits(session).remove(source)?;
     release_branch_name(source, session)
 }

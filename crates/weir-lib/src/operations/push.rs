@@ -192,6 +192,11 @@ pub(super) fn land_pushed_commit(
     }
     let record = LandingRecord::from_result(source, branch, result);
     if record.landed == Some(true) {
+        UnlandedSet::of_superseded_commits(session).remove_ancestors(
+            source,
+            &record.branch,
+            session,
+        )?;
         set.remove(source)?;
         session.leaf.show_landed_tip(&record.branch, context);
     } else {

@@ -113,7 +113,6 @@ fn insert_ancestor(id: Id, commit: &UnlandedCommit, session: &Session) -> ApiRes
     let manifest = history.read_manifest(id)?;
     let header = manifest.header();
     let is_own = UnlandedSet::of_superseded_commits(session).contains(id)?
-        || UnlandedSet::of_rewound_ancestors(session).contains(id)?
         || header.branch == commit.branch
             && header.get_landing_term().is_none()
             && header.author == history.read_manifest(commit.id)?.header().author;
@@ -131,22 +130,18 @@ fn insert_ancestor(id: Id, commit: &UnlandedCommit, session: &Session) -> ApiRes
     Ok(())
 }
 
-/// Empties the superseded commits, which may have landed. It remembers the ancestors of a dropped commit, to which git may return.
+/// Forgets the superseded commits, except the ancestors of a dropped one, to which git may return.
 pub(super) fn prune_superseded_commits(session: &Session) -> ApiResult<()> {
     let superseded = UnlandedSet::of_superseded_commits(session);
-    let ancestors = UnlandedSet::of_rewound_ancestors(session);
     let rewound_commits = UnlandedSet::of_rewound_commits(session).list()?;
     let history = session.leaf.queries.history();
-    for UnlandedCommit { id, branch } in ancestors.list()?.into_iter().chain(superseded.list()?) {
-        if rewound_commits.iter().any(|commit| {
+    for UnlandedCommit { id, .. } in superseded.list()? {
+        if !rewound_commits.iter().any(|commit| {
             let bases = history.find_nearby_merge_bases(id, commit.id);
             bases.is_ok_and(|bases| bases == [id])
         }) {
-            ancestors.insert(id, &branch)?;
-        } else {
-            ancestors.remove(id)?;
+            superseded.remove(id)?;
         }
-        superseded.remove(id)?;
     }
     Ok(())
 }

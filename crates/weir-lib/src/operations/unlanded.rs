@@ -172,16 +172,10 @@ impl UnlandedSet {
         )
     }
 
-    /// The commits that a child has replaced in [`Self::of_tree`] since that was last empty. No command lands them.
+    /// The commits that a child has replaced in [`Self::of_tree`], and that the tree has not landed. No command lands them.
     pub(super) fn of_superseded_commits(session: &Session) -> Self {
         let state_directory = session.tree_root.join(LEAF_DIRECTORY);
         Self(state_directory.join("superseded-commits"))
-    }
-
-    /// The former [`Self::of_superseded_commits`] below a dropped commit. They may have landed, and no command lands them.
-    pub(super) fn of_rewound_ancestors(session: &Session) -> Self {
-        let state_directory = session.tree_root.join(LEAF_DIRECTORY);
-        Self(state_directory.join("rewound-ancestors"))
     }
 
     pub(super) fn of_imports(session: &Session) -> Self {

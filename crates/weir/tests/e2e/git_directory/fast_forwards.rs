@@ -332,3 +332,50 @@ fn checkout_does_not_say_that_push_lands_a_dropped_commit() {
     assert!(notices.contains("does not land it"), "{notices}");
     assert!(!notices.contains("lands it"), "{notices}");
 }
+
+#[test]
+fn origin_main_has_the_landed_ancestors_of_a_commit_that_git_has_restored() {
+    for command in ["push", "land"] {
+        let (cluster, alice) = start_project();
+        let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1", "--no-daemon"]);
+        for name in ["first", "second", "dropped"] {
+            bob.write_file(name, "text");
+            bob.run_json(&["commit", "-m", name]);
+        }
+        super::land_task(&alice, "other", &["other.txt"]);
+        bob.run_git("branch saved");
+        bob.run_git("reset --hard HEAD~1");
+        bob.write_file("replacement", "text");
+        bob.run_json(&["commit", "-m", "Replacement"]);
+        bob.run_json(&[command]);
+        bob.run_git("reset --hard saved");
+        for name in ["before", "after"] {
+            super::land_task(&alice, name, &[name]);
+        }
+        bob.write_file("new", "text");
+        bob.run_json(&["commit", "-m", "New"]);
+        assert_eq!(bob.run_git("diff --name-only origin/main"), "dropped new");
+    }
+}
+
+#[test]
+fn origin_main_lacks_the_unlanded_ancestor_of_a_commit_that_git_has_restored() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1", "--no-daemon"]);
+    for name in ["first", "second"] {
+        bob.write_file(name, "text");
+        bob.run_json(&["commit", "-m", name]);
+    }
+    super::land_task(&alice, "other", &["other.txt"]);
+    bob.run_git("branch saved");
+    bob.run_git("reset --hard HEAD~2");
+    bob.write_file("replacement", "text");
+    bob.run_json(&["commit", "-m", "Replacement", "--push"]);
+    bob.run_git("reset --hard saved");
+    bob.write_file("new", "text");
+    bob.run_json(&["commit", "-m", "New"]);
+    assert_eq!(
+        bob.run_git("diff --name-only origin/main"),
+        "first new second"
+    );
+}
