@@ -86,6 +86,9 @@ fn link_git_directory(git_directory: &Path, link_path: &Path) -> io::Result<()> 
         .append(true)
         .open(git_directory.join("config"))?;
     config.write_all(b"[core]\n\tworktree = anchor/../..\n")?;
+    config.sync_all()?;
+    sync_directory(git_directory)?;
+    sync_directory(&link_path.with_file_name(LEAF_DIRECTORY))?;
     symlink(format!("{LEAF_DIRECTORY}/git"), link_path)
 }
 

@@ -216,7 +216,7 @@ fn record_unlanded(
             super::rewound_commits::prune_superseded_commits(session)?;
         }
         unlanded.insert(manifest.id(), branch)?;
-        needs_sync = !push;
+        needs_sync = true;
     }
     let header = manifest.header();
     let is_ordinary_commit = target.is_none() && !header.closed;

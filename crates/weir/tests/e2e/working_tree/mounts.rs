@@ -500,3 +500,35 @@ fn hook_that_links_to_a_file_of_a_mounted_tree_runs() {
             .expect_error(1, "hook_failed");
     }
 }
+
+#[test]
+#[ignore = "needs strace"]
+fn external_tools_show_that_a_new_git_config_and_a_pushed_commits_entry_are_synced() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (leaf, _agent) = add_mounted_tree(&cluster);
+    let trace_path = cluster.get_root().join("trace");
+    let pid = leaf.get_daemon_pid().unwrap().to_string();
+    let _tracer = crate::support::hubs::ChildProcess::spawn(
+        Command::new("strace")
+            .args(["-f", "-y", "-e", "trace=fsync", "-p", &pid, "-o"])
+            .arg(&trace_path),
+    );
+    wait_until("strace has attached to every thread", || {
+        fs::read_dir(format!("/proc/{pid}/task"))
+            .unwrap()
+            .all(|entry| {
+                fs::read_to_string(entry.unwrap().path().join("status"))
+                    .is_ok_and(|status| !status.contains("TracerPid:\t0\n"))
+            })
+    });
+    leaf.run_json(&["worktree", "add", "../new", "--mount"]);
+    leaf.write_file("pushed", "text");
+    leaf.commit_and_push("Push");
+    let trace = fs::read_to_string(&trace_path).unwrap();
+    let is_synced = ["/git/config>", "/.weir/unlanded>"].map(|path| trace.contains(path));
+    leaf.run_json(&["worktree", "remove", "../new"]);
+    assert_eq!(is_synced, [true, true], "{trace}");
+}
