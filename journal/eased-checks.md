@@ -101,3 +101,5 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
 - Since [a pushed branch stays listed](pushes-see-every-landed-branch.md), the tests of a pruning push and of a lease on an absent branch use an agent's branch, and the test of conflicting names prunes once more.
   The expected failure that a pruning push keeps a listed branch was wrong, since a stock remote deletes it. A comparison with one replaced it.
 - `merge_moves_main_past_a_fork_point_whose_time_is_in_the_future` briefly asserted only after a further commit. Two testers found that looser, and it now asserts at both points.
+- `commit_on_lost_history_fails_finally_and_blocks_no_later_work` [repeats `reclone`](reclone-test-needs-unpaused-hubs.md) while its hub is isolated, and has the default timeout in place of 10 s.
+- `shallow_clone_has_exactly_the_files_of_its_manifest_while_the_branch_moves` [gives `daemon stop` 600 s](stop-waits-for-other-processes.md). That is looser for the stop, and the same for the clone's files.
