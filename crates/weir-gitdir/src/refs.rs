@@ -80,6 +80,7 @@ impl<'a> Refs<'a> {
         let parse_id = |line: &[u8]| ObjectId::from_hex(line.trim_ascii()).map_err(convert_error);
         if let Some(name) = content.strip_prefix(b"ref:") {
             let name = name.trim_ascii().as_bstr();
+            self.delete_zeroed_ref(&name.to_str_lossy());
             let reference = self
                 .loose
                 .try_find_packed(name, Some(&self.packed))
@@ -101,6 +102,18 @@ impl<'a> Refs<'a> {
             head.merge_commits.push(parse_id(line)?);
         }
         Ok(head)
+    }
+
+    /// git does not sync a loose ref, so a power loss can leave one that is empty or zeros, on which it fails.
+    fn delete_zeroed_ref(&self, name: &str) {
+        if name.starts_with(BRANCH_PREFIX)
+            && is_valid_ref_name(name)
+            && let Ok(Some(content)) = self.files.read_file(name)
+            && content.iter().all(|&byte| byte == 0)
+        {
+            // If this fails, so does reading the ref.
+            let _ = fs::remove_file(self.files.join(name));
+        }
     }
 
     /// Returns the `HEAD` of each tree from `git worktree add`, with its path in the git directory.

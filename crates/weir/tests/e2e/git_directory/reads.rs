@@ -284,3 +284,18 @@ fn archive_of_a_tree_in_which_git_has_run_has_a_whole_git_directory() {
     );
     assert_eq!(copy.run_git("status --short"), "");
 }
+
+#[test]
+fn branch_that_a_power_loss_emptied_does_not_disable_git() {
+    let (_cluster, agent) = start_project();
+    agent.write_file("library.txt", "edited");
+    agent.run_git("commit --all -m Private");
+    agent.write_file(".git/refs/heads/main", "");
+    agent.run_json(&["commit", "-m", "Edit"]);
+    assert_eq!(agent.run_git("diff --name-only HEAD~1"), "library.txt");
+
+    agent.run_git("switch -c private");
+    agent.write_file(".git/refs/heads/private", "");
+    agent.run_json(&["checkout", "main", "--force"]);
+    assert_eq!(agent.run_git("status --short"), "");
+}
