@@ -14,6 +14,7 @@ use crate::error::IoContext;
 use crate::index::IndexWrite;
 use crate::journal::Readiness;
 use crate::open_tree::OpenTree;
+use crate::scan::Candidate;
 use crate::{Error, Result};
 
 /// Up to this many paths are always synced one by one.
@@ -31,6 +32,8 @@ const DIRTY_BYTES_PER_FSYNC: u64 = 32 << 10;
 const CONCURRENT_FSYNC_COUNT: u64 = 64;
 /// Each holds a descriptor, and all of them together get a sixteenth of the limit.
 const DESCRIPTOR_LIMIT_PER_FSYNC: u64 = 16;
+/// weir sets mtimes from the precise clock, which is ahead of the file system's by less than this.
+const MAX_CLOCK_LAG: Timestamp = 1_000_000_000;
 
 /// A path of a transition in the journal.
 pub(crate) struct UnsyncedFile {
@@ -102,6 +105,8 @@ pub(crate) struct FlushJob {
     disk: Arc<Disk>,
     batches: Vec<Arc<[UnsyncedFile]>>,
     transition_count: usize,
+    /// The paths whose absence was journaled after [`sync_moved_files`].
+    absent_paths: BTreeSet<Vec<u8>>,
     index_write: Option<IndexWrite>,
 }
 
@@ -115,6 +120,14 @@ impl FlushJob {
             disk: Arc::clone(&tree.disk),
             batches: tree.unsynced_files.batches.clone(),
             transition_count: tree.journal.transitions().len(),
+            absent_paths: tree
+                .journal
+                .transitions()
+                .iter()
+                .flat_map(|transition| &transition.edits)
+                .filter(|(_, file)| file.is_none())
+                .map(|(path, _)| path.clone())
+                .collect(),
             index_write: tree.cache.prepare_write(),
         })
     }
@@ -124,7 +137,21 @@ impl FlushJob {
             index_write.run();
         }
         let files = self.batches.iter().flat_map(|batch| batch.iter());
-        sync_files(&self.disk, files, get_priority)
+        let outcome = sync_files(&self.disk, files.clone(), get_priority)?;
+        if matches!(outcome, SyncOutcome::Durable) {
+            let mut cursor = self.disk.create_cursor();
+            let latest_files = BTreeMap::from_iter(files.map(|file| (&*file.path, file.expected)));
+            for (path, expected) in latest_files {
+                // The file may have been renamed since the last scan.
+                if expected.is_some()
+                    && !self.absent_paths.contains(path)
+                    && cursor.stat(path).is_ok_and(|stat| stat.is_none())
+                {
+                    return Ok(sync_file_system(&self.disk));
+                }
+            }
+        }
+        Ok(outcome)
     }
 
     /// Drops the transitions that the job made durable, or has the next command repair their files.
@@ -147,6 +174,64 @@ impl FlushJob {
         }
         Ok(())
     }
+}
+
+/// If an unsynced file is newly absent among `candidates`, syncs those to which it may have been renamed. No recovery
+/// examines them. Unless `candidates` are those of the whole tree, it syncs the file system.
+pub(crate) fn sync_moved_files(
+    tree: &mut OpenTree,
+    candidates: &[Candidate],
+    is_whole_tree: bool,
+) -> Result<()> {
+    let Some(transition) = tree.journal.transitions().last() else {
+        return Ok(());
+    };
+    let absent_paths = BTreeSet::from_iter(
+        candidates
+            .iter()
+            .filter(|candidate| {
+                candidate.stat.is_none()
+                    && transition.find_listed_state(&candidate.path) != Some(None)
+            })
+            .map(|candidate| &*candidate.path),
+    );
+    if absent_paths.is_empty() {
+        return Ok(());
+    }
+    let files = tree
+        .unsynced_files
+        .batches
+        .iter()
+        .flat_map(|batch| batch.iter());
+    let absent_files = files.filter(|file| absent_paths.contains(&*file.path));
+    let Some(write_time) = absent_files.filter_map(|file| Some(file.expected?.1)).max() else {
+        return Ok(());
+    };
+    let outcome = if is_whole_tree {
+        // A rename keeps the mtime.
+        let moved_files = Vec::from_iter(
+            candidates
+                .iter()
+                .filter(|candidate| {
+                    candidate.stat.is_some_and(|stat| {
+                        stat.modified <= write_time.saturating_add(MAX_CLOCK_LAG)
+                    })
+                })
+                .map(|candidate| UnsyncedFile {
+                    path: candidate.path.as_slice().into(),
+                    is_entry_changed: false,
+                    expected: None,
+                }),
+        );
+        sync_files(&tree.disk, moved_files.iter(), || FlushPriority::Awaited)?
+    } else {
+        sync_file_system(&tree.disk)
+    };
+    if let SyncOutcome::Failed(error) = outcome {
+        tree.journal.record_failed_sync()?;
+        return Err(error);
+    }
+    Ok(())
 }
 
 /// Makes `files` durable without filling the device's queue, unless the flush is awaited

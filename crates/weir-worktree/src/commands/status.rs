@@ -7,6 +7,7 @@ use super::ambiguous_deletions::update_ambiguous_deletions;
 use super::candidates::find_candidates;
 use super::content_check::list_ambiguous_paths;
 use crate::disk::{DirectoryCursor, Fingerprint, hash_path};
+use crate::flush::sync_moved_files;
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scope};
 use crate::{Context, Result, TreeState, WarningKind};
@@ -79,6 +80,7 @@ pub(crate) fn get_status(tree: &mut OpenTree, context: Context<'_>) -> Result<St
     for path in list_ambiguous_paths(tree, context)? {
         context.warn(WarningKind::PossiblyDamaged, &path);
     }
+    sync_moved_files(tree, &candidates, true)?;
     let changes = classify_candidates(tree, candidates)?;
     // A merged or restored file that the agent has reset is no change, and differs from what was written.
     let overrides = tree
@@ -113,6 +115,7 @@ pub(crate) fn record_recent_edits(
     tree: &mut OpenTree,
     mut candidates: Vec<Candidate>,
 ) -> Result<()> {
+    sync_moved_files(tree, &candidates, true)?;
     candidates.retain(|candidate| {
         let is_small = candidate
             .stat
@@ -157,6 +160,7 @@ pub(crate) fn list_changes(
         &Scope::from_arguments(paths),
         &Scope::default(),
     )?;
+    sync_moved_files(tree, &candidates, paths.is_empty())?;
     hash_candidates(tree, candidates)
 }
 

@@ -95,6 +95,71 @@ fn edits_that_the_background_thread_saw_survive_a_power_loss() {
 }
 
 #[test]
+fn a_lost_write_is_not_taken_for_an_edit_after_a_chmod_or_an_append() {
+    for (mode, content, is_suspected) in [
+        (Mode::Executable, "", true),
+        (Mode::Executable, "old", true),
+        (Mode::File, "old\0\0", true),
+        (Mode::Executable, "new", false),
+        (Mode::Executable, "edited", false),
+    ] {
+        let mut fixture = create_overwritten_tree(false);
+        fixture.put(b"a", &(mode, content.into()));
+        fixture.reboot();
+        assert_eq!(fixture.get_status_lines(), ["modified a"]);
+        assert_eq!(fixture.commit(&[]).is_err(), is_suspected, "{content:?}");
+    }
+}
+
+/// Returns how many files, and how many file systems, `function` syncs.
+fn count_syncs(function: impl FnOnce()) -> (usize, usize) {
+    FAULTS
+        .with_borrow_mut(|faults| (faults.file_sync_count, faults.file_system_sync_count) = (0, 0));
+    function();
+    FAULTS.with_borrow(|faults| (faults.file_sync_count, faults.file_system_sync_count))
+}
+
+#[test]
+fn a_renamed_file_is_synced_before_its_absence_is_journaled() {
+    for is_in_background in [false, true] {
+        let mut fixture = create_overwritten_tree(true);
+        fs::rename(fixture.get_path("a"), fixture.get_path("moved")).unwrap();
+        let mut scan = || {
+            if is_in_background {
+                let (scanner, watcher) = fixture.tree.create_scanner();
+                let candidates = watcher.scan(scanner).unwrap().candidates;
+                crate::commands::record_recent_edits(&mut fixture.tree, candidates).unwrap();
+            } else {
+                fixture.get_status_lines();
+            }
+        };
+        assert_eq!(count_syncs(&mut scan), (1, 0));
+        assert_eq!(count_syncs(&mut scan), (0, 0));
+        assert_eq!(count_syncs(|| fixture.flush()).1, 0);
+    }
+}
+
+#[test]
+fn a_flush_syncs_a_renamed_file_that_no_scan_has_seen() {
+    let mut fixture = create_overwritten_tree(false);
+    fs::rename(fixture.get_path("a"), fixture.get_path("moved")).unwrap();
+    assert_eq!(count_syncs(|| fixture.flush()).1, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lost write at a new path is committed")]
+fn a_lost_write_of_a_file_whose_rename_no_scan_has_seen_is_not_committed() {
+    let mut fixture = create_overwritten_tree(false);
+    fs::rename(fixture.get_path("a"), fixture.get_path("moved")).unwrap();
+    fixture.damage("moved", "old");
+    fixture.reboot();
+    assert!(
+        fixture.commit(&[]).is_err(),
+        "known issue: a lost write at a new path is committed"
+    );
+}
+
+#[test]
 fn a_journal_of_the_first_release_is_read() {
     let mut fixture = create_overwritten_tree(false);
     // That release identified no superblock.

@@ -42,6 +42,12 @@ pub(crate) struct Exposure {
     pub has_failed_sync: bool,
 }
 
+impl Exposure {
+    fn is_loss_known(self) -> bool {
+        self.cache_state == CacheState::Lost || self.has_failed_sync
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     Intact,
@@ -175,14 +181,23 @@ impl DamageDetector<'_> {
                 }
                 if history.versions.contains(&file) {
                     Some(Tear::AtSectors)
+                } else if history
+                    .versions
+                    .iter()
+                    .any(|version| version.mode == file.mode)
+                {
+                    self.find_tear(cursor, path, history)?
                 } else {
-                    find_tear(
-                        self.planner.history,
-                        cursor,
-                        path,
-                        &history.versions,
-                        &history.partial_versions,
-                    )?
+                    // A `chmod` can reach the disk before the data that it followed.
+                    if self.exposure.is_loss_known()
+                        && history
+                            .target
+                            .is_some_and(|target| target.content != file.content)
+                        && self.find_tear(cursor, path, history)?.is_some()
+                    {
+                        return Ok(Verdict::Ambiguous);
+                    }
+                    None
                 }
             }
             _ => history.is_entry_changed.then_some(Tear::AtSectors),
@@ -205,6 +220,21 @@ impl DamageDetector<'_> {
         }
     }
 
+    fn find_tear(
+        &self,
+        cursor: &mut DirectoryCursor<'_>,
+        path: &[u8],
+        history: &PathHistory,
+    ) -> Result<Option<Tear>> {
+        find_tear(
+            self.planner.history,
+            cursor,
+            path,
+            &history.versions,
+            &history.partial_versions,
+        )
+    }
+
     /// A lost write of a finished transition would leave what was `found`. So would a deletion, truncation or revert.
     fn classify_possible_loss(
         &self,
@@ -222,8 +252,7 @@ impl DamageDetector<'_> {
         if is_absent && cache_state == CacheState::Intact {
             Ok(Verdict::Edited)
         } else if !has_metadata_changed(cursor, path, found, end_time)? {
-            let is_loss_known = cache_state == CacheState::Lost || has_failed_sync;
-            if !is_loss_known && may_have_moved(cursor, path, end_time)? {
+            if !self.exposure.is_loss_known() && may_have_moved(cursor, path, end_time)? {
                 return Ok(Verdict::Ambiguous);
             }
             Ok(Verdict::Damaged)
@@ -242,12 +271,11 @@ impl DamageDetector<'_> {
         path: &[u8],
         history: &PathHistory,
     ) -> Result<Verdict> {
-        let check =
-            if self.exposure.cache_state == CacheState::Lost || self.exposure.has_failed_sync {
-                ZeroCheck::AnyContent
-            } else {
-                ZeroCheck::TextOnly
-            };
+        let check = if self.exposure.is_loss_known() {
+            ZeroCheck::AnyContent
+        } else {
+            ZeroCheck::TextOnly
+        };
         if let Some(target) = history.target
             && has_zeroed_sector(self.planner.history, cursor, path, target, check)?
         {

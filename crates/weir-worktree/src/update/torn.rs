@@ -26,7 +26,7 @@ pub(crate) enum Tear {
     AtByte,
 }
 
-/// Returns how the file at `path` is a mixture of `versions`, if it is one, in bounded memory.
+/// Returns how the file at `path` is a mixture of `versions`, if it is one, in bounded memory. Its executable bit is ignored.
 /// The write of one of `partial_versions` may have stopped at any byte.
 pub(crate) fn find_tear(
     history: &History,
@@ -38,7 +38,7 @@ pub(crate) fn find_tear(
     let Some(file) = open_file(cursor, path)? else {
         return Ok(None);
     };
-    if file.mode == Mode::Symlink || versions.iter().all(|version| version.mode != file.mode) {
+    if file.mode == Mode::Symlink {
         return Ok(None);
     }
     let size = file.stat.size;
@@ -82,6 +82,7 @@ pub(crate) enum ZeroCheck {
 }
 
 /// Returns whether the file at `path` has zeros in place of a sector of `version`, as an edit of a damaged file has.
+/// With [`ZeroCheck::AnyContent`], so does text that ends in a zero, as a lost append leaves it.
 pub(crate) fn has_zeroed_sector(
     history: &History,
     cursor: &mut DirectoryCursor<'_>,
@@ -99,10 +100,13 @@ pub(crate) fn has_zeroed_sector(
     let mut sector = Vec::with_capacity(SECTOR_BYTES);
     let mut zeroed_byte_count = 0;
     let mut has_other_bytes = false;
+    let (mut is_text, mut ends_in_zero) = (true, false);
     while read_sector(&mut input, &mut sector).in_operation("read", path)? {
         reader.read_sector().map_err(to_error)?;
         let expected = &reader.sector;
-        if check == ZeroCheck::TextOnly && expected.iter().any(|&byte| byte < b'\x07') {
+        is_text &= expected.iter().all(|&byte| byte >= b'\x07');
+        ends_in_zero = sector.last() == Some(&0);
+        if check == ZeroCheck::TextOnly && !is_text {
             return Ok(false);
         }
         if sector.get(..expected.len()).is_some_and(is_zero) && !is_zero(expected) {
@@ -111,7 +115,7 @@ pub(crate) fn has_zeroed_sector(
         has_other_bytes |= !is_zero(&sector);
     }
     Ok(match check {
-        ZeroCheck::AnyContent => zeroed_byte_count > 0,
+        ZeroCheck::AnyContent => zeroed_byte_count > 0 || is_text && ends_in_zero,
         ZeroCheck::TextOnly => zeroed_byte_count >= MIN_ZEROED_TEXT_BYTES && has_other_bytes,
     })
 }
