@@ -223,9 +223,11 @@ impl Leaf {
             Message::Absent {
                 request_id,
                 references,
-            } => self
-                .outbox
-                .handle_absent(&mut self.replica, request_id, &references),
+            } => {
+                self.update_outbox_epoch();
+                self.outbox
+                    .handle_absent(&mut self.replica, request_id, &references)
+            }
             Message::Unresolvable {
                 request_ids,
                 references,
@@ -425,7 +427,15 @@ impl Leaf {
         }
     }
 
+    fn update_outbox_epoch(&mut self) {
+        if let Some(record) = self.branches.tips().get_newest(scope::EPOCH_BRANCH) {
+            let epoch = record.position.epoch;
+            self.outbox.epoch.set_current(&mut self.replica, epoch);
+        }
+    }
+
     fn advance_branches(&mut self) {
+        self.update_outbox_epoch();
         let connection = self.hubs.get_readable_connection(&self.replica);
         if let Some(connection) = connection {
             self.branches.send_requests(&mut self.replica, connection);

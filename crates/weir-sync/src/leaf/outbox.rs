@@ -4,6 +4,7 @@
 //! write is sent while its local fsync runs. Its sequence number is the request id of its push.
 
 mod blocked;
+mod epoch;
 mod unresolvable;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use weir_format::{Id, Kind, Lane, Origin, Reference};
 use weir_store::{StoreError, VerifiedRecords};
 
 pub(crate) use self::blocked::BlockedWrites;
+use self::epoch::OutboxEpoch;
 use self::unresolvable::{UnresolvableWrites, make_unresolvable_error};
 use super::bulk_writes::BulkWrites;
 use super::metadata::AcknowledgedWrites;
@@ -21,6 +23,7 @@ use super::outbox_audit::{AuditPage, AuditResult, OutboxAudit};
 use super::outbox_coverage::OutboxCoverage;
 use super::outbox_damage::DamageQueries;
 use super::outbox_waiters::OutboxWaiters;
+use super::own_commits::select_latest_commits;
 use super::pushes_in_flight::PushesInFlight;
 use crate::inbound::check_push_size;
 use crate::job::Output;
@@ -50,6 +53,7 @@ pub(super) struct Outbox {
     pub is_audit_due: bool,
     unresolvable: UnresolvableWrites,
     pub coverage: OutboxCoverage,
+    pub epoch: OutboxEpoch,
     damage_queries: DamageQueries,
     is_searching_blocked: bool,
     waiters: OutboxWaiters,
@@ -101,6 +105,7 @@ impl Outbox {
     pub(super) fn load(replica: &mut Replica) -> Self {
         let mut outbox = Self {
             unresolvable: UnresolvableWrites::load(&replica.store),
+            epoch: OutboxEpoch::load(&replica.store),
             ..Self::default()
         };
         let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
@@ -571,6 +576,7 @@ impl Outbox {
         let Some(AuditResult {
             sequences,
             inherited_ids,
+            mut present_ids,
         }) = audit.and_then(|audit| audit.handle_answer(request_id, &absent, covered_sequence))
         else {
             return;
@@ -581,13 +587,20 @@ impl Outbox {
                 "pushing {absent_count} acknowledged writes again, which the hub lacks"
             ));
         }
-        for id in inherited_ids {
-            if let Err(error) = self.append_inherited_commit(replica, id) {
-                self.is_audit_due = false;
-                self.restart_audit(replica);
-                return self.fail_waiters(replica, 0, &error);
-            }
+        // Only a push shows that a second hub has these too.
+        present_ids.retain(|&id| self.epoch.has_changed() && !self.unresolvable.is_abandoned(id));
+        let result = select_latest_commits(&replica.store, present_ids)
+            .map_err(SyncError::from)
+            .and_then(|latest_ids| {
+                let mut ids = inherited_ids.into_iter().chain(latest_ids);
+                ids.try_for_each(|id| self.append_inherited_commit(replica, id))
+            });
+        if let Err(error) = result {
+            self.is_audit_due = false;
+            self.restart_audit(replica);
+            return self.fail_waiters(replica, 0, &error);
         }
+        self.epoch.record_audit(replica);
         self.audit = None;
         self.insert_stored_writes(replica, sequences);
         self.record_acknowledged_prefix(replica);

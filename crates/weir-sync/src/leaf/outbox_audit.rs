@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_format::{Id, Origin, Reference};
+use weir_format::{Id, Kind, Origin, Reference};
 use weir_store::{Store, StoreError};
 
 use super::own_commits::list_inherited_commits;
@@ -32,6 +32,8 @@ pub(super) struct OutboxAudit {
     inherited_ids: Vec<Id>,
     covered_inherited_count: usize,
     absent_inherited_ids: Vec<Id>,
+    /// The examined manifests that the hub shows, each with its write, or 0 if it is inherited.
+    present_manifests: Vec<(u64, Id)>,
     stage: Stage,
 }
 
@@ -40,6 +42,8 @@ pub(super) struct AuditResult {
     /// The writes to push again, in order.
     pub sequences: Vec<u64>,
     pub inherited_ids: Vec<Id>,
+    /// The examined manifests that are in neither list.
+    pub present_ids: Vec<Id>,
 }
 
 enum Stage {
@@ -81,6 +85,7 @@ impl OutboxAudit {
             inherited_ids: list_inherited_commits(store),
             covered_inherited_count: 0,
             absent_inherited_ids: Vec::new(),
+            present_manifests: Vec::new(),
             stage: Stage::Idle,
         };
         (!audit.list_next_page().is_empty() || !audit.inherited_ids.is_empty()).then_some(audit)
@@ -92,6 +97,7 @@ impl OutboxAudit {
         self.first_absent_sequence = None;
         self.covered_inherited_count = 0;
         self.absent_inherited_ids.clear();
+        self.present_manifests.clear();
         self.stage = Stage::Idle;
     }
 
@@ -173,6 +179,16 @@ impl OutboxAudit {
         if let Some(&(sequence, _)) = first_absent_write {
             self.first_absent_sequence = Some(sequence);
         }
+        let inherited_ids = page.inherited_ids.iter().flatten();
+        let inherited = inherited_ids.map(|&id| (0, Some(Reference::manifest(id))));
+        for (sequence, reference) in page.writes.iter().copied().chain(inherited) {
+            if let Some(reference) = reference
+                && reference.kind == Kind::Manifest
+                && !absent.contains(&reference)
+            {
+                self.present_manifests.push((sequence, reference.id));
+            }
+        }
         if let Some(ids) = &page.inherited_ids {
             let is_absent = |id: &&Id| absent.contains(&Reference::manifest(**id));
             self.absent_inherited_ids
@@ -197,6 +213,9 @@ impl OutboxAudit {
                 .filter(|sequence| !self.unacknowledged.contains(sequence))
                 .collect(),
             inherited_ids: std::mem::take(&mut self.absent_inherited_ids),
+            present_ids: (self.present_manifests.drain(..))
+                .filter_map(|(sequence, id)| (sequence < first_sequence).then_some(id))
+                .collect(),
         })
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_format::Id;
-use weir_store::Store;
+use weir_store::{Store, StoreError};
 
 use crate::replica::Replica;
 
@@ -18,6 +18,22 @@ pub fn list_inherited_commits(store: &Store) -> Vec<Id> {
 /// Returns the commits that the leaf stopped pushing, because no node has their history.
 pub fn list_unresolvable_commits(store: &Store) -> BTreeSet<Id> {
     BTreeSet::from_iter(read_ids(store, UNRESOLVABLE_METADATA_KEY))
+}
+
+/// Returns those of `ids` that `store` shows, without the parents of others. A hub that shows them shows the rest.
+pub(super) fn select_latest_commits(
+    store: &Store,
+    mut ids: Vec<Id>,
+) -> Result<Vec<Id>, StoreError> {
+    let (mut shown_ids, mut parent_ids) = (BTreeSet::new(), BTreeSet::new());
+    for &id in &ids {
+        if let Some(info) = store.get_manifest_info(id)? {
+            shown_ids.insert(id);
+            parent_ids.extend(info.parents);
+        }
+    }
+    ids.retain(|id| shown_ids.remove(id) && !parent_ids.contains(id));
+    Ok(ids)
 }
 
 pub(super) fn save_inherited_commits(replica: &mut Replica, ids: &[Id]) -> bool {

@@ -2,7 +2,7 @@
 
 use weir_format::Id;
 use weir_store::disk::{Disk, DiskOperation};
-use weir_sync::{ErrorCode, NodeState, Request, Scope};
+use weir_sync::{ErrorCode, Input, Message, NodeState, Request, Scope};
 
 use crate::support::*;
 
@@ -107,6 +107,66 @@ fn a_lost_write_is_pushed_again_although_the_hubs_hold_every_later_one() {
         start_scoped_leaf(&mut cluster, "leaf");
         cluster.push("leaf");
         assert!(HUBS.iter().all(|hub| cluster.is_visible(hub, id)));
+    }
+}
+
+#[test]
+fn a_lost_write_that_another_client_has_sent_to_only_one_hub_is_not_acknowledged() {
+    for is_scoped in [true, false] {
+        let mut cluster = Cluster::start(2);
+        let start_leaf = |cluster: &mut Cluster| match is_scoped {
+            true => start_scoped_leaf(cluster, "leaf"),
+            false => cluster.start_leaf("leaf", "hub-a"),
+        };
+        start_leaf(&mut cluster);
+        let parent = make_manifest("task", &[], None, &[]);
+        let child = make_manifest("task", &[parent.id], None, &[]);
+        let records = [parent, child];
+        cluster.write("leaf", &records);
+        cluster.push("leaf");
+        cluster.run_for(seconds(3.0));
+        cluster.network.kill("leaf");
+        for hub in HUBS {
+            cluster.replace_machine(hub);
+        }
+        for hub in HUBS {
+            cluster.start_hub(hub);
+            cluster
+                .network
+                .give_input(hub, Input::WallClock { unix_time: 100 });
+        }
+        cluster.run_for(seconds(10.0));
+        cluster.network.get_node("hub-b").hung_job_kind = Some(weir_sync::JobKind::StoreFlush);
+        cluster.connect_client("other", "hub-a", WRITE_TOKEN);
+        let message = Message::Push {
+            request_id: 1,
+            require_visible: true,
+            records: weir_format::encode_records(&records),
+        };
+        cluster.send("other", &message);
+        cluster.wait_until(|cluster| cluster.is_visible("hub-a", records[1].id));
+        start_leaf(&mut cluster);
+        let request_id = cluster.begin_request("leaf", Request::WaitUntilAcknowledged);
+        cluster.run_for(seconds(3.0));
+        assert!(!cluster.has_reply("leaf", request_id), "{is_scoped}");
+
+        cluster.network.kill("hub-b");
+        cluster.network.get_node("hub-b").hung_job_kind = None;
+        cluster.start_hub("hub-b");
+        cluster.wait_for_reply("leaf", request_id).unwrap();
+        assert!(cluster.is_visible("hub-b", records[1].id));
+
+        // One confirmation suffices for an epoch.
+        cluster.run_for(seconds(3.0));
+        cluster.network.kill("leaf");
+        start_leaf(&mut cluster);
+        cluster.push("leaf");
+        assert_eq!(
+            cluster
+                .get_store("leaf")
+                .get_durable_sequence(weir_format::Origin::OUTBOX),
+            2
+        );
     }
 }
 
