@@ -190,6 +190,15 @@ impl DeferredLandings {
         entries
     }
 
+    /// Records the answer `entry` to a request of this hub. A refused token is forgotten at once, since the pass over
+    /// its branch is repeated after an error.
+    fn add_own_refusal(&self, entry: [Id; 2]) {
+        self.refusals.lock().add_entries(&self.disk, &[entry]);
+        if entry[1] != LANDED_MARKER {
+            self.remove_tokens(vec![entry]);
+        }
+    }
+
     /// Returns the manifests that are visible, parents first, and whether any other is deferred.
     fn find_visible(&self, store: &Store) -> Result<(Vec<ManifestInfo>, bool), NodeError> {
         let state = &mut *self.state.lock();
@@ -468,4 +477,22 @@ async fn run_blocking<T: Send + 'static>(
     // The inner task contains the panic of a process that can start no thread.
     let task = tokio::spawn(async { tokio::task::spawn_blocking(move || work(&landings)).await });
     task.await.flatten().map_err(|_| NodeError::Stopped)?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_own_refusal_removes_its_token_and_a_landing_keeps_its_marker() {
+        let directory = tempfile::tempdir().unwrap();
+        let landings = DeferredLandings::open(directory.path()).unwrap();
+        let (refusal, marker) = ([Id([1; 32]), Id([2; 32])], [Id([3; 32]), LANDED_MARKER]);
+        landings.store_entries(vec![refusal, marker]).unwrap();
+        for entry in [refusal, marker] {
+            landings.add_own_refusal(entry);
+        }
+        assert_eq!(landings.list_entries(Bound::Unbounded, 2), [marker]);
+        assert_eq!(landings.list_refusals(), [refusal, marker]);
+    }
 }

@@ -129,10 +129,7 @@ impl Replication {
         entry: [Id; 2],
     ) -> Result<(), NodeError> {
         run_blocking(hub, move |landings| {
-            landings
-                .refusals
-                .lock()
-                .add_entries(&landings.disk, &[entry]);
+            landings.add_own_refusal(entry);
             Ok(())
         })
         .await?;
