@@ -209,7 +209,13 @@ impl HubConfig {
         if !self.hubs.iter().any(|hub| hub.name == self.name) {
             return fail(format!("`hubs` does not list this hub, {}", self.name));
         }
-        if self.position_file.starts_with(&self.data_directory) {
+        // A directory that does not exist yet is compared as text.
+        let resolve = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.to_owned());
+        let position_directory = self.position_file.parent().map(resolve);
+        if self.position_file.starts_with(&self.data_directory)
+            || position_directory
+                .is_some_and(|path| path.starts_with(resolve(&self.data_directory)))
+        {
             return fail(format!(
                 "`position_file` {} is inside the data directory {}, where it could not reveal a rollback",
                 self.position_file.display(),

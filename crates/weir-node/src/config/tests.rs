@@ -108,6 +108,8 @@ fn inconsistent_hub_config_is_refused() {
         directory.path().join("a.data")
     );
     let other_key = generate_hub_config(&admin, "b").unwrap().private_key;
+    fs::create_dir(path.with_file_name("disk")).unwrap();
+    std::os::unix::fs::symlink("disk", path.with_file_name("link")).unwrap();
     for (edited, expected) in [
         (
             HubConfig {
@@ -126,6 +128,14 @@ fn inconsistent_hub_config_is_refused() {
         (
             HubConfig {
                 position_file: "a.data/position".into(),
+                ..config.clone()
+            },
+            "inside the data directory",
+        ),
+        (
+            HubConfig {
+                data_directory: "link".into(),
+                position_file: "disk/position".into(),
                 ..config.clone()
             },
             "inside the data directory",
