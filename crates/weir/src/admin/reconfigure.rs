@@ -62,7 +62,9 @@ impl Reconfiguration {
     /// loopback hub serves.
     pub(crate) fn apply(&self, path: &Path, context: &Context) -> ApiResult<ClusterStatus> {
         let mut cluster = ClusterDirectory::open_locked(path, context)?;
-        let mut view = match ClusterView::fetch(&cluster) {
+        let result = ClusterView::fetch(&cluster)
+            .and_then(|view| self.check_listed_hubs(&cluster, &view).map(|()| view));
+        let mut view = match result {
             Ok(view) => view,
             Err(error) => {
                 return Err(match self.reissue_config(&cluster)? {
@@ -120,6 +122,28 @@ impl Reconfiguration {
             .hubs
             .retain(|hub| Some(&hub.name) != self.removed_name.as_ref());
         Ok(status)
+    }
+
+    /// Fails an addition if only recovering hubs answer, and they know nothing of another hub that `cluster` lists. An
+    /// emptied hub knows only its configuration, which must not replace that list.
+    fn check_listed_hubs(&self, cluster: &ClusterDirectory, view: &ClusterView) -> ApiResult<()> {
+        let is_unknown = |hub: &HubAddress| {
+            self.added
+                .as_ref()
+                .is_some_and(|added| added.name != hub.name)
+                && !view.membership.is_member(&hub.name)
+                && view.membership.get_removal(&hub.name).is_none()
+        };
+        if self.removed_name.is_none()
+            && view
+                .states
+                .values()
+                .all(|&state| state == NodeState::Recovering)
+            && cluster.get_hubs().iter().any(is_unknown)
+        {
+            view.check_complete()?;
+        }
+        Ok(())
     }
 
     /// Writes the lost configuration of an added hub that `cluster` already lists, and returns its path. This needs no

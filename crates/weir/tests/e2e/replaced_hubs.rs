@@ -1,6 +1,7 @@
 //! Backups, restores and tokens after hubs were lost or replaced, or their group was rebuilt.
 
-use weir_node::ClientConfig;
+use weir_lib::HubClient;
+use weir_node::{AdminConfig, ClientConfig, HubConfig};
 
 use crate::backups::{create_backup, run_backup, run_while_stopped};
 use crate::support::hubs::ChildProcess;
@@ -261,4 +262,33 @@ fn backup_refuses_hubs_that_have_lost_a_revocation() {
     create_backup(&cluster).expect_success();
     run_while_stopped(&cluster, "rm -r cluster/*.data && cp -a snapshot/* cluster");
     create_backup(&cluster).expect_error(1, "invalid_state");
+}
+
+#[test]
+fn addition_keeps_the_listed_hubs_that_an_emptied_hub_does_not_know() {
+    let cluster = Cluster::start(3);
+    let config_path = cluster.get_hub_config("hub-3");
+    let first_config = std::fs::read(&config_path).unwrap();
+    for names in [["hub-1", "hub-4"], ["hub-2", "hub-5"]] {
+        cluster
+            .run_cluster_command(&["replace-hub", names[0], names[1]])
+            .expect_success();
+    }
+    cluster.stop();
+    std::fs::write(&config_path, first_config).unwrap();
+    std::fs::remove_dir_all(config_path.with_extension("data")).unwrap();
+    std::fs::remove_file(config_path.with_extension("position")).unwrap();
+    std::fs::remove_file(cluster.get_hub_config("hub-4")).unwrap();
+    let load_admin = || AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
+    let config = load_admin().client;
+    let _hub = cluster.spawn_hub("hub-3");
+    wait_until("hub-3 answers", || {
+        HubClient::connect(&config, "hub-3", TEST_TIMEOUT).is_ok_and(|hub| hub.get_status().is_ok())
+    });
+    let hub = format!("hub-4={}", config.find_hub("hub-4").unwrap().address);
+    let outcome = cluster.run_admin_command(&["cluster", "add-hub", &hub, "--timeout", "5"]);
+    assert_eq!(outcome.exit_status, Some(4));
+    assert_eq!(load_admin().client.hubs, config.hubs);
+    let reissued_config = HubConfig::load(&cluster.get_hub_config("hub-4")).unwrap();
+    assert_eq!(reissued_config.hubs, config.hubs);
 }
