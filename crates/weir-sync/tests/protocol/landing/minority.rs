@@ -82,3 +82,20 @@ fn a_read_in_a_partitioned_site_does_not_wait_for_the_silent_hubs() {
         "known issue: a read in a partitioned site waits for the silent hubs"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the hub lands nothing while it cannot reach the leader")]
+fn a_hub_that_is_cut_off_only_from_the_leader_lands() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, others) = cluster.find_roles("hub-a");
+    cluster.partition(&others[0], &[&leader]);
+    cluster.run_for(seconds(30.0));
+    let source = cluster.push_task(&others[0], root);
+    let request_id = cluster.begin_landing(&others[0], source);
+    let result = cluster.wait_for_reply(&others[0], request_id);
+    cluster.land(&others[1], source);
+    assert!(
+        result.is_ok(),
+        "known issue: the hub lands nothing while it cannot reach the leader"
+    );
+}
