@@ -984,6 +984,10 @@ components:
         unacknowledged_count: { type: integer }
         backlog_batch_count: { type: integer, description: Batches that a peer has and this hub lacks. }
         sole_copy_batch_count: { type: integer, description: Batches that this hub has and no serving peer has reported. }
+        sole_copy_ranges:
+          type: array
+          description: Each origin of those batches, if there are any, with their first and last sequence number.
+          items: { type: array, items: { type: integer } }
         last_copy_batch_count: { type: integer, description: Batches that may have been acknowledged and that no other member has ever reported. }
         vector:
           type: array

@@ -48,6 +48,9 @@ pub struct Status {
     /// Batches that a hub holds, and that no serving peer has reported.
     #[serde(default)]
     pub sole_copy_batch_count: u64,
+    /// Each origin of those batches, with their first and last sequence number.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sole_copy_ranges: Vec<(Origin, u64, u64)>,
     /// Batches of a hub that may have been acknowledged, and that no other member has ever reported.
     #[serde(default)]
     pub last_copy_batch_count: u64,

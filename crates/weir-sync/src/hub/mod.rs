@@ -590,6 +590,10 @@ impl StateMachine for Hub {
 
     fn get_status(&self, now: Time) -> Status {
         let Self { replica, peers, .. } = self;
+        let sole_copy_ranges = peers.list_sole_copies(replica);
+        let sole_copy_counts = sole_copy_ranges
+            .iter()
+            .map(|(_, first, last)| last - first + 1);
         let mut status = Status {
             detail: self.describe_state(),
             peers: peers.list_statuses(replica, now),
@@ -597,7 +601,8 @@ impl StateMachine for Hub {
             unacknowledged_count: self.pushes.count_pending() as u64,
             consensus: Some(self.branches.get_status()),
             backlog_batch_count: peers.count_backlog(replica),
-            sole_copy_batch_count: peers.count_sole_copies(replica),
+            sole_copy_batch_count: sole_copy_counts.sum(),
+            sole_copy_ranges,
             last_copy_batch_count: peers.count_last_copies(replica),
             catch_up: self.rebuild.get_progress(),
             ..replica.get_status(now)

@@ -428,11 +428,15 @@ impl Peers {
         highest.count_batches_ahead_of(&replica.storage.durable)
     }
 
-    /// Returns how many batches would be lost with this hub's disk.
-    pub(crate) fn count_sole_copies(&self, replica: &Replica) -> u64 {
+    /// Returns the batches that would be lost with this hub's disk, as origins with a first and a last sequence number.
+    pub(crate) fn list_sole_copies(&self, replica: &Replica) -> Vec<(Origin, u64, u64)> {
         let holders = self.values().filter(|peer| peer.can_confirm());
         let held: VersionVector = holders.flat_map(|peer| peer.durable.iter()).collect();
-        replica.storage.durable.count_batches_ahead_of(&held)
+        let ahead = replica.storage.durable.get_changes_since(&held);
+        ahead
+            .iter()
+            .map(|(origin, last)| (origin, held.get(origin) + 1, last))
+            .collect()
     }
 
     /// Returns how many batches may have been acknowledged with a second copy on no present member.

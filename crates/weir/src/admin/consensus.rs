@@ -1,7 +1,6 @@
 //! Administration of the group that orders landings: waiting for it, asking its leader, and rebuilding it.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -14,6 +13,7 @@ use weir_sync::{AdminChange, HubAddress, Membership, NodeState};
 use super::cluster::create_timeout_error;
 use super::directory::ClusterDirectory;
 use super::membership::{ClusterView, call_any_hub, publish_changes};
+use super::sole_copies::SoleCopyTracker;
 use super::status::{ClusterStatus, HubReport, HubState};
 use crate::context::Context;
 
@@ -77,19 +77,16 @@ pub(super) fn wait_until_stable(
     cluster: &ClusterDirectory,
     context: &Context,
 ) -> ApiResult<ClusterStatus> {
-    // Under load a hub is often the only holder of its newest batch, so each need be seen without one only once.
-    let replicated_hubs = RefCell::new(BTreeSet::new());
+    let tracker = RefCell::new(SoleCopyTracker::default());
     let find_obstacle = |status: &ClusterStatus| {
-        let mut replicated_hubs = replicated_hubs.borrow_mut();
+        let mut tracker = tracker.borrow_mut();
         if let Some(description) = status.describe_absent_hubs() {
-            replicated_hubs.clear();
+            *tracker = SoleCopyTracker::default();
             return Some(description);
         }
         let mut sole_holder = None;
         for hub in &status.hubs {
-            if hub.sole_copy_batch_count == 0 {
-                replicated_hubs.insert(hub.name.clone());
-            } else if !replicated_hubs.contains(&hub.name) {
+            if !tracker.add_report(&hub.name, &hub.sole_copy_ranges) {
                 sole_holder = Some(&hub.name);
             }
         }

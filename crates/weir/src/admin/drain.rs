@@ -9,6 +9,7 @@ use super::cluster::CONTINUE_HINT;
 use super::directory::ClusterDirectory;
 use super::membership::{connect_as_admin, may_hold_last_copy, publish_changes};
 use super::process::POLL_INTERVAL;
+use super::sole_copies::SoleCopyTracker;
 use crate::context::Context;
 
 fn fetch_status(cluster: &ClusterDirectory, hub: &HubAddress) -> Option<Status> {
@@ -60,13 +61,15 @@ pub(super) fn wait_until_replicated(
             && peer.lag_batch_count == 0
             && members.iter().any(|hub| hub.name == peer.name)
     };
-    let is_replicated = |status: Status| {
-        status.sole_copy_batch_count == 0 || status.peers.iter().any(has_every_batch)
+    let mut tracker = SoleCopyTracker::default();
+    let mut is_replicated = |status: Status| {
+        tracker.add_report(&status.name, &status.sole_copy_ranges)
+            || status.peers.iter().any(has_every_batch)
     };
     let deadline = Instant::now() + context.get_timeout();
     let mut holders = holders.to_vec();
     loop {
-        holders.retain(|hub| !fetch_status(cluster, hub).is_some_and(is_replicated));
+        holders.retain(|hub| !fetch_status(cluster, hub).is_some_and(&mut is_replicated));
         let Some(holder) = holders.first() else {
             return Ok(());
         };
@@ -90,11 +93,17 @@ pub(super) fn wait_until_drained(
     force: bool,
     context: &Context,
 ) -> ApiResult<()> {
-    let is_replicated = |member: &HubAddress| {
+    let mut tracker = SoleCopyTracker::default();
+    let mut is_replicated = |member: &HubAddress| {
         fetch_status(cluster, member).is_some_and(|status| {
+            // While the member has a connection to `hub`, it may count that as a holder.
+            let is_disconnected =
+                (status.peers.iter()).all(|peer| peer.name != hub.name || peer.state.is_none());
             let mut peers = status.peers.iter().filter(|peer| peer.name != hub.name);
             status.state == NodeState::Serving
-                && peers.any(|peer| peer.connected && peer.lag_batch_count == 0)
+                && (peers.any(|peer| peer.connected && peer.lag_batch_count == 0)
+                    || (is_disconnected
+                        && tracker.add_report(&status.name, &status.sole_copy_ranges)))
         })
     };
     let deadline = Instant::now() + context.get_timeout();

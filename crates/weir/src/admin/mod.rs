@@ -13,6 +13,7 @@ mod process;
 mod protection;
 mod reconfigure;
 mod removal_lock;
+mod sole_copies;
 mod status;
 mod store_copy;
 mod token;

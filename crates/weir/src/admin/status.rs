@@ -15,6 +15,7 @@ use super::directory::ClusterDirectory;
 use super::group_report::GroupReport;
 use super::membership::connect_as_admin;
 use super::process::{HubProcess, find_hub_process};
+use super::sole_copies::SoleCopyRange;
 use crate::output::{escape_local_path, format_busiest_tokens, format_variant};
 
 /// How long a hub gets to report its status.
@@ -57,7 +58,7 @@ pub(crate) struct HubReport {
     #[serde(skip)]
     pub peers: Vec<HubAddress>,
     #[serde(skip)]
-    pub sole_copy_batch_count: u64,
+    pub sole_copy_ranges: Vec<SoleCopyRange>,
     /// Whether its disk blocks, so that it acknowledges nothing whatever its state is.
     #[serde(skip)]
     pub is_stalled: bool,
@@ -260,7 +261,7 @@ fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubRepo
             report.catch_up = status.node.catch_up;
             report.consensus = status.node.consensus;
             report.awaited_peers = status.node.waiting_for;
-            report.sole_copy_batch_count = status.node.sole_copy_batch_count;
+            report.sole_copy_ranges = status.node.sole_copy_ranges;
             report.is_stalled = status.node.is_stalled;
             for PeerStatus { name, address, .. } in status.node.peers {
                 if !address.is_empty() {
