@@ -14,7 +14,11 @@ the stored manifests, since its source may be a clone of a tree. Both refuse an 
 **Cost.** From reading: `git submodule update` now finds such a submodule and cannot check out its alias, and an import reads every manifest before it refuses one.
 A `.git` of an earlier release goes on without aliases, since git would take the first for an addition. The changelog has the upgrade step.
 
-**Tests.** `rebased_task_keeps_its_upgrade` and the five after it in crates/weir/tests/e2e/git/sha256.rs.
+**Tests.** `rebased_task_keeps_its_upgrade` and its neighbours in crates/weir/tests/e2e/git/sha256.rs.
 
-**Open** in a `.git` of 0.4.0: `task_rebased_in_a_git_directory_without_aliases_keeps_its_upgrade` is expected to fail. Its commits cannot gain aliases without changing their ids, on which private commits build.
-weir could refuse a commit after git has left a manifest with other submodules. That was not tried.
+**In a `.git` of 0.4.0** the commits cannot gain aliases without changing their ids, on which private commits build. weir instead finds the manifests that git has copied into `HEAD`, by author, time and subject,
+and treats their changes of such submodules as if the index had them. That reads each recorded commit when the index changes and `HEAD` is private.
+`task_rebased_in_a_git_directory_without_aliases_keeps_its_upgrade` tests a rebase and a cherry-pick.
+
+**Open** there: a squash leaves no copy, and an import of the copy does not consult the tree. Comparing the branch's old and new bases instead would refuse every deliberate reset.
+`task_squashed_in_a_git_directory_without_aliases_keeps_its_upgrade` is expected to fail.

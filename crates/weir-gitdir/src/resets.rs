@@ -159,6 +159,15 @@ pub(crate) fn list_resets(
     Ok(resets)
 }
 
+/// Returns what git's copy of the commit `id` keeps: the author, the author's time and the subject.
+pub(crate) fn read_identity(id: ObjectId, graph: &CommitGraph<'_>) -> io::Result<Option<Vec<u8>>> {
+    let object = graph.read_object(id)?.unwrap_or_default();
+    let mut lines = object.lines();
+    let author = lines.find(|line| line.starts_with(b"author "));
+    let subject = lines.skip_while(|line| !line.is_empty()).nth(1);
+    Ok(author.map(|author| [author, subject.unwrap_or_default()].concat()))
+}
+
 /// Returns each of weir's commits that git has copied, with the base of the copy. A copy counts if it is newer than the
 /// index, or `is_in_head`. Outside a rebase only that of a root counts, since a cherry-pick may reapply a reverted commit.
 fn list_replayed_commits<'a>(
@@ -167,21 +176,13 @@ fn list_replayed_commits<'a>(
     graph: &CommitGraph<'a>,
     is_in_head: impl Fn(ObjectId) -> bool,
 ) -> io::Result<Vec<[&'a CommitRecord; 2]>> {
-    // A copy keeps the author, the author's time and the subject.
-    let read_identity = |id| -> io::Result<Option<Vec<u8>>> {
-        let object = graph.read_object(id)?.unwrap_or_default();
-        let mut lines = object.lines();
-        let author = lines.find(|line| line.starts_with(b"author "));
-        let subject = lines.skip_while(|line| !line.is_empty()).nth(1);
-        Ok(author.map(|author| [author, subject.unwrap_or_default()].concat()))
-    };
     let mut copy_ids = BTreeMap::<_, BTreeSet<(ObjectId, bool)>>::new();
     let mut has_rebase = false;
     for (index, entry) in reflog.entries.iter().enumerate() {
         let is_rebase = entry.message.starts_with("rebase");
         if (index >= reflog.first_new_index || is_in_head(entry.new_id))
             && graph.find_record(entry.new_id).is_none()
-            && let Some(identity) = read_identity(entry.new_id)?
+            && let Some(identity) = read_identity(entry.new_id, graph)?
         {
             copy_ids
                 .entry(identity)
@@ -196,7 +197,8 @@ fn list_replayed_commits<'a>(
         let is_root = original.was_unlinked
             || original.get_visible_parents().is_empty() && original.ancestry != Ancestry::Complete;
         if (is_root || has_rebase)
-            && let Some(ids) = read_identity(original.git_id)?.and_then(|key| copy_ids.get(&key))
+            && let Some(ids) =
+                read_identity(original.git_id, graph)?.and_then(|key| copy_ids.get(&key))
         {
             let ids = ids.iter().filter(|&&(_, is_rebase)| is_rebase || is_root);
             let bases = graph.find_bases(&Vec::from_iter(ids.map(|&(id, _)| id)))?;

@@ -21,6 +21,7 @@ use weir_worktree::{
 
 use super::Session;
 use super::git_update::{build_position, convert_git_error, read_ref_version};
+use super::omitted_submodules::add_omitted_changes;
 use super::store_links::protect_unpushed_commits;
 use crate::operations::UnlandedCommit;
 use crate::operations::branch::check_branch_choice;
@@ -246,6 +247,13 @@ fn build_git_state<'a>(
             new_commit: change.new_commit.clone(),
             is_committed: change.is_committed,
         });
+    }
+    if matches!(access, TreeAccess::Write | TreeAccess::Preview) {
+        add_omitted_changes(
+            tree_context.history,
+            &index.copied_ids,
+            &mut state.submodule_changes,
+        )?;
     }
     for (path, conflict) in &index.conflicts {
         let kind = if conflict.is_deletion {

@@ -6,6 +6,7 @@ mod git_directories;
 mod git_sync;
 mod git_update;
 mod link_location;
+mod omitted_submodules;
 mod session;
 mod sink;
 mod store_links;

@@ -8,8 +8,8 @@ use std::os::unix::ffi::OsStrExt;
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::{Manifest, ManifestHeader};
 use weir_history::{
-    SHA1_ID_LENGTH, SHA256_ID_LENGTH, Submodules, encode_submodules, find_submodules,
-    is_submodule_alias,
+    SHA1_ID_LENGTH, SHA256_ID_LENGTH, Submodules, convert_submodule_id, encode_submodules,
+    find_submodules, is_submodule_alias,
 };
 
 use crate::git::{has_submodule_path, read_optional_file, uses_sha256};
@@ -56,7 +56,12 @@ pub(super) fn select_submodule_changes<'a>(
     };
     let mut changes = Vec::from_iter(&git.submodule_changes);
     changes.retain(|change| {
-        inherited.get(&change.path) != change.new_commit.as_ref() && !is_side_effect(change)
+        let commit = inherited.get(&change.path);
+        // A `.git` of 0.4.0 resolves no alias.
+        let alias = commit.map(|commit| convert_submodule_id(commit, SHA1_ID_LENGTH));
+        commit != change.new_commit.as_ref()
+            && alias != change.new_commit
+            && !is_side_effect(change)
     });
     let mut refused_changes = Vec::from_iter(changes.iter().copied().cloned());
     refused_changes.retain(|change| {

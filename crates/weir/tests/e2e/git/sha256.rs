@@ -127,9 +127,8 @@ fn disable_aliases(agent: &Agent) {
     std::fs::write(path, record.to_string()).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "known issue: git rebase drops a submodule's upgrade in a .git of 0.4.0")]
-fn task_rebased_in_a_git_directory_without_aliases_keeps_its_upgrade() {
+/// Returns an agent on `task`, which upgrades `lib`, in a `.git` without aliases. Its git branch `newest` is a newer `main`.
+fn start_upgrade_without_aliases() -> (Cluster, Agent) {
     let (cluster, importer) = import_repository();
     let agent = cluster.clone_agent("rebaser", &["--no-daemon"]);
     disable_aliases(&agent);
@@ -138,15 +137,70 @@ fn task_rebased_in_a_git_directory_without_aliases_keeps_its_upgrade() {
     agent.run_json(&["pull"]);
     agent.run_git("branch newest");
     agent.run_json(&["checkout", "task"]);
-    agent.run_git("rebase newest");
-    if agent.try_json(&["commit", "-m", "Rebased"]).exit_status != Some(0) {
+    assert_eq!(agent.run_git("ls-tree HEAD lib"), "");
+    (cluster, agent)
+}
+
+#[test]
+fn task_rebased_in_a_git_directory_without_aliases_keeps_its_upgrade() {
+    for commands in [
+        &["rebase newest"][..],
+        &["switch -c picked newest", "cherry-pick task"],
+    ] {
+        let (cluster, agent) = start_upgrade_without_aliases();
+        for command in commands {
+            agent.run_git(command);
+        }
+        agent
+            .try_json(&["commit", "-m", "Rebased"])
+            .expect_error(1, "invalid_state");
         agent.run_json(&["commit", "-m", "Rebased", "--allow", "lib"]);
+        agent.run_json(&["land"]);
+        assert_eq!(read_main_submodule(&cluster, &agent), 2);
+    }
+}
+
+#[test]
+fn hint_drops_the_upgrade_of_a_task_rebased_without_aliases() {
+    let (cluster, agent) = start_upgrade_without_aliases();
+    agent.run_git("rebase newest");
+    let outcome = agent.try_json(&["commit", "-m", "Rebased"]);
+    let hint = get_string(&outcome.parse_json()["error"], "hint");
+    let (_, command) = hint.split_once("`git ").unwrap();
+    agent.run_git(&command.replace("PATH`", "lib"));
+    for path in ["first", "second"] {
+        agent.write_file(path, "");
+        agent.commit_and_push(path);
+    }
+    agent.run_json(&["land"]);
+    assert_eq!(read_main_submodule(&cluster, &agent), 1);
+}
+
+#[test]
+fn forced_checkout_discards_the_upgrade_of_a_task_rebased_without_aliases() {
+    let (cluster, agent) = start_upgrade_without_aliases();
+    agent.run_git("rebase newest");
+    agent.run_json(&["status"]);
+    agent.run_json(&["checkout", "main", "--force"]);
+    agent.write_file("file", "");
+    agent.commit_and_push("Add a file");
+    assert_eq!(read_main_submodule(&cluster, &agent), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a squash drops a submodule's upgrade in a .git of 0.4.0")]
+fn task_squashed_in_a_git_directory_without_aliases_keeps_its_upgrade() {
+    let (cluster, agent) = start_upgrade_without_aliases();
+    agent.run_git("switch -c squashed newest");
+    agent.run_git("merge --squash task");
+    if agent.try_json(&["commit", "-m", "Squashed"]).exit_status != Some(0) {
+        agent.run_json(&["commit", "-m", "Squashed", "--allow", "lib"]);
     }
     agent.run_json(&["land"]);
     assert_eq!(
         read_main_submodule(&cluster, &agent),
         2,
-        "known issue: git rebase drops a submodule's upgrade in a .git of 0.4.0"
+        "known issue: a squash drops a submodule's upgrade in a .git of 0.4.0"
     );
 }
 
