@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use weir_history::convert_submodule_id;
+
 use super::copies::push_deletion;
 use crate::git_directory::{GitUser, land_task, start_task};
-use crate::support::{Agent, Cluster, Signal, get_string, run_git};
+use crate::support::{Agent, Cluster, CommandExt, Outcome, Signal, get_string, run_git};
 
 /// Imports `main`, which has the submodule `lib`, and `feature`, which adds the file `feature`.
 fn import_repository() -> (Cluster, Agent) {
@@ -272,9 +274,71 @@ fn alias_from_another_tree_is_not_committed() {
     let other = cluster.clone_agent("other", &[]);
     other.run_git("fetch ../agent task");
     other.run_git("cherry-pick FETCH_HEAD");
-    other
-        .try_json(&["commit", "-m", "Picked", "--allow", "lib"])
-        .expect_error(1, "invalid_state");
+    let outcome = other.try_json(&["commit", "-m", "Picked", "--allow", "lib"]);
+    outcome.expect_error(1, "invalid_state");
+    let hint = get_string(&outcome.parse_json()["error"], "hint");
+    assert!(hint.contains("git has only an alias"), "{hint}");
+}
+
+/// Imports a chain of commits on `branch`, each of which sets `lib` to one of `git_ids`.
+fn import_submodule_ids(
+    agent: &Agent,
+    branch: &str,
+    git_ids: &[&str],
+    options: &[&str],
+) -> Outcome {
+    let commits = git_ids.iter().enumerate().map(|(index, git_id)| {
+        format!(
+            "commit refs/heads/{branch}\ncommitter {branch} <a> {index} +0000\ndata 0\nM 160000 {git_id} lib\n\n"
+        )
+    });
+    let mut command = agent.build_command(&["--json", "git", "import", "-", "--push"]);
+    command
+        .args(options)
+        .run_with_input(String::from_iter(commits).as_bytes())
+}
+
+#[test]
+fn import_resolves_the_alias_of_an_earlier_commit_of_either_hash_function() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    for (id_length, alias_length) in [(40, 64), (64, 40)] {
+        let [old_id, new_id] = ["1", "2"].map(|digit| digit.repeat(id_length));
+        let [source, branch] = ["source", "task"].map(|name| format!("{name}-{id_length}"));
+        import_submodule_ids(&agent, &source, &[&old_id, &new_id], &[]).expect_json();
+        let alias = convert_submodule_id(&old_id, alias_length);
+        import_submodule_ids(&agent, &branch, &[&alias], &[]).expect_json();
+        let stream = agent
+            .run(&["git", "export", "--branch", &branch])
+            .expect_success();
+        assert!(
+            stream.contains(&format!("M 160000 {old_id} lib\n")),
+            "{stream}"
+        );
+    }
+}
+
+#[test]
+fn import_resolves_the_alias_in_a_commit_of_a_closed_branch() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let git_id = "1".repeat(64);
+    import_submodule_ids(&agent, "task", &[&git_id], &[]).expect_json();
+    agent.run_json(&["close", "task"]);
+    let alias = convert_submodule_id(&git_id, 40);
+    let report = import_submodule_ids(&agent, "task", &[&alias], &[]).expect_json();
+    assert_eq!(report["imported_count"], 0);
+}
+
+#[test]
+fn unknown_alias_is_imported_if_it_is_allowed_or_inherited() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let alias = convert_submodule_id(&"1".repeat(64), 40);
+    import_submodule_ids(&agent, "task", &[&alias], &[]).expect_error(1, "invalid_input");
+    import_submodule_ids(&agent, "task", &[&alias], &["--allow-abridged-commits"]).expect_json();
+    let report = import_submodule_ids(&agent, "task", &[&alias, &alias], &[]).expect_json();
+    assert_eq!(report["imported_count"], 1);
 }
 
 #[test]
