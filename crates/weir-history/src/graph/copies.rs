@@ -16,6 +16,8 @@ const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
 const MAX_NEAR_GENERATION_OFFSET: u64 = 32;
 /// How many other manifests of that second are candidates. A rebase gives many commits one second.
 const MAX_DISTANT_CANDIDATE_COUNT: usize = 256;
+/// How many of their nearest commits two histories must share to count as one. It bounds the time of a landing.
+const MAX_COMPARED_PAIR_COUNT: usize = 1024;
 
 /// A manifest, with what [`CopyIndex`] compares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,8 +166,11 @@ impl<'a> CopyMatcher<'a> {
     fn have_equal_history(&mut self, ids: [Id; 2]) -> Result<bool> {
         let mut children = HashMap::from_iter([(ids, None)]);
         let mut pending_pairs = VecDeque::from([ids]);
-        while let Some(pair) = pending_pairs.pop_front() {
-            let Some(parent_pairs) = self.compare_commits(pair)? else {
+        for _ in 0..MAX_COMPARED_PAIR_COUNT {
+            let Some(pair) = pending_pairs.pop_front() else {
+                break;
+            };
+            let Some(parent_pairs) = self.compare_commits(pair, children[&pair])? else {
                 let descendants = std::iter::successors(Some(pair), |pair| children[pair]);
                 self.different_pairs.extend(descendants);
                 return Ok(false);
@@ -181,16 +186,24 @@ impl<'a> CopyMatcher<'a> {
     }
 
     /// Returns the pairs of parents that remain to be compared, or `None` if the commits `ids` differ. Parents beyond a
-    /// scoped leaf's horizon count as equal.
-    fn compare_commits(&self, ids: [Id; 2]) -> Result<Option<Vec<[Id; 2]>>> {
+    /// scoped leaf's horizon count as equal. `child_ids` have equal files.
+    fn compare_commits(
+        &self,
+        ids: [Id; 2],
+        child_ids: Option<[Id; 2]>,
+    ) -> Result<Option<Vec<[Id; 2]>>> {
         if self.different_pairs.contains(&ids) {
             return Ok(None);
         }
         let manifests = self.read_manifests(ids)?;
         let headers = manifests.each_ref().map(|manifest| manifest.header());
-        if !are_equal_if_present(headers.map(find_submodules))
-            || !self.history.diff(Some(ids[0]), Some(ids[1]))?.is_empty()
-        {
+        let diff = |old_id, new_id| self.history.diff(Some(old_id), Some(new_id));
+        // A commit shares most of its baseline chain with its child, and none of it with its copy.
+        let has_equal_files = match child_ids {
+            Some([left, right]) => diff(ids[0], left)? == diff(ids[1], right)?,
+            None => diff(ids[0], ids[1])?.is_empty(),
+        };
+        if !has_equal_files || !are_equal_if_present(headers.map(find_submodules)) {
             return Ok(None);
         }
         if let [Some(left), Some(right)] = headers.map(|header| header.get_git_id())

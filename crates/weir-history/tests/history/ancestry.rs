@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use weir_format::Id;
-use weir_history::{History, HistoryError, MergeRequest};
+use weir_format::{GIT_HEADERS_EXTENSION, Id, Manifest};
+use weir_history::{CopyMatcher, History, HistoryError, MergeRequest, RecordSink};
 
 use crate::counting::CountingRepository;
 use crate::log::generate_landings;
@@ -184,4 +184,25 @@ fn a_leaf_that_has_followed_a_branch_for_long_does_not_walk_all_of_it() {
         assert!(matches!(result, Err(HistoryError::HistoryMissing { .. })));
         assert!(repository.take_read_count() < 2100);
     }
+}
+
+#[test]
+fn comparison_of_two_copies_reads_a_bounded_part_of_their_histories() {
+    let fixture = Fixture::new();
+    let root = fixture.commit(&[], &[]);
+    let copies = ["left", "right"].map(|branch| {
+        (1..=8000).fold(root, |parent, seconds| {
+            let mut header = fixture.make_header(branch, &[parent]);
+            header.time_microseconds = seconds * 1_000_000;
+            header.message = seconds.to_string();
+            header.extensions = [(GIT_HEADERS_EXTENSION.to_owned(), Vec::new())].into();
+            let manifest = Manifest::build(&header, []).unwrap();
+            fixture.repository.write_manifest(&manifest).unwrap();
+            manifest.id()
+        })
+    });
+    let (repository, history) = CountingRepository::create_with_history(fixture.repository.clone());
+    let copy = CopyMatcher::new(&history).find_copy(copies[0], [copies[1]].into_iter());
+    assert_eq!(copy.unwrap(), Some(copies[1]));
+    assert!(repository.take_read_count() < 8000);
 }
