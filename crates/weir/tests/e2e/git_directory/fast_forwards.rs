@@ -379,3 +379,24 @@ fn origin_main_lacks_the_unlanded_ancestor_of_a_commit_that_git_has_restored() {
         "first new second"
     );
 }
+
+#[test]
+fn origin_main_has_a_superseded_commit_that_another_agent_has_landed() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1", "--no-daemon"]);
+    let [first_id, _] = ["first", "second"].map(|name| {
+        bob.write_file(name, "text");
+        get_string(&bob.run_json(&["commit", "-m", name]), "id")
+    });
+    super::land_task(&alice, "other", &["other.txt"]);
+    bob.run_json(&["close", "HEAD", "--push"]);
+    alice.run_json(&["checkout", &first_id]);
+    alice.run_json(&["land"]);
+    for name in ["before", "after"] {
+        super::land_task(&alice, name, &[name]);
+    }
+    bob.run_json(&["checkout", &first_id]);
+    bob.write_file("new", "text");
+    bob.run_json(&["commit", "-m", "New"]);
+    assert_eq!(bob.run_git("diff --name-only origin/main"), "new");
+}
