@@ -7,7 +7,8 @@
 **Cause.** A staged file was taken as evidence that the stash was only a backup. The index and the files are the same in both cases.
 
 **Fix.** The stash's reflog tells them apart: `git stash push` logs `WIP on` or `On`, and `git stash store` the caller's message. git does not log a stash that equals the last one, so an entry of the
-last two seconds counts as the hook's too. An `AUTO_MERGE` that an earlier `git merge` wrote no longer passes for the hook's `git stash apply`.
+last two seconds counts as the hook's too. The `AUTO_MERGE` of an earlier `git merge` is removed while the hook runs, so that it does not pass for the hook's `git stash apply`.
+Comparing its content instead refused an apply of the same tree, as a tester (a model) found.
 
 **Cost.** A hook that stashes some paths, never applies that stash, and formats another file of the merge is refused.
 

@@ -7,6 +7,7 @@
 **Cause.** Only the checked-out manifest was examined for a further commit, so a landing, a merge or a cherry-pick hid all of them.
 
 **Fix.** Each commit and each `land` marks the tree's earlier records. A marked command whose revision means another commit ends once with `invalid_state`.
+At first a `land` of the interrupted command's own commit marked nothing, as a tester (a model) found (`revert_does_not_return_an_earlier_commit_that_land_has_completed`).
 
 **Rejected on paper.** Searching the history for the author's commits: merges and cherry-picks have other authors, and a scoped leaf lacks the history.
 

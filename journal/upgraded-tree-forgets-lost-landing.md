@@ -8,4 +8,7 @@
 
 **Open.** No fix was written. The log would have to be guessed from the tree's commit or the leaf's pushes, and neither says whether this tree's landing succeeded. The guess would land a fork that the tree had only checked out, or one that a policy had refused. That is worse than a fork which `weir heads` lists. The upgrade now ends with a second backup.
 
+**Checked** with 0.4.0: one tree ran `commit --push`, and another of the same leaf and author checked that commit out. Their `.weir` directories had the same file names, apart from an empty `unlanded` directory in the first,
+which any earlier commit on `main` leaves too. The journals' contents were not compared.
+
 **Test:** `push_lands_a_commit_whose_landing_by_an_earlier_release_the_hubs_have_lost`, an expected failure.

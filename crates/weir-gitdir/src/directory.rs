@@ -321,7 +321,12 @@ impl GitDirectory {
 
     /// Returns the sorted paths that have changes of commits that git has fetched from a server.
     pub fn list_pulled_paths(&self, tree_root: &Path) -> Result<Vec<Vec<u8>>> {
-        Ok(list_pulled_paths(&self.files, &self.record, tree_root)?)
+        let index_path = self.locate_guarded_file(GuardedFile::Index)?;
+        Ok(list_pulled_paths(
+            &self.files,
+            &self.record,
+            [tree_root, &index_path],
+        )?)
     }
 
     /// Returns the ids of the private commits on the branch of `position`, if they descend from all of its parents. No

@@ -10,6 +10,7 @@ use gix_hash::ObjectId;
 use walkdir::WalkDir;
 use weir_os::files::allow_absence;
 
+use crate::HASH_KIND;
 use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::record::Record;
@@ -21,7 +22,7 @@ use crate::resets::ResetFile;
 pub(crate) fn list_pulled_paths(
     files: &Files,
     record: &Record,
-    tree_root: &Path,
+    [tree_root, index_path]: [&Path; 2],
 ) -> io::Result<Vec<Vec<u8>>> {
     let Some(text) = files.read_file("FETCH_HEAD")? else {
         return Ok(Vec::new());
@@ -82,8 +83,21 @@ pub(crate) fn list_pulled_paths(
             })?;
         }
     }
-    // `SQUASH_MSG` remains after `git restore`, so only the files show what is left of a squash.
+    // `SQUASH_MSG` remains after `git restore`, so only the index and the files show what is left of a squash.
     if let Some(id) = squashed_id.filter(|_| !squashed_paths.is_empty()) {
+        let index = gix_index::File::at(index_path, HASH_KIND, true, Default::default()).ok();
+        let head_tree = record
+            .head
+            .commit
+            .map(|id| graph.find_tree(id))
+            .transpose()?;
+        let head_files = graph.list_files(head_tree, b"")?;
+        let is_unstaged = |path: &[u8]| {
+            index.as_ref().is_some_and(|index| {
+                index.entry_by_path(path.into()).map(|entry| entry.id)
+                    == head_files.get(path).map(|file| file.id)
+            })
+        };
         for base in squash_bases {
             let trees = [graph.find_tree(base.git_id)?, graph.find_tree(id)?];
             let mut changes = Vec::new();
@@ -94,7 +108,7 @@ pub(crate) fn list_pulled_paths(
                 true
             })?;
             for change in changes {
-                if !change.is_stale(tree_root, &graph)? {
+                if !is_unstaged(&change.path.0) || !change.is_stale(tree_root, &graph)? {
                     paths.insert(change.path.0);
                 }
             }

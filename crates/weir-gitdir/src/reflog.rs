@@ -53,16 +53,6 @@ impl Reflog {
             .is_some_and(|entry| !entry.message.starts_with("commit (merge)"))
     }
 
-    /// Whether the first move since weir last replaced the index committed a merge, and a reset or an abort preceded it.
-    pub(crate) fn has_committed_merge_after_reset(&self) -> bool {
-        let entries = self.get_new_entries().iter();
-        self.find_first_move().is_some()
-            && !self.has_moved_without_merge()
-            && entries
-                .take_while(|entry| entry.old_id == entry.new_id)
-                .any(|entry| entry.message.starts_with("reset: "))
-    }
-
     fn find_first_move(&self) -> Option<&ReflogEntry> {
         let mut entries = self.get_new_entries().iter();
         entries.find(|entry| entry.old_id != entry.new_id)
@@ -74,7 +64,6 @@ impl Reflog {
             && let Some(position) = &record.position
             && position.parents.len() > 1
             && !self.has_moved_without_merge()
-            && !self.has_committed_merge_after_reset()
             && let Some(entry) = self.find_first_move()
         {
             return Some(CommittedMerge {

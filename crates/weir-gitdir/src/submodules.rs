@@ -50,8 +50,7 @@ pub(crate) fn is_merged_by_git(
     let mut entries = reflog.get_new_entries().iter();
     Ok(record.has_parents_from_git
         || entries.any(|entry| entry.message.starts_with("merge "))
-        || files.read_file("MERGE_MODE")?.is_some()
-        || reflog.has_committed_merge_after_reset())
+        || files.read_file("MERGE_MODE")?.is_some())
 }
 
 /// Returns the paths at which the other parents of the pending merge have other submodules than `base`.

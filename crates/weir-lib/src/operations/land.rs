@@ -98,7 +98,7 @@ impl Operation for LandRequest {
             Some(source) => source,
             None => record.run_attempt(&[], session, context, |_| Ok(current_id))?,
         };
-        OperationRecord::record_later_commit(source, session.tree_root)?;
+        OperationRecord::record_later_commit(None, session.tree_root)?;
         let scan_time = Instant::now();
         session
             .push_manifest(source, context)
@@ -114,19 +114,20 @@ impl Operation for LandRequest {
             requested_by: None,
             kind: LandingKind::Explicit,
         };
-        let landing = land_or_merge(request, session, context).or_else(|error| {
-            // The hubs have refused the source, so no later `land` may take it for its own.
-            if matches!(
-                error.code,
-                ErrorCode::ChecksPending
-                    | ErrorCode::Forbidden
-                    | ErrorCode::InvalidState
-                    | ErrorCode::NotFound
-            ) {
-                record.remove_attempt()?;
-            }
-            Err(error)
-        })?;
+        let landing =
+            land_or_merge(request, Some(&state.branch), session, context).or_else(|error| {
+                // The hubs have refused the source, so no later `land` may take it for its own.
+                if matches!(
+                    error.code,
+                    ErrorCode::ChecksPending
+                        | ErrorCode::Forbidden
+                        | ErrorCode::InvalidState
+                        | ErrorCode::NotFound
+                ) {
+                    record.remove_attempt()?;
+                }
+                Err(error)
+            })?;
         let landing = landing.ok_or_else(|| {
             ApiError::new(
                 ErrorCode::Internal,
@@ -267,9 +268,11 @@ fn find_earlier_source(
 
 /// Lands the checked-out, pushed commit. If it conflicts, the tip is merged into the working tree, and the
 /// error lists the conflicts. `commit --push` then lands the commit that finishes the merge.
+/// A conflict is only an error if the tree has left the commit or `tree_branch`.
 /// Returns `None` if the request is an implied one, and needs no landing.
 pub(super) fn land_or_merge(
     mut request: LandingRequest,
+    tree_branch: Option<&str>,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Option<Landing>> {
@@ -311,10 +314,12 @@ pub(super) fn land_or_merge(
             LandingOutcome::Conflicted { record, .. } => require_tip(&record)?,
         };
         session.leaf.wait_until_visible(tip, context)?;
-        if session.get_current_id(context)? != Some(request.source) {
+        let state = session.get_tree_state(context)?;
+        if state.id != Some(request.source) || tree_branch.is_some_and(|name| name != state.branch)
+        {
             let source = request.source;
             let message =
-                format!("{source:.12}, which is no longer checked out, conflicts with the tip");
+                format!("{source:.12}, which the working tree has left, conflicts with the tip");
             return Err(
                 ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
                     "run `weir checkout {source:.12}`, then `weir land --into {}`",

@@ -75,7 +75,7 @@ impl CommitOutcome {
                 .map_err(|error| describe_push_error(error, id))?
         };
         if !is_merge_input {
-            OperationRecord::record_later_commit(id, session.tree_root)
+            OperationRecord::record_later_commit(Some(id), session.tree_root)
                 .map_err(|error| describe_push_error(error, id))?;
         }
         let mut timings = session.build_timings(&[
@@ -165,7 +165,7 @@ impl LandingTarget {
                     requested_by: None,
                     kind: LandingKind::Implied,
                 };
-                let Some(landing) = land_or_merge(request, session, context)? else {
+                let Some(landing) = land_or_merge(request, None, session, context)? else {
                     unlanded.remove(id)?;
                     return Ok(None);
                 };

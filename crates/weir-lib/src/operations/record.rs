@@ -58,7 +58,7 @@ pub(super) struct Attempt {
     pub awaits_push: bool,
     /// The commit that it made or ended at.
     pub result_id: Option<Id>,
-    /// Whether the tree has committed or landed another manifest since `result_id`.
+    /// Whether the tree has committed another manifest, or has run `land`, since `result_id`.
     pub has_later_commit: bool,
 }
 
@@ -112,11 +112,13 @@ impl OperationRecord {
             .collect())
     }
 
-    /// Notes in the record of each earlier merge, revert or cherry-pick that the tree commits or lands `id`.
-    pub(super) fn record_later_commit(id: Id, tree_root: &Path) -> ApiResult<()> {
+    /// Notes in the record of each earlier merge, revert or cherry-pick that the tree commits `id`, or without one runs `land`.
+    pub(super) fn record_later_commit(id: Option<Id>, tree_root: &Path) -> ApiResult<()> {
         for (record, attempt) in Self::list_attempts(tree_root)? {
             if !attempt.target_ids.is_empty()
-                && attempt.result_id.is_some_and(|result_id| result_id != id)
+                && attempt
+                    .result_id
+                    .is_some_and(|result_id| Some(result_id) != id)
                 && !attempt.has_later_commit
             {
                 record.write_attempt(&Attempt {

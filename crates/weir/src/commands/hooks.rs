@@ -85,11 +85,17 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
             .map(|_| original_index.read_refs(&git_directory))
             .transpose()?;
         let is_merging = merge_head.is_some();
+        // `git stash apply` sets this ref, which must not be taken for that of an earlier `git merge`.
         let auto_merge_path = git_directory.join("AUTO_MERGE");
-        let read_auto_merge =
-            || allow_absence(fs::read(&auto_merge_path)).with_path(&auto_merge_path);
-        let (old_auto_merge, start_time) = (read_auto_merge()?, SystemTime::now());
+        let auto_merge = fs::read(&auto_merge_path).ok();
+        let auto_merge =
+            auto_merge.filter(|_| is_merging && fs::remove_file(&auto_merge_path).is_ok());
+        let start_time = SystemTime::now();
         let result = runner.run_program("the pre-commit hook", &mut Command::new(hook), &[]);
+        let is_applied = auto_merge_path.exists();
+        if let Some(content) = auto_merge.filter(|_| !is_applied) {
+            fs::write(&auto_merge_path, content).with_path(&auto_merge_path)?;
+        }
         // `git stash` without paths deletes `MERGE_HEAD`, which would abort the merge.
         if let Some((content, [old_head, old_stashes])) = merge_head.zip(old_refs)
             && let [head, stashes] = original_index.read_refs(&git_directory)?
@@ -105,10 +111,6 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
             let stashed_paths = if has_left_stash
                 && (is_aborted || has_pushed_stash([&old_stashes, &stashes], start_time))
             {
-                // `git stash apply` sets this ref. A stash without paths deletes it, and one of paths keeps that of a `git merge`.
-                let auto_merge = read_auto_merge()?;
-                let is_applied =
-                    auto_merge.is_some() && (is_aborted || auto_merge != old_auto_merge);
                 original_index.list_stashed_paths(&runner, is_applied)?
             } else {
                 BTreeSet::new()

@@ -614,19 +614,14 @@ fn merge_after_another_merge_does_not_return_an_earlier_commit() {
     assert_eq!(alice.read_file("second"), "second");
 }
 
-#[test]
-fn slow_land_leaves_the_tree_at_its_next_task() {
-    let cluster = Cluster::start(2);
-    let agent = cluster.clone_agent("agent", &[]);
-    commit_file(&agent, "root", "root");
-    agent.run_json(&["checkout", "--new-branch", "first"]);
-    commit_file(&agent, "first", "first");
+/// Runs `land`, and `start_next_task` while that waits for the hubs. Returns the exit status of `land`.
+fn land_slowly(cluster: &Cluster, agent: &Agent, start_next_task: impl FnOnce()) -> Option<i32> {
     let hub_names = ["hub-1", "hub-2"];
     for name in hub_names {
-        crate::policy::pause_hub(&cluster, name);
+        crate::policy::pause_hub(cluster, name);
     }
     std::thread::scope(|scope| {
-        scope.spawn(|| agent.run_json(&["land", "--timeout", "120"]));
+        let land = scope.spawn(|| agent.run(&["land", "--timeout", "120"]).exit_status);
         wait_until("`land` has chosen its source", || {
             let mut entries = fs::read_dir(agent.directory.join(".weir"))
                 .unwrap()
@@ -638,14 +633,60 @@ fn slow_land_leaves_the_tree_at_its_next_task() {
                     .starts_with("operation-")
             })
         });
-        agent.run_json(&["checkout", "--new-branch", "second"]);
-        agent.write_file("second", "second");
-        agent.run_json(&["commit", "-m", "Second"]);
+        start_next_task();
         for name in hub_names {
             cluster.signal_hub(name, Signal::CONT);
         }
+        land.join().unwrap()
+    })
+}
+
+#[test]
+fn slow_land_leaves_the_tree_at_its_next_task() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_file(&agent, "root", "root");
+    agent.run_json(&["checkout", "--new-branch", "first"]);
+    commit_file(&agent, "first", "first");
+    let exit_status = land_slowly(&cluster, &agent, || {
+        agent.run_json(&["checkout", "--new-branch", "second"]);
+        agent.write_file("second", "second");
+        agent.run_json(&["commit", "-m", "Second"]);
     });
+    assert_eq!(exit_status, Some(0));
     assert_eq!(agent.run_json(&["status"])["branch"], "second");
     assert_eq!(agent.read_file("second"), "second");
     assert_eq!(list_paths(&agent, "main"), ["first", "root"]);
+}
+
+#[test]
+fn slow_land_that_conflicts_merges_nothing_into_the_next_task() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let root_id = commit_file(&agent, "file", "root");
+    commit_file(&agent, "file", "other");
+    agent.run_json(&["checkout", &root_id, "--new-branch", "first"]);
+    commit_file(&agent, "file", "first");
+    let exit_status = land_slowly(&cluster, &agent, || {
+        agent.run_json(&["checkout", "--new-branch", "second"]);
+    });
+    assert_eq!(exit_status, Some(1));
+    assert_eq!(agent.read_file("file"), "first");
+}
+
+#[test]
+fn revert_does_not_return_an_earlier_commit_that_land_has_completed() {
+    let cluster = Cluster::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    commit_file(&alice, "root", "root");
+    commit_file(&alice, "wrong", "wrong");
+    let arguments = ["revert", "HEAD", "--push"];
+    run_and_lose_outcome(&alice, &arguments);
+    alice.run_json(&["land"]);
+    land_file(&bob, "bad");
+    alice.run_json(&["pull"]);
+    alice.run_json(&["checkout", "main"]);
+    alice.try_json(&arguments).expect_error(1, "invalid_state");
+    alice.run_json(&arguments);
+    assert_eq!(list_paths(&alice, "main"), ["root"]);
 }

@@ -263,7 +263,6 @@ fn hook_that_stages_its_edit_of_a_stashed_path_does_not_undo_a_merge() {
             agent.run_git("branch landed MERGE_HEAD");
             agent.run_json(&["merge", "--abort"]);
             agent.run_git("merge --no-commit --strategy-option=ours landed");
-            agent.write_file("library.txt", "both\n");
         }
         for stash in ["stash -q", "stash -q", "stash push -q -m Saved"] {
             let script =

@@ -271,21 +271,41 @@ fn abort_weir_merge_of_an_upgrade_with_git() -> (Cluster, Agent) {
 
 #[test]
 fn upgrade_that_git_leaves_out_after_aborting_a_weir_merge_is_not_committed() {
-    for commands in [
-        &[][..],
-        &["commit --no-edit"],
-        &["status", "commit --no-edit"],
-    ] {
-        let (_cluster, agent) = abort_weir_merge_of_an_upgrade_with_git();
-        agent.run_git("merge --no-commit --strategy=ours upgraded");
-        for &command in commands {
-            match command {
-                "status" => drop(agent.run_json(&["status"])),
-                _ => drop(agent.run_git(command)),
-            }
-        }
-        expect_refusal(&agent, &["commit", "-m", "Merge"]);
-        agent.run_json(&["commit", "-m", "Merge", "--allow", "lib"]);
-        assert_eq!(read_submodule(&agent, "merged"), Some(1), "{commands:?}");
-    }
+    let (_cluster, agent) = abort_weir_merge_of_an_upgrade_with_git();
+    agent.run_git("merge --no-commit --strategy=ours upgraded");
+    expect_refusal(&agent, &["commit", "-m", "Merge"]);
+    agent.run_json(&["commit", "-m", "Merge", "--allow", "lib"]);
+    assert_eq!(read_submodule(&agent, "merged"), Some(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a merge that git repeated takes the upgrade")]
+fn upgrade_that_git_leaves_out_of_a_repeated_merge_and_commits_is_not_committed() {
+    let (_cluster, agent) = abort_weir_merge_of_an_upgrade_with_git();
+    agent.run_git("merge --no-commit --strategy=ours upgraded");
+    agent.run_git("commit --no-edit");
+    agent.try_json(&["commit", "-m", "Merge"]);
+    agent.try_json(&["commit", "-m", "Merge", "--allow", "lib"]);
+    assert_eq!(
+        read_submodule(&agent, "merged"),
+        Some(1),
+        "known issue: a merge that git repeated takes the upgrade"
+    );
+}
+
+#[test]
+fn weir_merge_keeps_an_upgrade_after_a_hook_of_git_has_reset_and_restored_it() {
+    let commands = format!("M 644 inline file\ndata 7\ntheirs\n{}", format_submodule(2));
+    let (_cluster, agent) = start_imported_task(&commands);
+    start_task(&agent, "merged");
+    agent.write_file("file", "ours\n");
+    agent.commit_and_push("Edit");
+    assert_eq!(agent.try_json(&["merge", "task"]).exit_status, Some(3));
+    let merge_head = agent.read_file(".git/MERGE_HEAD");
+    agent.run_git("reset --hard");
+    agent.write_file(".git/MERGE_HEAD", merge_head);
+    agent.write_file("file", "resolved\n");
+    agent.run_git("commit --all -m Merge");
+    agent.commit_and_push("Merge");
+    assert_eq!(read_submodule(&agent, "merged"), Some(2));
 }

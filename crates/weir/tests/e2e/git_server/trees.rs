@@ -211,6 +211,16 @@ fn edit_after_a_discarded_squash_is_committed() {
 }
 
 #[test]
+fn squash_whose_lines_are_all_edited_is_not_committed() {
+    let (_cluster, bob) = run_git_with_server("pull --squash URL side");
+    bob.write_file("side.txt", "  side");
+    let error = bob
+        .try_json(&["commit", "-m", "Task"])
+        .expect_error(1, "invalid_state");
+    assert_eq!(error["paths"], serde_json::json!(["file", "side.txt"]));
+}
+
+#[test]
 fn squash_that_is_unstaged_and_edited_is_not_committed() {
     let (_cluster, bob) = run_git_with_server("pull --squash URL side; restore --staged .");
     for path in ["file", "side.txt"] {
