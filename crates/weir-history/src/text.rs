@@ -75,6 +75,8 @@ pub(crate) struct MergedText {
     pub content: Vec<u8>,
     /// With [`OverlapStyle::Placeholder`], this includes the placeholders that came from a side.
     pub has_conflicts: bool,
+    /// Whether both sides made the same change somewhere.
+    pub has_shared_change: bool,
     /// The lines that each side removed or added.
     pub changed_line_counts: [usize; 2],
 }
@@ -101,6 +103,7 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
     let mut merged = MergedText {
         content: Vec::with_capacity(sides[0].len().max(sides[1].len()) + base.len() / 8),
         has_conflicts: false,
+        has_shared_change: false,
         changed_line_counts: [0; 2],
     };
     // A diff cannot align the lines that a placeholder hides, so beside one only a unique line separates two changes.
@@ -167,6 +170,7 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
         merged
             .content
             .extend_from_slice(base_lines.get_text(base_position..start));
+        merged.has_shared_change |= left == right;
         match (left, right) {
             (Some(left), Some(right)) if left != right => {
                 merged.append_overlap(base_lines.get_text(start..end), [left, right], style);

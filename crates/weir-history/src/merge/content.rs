@@ -50,6 +50,7 @@ pub(super) struct ContentInputs {
 pub(super) struct ContentOutput {
     pub content: Reference,
     pub has_conflicts: bool,
+    pub has_shared_change: bool,
 }
 
 struct MergedContent {
@@ -295,6 +296,7 @@ impl<'a> ContentMerger<'a> {
         let output = ContentOutput {
             content: hash_content(&merged.content)?,
             has_conflicts: merged.has_conflicts,
+            has_shared_change: merged.has_shared_change,
         };
         Ok(Some((
             output,

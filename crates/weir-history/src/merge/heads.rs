@@ -57,6 +57,7 @@ impl<'a> HeadMerger<'a> {
         let merger = ThreeWayMerger {
             contents: ContentMerger::new(history, cache, access),
             attributes: MergeAttributes::default(),
+            shared_change_count: 0,
         };
         Self {
             replayer: Replayer::new(history, merger),
@@ -198,9 +199,10 @@ impl<'a> HeadMerger<'a> {
         for path in paths {
             let names = self.replayer.list_file_names(set, &path)?;
             // The merge of one file cannot see a conflict that comes from another path.
+            let is_stranded = tree.get_entry(&path).conflict == Some(ConflictKind::DirectoryRename);
             let involves_other_path = match rename_sources.get(&path) {
                 Some(source) => !names.contains(source),
-                None => tree.get_entry(&path).conflict == Some(ConflictKind::DirectoryRename),
+                None => is_stranded,
             };
             if involves_other_path {
                 continue;
@@ -209,10 +211,16 @@ impl<'a> HeadMerger<'a> {
             for name in names.iter() {
                 entries.push((
                     name.clone(),
-                    self.replayer.merge_path(set, name, Level::Heads)?,
+                    self.replayer.merge_path(set, name, Level::OutputHeads)?,
                 ));
             }
-            if entries.iter().all(|(_, entry)| entry.conflict.is_none()) {
+            // Only a head that has the result can have decided in which directory the file belongs.
+            let has_result = |head: &Tree| {
+                (entries.iter()).all(|(name, entry)| head.find_file(name) == entry.file)
+            };
+            if entries.iter().all(|(_, entry)| entry.conflict.is_none())
+                && (!is_stranded || self.replayer.get_trees(set).iter().any(has_result))
+            {
                 tree.overrides.extend(entries);
             }
         }

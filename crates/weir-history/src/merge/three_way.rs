@@ -21,26 +21,35 @@ pub(super) struct FileInputs {
     pub sides: [MergedEntry; 2],
 }
 
+impl FileInputs {
+    /// Whether both sides gave the file the same new mode or content, or both deleted it.
+    fn has_shared_change(&self) -> bool {
+        let files = [self.base.file, self.sides[0].file, self.sides[1].file];
+        is_shared_change(files.map(|file| file.map(|file| file.mode)))
+            || is_shared_change(files.map(|file| file.map(|file| file.content)))
+    }
+}
+
+fn is_shared_change<T: PartialEq>([base, left, right]: [T; 3]) -> bool {
+    left == right && left != base
+}
+
 pub(super) struct ThreeWayMerger<'a> {
     pub contents: ContentMerger<'a>,
     pub attributes: MergeAttributes,
+    /// Grows with each merge of a file to which both sides made the same change, among any others.
+    pub shared_change_count: usize,
 }
 
 impl ThreeWayMerger<'_> {
-    /// Merges two trees for a virtual base.
-    pub(super) fn merge_base_trees(
+    pub(super) fn merge_trees(
         &mut self,
         base: &MergedTree,
         left: MergedTree,
         right: &MergedTree,
+        purpose: MergePurpose,
     ) -> Result<MergedTree> {
-        self.apply_diff(
-            base,
-            left,
-            right,
-            &base.diff(right),
-            MergePurpose::VirtualBase,
-        )
+        self.apply_diff(base, left, right, &base.diff(right), purpose)
     }
 
     /// Applies `their_diff`, which is from `base` to `theirs`, to `ours`.
@@ -170,8 +179,9 @@ impl ThreeWayMerger<'_> {
         let mut entries = Vec::new();
         let mut pending_files = Vec::new();
         let mut content_inputs = Vec::new();
-        for (path, FileInputs { base, sides }) in files {
-            let file = match merge_entries(base, sides, purpose) {
+        for (path, inputs) in files {
+            self.shared_change_count += usize::from(inputs.has_shared_change());
+            let file = match merge_entries(inputs.base, inputs.sides, purpose) {
                 FileMerge::Finished(entry) => {
                     entries.push(entry);
                     continue;
@@ -200,6 +210,8 @@ impl ThreeWayMerger<'_> {
         }
         let outputs = self.contents.merge_contents(&content_inputs)?;
         for ((index, file), output) in pending_files.into_iter().zip(outputs) {
+            self.shared_change_count +=
+                usize::from(output.is_some_and(|output| output.has_shared_change));
             entries[index] = file.finish(output);
         }
         Ok(entries)

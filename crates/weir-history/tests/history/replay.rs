@@ -246,6 +246,56 @@ fn the_same_change_in_two_bases_counts_once() {
 }
 
 #[test]
+fn a_change_of_two_bases_stays_in_the_virtual_base_if_only_one_reverts_it() {
+    // The change is a whole edit, a part of one, or the deletion of a line. A replay starts at the longest base.
+    for [changed, original] in [["X", ""], ["", "X"]] {
+        for [first_edit, last_edit] in [["a", "a"], ["a", "A"], ["A", "A"]] {
+            let texts = [
+                format!("1{original}2a3b4c5"),
+                format!("1{changed}2{first_edit}3b4c5"),
+                format!("1{original}2{last_edit}3b4c5"),
+                format!("1{changed}2a3b4c5"),
+                format!("1{changed}2a3P4c5"),
+                format!("1{changed}2a3B4c5"),
+                format!("1{original}2a3b4C5"),
+                format!("1{changed}2{last_edit}3B4C5"),
+                format!("1{original}2{last_edit}3B4C5"),
+            ];
+            let commits: [(&[usize], &str); 10] = [
+                (&[], &texts[0]),
+                (&[0], &texts[1]),
+                (&[1], &texts[2]),
+                (&[0], &texts[3]),
+                (&[3], &texts[4]),
+                (&[4], &texts[5]),
+                (&[0], &texts[6]),
+                (&[2, 5, 6], &texts[7]),
+                (&[2, 5, 6], &texts[7]),
+                (&[8], &texts[8]),
+            ];
+            assert_eq!(merge_first_file(&commits, &[7, 9]).unwrap(), texts[8]);
+        }
+    }
+}
+
+#[test]
+fn an_unrelated_third_head_hides_no_conflict_among_repeated_lines() {
+    for letter in 'a'..='z' {
+        let unrelated = format!("<rrr>|{letter}");
+        let commits: [(&[usize], &str); 5] = [
+            (&[], "<rrr>"),
+            (&[0], "<Srr>"),
+            (&[0], "<rr>"),
+            (&[0], &unrelated),
+            (&[0], &format!("{unrelated}|{letter}{letter}")),
+        ];
+        for heads in [&[1, 2][..], &[1, 2, 3], &[1, 2, 3, 4]] {
+            assert_eq!(merge_first_file(&commits, heads), None, "{heads:?}");
+        }
+    }
+}
+
+#[test]
 fn a_revert_is_kept_if_one_base_renamed_the_file_and_another_edited_it() {
     for bases in [&[1, 2][..], &[1, 2, 3]] {
         let commits: [(&[usize], _); 7] = [
@@ -453,5 +503,24 @@ fn a_scoped_leaf_names_missing_history_until_it_has_the_full_result() {
             }
             result => break assert_eq!(result.unwrap().tree, expected),
         }
+    }
+}
+
+#[test]
+fn an_unrelated_third_head_hides_no_move_into_a_renamed_directory() {
+    let fixture = Fixture::new();
+    let [moved, edited, other] =
+        ["1\n2\n3\n4\n", "1\n2\n3\n4\n5\n", "other\n"].map(|text| fixture.write_text(text));
+    let base = fixture.commit(&[], &[("file", moved), ("old/other", other)]);
+    let left = fixture.commit(&[base], &[("file", None), ("old/file", moved)]);
+    let right = fixture.commit(
+        &[base],
+        &[("file", edited), ("old/other", None), ("other", other)],
+    );
+    let unrelated = fixture.commit(&[base], &[("unrelated", fixture.write_text("new\n"))]);
+    for others in [&[right][..], &[right, unrelated]] {
+        let conflicts = fixture.merge(left, others).tree.conflicts;
+        let kinds = Vec::from_iter(conflicts.iter().map(|conflict| conflict.kind));
+        assert_eq!(kinds, [ConflictKind::DirectoryRename], "{others:?}");
     }
 }

@@ -48,9 +48,11 @@ pub(super) struct SetIndex(usize);
 /// How far below the heads of the merge a set of manifests is.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Level {
+    /// As `Heads`, but what would conflict in a merge for the user conflicts too.
+    OutputHeads,
     /// Heads are never replayed, which would give the results of a rebase.
     Heads,
-    /// Their merge bases are replayed, and merged like heads if that conflicts.
+    /// Their merge bases are replayed, and merged like heads if that conflicts or is uncertain.
     Bases,
     /// A replay is final, which ends the recursion.
     BasesOfBases,
@@ -71,6 +73,13 @@ enum UnrecordedEdits {
 enum OnConflict {
     Stop,
     Continue,
+}
+
+/// The result of [`Replayer::replay_edits`].
+struct Replay {
+    version: Version,
+    /// Whether an edit followed one that repeated a change. It may have undone that change, which a merge would keep.
+    is_uncertain: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -180,6 +189,7 @@ impl<'a> Replayer<'a> {
         }
         if let [left, right] = files[..]
             && let Some(entry) = self.merge_pair(set, path, [left, right])?
+            && (level != Level::OutputHeads || entry.conflict.is_some())
         {
             return Ok(entry);
         }
@@ -237,7 +247,9 @@ impl<'a> Replayer<'a> {
             let trees = self.get_trees(set);
             let [base, left, right] =
                 [base, &trees[0], &trees[1]].map(|tree| MergedTree::from(tree.clone()));
-            let merged = self.merger.merge_base_trees(&base, left, &right)?;
+            let merged = self
+                .merger
+                .merge_trees(&base, left, &right, MergePurpose::VirtualBase)?;
             self.sets[set.0].merged_tree = Some(merged);
         }
         Ok(self.sets[set.0]
@@ -264,19 +276,27 @@ impl<'a> Replayer<'a> {
         if sides.len() == 1 {
             return Ok(sides.remove(0).version);
         }
-        if level != Level::Heads {
+        let are_heads = matches!(level, Level::OutputHeads | Level::Heads);
+        if !are_heads {
             let mut starts = Vec::from_iter(&sides);
             starts.sort_by_cached_key(|side| {
                 edits.iter().filter(|edit| side.lacks_edit(edit)).count()
             });
-            for start in starts.iter().take(MAX_START_COUNT) {
-                let version = self.replay_edits(names, start, &edits, OnConflict::Stop)?;
-                if !has_conflict(&version) {
-                    return Ok(version);
+            let mut final_start = None;
+            for &start in starts.iter().take(MAX_START_COUNT) {
+                let replay = self.replay_edits(names, start, &edits, OnConflict::Stop)?;
+                if !has_conflict(&replay.version) {
+                    if !replay.is_uncertain {
+                        return Ok(replay.version);
+                    }
+                    final_start.get_or_insert(start);
                 }
             }
             if level == Level::BasesOfBases {
-                return self.replay_edits(names, starts[0], &edits, OnConflict::Continue);
+                let start = final_start.unwrap_or(starts[0]);
+                return Ok(self
+                    .replay_edits(names, start, &edits, OnConflict::Continue)?
+                    .version);
             }
         }
 
@@ -302,13 +322,29 @@ impl<'a> Replayer<'a> {
             return Ok(left);
         }
         let bases = self.load_bases(&left_ids, &right_ids)?;
-        let base_level = if level == Level::Heads {
+        let base_level = if are_heads {
             Level::Bases
         } else {
             Level::BasesOfBases
         };
         let base = merge_set(self, bases, base_level)?;
-        self.merge_versions(names, &base, [&left, &right])
+        let version =
+            self.merge_versions(names, &base, [&left, &right], MergePurpose::VirtualBase)?;
+        if level == Level::OutputHeads
+            && !has_conflict(&version)
+            && self.has_output_conflict(names, [&base, &left, &right])?
+        {
+            return Ok(vec![UNKNOWN_ENTRY; names.len()]);
+        }
+        Ok(version)
+    }
+
+    /// Returns whether the merge of a base and two sides adds a conflict under the stricter rules of an output.
+    fn has_output_conflict(&mut self, names: &[Path], versions: [&Version; 3]) -> Result<bool> {
+        let [base, left, right]: [Version; 3] =
+            versions.map(|version| version.iter().map(|entry| entry.file.into()).collect());
+        let version = self.merge_versions(names, &base, [&left, &right], MergePurpose::Output)?;
+        Ok(has_conflict(&version))
     }
 
     /// Applies to `start` those of `edits` that it lacks.
@@ -318,11 +354,19 @@ impl<'a> Replayer<'a> {
         start: &Side,
         edits: &[Edit],
         on_conflict: OnConflict,
-    ) -> Result<Version> {
+    ) -> Result<Replay> {
         let mut version = start.version.clone();
+        let shared_change_count = self.merger.shared_change_count;
+        let mut is_uncertain = false;
         self.merger.contents.keep_new_contents();
         for edit in edits.iter().filter(|edit| start.lacks_edit(edit)) {
-            version = self.merge_versions(names, &edit.before, [&version, &edit.after])?;
+            is_uncertain = self.merger.shared_change_count > shared_change_count;
+            version = self.merge_versions(
+                names,
+                &edit.before,
+                [&version, &edit.after],
+                MergePurpose::VirtualBase,
+            )?;
             if on_conflict == OnConflict::Stop && has_conflict(&version) {
                 break;
             }
@@ -333,7 +377,10 @@ impl<'a> Replayer<'a> {
             };
             self.merger.contents.discard_new_contents(is_used);
         }
-        Ok(version)
+        Ok(Replay {
+            version,
+            is_uncertain,
+        })
     }
 
     fn merge_versions(
@@ -341,6 +388,7 @@ impl<'a> Replayer<'a> {
         names: &[Path],
         base: &Version,
         sides: [&Version; 2],
+        purpose: MergePurpose,
     ) -> Result<Version> {
         if let [path] = names {
             let inputs = FileInputs {
@@ -349,7 +397,7 @@ impl<'a> Replayer<'a> {
             };
             return self
                 .merger
-                .merge_files([(path.as_slice(), inputs)], MergePurpose::VirtualBase);
+                .merge_files([(path.as_slice(), inputs)], purpose);
         }
         let [base, left, right] = [base, sides[0], sides[1]].map(|version| {
             let entries = names
@@ -363,7 +411,7 @@ impl<'a> Replayer<'a> {
                 ..MergedTree::default()
             }
         });
-        let merged = self.merger.merge_base_trees(&base, left, &right)?;
+        let merged = self.merger.merge_trees(&base, left, &right, purpose)?;
         Ok(names.iter().map(|name| merged.get_entry(name)).collect())
     }
 
