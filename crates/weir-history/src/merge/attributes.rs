@@ -116,24 +116,37 @@ impl GitAttributes {
 pub(super) struct MergeAttributes {
     heads: TreeAttributes,
     bases: TreeAttributes,
+    /// Those of the two sides, unless the heads have one tree.
+    sides: Vec<Self>,
 }
 
 impl MergeAttributes {
-    pub(super) fn new(heads: Vec<Tree>, bases: Vec<Tree>) -> Self {
+    pub(super) fn new(heads: Vec<Tree>, bases: Vec<Tree>, sides: Vec<Self>) -> Self {
         let [heads, bases] = [heads, bases].map(|trees| TreeAttributes {
             trees,
             files: HashMap::default(),
         });
-        Self { heads, bases }
+        Self {
+            heads,
+            bases,
+            sides,
+        }
     }
 
-    /// Where the heads disagree, one that changed the driver wins, and then the strictest.
+    /// Where the sides disagree, one that changed the driver wins, and then the strictest.
     pub(super) fn find_driver(
         &mut self,
         path: &[u8],
         contents: &mut ContentMerger<'_>,
     ) -> Result<MergeDriver> {
-        let drivers = self.heads.list_drivers(path, contents)?;
+        let mut drivers = self.heads.list_drivers(path, contents)?;
+        // A head that is older than `bases` differs from them although it has changed nothing.
+        if drivers.len() > 1 {
+            let sides = self.sides.iter_mut();
+            drivers = sides
+                .map(|side| side.find_driver(path, contents))
+                .collect::<Result<_>>()?;
+        }
         let base_drivers = if drivers.len() > 1 {
             self.bases.list_drivers(path, contents)?
         } else {

@@ -20,6 +20,7 @@ const MAX_RECURSIVE_MERGE_COUNT: usize = 256;
 /// One head, or the merge of several.
 pub(super) struct MergeSide {
     heads: Vec<Tree>,
+    attributes: MergeAttributes,
     pub tree: MergedTree,
     /// The paths on which their side of the last merge differed from its base.
     pub their_paths: Vec<Path>,
@@ -27,15 +28,21 @@ pub(super) struct MergeSide {
 
 impl From<Tree> for MergeSide {
     fn from(tree: Tree) -> Self {
-        Self {
-            heads: vec![tree.clone()],
-            tree: tree.into(),
-            their_paths: Vec::new(),
-        }
+        Self::from_equal_heads(vec![tree])
     }
 }
 
 impl MergeSide {
+    /// `heads` is not empty, and all have the same files.
+    fn from_equal_heads(heads: Vec<Tree>) -> Self {
+        Self {
+            tree: heads[0].clone().into(),
+            attributes: MergeAttributes::new(vec![heads[0].clone()], Vec::new(), Vec::new()),
+            heads,
+            their_paths: Vec::new(),
+        }
+    }
+
     fn list_head_ids(&self) -> Vec<Id> {
         self.heads.iter().filter_map(Tree::id).collect()
     }
@@ -83,7 +90,9 @@ impl<'a> HeadMerger<'a> {
         let groups = self.group_heads(heads)?;
         let mut merged = self.merge_groups(&groups)?;
         if heads.len() > 2 {
+            self.replayer.merger.attributes = merged.attributes;
             self.remove_resolved_conflicts(heads, &mut merged.tree)?;
+            merged.attributes = std::mem::take(&mut self.replayer.merger.attributes);
         }
         if self.purpose == MergePurpose::Output
             && !our_heads.is_empty()
@@ -115,8 +124,11 @@ impl<'a> HeadMerger<'a> {
         let heads = [ours.heads, theirs.heads].concat();
         let recursive_base = self.merge_bases_recursively(bases)?;
         let bases = self.replayer.load_set(bases.to_vec())?;
-        self.replayer.merger.attributes =
-            MergeAttributes::new(heads.clone(), self.replayer.get_trees(bases).to_vec());
+        self.replayer.merger.attributes = MergeAttributes::new(
+            heads.clone(),
+            self.replayer.get_trees(bases).to_vec(),
+            vec![ours.attributes, theirs.attributes],
+        );
         let mut base = match recursive_base {
             Some(base) => base,
             None => self.replay_bases(bases, [&ours.tree, &theirs.tree])?,
@@ -132,6 +144,7 @@ impl<'a> HeadMerger<'a> {
         )?;
         Ok(MergeSide {
             heads,
+            attributes: std::mem::take(&mut self.replayer.merger.attributes),
             tree,
             their_paths: their_diff.into_keys().collect(),
         })
@@ -162,11 +175,7 @@ impl<'a> HeadMerger<'a> {
         if let [group] = groups {
             let set = self.replayer.load_set(group.clone())?;
             let heads = self.replayer.get_trees(set).to_vec();
-            return Ok(MergeSide {
-                tree: heads[0].clone().into(),
-                heads,
-                their_paths: Vec::new(),
-            });
+            return Ok(MergeSide::from_equal_heads(heads));
         }
         let (left, right) = groups.split_at(groups.len() / 2);
         self.merge_halves(left, right)

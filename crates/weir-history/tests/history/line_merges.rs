@@ -184,3 +184,44 @@ fn a_file_in_which_every_fourth_line_changed_on_each_side_merges_quickly() {
     // The histogram diff takes minutes.
     assert!(start_time.elapsed().as_secs() < 30);
 }
+
+#[test]
+fn a_head_that_is_older_than_an_attribute_does_not_change_it_back() {
+    let cases = [
+        (
+            ["file text", "file -merge"],
+            "1\n2\nB\n",
+            ConflictKind::Binary,
+        ),
+        (
+            ["file merge=union", "file text"],
+            "B\n2\n3\n",
+            ConflictKind::Content,
+        ),
+    ];
+    for (attributes, their_text, expected) in cases {
+        // The order in which the heads are merged follows the hashes of their trees.
+        for index in 0..16 {
+            let fixture = Fixture::new();
+            let [old_attributes, new_attributes] =
+                attributes.map(|text| (".gitattributes", fixture.write_text(text)));
+            let old = fixture.commit(
+                &[],
+                &[old_attributes, ("file", fixture.write_text("1\n2\n3\n"))],
+            );
+            let base = fixture.commit(&[old], &[new_attributes]);
+            let marker = fixture.write_text(&index.to_string());
+            let unrelated = fixture.commit(&[old], &[("unrelated", marker)]);
+            let [ours, theirs] =
+                [("A\n2\n3\n", "ours"), (their_text, "theirs")].map(|(text, path)| {
+                    fixture.commit(
+                        &[base],
+                        &[("file", fixture.write_text(text)), (path, marker)],
+                    )
+                });
+            let conflicts = fixture.merge(ours, &[theirs, unrelated]).tree.conflicts;
+            let kinds = Vec::from_iter(conflicts.iter().map(|conflict| conflict.kind));
+            assert_eq!(kinds, [expected], "{attributes:?}, {index}");
+        }
+    }
+}
