@@ -338,6 +338,21 @@ fn unprotect_directly_after_a_fast_forward_leaves_the_tip_open() {
 }
 
 #[test]
+fn former_tip_stays_open_if_its_branch_has_a_request_while_sources_are_closed() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    fixture.run_until_idle();
+    let tip = fixture.commit("main", &[root], &[("work", "work")]);
+    fixture.submit(tip, "main");
+    fixture.drain();
+    fixture.leader.set_protection(u64::MAX, "main", None);
+    fixture.drain();
+    fixture.leader.set_protection(u64::MAX - 1, "main", None);
+    fixture.now += std::time::Duration::from_secs(1);
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_open_heads(), [tip]);
+}
+
+#[test]
 fn tip_is_closed_across_an_election_only_if_it_landed_after_its_protection() {
     for lands_while_protected in [true, false] {
         let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);

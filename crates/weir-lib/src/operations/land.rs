@@ -105,8 +105,14 @@ impl Operation for LandRequest {
             .map_err(add_retry_hint)?;
         let push_time = Instant::now();
         let queries = &session.leaf.queries;
-        let was_abandoned = queries.history().read_manifest(source)?.header().branch != branch
-            && is_abandoned(queries.store(), source, None).unwrap_or(false);
+        let source_branch = queries
+            .history()
+            .read_manifest(source)?
+            .header()
+            .branch
+            .clone();
+        let was_abandoned =
+            source_branch != branch && is_abandoned(queries.store(), source, None).unwrap_or(false);
         let request = LandingRequest {
             source,
             branch: branch.to_owned(),
@@ -139,8 +145,16 @@ impl Operation for LandRequest {
             record.sync_directory()?;
         }
         // Until the source's closing manifest arrives, the name of its branch means the abandoned commit.
-        if was_abandoned && let Err(error) = session.leaf.pull(context, || Ok(())) {
-            tracing::debug!(%error, "the pull after a landing failed");
+        if was_abandoned {
+            // A scoped leaf's pull brings no closed head.
+            let result = if queries.store().is_scoped() {
+                session.leaf.fetch_branch(&source_branch, context)
+            } else {
+                session.leaf.pull(context, || Ok(()))
+            };
+            if let Err(error) = result {
+                tracing::debug!(%error, "the pull after a landing failed");
+            }
         }
         let landing_time = Instant::now();
         let changed_file_count = self

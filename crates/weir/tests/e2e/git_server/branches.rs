@@ -4,6 +4,7 @@ use std::fs;
 
 use super::{Person, Server, read_file, start_repository};
 use crate::reclone::restored_hubs::{create_backup, restore_hubs};
+use crate::support::proxy::Network;
 use crate::support::{Cluster, collect_field, run_git, wait_until};
 
 fn list_open_heads(agent: &crate::support::Agent, branch: &str) -> Vec<String> {
@@ -329,24 +330,51 @@ fn deleted_branch_does_not_mean_its_earlier_landing() {
 
 #[test]
 fn landed_branch_does_not_mean_a_closed_child_of_its_commit() {
-    assert_closed_child_is_ignored(&[]);
-    assert_closed_child_is_ignored(&["--no-daemon"]);
+    let (cluster, _agent) = crate::git_directory::start_project();
+    for (name, clone_options) in [
+        ("full", &[][..]),
+        ("full-direct", &["--no-daemon"]),
+        ("shallow-direct", &["--no-daemon", "--depth", "1"]),
+        ("scoped-direct", &["--no-daemon", "--branch", "main"]),
+    ] {
+        assert_closed_child_is_ignored(&cluster.clone_agent(name, clone_options), name, &[]);
+    }
 }
 
-fn assert_closed_child_is_ignored(clone_options: &[&str]) {
-    let (cluster, _agent) = crate::git_directory::start_project();
-    let agent = cluster.clone_agent("author", clone_options);
-    crate::git_directory::start_task(&agent, "task");
+/// The leader answers once it shows the closing manifest, but feeds that to its leaves only once two hubs have it.
+#[test]
+fn land_waits_for_the_closing_manifest_of_an_abandoned_source() {
+    let cluster = Cluster::start(2);
+    let network = Network::interpose(&cluster);
+    let founder = cluster.clone_agent("founder", &["--no-daemon"]);
+    founder.write_file("base", "base");
+    founder.commit_and_push("Start");
+    let agents = ["hub-1", "hub-2"].map(|name| (name, cluster.clone_pinned_agent(name, name)));
+    network.set_rates(20_000, |_, _| true);
+    for (name, agent) in &agents {
+        for round in 0..4 {
+            assert_closed_child_is_ignored(agent, &format!("{name}-{round}"), &["--no-checkout"]);
+        }
+    }
+}
+
+fn assert_closed_child_is_ignored(
+    agent: &crate::support::Agent,
+    branch: &str,
+    land_options: &[&str],
+) {
+    crate::git_directory::start_task(agent, branch);
     let [landed_id, abandoned_id] = ["landed", "abandoned"].map(|text| {
-        agent.write_file("work", text);
+        agent.write_file(branch, text);
         agent.commit_and_push(text)
     });
     agent.run_json(&["checkout", &landed_id]);
     agent.run_json(&["close", &abandoned_id, "--push"]);
-    agent.run_json(&["land"]);
+    agent.run_json(&[&["land"], land_options].concat());
     assert_eq!(
-        agent.run_json(&["cat", "task", "work"])["content"],
-        "landed"
+        agent.run_json(&["cat", branch, branch])["content"],
+        "landed",
+        "{branch}"
     );
 }
 

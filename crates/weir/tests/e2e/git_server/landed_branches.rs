@@ -98,6 +98,21 @@ fn pushed_branch_stays_listed_after_its_landing_and_a_restart() {
 }
 
 #[test]
+fn server_refuses_a_diverged_push_to_a_landed_branch_that_is_not_listed() {
+    let (_cluster, agent, server, person) = start_repository(2);
+    land_agent_task(&agent, &server);
+    let expected = person.commit_file("other", "diverged");
+    let refspec = "HEAD:refs/heads/task";
+    person.expect_failure(
+        &["push", "origin", refspec],
+        "has landed with other commits",
+    );
+    person.expect_failure(&["push", "origin", refspec], "[rejected]");
+    person.run_git(&["push", "--force", "origin", refspec]);
+    assert_eq!(person.read_remote_ref("task"), expected);
+}
+
+#[test]
 fn pruning_push_keeps_a_landed_branch_that_is_not_listed() {
     let (_cluster, agent, server, person) = start_repository(2);
     land_agent_task(&agent, &server);
