@@ -14,5 +14,6 @@ Testing only whether the whole edit left the version unchanged was rejected: it 
 **Limit.** The bases of bases prefer a certain replay too, but take an uncertain one if there is no other, since that ends the recursion. A wrong base then needs such changes at both levels of a criss-cross. No case was built.
 
 **Cost.** Up to three more replays and a merge, for a file with such a change. The counts of the 26,524 comparisons with git in docs/merging.md are unchanged.
+Of 144,000 merges of repetitive text, 11 are wrong instead of 15, and 2,849 have a false conflict instead of 2,788. The earlier counts were not measured again.
 
 **Test.** `a_change_of_two_bases_stays_in_the_virtual_base_if_only_one_reverts_it` in crates/weir-history/tests/history/replay.rs.

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_format::path::iterate_ancestors;
 use weir_format::{Entry, Id, Kind};
 
-use super::ConflictKind;
 use super::attributes::MergeAttributes;
 use super::content::{ContentAccess, ContentMerger, MergeCache};
 use super::file::MergePurpose;
 use super::replay::{Level, Replayer, SetIndex, grow_stack};
 use super::three_way::ThreeWayMerger;
 use super::tree::{MergedTree, Path};
+use super::{ConflictKind, Rename};
 use crate::{History, Result, Tree};
 
 /// The most three-way merges of trees that a recursive virtual base may take.
@@ -104,9 +104,13 @@ impl<'a> HeadMerger<'a> {
         {
             let their_groups = self.group_heads(&their_heads)?;
             let our_view = self.merge_halves(&[our_heads], &their_groups)?;
+            let excluded_paths = list_differently_renamed_paths([&merged.tree, &our_view.tree]);
             for (path, entry) in &mut merged.tree.overrides {
                 let our_entry = our_view.tree.get_entry(path);
-                if entry.conflict.is_some() && our_entry.conflict == entry.conflict {
+                if entry.conflict.is_some()
+                    && our_entry.conflict == entry.conflict
+                    && !excluded_paths.contains(path)
+                {
                     *entry = our_entry;
                 }
             }
@@ -296,6 +300,27 @@ impl<'a> HeadMerger<'a> {
         }
         Ok(base)
     }
+}
+
+/// Returns all names of each renamed file for which two merges of the same heads differ by more than the content of a
+/// conflict. One may have missed a rename, so their entries have an edit under different names, and must not be mixed.
+fn list_differently_renamed_paths(trees: [&MergedTree; 2]) -> BTreeSet<Path> {
+    let mut other_names: BTreeMap<&Path, Vec<&Path>> = BTreeMap::new();
+    for Rename { source, target } in trees.iter().flat_map(|tree| &tree.renames) {
+        other_names.entry(source).or_default().push(target);
+        other_names.entry(target).or_default().push(source);
+    }
+    let mut stack = Vec::from_iter(other_names.keys().copied().filter(|path| {
+        let [left, right] = trees.map(|tree| tree.get_entry(path));
+        left.conflict != right.conflict || left.conflict.is_none() && left != right
+    }));
+    let mut paths = BTreeSet::new();
+    while let Some(path) = stack.pop() {
+        if paths.insert(path.clone()) {
+            stack.extend(&other_names[path]);
+        }
+    }
+    paths
 }
 
 /// Marks each file that is also a directory, and the files below it. Otherwise a side that kept the file and one that

@@ -2,7 +2,7 @@
 
 use weir_history::ConflictKind;
 
-use crate::support::{TextFiles, merge_texts};
+use crate::support::{Fixture, TextFiles, merge_texts};
 
 /// Returns 40 lines, of which the first are replaced by `first_lines`.
 fn make_text(first_lines: &[&str]) -> String {
@@ -156,5 +156,32 @@ fn a_file_added_to_a_renamed_directory_moves_with_it_and_conflicts() {
             Vec::from_iter(conflicts),
             Vec::from_iter(conflict_path.map(|path| (path.into(), ConflictKind::DirectoryRename)))
         );
+    }
+}
+
+#[test]
+fn our_edit_survives_a_conflict_of_two_other_heads_in_the_renamed_file() {
+    let format_lines = |label: &str, count: usize| {
+        String::from_iter((0..count).map(|index| format!("{label} line {index}\n")))
+    };
+    let original = format_lines("original", 10);
+    // The order in which the heads are merged follows the hashes of their trees.
+    for index in 0..16 {
+        let fixture = Fixture::new();
+        let (old, new) = (&*format!("old-{index}"), &*format!("new-{index}"));
+        let file = fixture.write_text(&original);
+        let base = fixture.commit(&[], &[(old, file)]);
+        let renamed = fixture.commit(&[base], &[(old, None), (new, file)]);
+        let others = ["left", "right"].map(|side| {
+            let text = original.clone() + &format_lines(&format!("{side} {index}"), 8);
+            fixture.commit(&[renamed], &[(new, fixture.write_text(&text))])
+        });
+        let edited = original.replace("original line 1", &format!("our edit {index}"));
+        let ours = fixture.commit(&[base], &[(old, fixture.write_text(&edited))]);
+        let files = fixture.apply_changes(ours, &fixture.merge(ours, &others).tree.changes);
+        let text = String::from_iter(files.into_values().map(|file| fixture.read_text(file)));
+        for expected in ["our edit", "left", "right"] {
+            assert!(text.contains(expected), "{index}: {text}");
+        }
     }
 }
