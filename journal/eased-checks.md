@@ -71,6 +71,13 @@ Each was seen to fail without its fix.
 | A joining voter reports its bound after its snapshot is durable | `test_joining_hub_reports_its_bound_only_once_its_snapshot_is_durable`. Its 300 schedules never have a snapshot arrive during the flush that reaches the bound, so that half has `test_flush_that_began_before_a_snapshot_reaches_no_bound` |
 | A pull does not trust a failed store | `a_pull_does_not_succeed_on_a_store_that_failed_during_a_promotion`, also as a planted bug |
 
+Seventeen parts of 22c869d0, b53226b4 and c43d866d were disabled one at a time, and the related tests run. Eleven failed a test at once, and three fail one that was added:
+the pull in `land`, the server's own refusal of a diverged push, and a source that stays open while its branch has a request. Three have no such test:
+
+- An import that adds a pointer after a deletion leaves the pointer's parent unclosed. From reading, closing it would only add a closed head.
+- A scoped leaf fetches the commit of a pointer before a pick. In each history that was tried, the leaf already had it.
+- A hub gets its peers' refusals again after a failed request. That matters only for another branch's write in the same pass, and no set-up was found that holds this state.
+
 Seeded mutations of a store's files found nothing in 20,000 seeds. They cannot forge a checksum, so the parsers behind one see only content that was moved.
 Mutations of the HTTP API's bodies found [one fault](json-array-accepted-as-body.md). Neither is guided by coverage.
 
