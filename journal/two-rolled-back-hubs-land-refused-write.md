@@ -11,3 +11,6 @@
 **Cost.** None measured. Two hubs that are rolled back with their position files do not know of it, which the README lists.
 
 **Test:** `two_rolled_back_hubs_send_each_other_no_deferred_write_whose_refusal_is_dropped` failed before.
+
+**A regression,** which a second tester (a model) found: if the absent peer was removed instead, no event released the entries, and the write stayed a fork once that hub was gone too.
+The hub now checks every 100 ms while it withholds any (`a_rolled_back_hub_sends_its_deferred_landings_once_the_absent_peer_is_removed`).

@@ -236,7 +236,7 @@ fn pull_from_serving_hubs(
             ));
         }
         return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
-            "if the hubs have lost landings, restore this backup; to keep them as they are, use a new directory, or first run `weir cluster rebuild --force`",
+            "if the hubs have lost landings, stop and empty every hub, and restore this backup; to keep them as they are, use a new directory, or first run `weir cluster rebuild --force`",
         ));
     }
     Ok((pulled_names, asked_hubs))

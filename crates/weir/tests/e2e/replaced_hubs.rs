@@ -45,33 +45,63 @@ fn backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing() {
     create_backup(&cluster).expect_error(1, "invalid_state");
 }
 
+/// Makes a backup, empties hub-2, and removes hub-1 by force. With `has_lost_landing`, hub-3 lacks the backup's tip.
+fn remove_hub_beside_emptied_one(has_lost_landing: bool) -> (Cluster, [ChildProcess; 2]) {
+    let cluster = Cluster::start(3);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    let land_file = |name: &str| {
+        agent.write_file(name, name);
+        agent.commit_and_push(name);
+    };
+    land_file("base");
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    cluster.assert_converged(&cluster.list_hub_names(), &[]);
+    if has_lost_landing {
+        cluster.kill_hub("hub-3");
+        land_file("lost");
+    }
+    create_backup(&cluster).expect_success();
+    cluster.stop();
+    std::fs::remove_dir_all(cluster.get_directory().join("hub-2.data")).unwrap();
+    let hubs = ["hub-2", "hub-3"].map(|name| cluster.spawn_hub(name));
+    cluster.wait_for_status("hub-2", "waits only for hub-1", |status| {
+        status.node.waiting_for == ["hub-1"]
+    });
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1", "--force"])
+        .expect_success();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    (cluster, hubs)
+}
+
+#[test]
+#[should_panic(expected = "known issue: the hubs replace the backup's tip")]
+fn restore_of_one_hub_after_a_forced_removal_keeps_the_backup() {
+    let (cluster, _hubs) = remove_hub_beside_emptied_one(true);
+    cluster.stop();
+    std::fs::remove_dir_all(cluster.get_directory().join("hub-2.data")).unwrap();
+    run_backup(
+        &cluster,
+        &["restore", "backup", "--config", "cluster/hub-2.toml"],
+    )
+    .expect_success();
+    cluster.restart();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let has_landing = cluster
+        .clone_agent("reader", &["--no-daemon"])
+        .directory
+        .join("lost")
+        .exists();
+    assert!(
+        has_landing || create_backup(&cluster).exit_status != Some(0),
+        "known issue: the hubs replace the backup's tip"
+    );
+}
+
 #[test]
 fn forced_removal_that_loses_a_landing_does_not_let_the_hubs_replace_the_backup() {
     for has_lost_landing in [true, false] {
-        let cluster = Cluster::start(3);
-        let agent = cluster.clone_agent("agent", &["--no-daemon"]);
-        let land_file = |name: &str| {
-            agent.write_file(name, name);
-            agent.commit_and_push(name);
-        };
-        land_file("base");
-        cluster.run_cluster_command(&["wait"]).expect_success();
-        cluster.assert_converged(&cluster.list_hub_names(), &[]);
-        if has_lost_landing {
-            cluster.kill_hub("hub-3");
-            land_file("lost");
-        }
-        create_backup(&cluster).expect_success();
-        cluster.stop();
-        std::fs::remove_dir_all(cluster.get_directory().join("hub-2.data")).unwrap();
-        let _hubs = ["hub-2", "hub-3"].map(|name| cluster.spawn_hub(name));
-        cluster.wait_for_status("hub-2", "waits only for hub-1", |status| {
-            status.node.waiting_for == ["hub-1"]
-        });
-        cluster
-            .run_cluster_command(&["remove-hub", "hub-1", "--force"])
-            .expect_success();
-        cluster.run_cluster_command(&["wait"]).expect_success();
+        let (cluster, _hubs) = remove_hub_beside_emptied_one(has_lost_landing);
         if has_lost_landing {
             create_backup(&cluster).expect_error(1, "invalid_state");
             cluster

@@ -21,6 +21,8 @@ const PAGE_MANIFEST_COUNT: usize = 2048;
 /// How many refusals it gets in one message.
 const PAGE_REFUSAL_COUNT: usize = 65_536;
 const RESEND_INTERVAL: Duration = Duration::from_secs(2);
+/// How often the transfers that a rolled-back hub withholds are checked.
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The wait for refusals, after which the voters are read again.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -144,7 +146,19 @@ impl Replication {
             hub.driver
                 .run_request(Request::ReceiveDeferredLandings, Duration::MAX)
         };
-        while let Ok(Response::DeferredLandings(events)) = receive_events().await {
+        let mut request = Box::pin(receive_events());
+        loop {
+            let events = tokio::select! {
+                result = &mut request => {
+                    let Ok(Response::DeferredLandings(events)) = result else {
+                        return;
+                    };
+                    request = Box::pin(receive_events());
+                    events
+                }
+                // The removal of an absent peer releases the transfers too, and causes no event.
+                () = tokio::time::sleep(READY_POLL_INTERVAL), if !ready.peers.is_empty() => Vec::new(),
+            };
             if let Err(error) = self
                 .handle_events(hub, events, &mut transfers, &mut ready, &mut barrier)
                 .await

@@ -917,6 +917,30 @@ fn two_rolled_back_hubs_send_each_other_no_deferred_write_whose_refusal_is_dropp
 }
 
 #[test]
+fn a_rolled_back_hub_sends_its_deferred_landings_once_the_absent_peer_is_removed() {
+    let cluster = Cluster::start(4);
+    let api = Api::connect(&cluster, "hub-1");
+    let root = api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    cluster.kill_hub("hub-3");
+    cluster.kill_hub("hub-4");
+    let entries = json!([{"path": "file", "mode": "file", "id": hash_blob("late")}]);
+    api.push_manifest(&build_manifest(&[&root], "Deferred", entries));
+    cluster.stop();
+    std::fs::remove_file(cluster.get_directory().join("hub-1.position")).unwrap();
+    let _hubs = ["hub-1", "hub-3", "hub-4"].map(|name| cluster.spawn_hub(name));
+    cluster.wait_for_status("hub-1", "waits only for hub-2", |status| {
+        status.node.waiting_for == ["hub-2"]
+    });
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-2", "--force"])
+        .expect_success();
+    wait_until("hub-3 has the entries", || {
+        count_entries(&cluster, "hub-3.data/deferred-landings") == 2
+    });
+}
+
+#[test]
 fn a_deletion_of_a_directory_deletes_its_files_or_is_refused() {
     let cluster = Cluster::start(2);
     let api = Api::connect(&cluster, "hub-1");
