@@ -12,6 +12,9 @@
 
 **Cost.** A scoped leaf may fetch one more commit.
 
-**Open.** `weir show` and `BRANCH~1` still count the manifest, as `weir log` does. No fix was tried. `parent_of_a_rewound_branch_lacks_its_commit` is expected to fail.
+**Open.** `weir show` and `BRANCH~1` still count the manifest, as `weir log` does. `parent_of_a_rewound_branch_lacks_its_commit` is expected to fail.
+
+**An attempt** made each step of `~N` skip such manifests. `task~1` was then git's parent, on a full leaf and on a scoped one with a history of four commits. It was not kept: `REV~N` would disagree with the `parents` that `show`, `log` and HTTP report,
+`show` would still list no change, and every script that adds one `~1`, as the README advises, would silently get an older commit.
 
 **Test.** `rewound_branch_is_picked_and_lands_with_the_author_of_its_commit` in crates/weir/tests/e2e/git_server/branches.rs.
