@@ -15,7 +15,8 @@ That listing precedes the push's names, and a lease compares it with the last fe
 and one that lists none must accept [every diverged push](landed-branch-accepts-non-fast-forward.md) or none.
 
 **Fix.** Fetches and pushes get one listing, without a timer. It has the last 256 branches that git pushed to this server, also after they have landed and after a restart, and the last 16 that clients named after their landing.
-An open branch takes precedence over a landed one that git cannot hold beside it.
+An open branch takes precedence over a landed one that git cannot hold beside it. That one is then dropped: at first it returned when the other landed,
+and a tester (a model) found that each such change made a plain `git pull` fail (`landed_branch_does_not_return_after_an_agents_branch_has_displaced_it`).
 
 **Cost.** `git fetch --prune` no longer drops a pushed branch when it lands, and `git push --prune` from a clone without it deletes it. A stock remote does both.
 After `docs` has landed, a clone needs a `git fetch --prune` to track a new `docs/api`; a stock remote refuses that branch until `docs` is deleted.

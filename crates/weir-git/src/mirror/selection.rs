@@ -74,6 +74,10 @@ impl NamedRefs {
         names: impl Iterator<Item = &'a String>,
     ) -> Result<()> {
         names.for_each(|name| self.insert_pushed_name(name));
+        self.write_pushed_names()
+    }
+
+    fn write_pushed_names(&self) -> Result<()> {
         let names = self.pushed.iter().rev().map(|(name, _)| name.clone());
         Ok(fs::write(&self.pushed_names_path, join_lines(names))?)
     }
@@ -173,16 +177,36 @@ impl Selection {
         named_refs: &mut NamedRefs,
     ) -> Result<()> {
         let NamedRefs { landed, pushed, .. } = named_refs;
-        for (name, cache) in landed.iter_mut().chain(pushed) {
-            if prefixes.iter().any(|prefix| name.starts_with(prefix))
-                && !self.heads.contains_key(name)
-                && !self.protected_names.contains(name)
-                && check_ref_name(name, &self.protected_names).is_ok()
-                && check_ref_name(name, &self.used_names).is_ok()
-                && let Some(head) = find_named_head(bridge, name, cache)?
+        let mut displaced_names = Vec::new();
+        for (name, cache) in landed.iter_mut().chain(&mut *pushed) {
+            if !prefixes.iter().any(|prefix| name.starts_with(prefix))
+                || self.heads.contains_key(name)
+                || self.protected_names.contains(name)
             {
-                self.add_ref(name, head);
+                continue;
             }
+            if check_ref_name(name, &self.protected_names).is_ok()
+                && check_ref_name(name, &self.used_names).is_ok()
+            {
+                if let Some(head) = find_named_head(bridge, name, cache)? {
+                    self.add_ref(name, head);
+                }
+            } else if bridge
+                .store
+                .list_heads(parse_branch(name), true)?
+                .is_empty()
+            {
+                displaced_names.push(name.clone());
+            }
+        }
+        // Each return of such a name would make every clone's fetch fail until it prunes.
+        for name in &displaced_names {
+            landed.pop(name);
+            pushed.pop(name);
+        }
+        if !displaced_names.is_empty() {
+            // A fetch must work on a full disk. The next push writes the file again.
+            let _ = named_refs.write_pushed_names();
         }
         Ok(())
     }

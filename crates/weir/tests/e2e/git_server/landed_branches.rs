@@ -4,7 +4,7 @@ use std::fs;
 
 use super::branches::land_and_wait_until_closed;
 use super::{Person, Server, start_repository};
-use crate::support::{Agent, Cluster};
+use crate::support::{Agent, Cluster, wait_until};
 
 /// Lands `task`, and returns once the server has its closing manifest.
 fn land_task(agent: &Agent, server: &Server) {
@@ -158,4 +158,27 @@ fn lease_on_the_absence_of_a_landed_branch_holds() {
     person.run_git(&["checkout", "-b", "task"]);
     person.commit_file("more", "more");
     person.run_git(&["push", "--force-with-lease", "origin", "task"]);
+}
+
+#[test]
+fn landed_branch_does_not_return_after_an_agents_branch_has_displaced_it() {
+    let (_cluster, agent, mut server, person) = start_repository(2);
+    person.commit_file("work", "landed");
+    person.run_git(&["push", "origin", "HEAD:refs/heads/task"]);
+    land_task(&agent, &server);
+    crate::git_directory::start_task(&agent, "task/api");
+    agent.write_file("api", "landed");
+    agent.commit_and_push("Work");
+    wait_until("only the open branch is listed", || {
+        person.list_remote_branches() == ["main", "task/api"]
+    });
+    agent.run_json(&["land"]);
+    wait_until("neither branch is listed", || {
+        person.list_remote_branches() == ["main"]
+    });
+    server.kill_process();
+    (server.process, server.url, _) = Server::spawn_process(&server.leaf);
+    let url = server.format_url(&person.token);
+    person.run_git(&["remote", "set-url", "origin", &url]);
+    assert_eq!(person.list_remote_branches(), ["main"]);
 }
