@@ -6,15 +6,16 @@
 
 **Cause.** A scan journaled the old paths as deleted, and the flush skipped them. Nothing synced or examined the new paths.
 
-**Fix.** Before a scan journals the absence of an unsynced file, it syncs the changed files that are old enough to be that file. A flush that finds an absence which no scan has seen syncs the file system,
-and so does a scan of only some paths.
+**Fix.** Before a scan journals the absence of an unsynced file, it syncs the changed files that are old enough to be that file. A scan of only some paths journals no absence.
+
+**Tried and undone.** Syncing the file system in such a scan, and in a flush that found an absence which no scan had seen. A tester (a model) showed that `diff -- PATH`, and `daemon stop` after `git switch`, then called `syncfs`.
 
 **Rejected on paper.** Syncing the file system in every scan that finds such an absence: a `status` would wait for a build's output. Suspecting every absence after a reboot: the flush forgets a file
 10 to 20 s before the kernel writes it.
 
 **Cost.** Those fsyncs, under the tree's lock, after a file that weir wrote or committed in the last 20 s is deleted or renamed. Not measured.
 
-**Open** if the power fails before the next scan. If weir had created the file, its old path is `possibly_damaged`. If it had overwritten it, nothing is: the journal does not hold the inode, and no scan saw the new path.
+**Open** if the old path is filled again or the file is touched, as that tester found: syncing after every edit of a recent file was rejected on paper. It is also open if the flush or the power loss comes before the next scan. In the last case, if weir had created the file, its old path is `possibly_damaged`. If it had overwritten it, nothing is: the journal does not hold the inode, and no scan saw the new path.
 `a_lost_write_of_a_file_whose_rename_no_scan_has_seen_is_not_committed` is expected to fail.
 
-**Tests.** `a_renamed_file_is_synced_before_its_absence_is_journaled` and `a_flush_syncs_a_renamed_file_that_no_scan_has_seen` in `crates/weir-worktree/src/tests/ambiguous_edits.rs`.
+**Tests.** `a_renamed_file_is_synced_before_its_absence_is_journaled` and `an_absent_file_causes_no_sync_of_the_file_system` in `crates/weir-worktree/src/tests/ambiguous_edits.rs`.

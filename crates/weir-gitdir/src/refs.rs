@@ -80,7 +80,11 @@ impl<'a> Refs<'a> {
         let parse_id = |line: &[u8]| ObjectId::from_hex(line.trim_ascii()).map_err(convert_error);
         if let Some(name) = content.strip_prefix(b"ref:") {
             let name = name.trim_ascii().as_bstr();
-            self.delete_zeroed_ref(&name.to_str_lossy());
+            if self.is_zeroed_ref(&name.to_str_lossy()) {
+                return Err(io::Error::other(format!(
+                    "git's {name} is empty; keep a copy of your changes, and run `weir checkout main --force`"
+                )));
+            }
             let reference = self
                 .loose
                 .try_find_packed(name, Some(&self.packed))
@@ -105,15 +109,22 @@ impl<'a> Refs<'a> {
     }
 
     /// git does not sync a loose ref, so a power loss can leave one that is empty or zeros, on which it fails.
-    fn delete_zeroed_ref(&self, name: &str) {
-        if name.starts_with(BRANCH_PREFIX)
+    fn is_zeroed_ref(&self, name: &str) -> bool {
+        name.starts_with(BRANCH_PREFIX)
             && is_valid_ref_name(name)
-            && let Ok(Some(content)) = self.files.read_file(name)
-            && content.iter().all(|&byte| byte == 0)
+            && matches!(self.files.read_file(name), Ok(Some(content)) if content.iter().all(|&byte| byte == 0))
+    }
+
+    /// Deletes the ref that `head_path` names, if it is zeroed. The files must no longer depend on its lost commit.
+    pub(crate) fn delete_zeroed_head_ref(&self, head_path: &Path) -> io::Result<()> {
+        let content = allow_absence(fs::read(head_path))?.unwrap_or_default();
+        if let Some(name) = content.strip_prefix(b"ref:")
+            && let name = name.trim_ascii().to_str_lossy()
+            && self.is_zeroed_ref(&name)
         {
-            // If this fails, so does reading the ref.
-            let _ = fs::remove_file(self.files.join(name));
+            fs::remove_file(self.files.join(&*name))?;
         }
+        Ok(())
     }
 
     /// Returns the `HEAD` of each tree from `git worktree add`, with its path in the git directory.

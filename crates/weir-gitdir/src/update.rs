@@ -50,7 +50,11 @@ pub(crate) fn prepare_update(
     has_moved: bool,
 ) -> Result<GuardedContent> {
     let refs = Refs::open(files, &barrier.locate_previous(GuardedFile::PackedRefs)?)?;
-    let old_head = refs.read_head(&barrier.locate_previous(GuardedFile::Head)?)?;
+    let old_head_path = barrier.locate_previous(GuardedFile::Head)?;
+    if has_moved {
+        refs.delete_zeroed_head_ref(&old_head_path)?;
+    }
+    let old_head = refs.read_head(&old_head_path)?;
     let old_index_path = barrier.locate_previous(GuardedFile::Index)?;
     let old_index_metadata = allow_absence(old_index_path.metadata())?;
     let has_moved = has_moved || old_index_metadata.is_none();

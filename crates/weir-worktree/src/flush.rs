@@ -105,8 +105,6 @@ pub(crate) struct FlushJob {
     disk: Arc<Disk>,
     batches: Vec<Arc<[UnsyncedFile]>>,
     transition_count: usize,
-    /// The paths whose absence was journaled after [`sync_moved_files`].
-    absent_paths: BTreeSet<Vec<u8>>,
     index_write: Option<IndexWrite>,
 }
 
@@ -120,14 +118,6 @@ impl FlushJob {
             disk: Arc::clone(&tree.disk),
             batches: tree.unsynced_files.batches.clone(),
             transition_count: tree.journal.transitions().len(),
-            absent_paths: tree
-                .journal
-                .transitions()
-                .iter()
-                .flat_map(|transition| &transition.edits)
-                .filter(|(_, file)| file.is_none())
-                .map(|(path, _)| path.clone())
-                .collect(),
             index_write: tree.cache.prepare_write(),
         })
     }
@@ -137,21 +127,7 @@ impl FlushJob {
             index_write.run();
         }
         let files = self.batches.iter().flat_map(|batch| batch.iter());
-        let outcome = sync_files(&self.disk, files.clone(), get_priority)?;
-        if matches!(outcome, SyncOutcome::Durable) {
-            let mut cursor = self.disk.create_cursor();
-            let latest_files = BTreeMap::from_iter(files.map(|file| (&*file.path, file.expected)));
-            for (path, expected) in latest_files {
-                // The file may have been renamed since the last scan.
-                if expected.is_some()
-                    && !self.absent_paths.contains(path)
-                    && cursor.stat(path).is_ok_and(|stat| stat.is_none())
-                {
-                    return Ok(sync_file_system(&self.disk));
-                }
-            }
-        }
-        Ok(outcome)
+        sync_files(&self.disk, files, get_priority)
     }
 
     /// Drops the transitions that the job made durable, or has the next command repair their files.
@@ -177,12 +153,8 @@ impl FlushJob {
 }
 
 /// If an unsynced file is newly absent among `candidates`, syncs those to which it may have been renamed. No recovery
-/// examines them. Unless `candidates` are those of the whole tree, it syncs the file system.
-pub(crate) fn sync_moved_files(
-    tree: &mut OpenTree,
-    candidates: &[Candidate],
-    is_whole_tree: bool,
-) -> Result<()> {
+/// examines them. `candidates` must be those of the whole tree.
+pub(crate) fn sync_moved_files(tree: &mut OpenTree, candidates: &[Candidate]) -> Result<()> {
     let Some(transition) = tree.journal.transitions().last() else {
         return Ok(());
     };
@@ -207,26 +179,22 @@ pub(crate) fn sync_moved_files(
     let Some(write_time) = absent_files.filter_map(|file| Some(file.expected?.1)).max() else {
         return Ok(());
     };
-    let outcome = if is_whole_tree {
-        // A rename keeps the mtime.
-        let moved_files = Vec::from_iter(
-            candidates
-                .iter()
-                .filter(|candidate| {
-                    candidate.stat.is_some_and(|stat| {
-                        stat.modified <= write_time.saturating_add(MAX_CLOCK_LAG)
-                    })
-                })
-                .map(|candidate| UnsyncedFile {
-                    path: candidate.path.as_slice().into(),
-                    is_entry_changed: false,
-                    expected: None,
-                }),
-        );
-        sync_files(&tree.disk, moved_files.iter(), || FlushPriority::Awaited)?
-    } else {
-        sync_file_system(&tree.disk)
-    };
+    // A rename keeps the mtime.
+    let moved_files = Vec::from_iter(
+        candidates
+            .iter()
+            .filter(|candidate| {
+                candidate
+                    .stat
+                    .is_some_and(|stat| stat.modified <= write_time.saturating_add(MAX_CLOCK_LAG))
+            })
+            .map(|candidate| UnsyncedFile {
+                path: candidate.path.as_slice().into(),
+                is_entry_changed: false,
+                expected: None,
+            }),
+    );
+    let outcome = sync_files(&tree.disk, moved_files.iter(), || FlushPriority::Awaited)?;
     if let SyncOutcome::Failed(error) = outcome {
         tree.journal.record_failed_sync()?;
         return Err(error);

@@ -18,7 +18,6 @@ use super::git_submodules::{
 use super::hidden_rules::check_rules_are_known;
 use super::status::{classify_candidates, get_cached_file_state, record_observations};
 use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, read_path};
-use crate::flush::sync_moved_files;
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scope};
 use crate::tree_kind::PreparedCommit;
@@ -152,8 +151,7 @@ pub(crate) fn preview_commit(
     let (candidates, submodule_changes) = select_candidates(tree, context, paths, &mut allowed)?;
     ContentChecker::new(tree, context.history, &candidates, &allowed)
         .check_candidates(tree, &candidates)?;
-    sync_moved_files(tree, &candidates, paths.is_empty())?;
-    let changes = classify_candidates(tree, candidates)?;
+    let changes = classify_candidates(tree, candidates, paths.is_empty())?;
     check_is_not_empty(tree, changes.len() + submodule_changes.len())?;
     Ok(changes)
 }

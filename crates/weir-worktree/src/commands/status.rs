@@ -80,8 +80,7 @@ pub(crate) fn get_status(tree: &mut OpenTree, context: Context<'_>) -> Result<St
     for path in list_ambiguous_paths(tree, context)? {
         context.warn(WarningKind::PossiblyDamaged, &path);
     }
-    sync_moved_files(tree, &candidates, true)?;
-    let changes = classify_candidates(tree, candidates)?;
+    let changes = classify_candidates(tree, candidates, true)?;
     // A merged or restored file that the agent has reset is no change, and differs from what was written.
     let overrides = tree
         .journal
@@ -115,7 +114,7 @@ pub(crate) fn record_recent_edits(
     tree: &mut OpenTree,
     mut candidates: Vec<Candidate>,
 ) -> Result<()> {
-    sync_moved_files(tree, &candidates, true)?;
+    sync_moved_files(tree, &candidates)?;
     candidates.retain(|candidate| {
         let is_small = candidate
             .stat
@@ -128,7 +127,7 @@ pub(crate) fn record_recent_edits(
         file_count += usize::from(candidate.stat.is_some());
         candidate.stat.is_none() || file_count <= MAX_BACKGROUND_FILE_COUNT
     });
-    hash_candidates(tree, unsynced).map(drop)
+    hash_candidates(tree, unsynced, true).map(drop)
 }
 
 /// Returns the candidates that a recovery would check, and the others.
@@ -160,8 +159,10 @@ pub(crate) fn list_changes(
         &Scope::from_arguments(paths),
         &Scope::default(),
     )?;
-    sync_moved_files(tree, &candidates, paths.is_empty())?;
-    hash_candidates(tree, candidates)
+    if paths.is_empty() {
+        sync_moved_files(tree, &candidates)?;
+    }
+    hash_candidates(tree, candidates, paths.is_empty())
 }
 
 /// Returns the candidates that are changes. Untracked files are not read, unless an update has just
@@ -169,13 +170,17 @@ pub(crate) fn list_changes(
 pub(super) fn classify_candidates(
     tree: &mut OpenTree,
     candidates: Vec<Candidate>,
+    is_whole_tree: bool,
 ) -> Result<Vec<PathChange>> {
+    if is_whole_tree {
+        sync_moved_files(tree, &candidates)?;
+    }
     let (mut tracked, untracked): (Vec<_>, Vec<_>) = candidates
         .into_iter()
         .partition(|candidate| tree.cache.index().get(&candidate.path).is_some());
     let (unsynced, untracked) = partition_unsynced(tree, untracked);
     tracked.extend(unsynced);
-    let mut changes: Vec<PathChange> = hash_candidates(tree, tracked)?
+    let mut changes: Vec<PathChange> = hash_candidates(tree, tracked, is_whole_tree)?
         .into_iter()
         .map(PathChange::from)
         .collect();
@@ -187,7 +192,12 @@ pub(super) fn classify_candidates(
     Ok(changes)
 }
 
-fn hash_candidates(tree: &mut OpenTree, candidates: Vec<Candidate>) -> Result<Vec<Change>> {
+/// It journals the absence of a file only if `has_synced_moves`, since the file may have been renamed.
+fn hash_candidates(
+    tree: &mut OpenTree,
+    candidates: Vec<Candidate>,
+    has_synced_moves: bool,
+) -> Result<Vec<Change>> {
     if candidates.is_empty() {
         return Ok(Vec::new());
     }
@@ -205,7 +215,10 @@ fn hash_candidates(tree: &mut OpenTree, candidates: Vec<Candidate>) -> Result<Ve
     let (changes, _) = record_observations(tree, candidates, observations);
     record_edits(
         tree,
-        changes.iter().map(|change| (&*change.path, change.new)),
+        changes
+            .iter()
+            .filter(|change| has_synced_moves || change.new.is_some())
+            .map(|change| (&*change.path, change.new)),
     )?;
     Ok(changes)
 }

@@ -140,10 +140,19 @@ fn a_renamed_file_is_synced_before_its_absence_is_journaled() {
 }
 
 #[test]
-fn a_flush_syncs_a_renamed_file_that_no_scan_has_seen() {
+fn an_absent_file_causes_no_sync_of_the_file_system() {
     let mut fixture = create_overwritten_tree(false);
     fs::rename(fixture.get_path("a"), fixture.get_path("moved")).unwrap();
-    assert_eq!(count_syncs(|| fixture.flush()).1, 1);
+    let list_changes = || {
+        let paths = [b"a".to_vec()];
+        fixture
+            .run(|tree, context| crate::commands::list_changes(tree, context, &paths))
+            .unwrap();
+    };
+    assert_eq!(count_syncs(list_changes), (0, 0));
+    assert_eq!(count_syncs(|| drop(fixture.get_status_lines())), (1, 0));
+    fixture.remove(b"b");
+    assert_eq!(count_syncs(|| fixture.flush()).1, 0);
 }
 
 #[test]

@@ -286,16 +286,26 @@ fn archive_of_a_tree_in_which_git_has_run_has_a_whole_git_directory() {
 }
 
 #[test]
-fn branch_that_a_power_loss_emptied_does_not_disable_git() {
+fn branch_that_a_power_loss_emptied_is_repaired_only_by_a_forced_checkout() {
     let (_cluster, agent) = start_project();
-    agent.write_file("library.txt", "edited");
-    agent.run_git("commit --all -m Private");
-    agent.write_file(".git/refs/heads/main", "");
-    agent.run_json(&["commit", "-m", "Edit"]);
-    assert_eq!(agent.run_git("diff --name-only HEAD~1"), "library.txt");
-
-    agent.run_git("switch -c private");
-    agent.write_file(".git/refs/heads/private", "");
-    agent.run_json(&["checkout", "main", "--force"]);
-    assert_eq!(agent.run_git("status --short"), "");
+    agent.write_file("library.txt", "landed");
+    agent.commit_and_push("Edit");
+    for (command, branch) in [
+        ("switch -c private HEAD~1", "private"),
+        ("reset --hard HEAD~1", "main"),
+    ] {
+        agent.run_git(command);
+        agent.write_file(format!(".git/refs/heads/{branch}"), "");
+        agent.run(&["status"]);
+        let outcome = agent.run(&["commit", "-m", "Undo"]);
+        assert!(
+            outcome.stderr.contains("checkout main --force"),
+            "{}",
+            outcome.stderr
+        );
+        assert_ne!(outcome.exit_status, Some(0));
+        agent.run_json(&["checkout", "main", "--force"]);
+        assert_eq!(agent.run_git("status --short"), "");
+        assert_eq!(agent.read_file("library.txt"), "landed");
+    }
 }
