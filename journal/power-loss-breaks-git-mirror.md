@@ -10,4 +10,4 @@
 
 **Cost.** Two or three more fsyncs for a small export, four for each LFS object, and seven for a new repository. Not timed.
 
-**Test.** `export_syncs_a_repository_and_its_objects_before_it_records_them` in crates/weir/tests/e2e/git/durability.rs, which reads the system calls. No test cuts the power.
+**Test.** `external_tools_show_that_an_export_syncs_its_objects_before_it_records_them` in crates/weir/tests/e2e/git/durability.rs, which reads the system calls. No test cuts the power.

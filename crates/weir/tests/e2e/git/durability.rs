@@ -6,7 +6,7 @@ use crate::support::{Cluster, CommandExt};
 
 #[test]
 #[ignore = "needs strace"]
-fn export_syncs_a_repository_and_its_objects_before_it_records_them() {
+fn external_tools_show_that_an_export_syncs_its_objects_before_it_records_them() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
     agent.write_file(".gitattributes", "*.bin filter=lfs\n");
