@@ -390,13 +390,16 @@ fn origin_main_has_a_superseded_commit_that_another_agent_has_landed() {
     });
     super::land_task(&alice, "other", &["other.txt"]);
     bob.run_json(&["close", "HEAD", "--push"]);
-    alice.run_json(&["checkout", &first_id]);
+    for agent in [&bob, &alice] {
+        agent.run_json(&["checkout", &first_id]);
+    }
     alice.run_json(&["land"]);
     for name in ["before", "after"] {
         super::land_task(&alice, name, &[name]);
     }
-    bob.run_json(&["checkout", &first_id]);
     bob.write_file("new", "text");
     bob.run_json(&["commit", "-m", "New"]);
+    super::land_task(&alice, "last", &["last"]);
+    bob.run_json(&["pull"]);
     assert_eq!(bob.run_git("diff --name-only origin/main"), "new");
 }
