@@ -158,3 +158,28 @@ pub(super) fn the_landing_branch_lasts_until_the_tree_leaves_the_merge_commit() 
     Command::AbortMerge.run(&mut fixture).unwrap();
     assert_eq!(fixture.get_state().landing_branch, None);
 }
+
+#[test]
+pub(super) fn a_restore_that_deleted_a_file_of_the_merge_can_be_repeated() {
+    let mut fixture = Fixture::with_files(false, &[("text", "base\n")]);
+    let their_files = make_files(&[("new/file", "added\n"), ("text", "theirs\n")]);
+    let other = fixture.store_files(fixture.tree.state().id, &their_files);
+    fixture.write("text", "ours\n");
+    fixture.commit(&[]).unwrap();
+    let ours = fixture.get_state().id;
+    Command::Merge {
+        other,
+        should_commit: true,
+    }
+    .run(&mut fixture)
+    .unwrap();
+    restore_path(&mut fixture, "new/file", ours);
+    let expected_files = fixture.read_disk();
+    let mut restore = |path: &str| {
+        fixture.run(|tree, context| commands::restore(tree, context, &[path.into()], ours))
+    };
+    assert_eq!(restore("new/file").unwrap(), 0);
+    assert_eq!(restore("new").unwrap(), 0);
+    assert!(matches!(restore("new/other"), Err(Error::PathNotFound(_))));
+    assert_eq!(fixture.read_disk(), expected_files);
+}

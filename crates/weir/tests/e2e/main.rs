@@ -46,6 +46,7 @@ mod stalls;
 mod stores;
 mod submodules;
 mod support;
+mod sync_order;
 mod tags;
 mod tls;
 mod unintended_landings;

@@ -103,6 +103,7 @@ repeat_on_mounts! {
     behavior::a_restart_without_a_power_loss_keeps_deletions_and_truncations,
     behavior::leftover_markers_are_refused_unless_a_parent_documents_them,
     conflicts::each_conflict_needs_an_edit_a_chosen_version_or_a_resolve,
+    conflicts::a_restore_that_deleted_a_file_of_the_merge_can_be_repeated,
     conflicts::a_restore_returns_to_the_result_of_the_merge,
     conflicts::markers_that_each_side_documents_need_no_resolve,
     conflicts::the_landing_branch_lasts_until_the_tree_leaves_the_merge_commit,

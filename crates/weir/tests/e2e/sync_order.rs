@@ -1,0 +1,56 @@
+//! The syncs that the repeat of a command depends on after a power loss.
+
+use std::process::Command;
+
+use crate::support::{Agent, Cluster, CommandExt};
+
+/// Runs weir with `arguments` as `agent`, and returns its calls that sync, link, delete or write at an offset.
+fn trace_command(cluster: &Cluster, agent: &Agent, arguments: &[&str]) -> String {
+    let command = agent.build_command(arguments);
+    let trace_path = cluster.get_root().join("trace");
+    let calls = "trace=fsync,fdatasync,pwrite64,?symlink,symlinkat,?unlink,unlinkat";
+    Command::new("strace")
+        .args(["-f", "-y", "-e", calls, "-o"])
+        .arg(&trace_path)
+        .arg(command.get_program())
+        .args(command.get_args())
+        .envs(
+            command
+                .get_envs()
+                .filter_map(|(name, value)| Some((name, value?))),
+        )
+        .current_dir(&agent.directory)
+        .run()
+        .expect_success();
+    std::fs::read_to_string(trace_path).unwrap()
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn external_tools_show_that_a_clone_syncs_its_marker_and_the_removal_of_that() {
+    let cluster = Cluster::start(2);
+    let agent = Agent::new(cluster.get_root().to_owned(), "agent");
+    let config_path = cluster.get_client_config();
+    let arguments = ["clone", config_path.to_str().unwrap(), "new", "--no-daemon"];
+    let trace = trace_command(&cluster, &agent, &arguments);
+    let (claim, _) = trace.split_once("/new/.weir/worktree").unwrap();
+    let (_, completion) = trace.split_once("/new/.weir/incomplete\"").unwrap();
+    let is_synced = [
+        claim.contains("/new/.weir/incomplete>"),
+        claim.contains("/new/.weir/.gitignore>"),
+        completion.contains("/new/.weir>"),
+    ];
+    assert_eq!(is_synced, [true; 3], "{trace}");
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn external_tools_show_that_a_commit_syncs_its_record_before_it_stores_its_manifest() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.write_file("file", "content");
+    let trace = trace_command(&cluster, &agent, &["commit", "-m", "Add"]);
+    let (_, later_calls) = trace.split_once("/.weir/operation-").unwrap();
+    let (preparation, _) = later_calls.split_once(".log>").unwrap();
+    assert!(preparation.contains("/agent/.weir>"), "{trace}");
+}
