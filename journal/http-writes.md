@@ -94,7 +94,7 @@ A deferred write must land later, when its request is long over.
 | The leader lands every new head | A leaf's background push must never move a tip |
 | Mark the manifest with a header | Changes its id, so a retry across an upgrade would store it twice |
 | A note in the store for each | Notes cannot be deleted, and every checkpoint copies them all |
-| **A file of ids on the hub that took the write** | Chosen. It is synced before the response. If that disk is lost, the manifest is a fork until the write is repeated |
+| **A file of ids on the hub that took the write** | Chosen. It is synced before the response. If that disk is lost, the manifest is a fork until the write is repeated. [Peers now store the ids too](removed-hub-drops-deferred-landing.md) |
 
 ## A branch's events
 

@@ -65,7 +65,7 @@ back, and the retry has a new timestamp, so it is a second manifest with the sam
 
 A manifest depends only on its header and its tree, so the same time gives the same id. The record is a symlink, made
 and removed with one system call each and never fsynced. After a power loss it may be gone, and the fork is then still
-possible; it merges cleanly.
+possible; it merges cleanly. [The record has since got an fsync](power-loss-duplicates-commit.md).
 
 ## Effects after the caller has gone
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use weir_os::files::allow_absence;
+use weir_os::files::{allow_absence, write_synced_file};
 
 use crate::error::PathContext;
 use crate::location::Location;
@@ -17,7 +17,7 @@ const IGNORE_ALL_RULE: &str = "*\n";
 /// Makes git and weir ignore all of `directory`, which holds secrets and may be inside someone's working tree.
 pub fn exclude_from_commits(directory: &Path) -> ApiResult<()> {
     let path = directory.join(IGNORE_FILE);
-    fs::write(&path, IGNORE_ALL_RULE).with_path(&path)
+    write_synced_file(&path, IGNORE_ALL_RULE.as_bytes()).with_path(&path)
 }
 
 /// Fails if a commit of weir or git could take a secret that is written to the absolute `path`.

@@ -32,6 +32,13 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
+/// Writes `content` to `path` in place, and fsyncs it. A new file is durable after a [`sync_directory`].
+pub fn write_synced_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    io::Write::write_all(&mut file, content)?;
+    file.sync_all()
+}
+
 /// Durably creates `path` and its missing ancestors, with `mode` less the umask.
 pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use bstr::ByteSlice;
 use weir_format::Id;
+use weir_os::files::allow_absence;
 
 use super::update_refs::GitRefs;
 use super::{CommitExporter, ExportPlan, ExportReport, ExportedRef, refs};
@@ -38,6 +39,24 @@ fn claim_new_directory(path: &Path) -> Result<bool> {
     Ok(true)
 }
 
+/// Removes each `.keep` file in `pack_directory` that a killed `git fast-import` left without a complete pack. The
+/// next one writes the same pack, and would fail on that file.
+fn remove_orphaned_keep_files(pack_directory: &Path) -> Result<()> {
+    for entry in allow_absence(fs::read_dir(pack_directory))?
+        .into_iter()
+        .flatten()
+    {
+        let path = entry?.path();
+        if path.extension() == Some("keep".as_ref())
+            && !path.with_extension("idx").try_exists()?
+            && fs::read(&path).is_ok_and(|reason| b"fast-import".starts_with(&reason))
+        {
+            allow_absence(fs::remove_file(path))?;
+        }
+    }
+    Ok(())
+}
+
 impl Bridge<'_> {
     /// Exports as [`Bridge::export_stream`] does, into the git repository at `path`. An absent or empty directory
     /// becomes a bare repository. Only the commits that it lacks are written. The export fails if a git branch has a
@@ -62,6 +81,9 @@ impl Bridge<'_> {
             &git_refs,
             &[refs.clone(), tags.list_refs()].concat(),
         )?;
+        if !plan.new_commits.is_empty() {
+            remove_orphaned_keep_files(&id_map.get_git_directory().join("objects/pack"))?;
+        }
         let git_ids = exporter.write_commits(&plan, &mut warnings)?;
         git_refs.update(self, &mut refs, &git_ids, &mut warnings)?;
         refs.extend(tags.create_refs(

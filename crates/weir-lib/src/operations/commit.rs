@@ -123,6 +123,8 @@ impl Operation for CommitRequest {
         let earlier = record.read_attempt()?;
         let is_repeatable = self.push || earlier.is_some();
         let (id, changed_file_count) = record.run_attempt(&[], session, context, |attempt| {
+            // The manifest reaches a hub before it is durable here, so its time must survive a power loss.
+            record.sync_directory()?;
             match commit_tree(self, &paths, attempt, session, context) {
                 Ok(commit) => Ok((commit.id, commit.changes.len())),
                 Err(error)

@@ -7,7 +7,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use weir_node::LEAF_DIRECTORY;
-use weir_os::files::allow_absence;
+use weir_os::files::{allow_absence, sync_directory, write_synced_file};
 use weir_worktree::Caller;
 use weir_worktree::mount::{create_mounted_tree, unmount_tree};
 
@@ -92,7 +92,7 @@ impl NewDirectory {
                 .create(&directory)
                 .with_path(&directory)?;
             let marker_path = directory.join(MARKER_FILE);
-            fs::write(&marker_path, purpose).with_path(&marker_path)?;
+            write_synced_file(&marker_path, purpose).with_path(&marker_path)?;
         }
         exclude_from_commits(&directory)
     }
@@ -105,8 +105,14 @@ impl NewDirectory {
 
     /// Declares the working tree complete.
     pub(crate) fn finish(self) -> ApiResult<()> {
-        let marker_path = self.root.join(LEAF_DIRECTORY).join(MARKER_FILE);
-        fs::remove_file(&marker_path).with_path(&marker_path)
+        let directory = self.root.join(LEAF_DIRECTORY);
+        let marker_path = directory.join(MARKER_FILE);
+        fs::remove_file(&marker_path).with_path(&marker_path)?;
+        // An error would fail a command whose tree is complete, and whose repeat is therefore refused.
+        if let Err(error) = sync_directory(&directory) {
+            tracing::warn!(%error, root = %self.root.display(), "cannot sync the removal of the marker");
+        }
+        Ok(())
     }
 
     /// Returns the directory to its state before the claim, as far as possible. One that an earlier command left

@@ -203,8 +203,11 @@ pub(crate) fn restore(
             }
         }
     }
+    // A file that the pending merge added is known even if it has been deleted since.
+    let merged_paths = tree.state().merge.iter().flat_map(|merge| &merge.paths);
     for path in paths.iter().filter(|path| !path.is_empty()) {
-        if !index.is_tracked(path) && !update.overrides.keys().any(|other| is_within(other, path)) {
+        let mut known_paths = update.overrides.keys().chain(merged_paths.clone());
+        if !index.is_tracked(path) && !known_paths.any(|other| is_within(other, path)) {
             return Err(Error::PathNotFound(path.clone()));
         }
     }
