@@ -63,10 +63,26 @@ impl GuardedFile {
         let Some(file) = allow_absence(File::open(path))? else {
             return Ok(false);
         };
+        let placeholder = self.get_placeholder();
         let mut prefix = Vec::new();
-        file.take(self.get_placeholder().len() as u64)
+        file.take(placeholder.len() as u64 + 1)
             .read_to_end(&mut prefix)?;
-        Ok(matches!(prefix.first(), None | Some(0)) || prefix == self.get_placeholder())
+        Ok(matches!(prefix.first(), None | Some(0))
+            || prefix.starts_with(placeholder)
+            || prefix.len() == placeholder.len() && self.is_truncated(&prefix))
+    }
+
+    /// Whether `content`, which has the placeholder's length, is no whole file. A power loss during an overwrite in
+    /// place can keep the new data with the old length.
+    fn is_truncated(self, content: &[u8]) -> bool {
+        match self {
+            // A header with a ref is longer, and one without is shorter.
+            Self::PackedRefs => content.starts_with(b"#"),
+            // The placeholder has the length of the content.
+            Self::Head => false,
+            // These bytes count the entries, each of which is longer than the placeholder.
+            Self::Index => content[8..12] != [0; 4],
+        }
     }
 }
 

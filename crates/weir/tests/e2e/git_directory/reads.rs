@@ -251,6 +251,25 @@ fn placeholders_that_a_power_loss_zeroed_are_repaired() {
 }
 
 #[test]
+fn files_that_a_power_loss_left_with_the_length_of_their_placeholder_are_repaired() {
+    for (name, length) in [("packed-refs", 56), ("index", 55)] {
+        let (_cluster, alice) = start_project();
+        alice.run_git("branch private");
+        alice.run_git("pack-refs --all");
+        land_task(&alice, "first", &["library.txt"]);
+        alice.run_git("status");
+        alice.kill_daemon();
+        let path = alice.directory.join(".git").join(name);
+        fs::write(&path, &fs::read(&path).unwrap()[..length]).unwrap();
+        alice.run_json(&["status"]);
+        assert_eq!(
+            alice.run_git("show HEAD:library.txt :library.txt private:library.txt"),
+            "first first old"
+        );
+    }
+}
+
+#[test]
 fn forced_checkout_discards_a_private_commit_even_if_the_daemon_is_killed() {
     let (_cluster, alice) = start_project();
     alice.write_file("library.txt", "discarded\n");

@@ -213,21 +213,3 @@ fn commit_whose_entry_a_power_loss_has_lost_is_unlanded() {
         "known issue: push omits a commit whose entry was not synced"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: truncated packed refs are not repaired")]
-fn packed_refs_that_a_power_loss_truncated_are_repaired() {
-    let (_cluster, alice) = start_project();
-    alice.run_git("status");
-    alice.run_json(&["daemon", "stop"]);
-    alice.write_file(
-        ".git/packed-refs",
-        &alice.read_file(".git/packed-refs")[..56],
-    );
-    alice.run(&["status"]);
-    assert_eq!(
-        alice.try_git("status").exit_status,
-        Some(0),
-        "known issue: truncated packed refs are not repaired"
-    );
-}
