@@ -111,6 +111,8 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
             let stashed_paths = if has_left_stash
                 && (is_aborted || has_pushed_stash([&old_stashes, &stashes], start_time))
             {
+                let is_applied =
+                    is_applied && !is_last_stash_newer([&old_stashes, &stashes], &git_directory);
                 original_index.list_stashed_paths(&runner, is_applied)?
             } else {
                 BTreeSet::new()
@@ -246,9 +248,22 @@ fn has_pushed_stash([old_reflog, reflog]: [&[u8]; 2], start_time: SystemTime) ->
         let is_recent = seconds
             .is_some_and(|seconds: u64| seconds >= start_seconds.saturating_sub(1))
             || std::env::var_os("GIT_COMMITTER_DATE").is_some();
-        (message.starts_with("WIP on ") || message.starts_with("On "))
-            && (is_recent || !old_lines.contains(line))
+        is_push_message(message) && (is_recent || !old_lines.contains(line))
     })
+}
+
+fn is_push_message(message: &str) -> bool {
+    message.starts_with("WIP on ") || message.starts_with("On ")
+}
+
+/// Whether the hook has left a new `git stash push` on top after its last `git stash apply`, which then was of another stash.
+fn is_last_stash_newer([old_reflog, reflog]: [&[u8]; 2], git_directory: &Path) -> bool {
+    let [old_reflog, reflog] = [old_reflog, reflog].map(String::from_utf8_lossy);
+    let is_new_push = reflog.lines().last().is_some_and(|line| {
+        !old_reflog.contains(line) && is_push_message(line.split_once('\t').unwrap_or_default().1)
+    });
+    let read_mtime = |name| git_directory.join(name).metadata().ok()?.modified().ok();
+    is_new_push && read_mtime("logs/refs/stash") > read_mtime("AUTO_MERGE")
 }
 
 /// Splits the `output` of a git command with `-z`.

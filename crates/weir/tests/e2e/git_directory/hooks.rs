@@ -256,6 +256,33 @@ fn hook_that_stashes_some_paths_does_not_undo_a_merge() {
 }
 
 #[test]
+fn hook_that_pops_one_stash_and_leaves_another_does_not_undo_a_merge() {
+    let (_cluster, agent) = resolve_merge_of_main();
+    // The pause gives the second stash a later mtime than the pop.
+    let script = "git stash -q -- library.txt; git stash pop -q; sleep 0.1
+        git stash -q -- source; echo stamp >>source/main.txt; git add source";
+    write_hook(&agent, ".git/hooks/pre-commit", script);
+    agent
+        .try_json(&["commit", "-m", "Merge"])
+        .expect_error(1, "hook_failed");
+    assert_eq!(agent.read_file("source/main.txt"), "landed\n");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a merge is refused after a stash that kept the index")]
+fn hook_that_leaves_a_stash_with_keep_index_may_format_a_merged_file() {
+    let (_cluster, agent) = resolve_merge_of_main();
+    let script =
+        "git stash -q --keep-index -- source; echo stamp >>source/main.txt; git add source";
+    write_hook(&agent, ".git/hooks/pre-commit", script);
+    assert_eq!(
+        agent.try_json(&["commit", "-m", "Merge"]).exit_status,
+        Some(0),
+        "known issue: a merge is refused after a stash that kept the index"
+    );
+}
+
+#[test]
 fn hook_that_stages_its_edit_of_a_stashed_path_does_not_undo_a_merge() {
     for is_merged_by_git in [false, true] {
         let (_cluster, agent) = resolve_merge_of_main();
