@@ -120,20 +120,19 @@ impl Operation for LandRequest {
             requested_by: None,
             kind: LandingKind::Explicit,
         };
-        let landing =
-            land_or_merge(request, Some(&state.branch), session, context).or_else(|error| {
-                // The hubs have refused the source, so no later `land` may take it for its own.
-                if matches!(
-                    error.code,
-                    ErrorCode::ChecksPending
-                        | ErrorCode::Forbidden
-                        | ErrorCode::InvalidState
-                        | ErrorCode::NotFound
-                ) {
-                    record.remove_attempt()?;
-                }
-                Err(error)
-            })?;
+        let landing = land_or_merge(request, &state.branch, session, context).or_else(|error| {
+            // The hubs have refused the source, so no later `land` may take it for its own.
+            if matches!(
+                error.code,
+                ErrorCode::ChecksPending
+                    | ErrorCode::Forbidden
+                    | ErrorCode::InvalidState
+                    | ErrorCode::NotFound
+            ) {
+                record.remove_attempt()?;
+            }
+            Err(error)
+        })?;
         let landing = landing.ok_or_else(|| {
             ApiError::new(
                 ErrorCode::Internal,
@@ -286,7 +285,7 @@ fn find_earlier_source(
 /// Returns `None` if the request is an implied one, and needs no landing.
 pub(super) fn land_or_merge(
     mut request: LandingRequest,
-    tree_branch: Option<&str>,
+    tree_branch: &str,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Option<Landing>> {
@@ -329,8 +328,7 @@ pub(super) fn land_or_merge(
         };
         session.leaf.wait_until_visible(tip, context)?;
         let state = session.get_tree_state(context)?;
-        if state.id != Some(request.source) || tree_branch.is_some_and(|name| name != state.branch)
-        {
+        if state.id != Some(request.source) || state.branch != tree_branch {
             let source = request.source;
             let message =
                 format!("{source:.12}, which the working tree has left, conflicts with the tip");

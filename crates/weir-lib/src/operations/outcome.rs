@@ -121,7 +121,7 @@ enum LandingTarget {
     /// The commit's own branch. If the commit conflicts, it stays a fork.
     OwnBranch(String),
     /// The target of the `land` whose conflicts the commit resolved. A new conflict is an error, as for `land`.
-    ConflictedLand(String),
+    ConflictedLand { branch: String, tree_branch: String },
 }
 
 impl LandingTarget {
@@ -135,7 +135,10 @@ impl LandingTarget {
             if state.id == Some(manifest.id())
                 && let Some(branch) = state.landing_branch
             {
-                return Ok(Some(Self::ConflictedLand(branch)));
+                return Ok(Some(Self::ConflictedLand {
+                    branch,
+                    tree_branch: state.branch,
+                }));
             }
         }
         let is_protected = session.leaf.is_protected(&header.branch, context)?;
@@ -157,7 +160,10 @@ impl LandingTarget {
                 session,
                 context,
             ),
-            Self::ConflictedLand(branch) => {
+            Self::ConflictedLand {
+                branch,
+                tree_branch,
+            } => {
                 let request = LandingRequest {
                     source: id,
                     branch: branch.clone(),
@@ -165,7 +171,7 @@ impl LandingTarget {
                     requested_by: None,
                     kind: LandingKind::Implied,
                 };
-                let Some(landing) = land_or_merge(request, None, session, context)? else {
+                let Some(landing) = land_or_merge(request, &tree_branch, session, context)? else {
                     unlanded.remove(id)?;
                     return Ok(None);
                 };
@@ -209,7 +215,8 @@ fn record_unlanded(
     let superseded = UnlandedSet::of_superseded_commits(session);
     let mut needs_sync = false;
     // A merge may fast-forward to the tip.
-    if let Some(LandingTarget::OwnBranch(branch) | LandingTarget::ConflictedLand(branch)) = &target
+    if let Some(LandingTarget::OwnBranch(branch) | LandingTarget::ConflictedLand { branch, .. }) =
+        &target
         && (push || session.leaf.queries.find_tip(branch)? != Some(manifest.id()))
     {
         if unlanded.list()?.is_empty() {
@@ -239,7 +246,7 @@ fn record_unlanded(
         }
         let lands_parent = matches!(
             &target,
-            Some(LandingTarget::OwnBranch(branch) | LandingTarget::ConflictedLand(branch)) if *branch == parent.branch
+            Some(LandingTarget::OwnBranch(branch) | LandingTarget::ConflictedLand { branch, .. }) if *branch == parent.branch
         );
         if lands_parent {
             superseded.insert(parent.id, &parent.branch)?;

@@ -675,6 +675,38 @@ fn slow_land_that_conflicts_merges_nothing_into_the_next_task() {
 }
 
 #[test]
+fn slow_push_of_a_resolution_that_conflicts_merges_nothing_into_the_next_task() {
+    let cluster = Cluster::start(2);
+    let [agent, other] = ["agent", "other"].map(|name| cluster.clone_agent(name, &[]));
+    let root_id = commit_file(&other, "file", "root");
+    commit_file(&other, "file", "other");
+    agent.run_json(&["wait", &root_id]);
+    agent.run_json(&["checkout", &root_id, "--new-branch", "first"]);
+    commit_file(&agent, "file", "first");
+    agent.try_json(&["land"]).expect_error(3, "merge_conflict");
+    agent.write_file("file", "resolved");
+    commit_file(&other, "file", "again");
+    let hub_names = ["hub-1", "hub-2"];
+    for name in hub_names {
+        crate::policy::pause_hub(&cluster, name);
+    }
+    let exit_status = std::thread::scope(|scope| {
+        let commit = scope.spawn(|| agent.run(&["commit", "--push", "--timeout", "120"]));
+        wait_until("the resolution awaits its landing", || {
+            fs::read_dir(agent.directory.join(".weir/unlanded"))
+                .is_ok_and(|mut entries| entries.next().is_some())
+        });
+        agent.run_json(&["checkout", "--new-branch", "second"]);
+        for name in hub_names {
+            cluster.signal_hub(name, Signal::CONT);
+        }
+        commit.join().unwrap().exit_status
+    });
+    assert_eq!(agent.read_file("file"), "resolved");
+    assert_eq!(exit_status, Some(1));
+}
+
+#[test]
 fn revert_does_not_return_an_earlier_commit_that_land_has_completed() {
     let cluster = Cluster::start(2);
     let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
