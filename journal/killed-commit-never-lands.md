@@ -10,6 +10,6 @@
 
 **Rejected.** Adding it to the set first: a hub can get a commit that the tree's recovery undoes, and `push` would land that.
 
-**Cost.** One symlink for each commit, without an fsync. So after a power loss, a commit that was never reported may still need the same command again, or `weir land`. So may a killed merge whose result another agent had made.
+**Cost.** One symlink for each commit, which [was synced only later](power-loss-forgets-unlanded-commit.md). A killed merge whose result another agent had made may still need the same command again, or `weir land`.
 
 **Test.** `commit_that_survives_a_kill_of_the_daemon_is_unlanded` in `crates/weir/tests/e2e/unintended_landings/implied.rs`.

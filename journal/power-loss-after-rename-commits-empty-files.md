@@ -16,6 +16,6 @@
 **Cost.** Those fsyncs, under the tree's lock, after a file that weir wrote or committed in the last 20 s is deleted or renamed. Not measured.
 
 **Open** if the old path is filled again or the file is touched, as that tester found: syncing after every edit of a recent file was rejected on paper. It is also open if the flush or the power loss comes before the next scan. In the last case, if weir had created the file, its old path is `possibly_damaged`. If it had overwritten it, nothing is: the journal does not hold the inode, and no scan saw the new path.
-`a_lost_write_of_a_file_whose_rename_no_scan_has_seen_is_not_committed` is expected to fail.
+`a_lost_write_of_a_file_whose_rename_no_scan_has_seen_is_not_committed` and `a_renamed_file_is_synced_if_its_old_path_is_filled_again` are expected to fail.
 
 **Tests.** `a_renamed_file_is_synced_before_its_absence_is_journaled` and `an_absent_file_causes_no_sync_of_the_file_system` in `crates/weir-worktree/src/tests/ambiguous_edits.rs`.

@@ -10,7 +10,8 @@
 
 **Cost.** One fsync of a directory for each pushed commit that is to land. The push runs meanwhile. Not measured.
 
-**Open** between the commit's fsync and that one. Syncing [the marker](killed-commit-never-lands.md) first would close that gap, and was not built: it would put an fsync in front of every commit and its push.
-`commit_whose_entry_a_power_loss_has_lost_is_unlanded` in `crates/weir/tests/e2e/known_issues/git.rs` is expected to fail.
+**A second fix** closed the gap between the commit's fsync and that one. [The marker](killed-commit-never-lands.md) is synced before a manifest is stored, if that is a merge or its branch is known to be protected.
+That puts one more fsync of a directory in front of such a commit and its push. Not measured. Other commits on task branches are as before.
 
 **Test.** The same as for [a new mounted tree](power-loss-breaks-new-mounted-tree.md).
+With the daemon held at the entry's fsync and the file system shut down, `push` omitted the commit before the second fix, and landed it afterwards (one run each).

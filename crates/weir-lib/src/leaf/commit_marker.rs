@@ -1,5 +1,5 @@
 //! Names a command's commit from before it is stored until the command ends, so that the next process can list it as
-//! unlanded after a kill.
+//! unlanded after a kill or a power loss.
 
 use std::fs;
 use std::io;
@@ -7,13 +7,13 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
-use weir_format::{Id, Kind, Record};
+use weir_format::{Id, Manifest, Record};
 use weir_history::{HistoryError, RecordSink};
 use weir_node::LEAF_DIRECTORY;
-use weir_os::files::allow_absence;
+use weir_os::files::{allow_absence, sync_directory};
 
 use super::Session;
-use crate::PathContext;
+use crate::{ApiResult, PathContext};
 
 /// The symlink, in a tree's `.weir`, to `ID:PROCESS_KEY`.
 const MARKER_FILE: &str = "running-commit";
@@ -44,6 +44,20 @@ impl CommitMarker<'_> {
         (!is_own).then_some(id)
     }
 
+    fn write_marker(&self, manifest: &Manifest) -> ApiResult<()> {
+        let path = self.get_path();
+        allow_absence(fs::remove_file(&path))
+            .and_then(|_| symlink(format!("{}:{}", manifest.id(), *PROCESS_KEY), &path))
+            .with_path(&path)?;
+        // Only these commits can await a landing: a merge may resolve the conflicts of a `land`.
+        let header = manifest.header();
+        if header.parents.len() > 1 || self.0.leaf.queries.is_protected(&header.branch)? {
+            let directory = self.0.tree_root.join(LEAF_DIRECTORY);
+            sync_directory(&directory).with_path(&directory)?;
+        }
+        Ok(())
+    }
+
     /// Deletes the marker, if it names `id`.
     pub(crate) fn remove_marker(&self, id: Id) -> io::Result<()> {
         if self
@@ -58,14 +72,13 @@ impl CommitMarker<'_> {
 
 impl RecordSink for CommitMarker<'_> {
     fn write_record(&self, record: Record) -> Result<(), HistoryError> {
-        if record.kind == Kind::Manifest {
-            let path = self.get_path();
-            allow_absence(fs::remove_file(&path))
-                .and_then(|_| symlink(format!("{}:{}", record.id, *PROCESS_KEY), &path))
-                .with_path(&path)
-                .map_err(|error| HistoryError::Storage(error.into()))?;
-        }
         self.0.sink.write_record(record)
+    }
+
+    fn write_manifest(&self, manifest: &Manifest) -> Result<(), HistoryError> {
+        self.write_marker(manifest)
+            .map_err(|error| HistoryError::Storage(error.into()))?;
+        self.0.sink.write_manifest(manifest)
     }
 
     fn begin_flush(&self) -> Result<(), HistoryError> {

@@ -169,6 +169,19 @@ fn a_lost_write_of_a_file_whose_rename_no_scan_has_seen_is_not_committed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a renamed file whose old path is filled is not synced")]
+fn a_renamed_file_is_synced_if_its_old_path_is_filled_again() {
+    let mut fixture = create_overwritten_tree(false);
+    fs::rename(fixture.get_path("a"), fixture.get_path("moved")).unwrap();
+    fs::write(fixture.get_path("a"), "replacement").unwrap();
+    assert_ne!(
+        count_syncs(|| drop(fixture.get_status_lines())),
+        (0, 0),
+        "known issue: a renamed file whose old path is filled is not synced"
+    );
+}
+
+#[test]
 fn a_journal_of_the_first_release_is_read() {
     let mut fixture = create_overwritten_tree(false);
     // That release identified no superblock.

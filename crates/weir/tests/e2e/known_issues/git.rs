@@ -197,19 +197,3 @@ fn push_lands_no_commit_that_git_has_dropped_and_removed_from_the_reflog() {
         "known issue: push lands a dropped commit whose reflog is gone"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: push omits a commit whose entry was not synced")]
-fn commit_whose_entry_a_power_loss_has_lost_is_unlanded() {
-    let (_cluster, alice) = start_project();
-    alice.write_file("work", "text");
-    alice.run_json(&["commit", "-m", "Work"]);
-    // Only the commit and the tree's journal are durable before the entry's fsync.
-    std::fs::remove_dir_all(alice.directory.join(".weir/unlanded")).unwrap();
-    let result = alice.run_json(&["push"]);
-    alice.run_json(&["land"]);
-    assert_eq!(
-        result["landed"], true,
-        "known issue: push omits a commit whose entry was not synced"
-    );
-}

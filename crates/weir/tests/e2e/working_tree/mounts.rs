@@ -513,7 +513,7 @@ fn external_tools_show_that_a_new_git_config_and_a_pushed_commits_entry_are_sync
     let pid = leaf.get_daemon_pid().unwrap().to_string();
     let _tracer = crate::support::hubs::ChildProcess::spawn(
         Command::new("strace")
-            .args(["-f", "-y", "-e", "trace=fsync", "-p", &pid, "-o"])
+            .args(["-f", "-y", "-e", "trace=fsync,fdatasync", "-p", &pid, "-o"])
             .arg(&trace_path),
     );
     wait_until("strace has attached to every thread", || {
@@ -526,9 +526,18 @@ fn external_tools_show_that_a_new_git_config_and_a_pushed_commits_entry_are_sync
     });
     leaf.run_json(&["worktree", "add", "../new", "--mount"]);
     leaf.write_file("pushed", "text");
+    let old_length = fs::read_to_string(&trace_path).unwrap().len();
     leaf.commit_and_push("Push");
     let trace = fs::read_to_string(&trace_path).unwrap();
     let is_synced = ["/git/config>", "/.weir/unlanded>"].map(|path| trace.contains(path));
     leaf.run_json(&["worktree", "remove", "../new"]);
     assert_eq!(is_synced, [true, true], "{trace}");
+    let marker_directory = format!("<{}/.weir>", leaf.directory.display());
+    let (commit_trace, _) = trace[old_length..].split_once("/.weir/unlanded>").unwrap();
+    assert!(
+        commit_trace
+            .split_once(&marker_directory)
+            .is_some_and(|(_, suffix)| suffix.contains("/.weir/worktree/journal-")),
+        "the commit's marker must be synced before the tree's journal: {trace}"
+    );
 }
