@@ -6,7 +6,7 @@
 
 **Cause.** With three heads each conflicted file is merged again, to find a head that has resolved it. That merge used the rules of a virtual base, which guess the order among repeated lines, and see no directory.
 
-**Fix.** Each clean step of that merge must also be clean under the rules of an output. A `directory_rename` conflict goes only if a head has the resulting file.
+**Fix.** Each clean step of that merge must also be clean under the rules of an output. A `directory_rename` conflict goes only if [the heads that have the resulting path](resolved-directory-rename-conflicts-again.md) give the resulting file.
 
 **Rejected.** The stricter rules in the placeholders themselves: a recorded resolution would no longer match its conflict. Merging only if a head is superseded: the unrelated head is one.
 

@@ -8,12 +8,12 @@ The other's landing was clean, and put the line back.
 **Cause.** A [replay](merge-bases.md) that starts at `b` takes `a`'s addition for one that it has, and `a`'s revert then removes `b`'s line. A three-way merge sees only `a`'s net change.
 So the virtual base lacked the line, and the side that kept it seemed to add it.
 
-**Fix.** A replay is uncertain if an edit follows one that made a change that the version already had: of a hunk, a mode or a whole file. The next start is then tried, and if none is certain, the bases are merged like heads.
+**Fix.** A replay is uncertain if an edit follows one that made a change that the version already had: of a hunk, a mode or a whole file. The bases are then merged like heads. Trying the next start first [was wrong](replay-repeats-reverted-change.md).
 Testing only whether the whole edit left the version unchanged was rejected: it misses a commit that also changes other lines.
 
-**Limit.** The bases of bases prefer a certain replay too, but take an uncertain one if there is no other, since that ends the recursion. A wrong base then needs such changes at both levels of a criss-cross. No case was built.
+**Limit.** The [bases of bases](bases-of-bases-lose-shared-change.md) take an uncertain replay.
 
-**Cost.** Up to three more replays and a merge, for a file with such a change. The counts of the 26,524 comparisons with git in docs/merging.md are unchanged.
+**Cost.** One more merge, for a file with such a change. The counts of the 26,524 comparisons with git in docs/merging.md are unchanged.
 Of 144,000 merges of repetitive text, 11 are wrong instead of 15, and 2,849 have a false conflict instead of 2,788. The earlier counts were not measured again.
 
 **Test.** `a_change_of_two_bases_stays_in_the_virtual_base_if_only_one_reverts_it` in crates/weir-history/tests/history/replay.rs.

@@ -7,7 +7,7 @@ use weir_format::{Entry, Id, Kind};
 
 use super::attributes::MergeAttributes;
 use super::content::{ContentAccess, ContentMerger, MergeCache};
-use super::file::MergePurpose;
+use super::file::{MergePurpose, MergedEntry};
 use super::replay::{Level, Replayer, SetIndex, grow_stack};
 use super::three_way::ThreeWayMerger;
 use super::tree::{MergedTree, Path};
@@ -227,17 +227,35 @@ impl<'a> HeadMerger<'a> {
                     self.replayer.merge_path(set, name, Level::OutputHeads)?,
                 ));
             }
-            // Only a head that has the result can have decided in which directory the file belongs.
-            let has_result = |head: &Tree| {
-                (entries.iter()).all(|(name, entry)| head.find_file(name) == entry.file)
-            };
             if entries.iter().all(|(_, entry)| entry.conflict.is_none())
-                && (!is_stranded || self.replayer.get_trees(set).iter().any(has_result))
+                && (!is_stranded || self.is_location_decided(set, &entries)?)
             {
                 tree.overrides.extend(entries);
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the heads of `set` that have a file where `entries` has it merge to `entries` by themselves.
+    /// Only then can they have decided in which directory the file belongs.
+    fn is_location_decided(
+        &mut self,
+        set: SetIndex,
+        entries: &[(Path, MergedEntry)],
+    ) -> Result<bool> {
+        let has_location = |head: &&Tree| {
+            (entries.iter())
+                .all(|(name, entry)| head.find_file(name).is_some() == entry.file.is_some())
+        };
+        let heads = self.replayer.get_trees(set).iter().filter(has_location);
+        let ids = Vec::from_iter(heads.filter_map(Tree::id));
+        let subset = self.replayer.load_set(ids)?;
+        for (name, entry) in entries {
+            if self.replayer.merge_path(subset, name, Level::OutputHeads)? != *entry {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Merges `bases` like heads, as git does, if that ends soon and a replay would have to compute merges again. The

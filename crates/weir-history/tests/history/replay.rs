@@ -180,7 +180,16 @@ fn large_storms_merge_exactly() {
 /// Builds a history in which each commit is its parents' indexes and its files, separated by `|`. Each character
 /// is a line, and an empty text means that there is no file. Returns the first file of the merge of `heads`.
 fn merge_first_file(commits: &[(&[usize], &str)], heads: &[usize]) -> Option<String> {
-    let results = [true, false].map(|records_merges| {
+    let results = merge_with_and_without_records(commits, heads);
+    assert_eq!(results[0], results[1]);
+    results[0].clone()
+}
+
+fn merge_with_and_without_records(
+    commits: &[(&[usize], &str)],
+    heads: &[usize],
+) -> [Option<String>; 2] {
+    [true, false].map(|records_merges| {
         let mut fixture = Fixture::new();
         fixture.records_merges = records_merges;
         let mut ids: Vec<Id> = Vec::new();
@@ -212,9 +221,7 @@ fn merge_first_file(commits: &[(&[usize], &str)], heads: &[usize]) -> Option<Str
             .conflicts
             .is_empty()
             .then(|| fixture.read_text(files[b"0".as_slice()]).replace('\n', ""))
-    });
-    assert_eq!(results[0], results[1]);
-    results[0].clone()
+    })
 }
 
 #[test]
@@ -276,6 +283,67 @@ fn a_change_of_two_bases_stays_in_the_virtual_base_if_only_one_reverts_it() {
             assert_eq!(merge_first_file(&commits, &[7, 9]).unwrap(), texts[8]);
         }
     }
+}
+
+#[test]
+fn a_virtual_base_does_not_repeat_a_change_that_a_base_has_merged_and_another_reverted() {
+    // Commit 2 is a copy of commit 3. With `typo`, two bases share a second change.
+    for (own, typo) in [("b", "c"), ("B", "C")] {
+        let texts = [
+            format!("1X2a3{own}4c5"),
+            format!("1X2a3{own}4{typo}5"),
+            format!("1X2a3b4{typo}5"),
+            format!("12a3b4{typo}5"),
+            format!("12A3{own}4{typo}5"),
+            format!("1X2A3{own}4{typo}5"),
+        ];
+        let commits: [(&[usize], &str); 12] = [
+            (&[], "12a3b4c5"),
+            (&[0], "12A3b4c5"),
+            (&[0], "1X2a3b4c5"),
+            (&[0], "1X2a3b4c5"),
+            (&[2], &texts[0]),
+            (&[3, 4], &texts[0]),
+            (&[5], &texts[1]),
+            (&[3], &texts[2]),
+            (&[7], &texts[3]),
+            (&[1, 6, 8], &texts[4]),
+            (&[1, 6, 8], &texts[4]),
+            (&[10], &texts[5]),
+        ];
+        assert_eq!(merge_first_file(&commits, &[9, 11]).unwrap(), texts[5]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the bases of merge bases lose a shared change")]
+fn a_change_is_kept_if_two_levels_of_bases_each_repeat_a_change() {
+    let commits: [(&[usize], &str); 16] = [
+        (&[], "12a3b4c5d6e7f8"),
+        // 1 and 3 add X, and only 2 reverts it.
+        (&[0], "1X2a3b4c5d6e7f8"),
+        (&[1], "12a3b4c5d6e7f8"),
+        (&[0], "1X2a3b4c5d6e7f8"),
+        (&[3], "1X2a3P4c5d6e7f8"),
+        (&[4], "1X2a3B4c5d6e7f8"),
+        (&[0], "12a3b4C5d6e7f8"),
+        (&[2, 5, 6], "1X2a3B4C5d6e7f8"),
+        (&[2, 5, 6], "1X2a3B4C5d6e7f8"),
+        // 9 and 11 make the same change, and each is followed by another. 10 deletes X.
+        (&[7], "1X2a3B4C5D6e7f8"),
+        (&[9], "12a3B4C5D6e7f8"),
+        (&[8], "1X2a3B4C5D6e7f8"),
+        (&[11], "1X2a3B4C5D6E7f8"),
+        (&[10, 12], "12a3B4C5D6E7f8"),
+        (&[10, 12], "12a3B4C5D6E7f8"),
+        (&[14], "1X2a3B4C5D6E7f8"),
+    ];
+    let results = merge_with_and_without_records(&commits, &[13, 15]);
+    assert_eq!(
+        results.each_ref().map(Option::as_deref),
+        [Some(commits[15].1); 2],
+        "known issue: the bases of merge bases lose a shared change"
+    );
 }
 
 #[test]
@@ -522,5 +590,30 @@ fn an_unrelated_third_head_hides_no_move_into_a_renamed_directory() {
         let conflicts = fixture.merge(left, others).tree.conflicts;
         let kinds = Vec::from_iter(conflicts.iter().map(|conflict| conflict.kind));
         assert_eq!(kinds, [ConflictKind::DirectoryRename], "{others:?}");
+    }
+}
+
+#[test]
+fn a_resolved_move_into_a_renamed_directory_does_not_conflict_after_two_heads_edit_the_file() {
+    let fixture = Fixture::new();
+    let [kept, added] = ["kept\n", "1\n2\n3\n4\n5\n"].map(|text| fixture.write_text(text));
+    let base = fixture.commit(&[], &[("old/kept", kept)]);
+    let renaming = fixture.commit(&[base], &[("old/kept", None), ("new/kept", kept)]);
+    let adding = fixture.commit(&[base], &[("old/added", added)]);
+    let files =
+        [("new/kept", kept), ("new/added", added)].map(|(path, file)| (path.into(), file.unwrap()));
+    let resolution = fixture.commit_files(&[renaming, adding], &Files::from(files));
+    // The order of the heads depends on their trees.
+    for round in 0..24 {
+        let heads = [
+            (renaming, "left", format!("{round}\n")),
+            (adding, "right", format!("{round}\n")),
+            (resolution, "new/added", format!("{round}.\n2\n3\n4\n5\n")),
+            (resolution, "new/added", format!("1\n2\n3\n4\n{round}.\n")),
+        ]
+        .map(|(parent, path, text)| {
+            fixture.commit(&[parent], &[(path, fixture.write_text(&text))])
+        });
+        assert_eq!(fixture.merge(heads[0], &heads[1..]).tree.conflicts, []);
     }
 }

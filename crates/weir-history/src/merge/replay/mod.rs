@@ -52,7 +52,7 @@ pub(super) enum Level {
     OutputHeads,
     /// Heads are never replayed, which would give the results of a rebase.
     Heads,
-    /// Their merge bases are replayed, and merged like heads if that conflicts or is uncertain.
+    /// Their merge bases are replayed, and merged like heads if that conflicts, is uncertain, or depends on the start.
     Bases,
     /// A replay is final, which ends the recursion.
     BasesOfBases,
@@ -282,20 +282,28 @@ impl<'a> Replayer<'a> {
             starts.sort_by_cached_key(|side| {
                 edits.iter().filter(|edit| side.lacks_edit(edit)).count()
             });
-            let mut final_start = None;
-            for &start in starts.iter().take(MAX_START_COUNT) {
+            let mut first_version = None;
+            for start in starts.iter().take(MAX_START_COUNT) {
                 let replay = self.replay_edits(names, start, &edits, OnConflict::Stop)?;
-                if !has_conflict(&replay.version) {
-                    if !replay.is_uncertain {
-                        return Ok(replay.version);
-                    }
-                    final_start.get_or_insert(start);
+                if has_conflict(&replay.version) {
+                    continue;
+                }
+                if level == Level::BasesOfBases {
+                    return Ok(replay.version);
+                }
+                // A replay repeats a change that its start has had and reverted. One from another start then differs.
+                match first_version.take() {
+                    Some(version) if version == replay.version => return Ok(version),
+                    None if !replay.is_uncertain => first_version = Some(replay.version),
+                    _ => break,
                 }
             }
+            if let Some(version) = first_version {
+                return Ok(version);
+            }
             if level == Level::BasesOfBases {
-                let start = final_start.unwrap_or(starts[0]);
                 return Ok(self
-                    .replay_edits(names, start, &edits, OnConflict::Continue)?
+                    .replay_edits(names, starts[0], &edits, OnConflict::Continue)?
                     .version);
             }
         }
