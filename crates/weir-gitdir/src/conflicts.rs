@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use gix_index::entry::{Flags, Mode, Stage, Stat};
 use weir_format::{FileState, Id, Record};
-use weir_history::{HistoryError, MergeRequest, PickDirection, RecordSink, Rename, Tree};
+use weir_history::{
+    ConflictKind, HistoryError, MergeRequest, PickDirection, RecordSink, Rename, Tree,
+};
 
 use crate::objects::ObjectCache;
 use crate::tree::GitFile;
@@ -38,20 +40,41 @@ pub(crate) fn add_conflicts(
     for (tree, id) in trees.iter_mut().zip(find_sides(target)) {
         *tree = target.history.load_tree(id)?;
     }
-    let renames = std::cell::LazyCell::new(|| list_renames(target));
+    let merge = std::cell::LazyCell::new(|| repeat_merge(target));
     let merged_files = BTreeMap::from_iter(target.merged_files.iter().copied());
     for &path in &target.conflicted_paths {
-        let files = trees.each_ref().map(|tree| {
-            tree.find_file(path)
-                .or_else(|| find_renamed_file(tree, path, &renames))
-        });
+        let mut files = trees.each_ref().map(|tree| tree.find_file(path));
+        let mut merged_file = merged_files.get(path).copied().flatten();
+        if files.contains(&None) {
+            let (renames, conflicts) = &*merge;
+            for (file, tree) in files.iter_mut().zip(&trees) {
+                *file = file.or_else(|| find_renamed_file(tree, path, renames));
+            }
+            match conflicts.get(path) {
+                // As in git, the one side that has this name has both sides' edits.
+                Some(ConflictKind::RenameRename) if files[1..].iter().flatten().count() == 1 => {
+                    let stored_file = merged_file.take_if(|file| {
+                        target.history.compute_content_length(file.content).is_ok()
+                    });
+                    for file in files[1..].iter_mut().flatten() {
+                        *file = stored_file.unwrap_or(*file);
+                    }
+                }
+                Some(ConflictKind::Content) => {
+                    for (file, tree) in files.iter_mut().zip(&trees).skip(1) {
+                        *file = file.or_else(|| find_other_rename(tree, path, renames));
+                    }
+                }
+                _ => {}
+            }
+        }
         objects.write_blobs(
             target.history,
             files.iter().flatten().map(|file| file.content),
         )?;
         let mut git_files = files.map(|file| Some(GitFile::from_state(file?, objects)));
         // The side that brought this file is unknown, or is a third parent.
-        if let Some(&Some(merged)) = merged_files.get(path)
+        if let Some(merged) = merged_file
             && !files[1..].contains(&Some(merged))
         {
             for file in git_files[1..].iter_mut().filter(|file| file.is_none()) {
@@ -90,6 +113,13 @@ fn find_renamed_file(tree: &Tree, path: &[u8], renames: &[Rename]) -> Option<Fil
     renames.find_map(|rename| tree.find_file(&rename.source))
 }
 
+/// Returns the file that `tree` has under another new name of the file that was renamed to `path`.
+fn find_other_rename(tree: &Tree, path: &[u8], renames: &[Rename]) -> Option<FileState> {
+    let source = &renames.iter().find(|rename| rename.target == path)?.source;
+    let mut renames = renames.iter().filter(|rename| rename.source == *source);
+    renames.find_map(|rename| tree.find_file(&rename.target))
+}
+
 /// Returns the manifest of each of [`STAGES`], unless a scoped leaf lacks the history that leads to it.
 fn find_sides(target: &Target<'_>) -> [Option<Id>; 3] {
     let history = target.history;
@@ -118,11 +148,11 @@ fn find_sides(target: &Target<'_>) -> [Option<Id>; 3] {
     sides.map(|id| id.filter(|&id| history.read_manifest(id).is_ok()))
 }
 
-/// Repeats the merge, since the working tree does not keep the renames that it followed.
-fn list_renames(target: &Target<'_>) -> Vec<Rename> {
+/// Returns the renames that the merge followed, which the working tree does not keep, and its conflicts.
+fn repeat_merge(target: &Target<'_>) -> (Vec<Rename>, BTreeMap<Vec<u8>, ConflictKind>) {
     let history = target.history;
     let Some((&ours, others)) = target.position.parents.split_first() else {
-        return Vec::new();
+        return Default::default();
     };
     let request = MergeRequest {
         ours,
@@ -135,5 +165,9 @@ fn list_renames(target: &Target<'_>) -> Vec<Rename> {
             .merge(request, &DiscardingSink)
             .map(|merge| merge.tree),
     };
-    result.map(|tree| tree.renames).unwrap_or_default()
+    let Ok(tree) = result else {
+        return Default::default();
+    };
+    let conflicts = (tree.conflicts.into_iter()).map(|conflict| (conflict.path, conflict.kind));
+    (tree.renames, conflicts.collect())
 }

@@ -46,7 +46,7 @@ pub enum ConflictKind {
     Binary,
     /// One side renamed a file that the other deleted. The renamed file is kept.
     RenameDelete,
-    /// The sides renamed one file to different paths. Both are kept.
+    /// The sides renamed one file to different paths. Both are kept, with both sides' edits if those merge.
     RenameRename,
     /// One side added a file to a directory that the other renamed. The file moves too, if its new path is free.
     DirectoryRename,

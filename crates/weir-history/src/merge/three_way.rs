@@ -105,6 +105,7 @@ impl ThreeWayMerger<'_> {
         }
 
         let mut rename_conflicts = Vec::new();
+        let mut twice_renamed_files = Vec::new();
         let mut followed_renames = theirs.renames.clone();
         let trees = [&ours, theirs];
         for side in 0..2 {
@@ -123,7 +124,21 @@ impl ThreeWayMerger<'_> {
                             },
                         );
                     }
-                    Some(_) => rename_conflicts.push((target, ConflictKind::RenameRename)),
+                    Some(other_target) => {
+                        rename_conflicts.push((target, ConflictKind::RenameRename));
+                        // Either name may be kept, so each gets both sides' edits, unless a name has a second file.
+                        if purpose != MergePurpose::VirtualBase
+                            && sides[1 - side].file.is_none()
+                            && trees[side].get_entry(other_target).file.is_none()
+                        {
+                            sides[1 - side] = other.get_entry(other_target);
+                            let inputs = FileInputs {
+                                base: base_entry,
+                                sides,
+                            };
+                            twice_renamed_files.push((target.as_slice(), inputs));
+                        }
+                    }
                     // The other side has its own file at the target. Both paths then merge without the rename.
                     None if sides[1 - side].file.is_some() => continue,
                     None if other_entry.file.is_none() => {
@@ -156,6 +171,13 @@ impl ThreeWayMerger<'_> {
         )?;
         ours.overrides
             .extend(inputs.keys().map(|path| path.to_vec()).zip(entries));
+        let entries = self.merge_files(twice_renamed_files.iter().copied(), purpose)?;
+        for ((path, _), entry) in twice_renamed_files.into_iter().zip(entries) {
+            // Any other conflict would keep only our version.
+            if entry.conflict.is_none_or(ConflictKind::has_markers) {
+                ours.overrides.insert(path.to_vec(), entry);
+            }
+        }
         ours.renames.append(&mut followed_renames);
         for (path, kind) in rename_conflicts {
             ours.overrides

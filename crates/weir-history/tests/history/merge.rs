@@ -230,7 +230,7 @@ fn contradictory_renames_conflict_and_lose_nothing() {
         [&base, &ours, &[("old", None), ("other", edited)]],
         &conflicts,
     );
-    assert_eq!(files, to_files(&[("new", original), ("other", edited)]));
+    assert_eq!(files, to_files(&[("new", edited), ("other", edited)]));
     let theirs = [("old", edited), ("new", original)];
     let files = merge_changes(
         &fixture,
@@ -238,6 +238,45 @@ fn contradictory_renames_conflict_and_lose_nothing() {
         &[("old", ConflictKind::EditDelete)],
     );
     assert_eq!(files, to_files(&theirs));
+}
+
+#[test]
+fn both_names_of_a_file_that_was_renamed_twice_have_both_sides_edits() {
+    let fixture = Fixture::new();
+    let merge_renames = |[original, ours, theirs]: [_; 3], kind| {
+        let [base, ours, theirs] = [
+            &[("old", original)][..],
+            &[("old", None), ("new", ours)],
+            &[("old", None), ("other", theirs)],
+        ];
+        merge_changes(
+            &fixture,
+            [base, ours, theirs],
+            &[("new", kind), ("other", kind)],
+        )
+    };
+    let [original, ours, theirs, both, overlapping] = [
+        &[][..],
+        &[(2, "ours")],
+        &[(8, "theirs")],
+        &[(2, "ours"), (8, "theirs")],
+        &[(2, "theirs")],
+    ]
+    .map(|edits| make_text(&fixture, edits));
+    let files = merge_renames([original, ours, theirs], ConflictKind::RenameRename);
+    assert_eq!(files, to_files(&[("new", both), ("other", both)]));
+
+    let files = merge_renames([original, ours, overlapping], ConflictKind::Content);
+    assert_eq!(files.len(), 2);
+    for &file in files.values() {
+        assert!(fixture.read_text(file).contains("<<<<<<< ours\nours\n"));
+        assert!(fixture.read_text(file).contains("theirs\n>>>>>>> theirs\n"));
+    }
+
+    let binaries @ [_, ours, theirs] = [original, ours, theirs]
+        .map(|file| fixture.write_text(&(fixture.read_text(file.unwrap()) + "\0")));
+    let files = merge_renames(binaries, ConflictKind::RenameRename);
+    assert_eq!(files, to_files(&[("new", ours), ("other", theirs)]));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 
 use parking_lot::Mutex;
 use weir_format::{Kind, Record, Reference};
-use weir_history::{HistoryError, RecordSink, TreeMerge};
+use weir_history::{ConflictKind, HistoryError, RecordSink, TreeMerge};
 
 use crate::Result;
 
@@ -44,6 +44,8 @@ impl MergeOutput {
         let conflicted: HashSet<Reference> = merge
             .conflicts
             .iter()
+            // Such a file has no markers, and git's index needs it.
+            .filter(|conflict| conflict.kind != ConflictKind::RenameRename)
             .filter_map(|conflict| find_content(&conflict.path))
             .collect();
         let mut conflict_records = Vec::new();

@@ -36,6 +36,70 @@ fn index_has_all_three_versions_of_a_conflicted_file_that_one_side_renamed() {
     }
 }
 
+/// Returns an agent on the branch `ours`. That and `theirs` have each renamed one file to the branch's name.
+fn rename_on_both_sides(texts: [&str; 2]) -> (Cluster, Agent) {
+    let (cluster, alice) = start_project();
+    alice.write_file("old", format_text("base"));
+    alice.commit_and_push("Add");
+    for (branch, text) in [("theirs", texts[1]), ("ours", texts[0])] {
+        start_task(&alice, branch);
+        fs::remove_file(alice.directory.join("old")).unwrap();
+        alice.write_file(format!("{branch}.txt"), text);
+        alice.commit_and_push(branch);
+    }
+    (cluster, alice)
+}
+
+#[test]
+fn git_checkout_of_one_of_two_renames_keeps_the_other_sides_edit() {
+    for first_line in ["base", "ours"] {
+        let their_text = format_text("base") + "landed\n";
+        let (_cluster, alice) = rename_on_both_sides([&format_text(first_line), &their_text]);
+        let expected = format_text(first_line) + "landed\n";
+        for command in ["cherry-pick", "merge"] {
+            alice
+                .try_json(&[command, "theirs"])
+                .expect_error(3, "merge_conflict");
+            for side in ["ours", "theirs"] {
+                assert_eq!(alice.read_file(format!("{side}.txt")), expected);
+                alice.run_git(&format!("checkout --{side} {side}.txt"));
+                assert_eq!(alice.read_file(format!("{side}.txt")), expected);
+            }
+            if command == "cherry-pick" {
+                alice.run_git("merge --abort");
+                assert!(list_changed_paths(&alice).is_empty());
+            }
+        }
+        fs::remove_file(alice.directory.join("theirs.txt")).unwrap();
+        alice.run_json(&["resolve", "ours.txt"]);
+        alice.commit_and_push("Merge");
+        assert_eq!(
+            alice.try_git("show HEAD:ours.txt").expect_success(),
+            expected
+        );
+    }
+}
+
+#[test]
+fn index_has_all_three_versions_of_a_conflicted_file_that_both_sides_renamed() {
+    let (_cluster, alice) = rename_on_both_sides([&format_text("ours"), &format_text("theirs")]);
+    alice
+        .try_json(&["merge", "theirs"])
+        .expect_error(3, "merge_conflict");
+    for path in ["ours.txt", "theirs.txt"] {
+        for (stage, expected) in [(1, "base"), (2, "ours"), (3, "theirs")] {
+            let actual = alice.try_git(&format!("show :{stage}:{path}"));
+            assert_eq!(actual.expect_success(), format_text(expected), "{path}");
+        }
+    }
+    fs::remove_file(alice.directory.join("theirs.txt")).unwrap();
+    alice
+        .try_json(&["commit", "-m", "Merge"])
+        .expect_error(3, "merge_conflict");
+    alice.write_file("ours.txt", format_text("both"));
+    alice.commit_and_push("Merge");
+}
+
 #[test]
 fn git_tracks_a_conflicted_file_at_a_path_that_no_parent_has() {
     let (_cluster, alice) = start_project();

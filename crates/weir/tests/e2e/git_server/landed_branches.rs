@@ -161,6 +161,28 @@ fn lease_on_the_absence_of_a_landed_branch_holds() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a pull fails on the tracking ref of a displaced branch")]
+fn pull_succeeds_after_an_agents_branch_has_displaced_a_landed_one() {
+    let (_cluster, agent, server, person) = start_repository(2);
+    person.commit_file("work", "landed");
+    person.run_git(&["push", "origin", "HEAD:refs/heads/task"]);
+    land_task(&agent, &server);
+    crate::git_directory::start_task(&agent, "task/api");
+    agent.write_file("api", "open");
+    agent.commit_and_push("Work");
+    wait_until("only the open branch is listed", || {
+        person.list_remote_branches() == ["main", "task/api"]
+    });
+    let outcome = person.try_git(&["pull", "--no-rebase"]);
+    person.run_git(&["pull", "--no-rebase", "--prune"]);
+    assert_eq!(
+        outcome.exit_status,
+        Some(0),
+        "known issue: a pull fails on the tracking ref of a displaced branch"
+    );
+}
+
+#[test]
 fn landed_branch_does_not_return_after_an_agents_branch_has_displaced_it() {
     let (_cluster, agent, mut server, person) = start_repository(2);
     person.commit_file("work", "landed");

@@ -137,31 +137,6 @@ fn git_cherry_pick_of_a_landing_without_its_parent_takes_no_other_landing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the stage of a renamed file lacks the merged edit")]
-fn git_checkout_of_one_of_two_renames_keeps_the_other_sides_edit() {
-    let (_cluster, alice) = start_project();
-    let text = String::from_iter((0..30).map(|index| format!("{index}\n")));
-    alice.write_file("old", &text);
-    alice.commit_and_push("Add");
-    alice.run_json(&["checkout", "--new-branch", "task"]);
-    alice.run_git("mv old ours");
-    alice.commit_and_push("Rename");
-    alice.run_json(&["checkout", "main"]);
-    alice.run_git("mv old theirs");
-    alice.write_file("theirs", text + "landed\n");
-    alice.commit_and_push("Rename and edit");
-    alice.run_json(&["checkout", "task"]);
-    alice
-        .try_json(&["merge", "main"])
-        .expect_error(3, "merge_conflict");
-    alice.run_git("checkout --ours ours");
-    assert!(
-        alice.read_file("ours").ends_with("landed\n"),
-        "known issue: the stage of a renamed file lacks the merged edit"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: the first parent of a merge on main is the other side")]
 fn first_parent_of_a_merge_on_main_is_the_previous_head_in_git() {
     let (_cluster, alice) = start_project();
