@@ -11,11 +11,6 @@ The manual lets only `cluster rebuild` do that.
 
 **Cost.** A new kind of admin record. If such a removal has lost a landing of the backup, updates fail until a restore or `cluster rebuild --force`, as the error says.
 
-**Open.** A second tester (a model) then restored the backup on only one hub. That hub joins the rebuilt group, its peers take over its lineage, and the next update is accepted. The error now says to empty every hub.
-Refusing that hub as a second history would also stop the group whenever a member that was down returns with a landing that the removal gave up, so it was not tried.
-`restore_of_one_hub_after_a_forced_removal_keeps_the_backup` is expected to fail.
-
-That tester also passed the check with a surviving hub that was catching up at the loss. The cause is the same: a hub adopts a peer's lineage at the handshake, before it has those records, and the backup trusts that index.
-Requiring the backup's batches too should fix this case. It was not tried, for lack of time, and the case has no test of its own.
+Two ways past this check are in [lineage-lets-hubs-replace-backup.md](lineage-lets-hubs-replace-backup.md).
 
 **Test:** `forced_removal_that_loses_a_landing_does_not_let_the_hubs_replace_the_backup`, with and without a lost landing. It failed before.

@@ -20,6 +20,7 @@ use weir_sync::{
     list_shown_records, list_stored_tags, load_membership, read_hidden_tags_record,
 };
 
+use super::backup_descent::descends_from_records;
 use super::directory::is_present;
 use super::membership::{call_hub_while_reachable, may_hold_last_copy};
 use super::status::{PROBE_TIMEOUT, map_hubs};
@@ -180,11 +181,15 @@ fn pull_from_serving_hubs(
             } else {
                 Some(false)
             }
-        } else if let Some(hub_vector) =
-            call_hub_while_reachable(config, hub, timeout, WireClient::fetch_vector)?
+        } else if let Some((is_descendant, hub_vector)) =
+            call_hub_while_reachable(config, hub, timeout, async |client| {
+                let is_descendant = descends_from_records(client, &group, records).await?;
+                Ok((is_descendant, client.fetch_vector().await?))
+            })?
         {
             merged_vector.merge(&hub_vector);
-            let is_continued = continues_records(&group, &hub_vector, records, vector);
+            let is_continued =
+                is_descendant && continues_records(&group, &hub_vector, records, vector);
             // The pull brings records of the hub's group, after which nothing else shows that a rebuild came between.
             if is_continued && !hub_vector.includes(vector) {
                 waive_batches(directory, vector)?;

@@ -1,6 +1,7 @@
 //! Administration commands: `cluster`, `hub`, `token` and `backup`.
 
 mod backup;
+mod backup_descent;
 mod backup_pull;
 mod cluster;
 mod consensus;

@@ -5,7 +5,7 @@ use weir_node::{AdminConfig, ClientConfig, HubConfig};
 
 use crate::backups::{create_backup, run_backup, run_while_stopped};
 use crate::support::hubs::ChildProcess;
-use crate::support::{Cluster, CommandExt, TEST_TIMEOUT, build_command, wait_until};
+use crate::support::{Agent, Cluster, CommandExt, TEST_TIMEOUT, build_command, wait_until};
 
 #[test]
 fn backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing() {
@@ -45,20 +45,24 @@ fn backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing() {
     create_backup(&cluster).expect_error(1, "invalid_state");
 }
 
-/// Makes a backup, empties hub-2, and removes hub-1 by force. With `has_lost_landing`, hub-3 lacks the backup's tip.
-fn remove_hub_beside_emptied_one(has_lost_landing: bool) -> (Cluster, [ChildProcess; 2]) {
+fn land_file(agent: &Agent, name: &str) {
+    agent.write_file(name, name);
+    agent.commit_and_push(name);
+}
+
+/// Makes a backup, empties hub-2, and removes hub-1 by force. The backup has `lost_change`, and hub-3 lacks it.
+fn remove_hub_beside_emptied_one(
+    lost_change: Option<fn(&Cluster, &Agent)>,
+) -> (Cluster, [ChildProcess; 2]) {
     let cluster = Cluster::start(3);
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
-    let land_file = |name: &str| {
-        agent.write_file(name, name);
-        agent.commit_and_push(name);
-    };
-    land_file("base");
+    land_file(&agent, "base");
+    agent.run_json(&["tag", "base", "main"]);
     cluster.run_cluster_command(&["wait"]).expect_success();
     cluster.assert_converged(&cluster.list_hub_names(), &[]);
-    if has_lost_landing {
+    if let Some(change) = lost_change {
         cluster.kill_hub("hub-3");
-        land_file("lost");
+        change(&cluster, &agent);
     }
     create_backup(&cluster).expect_success();
     cluster.stop();
@@ -74,10 +78,9 @@ fn remove_hub_beside_emptied_one(has_lost_landing: bool) -> (Cluster, [ChildProc
     (cluster, hubs)
 }
 
-#[test]
-#[should_panic(expected = "known issue: the hubs replace the backup's tip")]
-fn restore_of_one_hub_after_a_forced_removal_keeps_the_backup() {
-    let (cluster, _hubs) = remove_hub_beside_emptied_one(true);
+/// Restores the backup on hub-2 alone, after a forced removal has lost what `change` did.
+fn restore_one_hub_after_losing(change: fn(&Cluster, &Agent)) -> Cluster {
+    let (cluster, _hubs) = remove_hub_beside_emptied_one(Some(change));
     cluster.stop();
     std::fs::remove_dir_all(cluster.get_directory().join("hub-2.data")).unwrap();
     run_backup(
@@ -87,21 +90,67 @@ fn restore_of_one_hub_after_a_forced_removal_keeps_the_backup() {
     .expect_success();
     cluster.restart();
     cluster.run_cluster_command(&["wait"]).expect_success();
-    let has_landing = cluster
-        .clone_agent("reader", &["--no-daemon"])
-        .directory
-        .join("lost")
-        .exists();
+    cluster
+}
+
+#[test]
+fn restore_of_one_hub_after_a_forced_removal_keeps_the_backup() {
+    let cluster = restore_one_hub_after_losing(|_, agent| land_file(agent, "lost"));
+    create_backup(&cluster).expect_error(1, "invalid_state");
+    land_file(&cluster.clone_agent("other", &["--no-daemon"]), "diverged");
+    create_backup(&cluster).expect_error(1, "invalid_state");
+    cluster
+        .run_cluster_command(&["rebuild", "--force"])
+        .expect_success();
+    create_backup(&cluster).expect_success();
+}
+
+#[test]
+fn restore_of_one_hub_after_a_forced_removal_keeps_the_tags_of_the_backup() {
+    let cluster = restore_one_hub_after_losing(|_, agent| {
+        agent.run_json(&["tag", "lost", "main"]);
+    });
+    let agent = cluster.clone_agent("other", &["--no-daemon"]);
+    for name in ["first", "second", "third"] {
+        create_backup(&cluster).expect_error(1, "invalid_state");
+        agent.run_json(&["tag", name, "main"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the hubs replace the backup's policy")]
+fn restore_of_one_hub_after_a_forced_removal_keeps_the_policy_of_the_backup() {
+    let cluster = restore_one_hub_after_losing(|cluster, _| {
+        cluster
+            .run_admin_command(&["branch", "protect", "main", "--require-check", "unit"])
+            .expect_success();
+    });
+    let client = HubClient::connect(&cluster.load_client_config(), "hub-3", TEST_TIMEOUT).unwrap();
+    let has_policy = client.list_branches().unwrap().branches[0].required_checks == ["unit"];
     assert!(
-        has_landing || create_backup(&cluster).exit_status != Some(0),
-        "known issue: the hubs replace the backup's tip"
+        has_policy || create_backup(&cluster).exit_status != Some(0),
+        "known issue: the hubs replace the backup's policy"
     );
+}
+
+#[test]
+fn backup_is_updated_from_a_later_group_whose_tips_and_tags_have_advanced() {
+    let (cluster, _hubs) = remove_hub_beside_emptied_one(None);
+    let agent = cluster.clone_agent("other", &["--no-daemon"]);
+    land_file(&agent, "later");
+    agent.run_json(&["tag", "later", "main"]);
+    cluster
+        .run_admin_command(&["branch", "unprotect", "main"])
+        .expect_success();
+    create_backup(&cluster).expect_success();
 }
 
 #[test]
 fn forced_removal_that_loses_a_landing_does_not_let_the_hubs_replace_the_backup() {
     for has_lost_landing in [true, false] {
-        let (cluster, _hubs) = remove_hub_beside_emptied_one(has_lost_landing);
+        let (cluster, _hubs) = remove_hub_beside_emptied_one(
+            has_lost_landing.then_some(|_, agent| land_file(agent, "lost")),
+        );
         if has_lost_landing {
             create_backup(&cluster).expect_error(1, "invalid_state");
             cluster
