@@ -13,6 +13,6 @@ It could report such a commit as absent, but then a leaf could send its whole ou
 
 **Cost.** After each restore or rebuild, a leaf stores and pushes one manifest for each of its examined lines of commits. It was not measured.
 
-**Not covered.** A write without a manifest, as of `blob put`, and an audit that ends before the restored hubs have formed their group. A `push` with nothing new still prints the hubs of its last acknowledgement, which may have been removed since.
+**Not covered.** An audit that ends before the restored hubs have formed their group. A `push` with nothing new still prints the hubs of its last acknowledgement, which may have been removed since.
 
 **Test:** `a_lost_write_that_another_client_has_sent_to_only_one_hub_is_not_acknowledged` in weir-sync failed before.

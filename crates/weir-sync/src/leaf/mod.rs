@@ -226,7 +226,7 @@ impl Leaf {
             } => {
                 self.update_outbox_epoch();
                 self.outbox
-                    .handle_absent(&mut self.replica, request_id, &references)
+                    .handle_absent(&mut self.replica, id, request_id, &references)
             }
             Message::Unresolvable {
                 request_ids,
@@ -255,10 +255,12 @@ impl Leaf {
             Message::Listing {
                 request_id,
                 listing,
-            } => match &mut self.scope {
-                Some(scope) => scope.handle_listing(&mut self.replica, request_id, listing),
-                None => self.replica.refuse_message(id),
-            },
+            } => {
+                self.outbox.handle_listing(&mut self.replica, request_id);
+                if let Some(scope) = &mut self.scope {
+                    scope.handle_listing(&mut self.replica, request_id, listing);
+                }
+            }
             Message::Branch(message) => {
                 let is_followed = |branch: &str| {
                     self.scope

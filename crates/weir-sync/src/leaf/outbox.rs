@@ -248,12 +248,12 @@ impl Outbox {
 
     /// Whether a lane has had no answer for `timeout`, plus the time that its oldest push may take to arrive.
     pub(super) fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
-        let audit_time = self.audit.as_ref().and_then(OutboxAudit::get_send_time);
-        if audit_time.is_some_and(|time| now >= time + timeout) {
+        let bulk_timeout = timeout * 8;
+        if (self.audit.as_ref()).is_some_and(|audit| audit.is_overdue(now, timeout, bulk_timeout)) {
             return true;
         }
         let [small, bulk] = &self.lanes;
-        small.in_flight.is_overdue(now, timeout) || bulk.in_flight.is_overdue(now, timeout * 8)
+        small.in_flight.is_overdue(now, timeout) || bulk.in_flight.is_overdue(now, bulk_timeout)
     }
 
     /// Returns when the small pushes in flight exceed `timeout`, if a request waits for them and no bulk data would
@@ -562,6 +562,7 @@ impl Outbox {
     pub(super) fn handle_absent(
         &mut self,
         replica: &mut Replica,
+        connection: ConnectionId,
         request_id: u64,
         references: &[Reference],
     ) {
@@ -572,15 +573,34 @@ impl Outbox {
         let covered_sequence = self.coverage.get_confirmed_sequence();
         let mut absent = references.to_vec();
         absent.retain(|reference| !self.unresolvable.is_abandoned(reference.id));
+        let Some(audit) = &mut self.audit else {
+            return;
+        };
+        match audit.handle_answer(request_id, &absent, covered_sequence) {
+            // The hub may be the only holder of such content, which may be too large to push again.
+            Some(result) if result.has_present_content && self.epoch.has_changed() => {
+                audit.request_barrier(replica, connection, result)
+            }
+            Some(result) => self.finish_audit(replica, result),
+            None => {}
+        }
+    }
+
+    /// Ends the audit if it waits for the listing `request_id`.
+    pub(super) fn handle_listing(&mut self, replica: &mut Replica, request_id: u64) {
         let audit = self.audit.as_mut();
-        let Some(AuditResult {
+        if let Some(result) = audit.and_then(|audit| audit.handle_listing(request_id)) {
+            self.finish_audit(replica, result);
+        }
+    }
+
+    fn finish_audit(&mut self, replica: &mut Replica, result: AuditResult) {
+        let AuditResult {
             sequences,
             inherited_ids,
             mut present_ids,
-        }) = audit.and_then(|audit| audit.handle_answer(request_id, &absent, covered_sequence))
-        else {
-            return;
-        };
+            ..
+        } = result;
         let absent_count = sequences.len() + inherited_ids.len();
         if absent_count > 0 {
             replica.log_info(format!(

@@ -5,6 +5,7 @@
 //! If that does not happen, it ends with the commits that the leaf made before `weir reclone` replaced its store.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use weir_format::{Id, Kind, Origin, Reference};
 use weir_store::{Store, StoreError};
@@ -12,7 +13,7 @@ use weir_store::{Store, StoreError};
 use super::own_commits::list_inherited_commits;
 use crate::job::Output;
 use crate::replica::Replica;
-use crate::{ConnectionId, Message, Time};
+use crate::{ConnectionId, ListingQuery, Message, Time};
 
 /// A page ends at this many writes, or once it has read this many bytes of them.
 const PAGE_WRITE_COUNT: usize = 16;
@@ -34,16 +35,21 @@ pub(super) struct OutboxAudit {
     absent_inherited_ids: Vec<Id>,
     /// The examined manifests that the hub shows, each with its write, or 0 if it is inherited.
     present_manifests: Vec<(u64, Id)>,
+    /// The earliest examined write that has no manifest.
+    first_content_sequence: Option<u64>,
     stage: Stage,
 }
 
 /// What the hub lacks.
+#[derive(Default)]
 pub(super) struct AuditResult {
     /// The writes to push again, in order.
     pub sequences: Vec<u64>,
     pub inherited_ids: Vec<Id>,
     /// The examined manifests that are in neither list.
     pub present_ids: Vec<Id>,
+    /// Whether an examined write that has no manifest is not among `sequences`.
+    pub has_present_content: bool,
 }
 
 enum Stage {
@@ -54,6 +60,12 @@ enum Stage {
     },
     Asking {
         page: AuditPage,
+        send_time: Time,
+    },
+    /// It waits for the answer to [`OutboxAudit::request_barrier`].
+    AwaitingBarrier {
+        request_id: u64,
+        result: AuditResult,
         send_time: Time,
     },
 }
@@ -86,6 +98,7 @@ impl OutboxAudit {
             covered_inherited_count: 0,
             absent_inherited_ids: Vec::new(),
             present_manifests: Vec::new(),
+            first_content_sequence: None,
             stage: Stage::Idle,
         };
         (!audit.list_next_page().is_empty() || !audit.inherited_ids.is_empty()).then_some(audit)
@@ -98,14 +111,16 @@ impl OutboxAudit {
         self.covered_inherited_count = 0;
         self.absent_inherited_ids.clear();
         self.present_manifests.clear();
+        self.first_content_sequence = None;
         self.stage = Stage::Idle;
     }
 
-    /// Returns when the unanswered request was sent.
-    pub(super) fn get_send_time(&self) -> Option<Time> {
+    /// Whether a request has had no answer for `timeout`. A barrier may wait for bulk data, and has `bulk_timeout`.
+    pub(super) fn is_overdue(&self, now: Time, timeout: Duration, bulk_timeout: Duration) -> bool {
         match self.stage {
-            Stage::Asking { send_time, .. } => Some(send_time),
-            Stage::Idle | Stage::Reading { .. } => None,
+            Stage::Asking { send_time, .. } => now >= send_time + timeout,
+            Stage::AwaitingBarrier { send_time, .. } => now >= send_time + bulk_timeout,
+            Stage::Idle | Stage::Reading { .. } => false,
         }
     }
 
@@ -189,6 +204,12 @@ impl OutboxAudit {
                 self.present_manifests.push((sequence, reference.id));
             }
         }
+        for write in page.writes.chunk_by(|left, right| left.0 == right.0) {
+            let mut references = write.iter().filter_map(|&(_, reference)| reference);
+            if references.all(|reference| reference.kind != Kind::Manifest) {
+                self.first_content_sequence = Some(write[0].0);
+            }
+        }
         if let Some(ids) = &page.inherited_ids {
             let is_absent = |id: &&Id| absent.contains(&Reference::manifest(**id));
             self.absent_inherited_ids
@@ -216,7 +237,39 @@ impl OutboxAudit {
             present_ids: (self.present_manifests.drain(..))
                 .filter_map(|(sequence, id)| (sequence < first_sequence).then_some(id))
                 .collect(),
+            has_present_content: (self.first_content_sequence)
+                .is_some_and(|sequence| sequence < first_sequence),
         })
+    }
+
+    /// Keeps `result` until a second hub has all that the hub on `connection` has now, which any listing waits for.
+    pub(super) fn request_barrier(
+        &mut self,
+        replica: &mut Replica,
+        connection: ConnectionId,
+        result: AuditResult,
+    ) {
+        let request_id = replica.allocate_number();
+        let query = ListingQuery::Ancestors {
+            roots: Vec::new(),
+            limit: 0,
+        };
+        replica.send(connection, &Message::List { request_id, query });
+        self.stage = Stage::AwaitingBarrier {
+            request_id,
+            result,
+            send_time: replica.now,
+        };
+    }
+
+    /// Returns the result that has waited for the listing `listing_id`, if any.
+    pub(super) fn handle_listing(&mut self, listing_id: u64) -> Option<AuditResult> {
+        match &mut self.stage {
+            Stage::AwaitingBarrier {
+                request_id, result, ..
+            } if *request_id == listing_id => Some(std::mem::take(result)),
+            _ => None,
+        }
     }
 
     fn list_next_page(&self) -> Vec<u64> {

@@ -1,6 +1,7 @@
 //! A leaf whose own log is damaged, or whose hubs have lost what they acknowledged.
 
-use weir_format::Id;
+use weir_format::{Id, Kind, Record};
+use weir_store::Presence;
 use weir_store::disk::{Disk, DiskOperation};
 use weir_sync::{ErrorCode, Input, Message, NodeState, Request, Scope};
 
@@ -112,6 +113,22 @@ fn a_lost_write_is_pushed_again_although_the_hubs_hold_every_later_one() {
 
 #[test]
 fn a_lost_write_that_another_client_has_sent_to_only_one_hub_is_not_acknowledged() {
+    let parent = make_manifest("task", &[], None, &[]);
+    let child = make_manifest("task", &[parent.id], None, &[]);
+    assert_lost_write_waits_for_second_hub(&[parent, child], 2);
+}
+
+#[test]
+fn a_lost_blob_that_another_client_has_sent_to_only_one_hub_is_not_acknowledged() {
+    let blob = Record::from_content(Kind::Blob, "content").unwrap();
+    assert_lost_write_waits_for_second_hub(&[blob], 1);
+}
+
+fn assert_lost_write_waits_for_second_hub(records: &[Record], expected_write_count: u64) {
+    let last_reference = records.last().unwrap().reference();
+    let has_write = |cluster: &Cluster, hub: &str| {
+        cluster.get_store(hub).get_presence(last_reference) == Ok(Presence::Durable)
+    };
     for is_scoped in [true, false] {
         let mut cluster = Cluster::start(2);
         let start_leaf = |cluster: &mut Cluster| match is_scoped {
@@ -119,10 +136,7 @@ fn a_lost_write_that_another_client_has_sent_to_only_one_hub_is_not_acknowledged
             false => cluster.start_leaf("leaf", "hub-a"),
         };
         start_leaf(&mut cluster);
-        let parent = make_manifest("task", &[], None, &[]);
-        let child = make_manifest("task", &[parent.id], None, &[]);
-        let records = [parent, child];
-        cluster.write("leaf", &records);
+        cluster.write("leaf", records);
         cluster.push("leaf");
         cluster.run_for(seconds(3.0));
         cluster.network.kill("leaf");
@@ -141,10 +155,10 @@ fn a_lost_write_that_another_client_has_sent_to_only_one_hub_is_not_acknowledged
         let message = Message::Push {
             request_id: 1,
             require_visible: true,
-            records: weir_format::encode_records(&records),
+            records: weir_format::encode_records(records),
         };
         cluster.send("other", &message);
-        cluster.wait_until(|cluster| cluster.is_visible("hub-a", records[1].id));
+        cluster.wait_until(|cluster| has_write(cluster, "hub-a"));
         start_leaf(&mut cluster);
         let request_id = cluster.begin_request("leaf", Request::WaitUntilAcknowledged);
         cluster.run_for(seconds(3.0));
@@ -154,7 +168,7 @@ fn a_lost_write_that_another_client_has_sent_to_only_one_hub_is_not_acknowledged
         cluster.network.get_node("hub-b").hung_job_kind = None;
         cluster.start_hub("hub-b");
         cluster.wait_for_reply("leaf", request_id).unwrap();
-        assert!(cluster.is_visible("hub-b", records[1].id));
+        assert!(has_write(&cluster, "hub-b"));
 
         // One confirmation suffices for an epoch.
         cluster.run_for(seconds(3.0));
@@ -165,7 +179,7 @@ fn a_lost_write_that_another_client_has_sent_to_only_one_hub_is_not_acknowledged
             cluster
                 .get_store("leaf")
                 .get_durable_sequence(weir_format::Origin::OUTBOX),
-            2
+            expected_write_count
         );
     }
 }
