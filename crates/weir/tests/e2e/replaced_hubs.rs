@@ -81,6 +81,11 @@ fn remove_hub_beside_emptied_one(
 /// Restores the backup on hub-2 alone, after a forced removal has lost what `change` did.
 fn restore_one_hub_after_losing(change: fn(&Cluster, &Agent)) -> Cluster {
     let (cluster, _hubs) = remove_hub_beside_emptied_one(Some(change));
+    // Two voters need a rebuild after one has lost its log.
+    cluster
+        .run_cluster_command(&["add-hub", "hub-4"])
+        .expect_success();
+    cluster.run_cluster_command(&["wait"]).expect_success();
     cluster.stop();
     std::fs::remove_dir_all(cluster.get_directory().join("hub-2.data")).unwrap();
     run_backup(
