@@ -23,4 +23,5 @@ To tell them apart, a group would have to keep the position that each record had
 `restore_of_one_hub_after_a_forced_removal_keeps_the_policy_of_the_backup` is expected to fail.
 
 **Tests:** `restore_of_one_hub_after_a_forced_removal_keeps_the_backup` and `restore_of_one_hub_after_a_forced_removal_keeps_the_tags_of_the_backup` failed before.
+They first restored one of two voters, and failed in 1 of 20 runs, since such a group can need a rebuild. They now add a third.
 The hub that was catching up has no test of its own. The tester's scripts for both cases failed before, and pass.

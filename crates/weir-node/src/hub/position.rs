@@ -56,6 +56,12 @@ impl PositionFile {
         let content =
             content.filter(|content| !(has_run && content.as_ref().is_none_or(Vec::is_empty)));
         let is_readable = content.is_some();
+        if !is_readable {
+            tracing::warn!(
+                "the position file {} is absent, empty or unreadable, so the hub recovers as if its log were behind",
+                path.display()
+            );
+        }
         // An unreadable file is ahead of every log, so it counts as a loss until the hub has recovered.
         let content =
             content.unwrap_or_else(|| Some(Hub::encode_position_header(LogPosition::MAX)));

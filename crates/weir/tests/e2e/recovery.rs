@@ -101,6 +101,21 @@ fn hub_with_an_old_disk_takes_an_absent_position_file_for_a_loss() {
     assert_rollback_is_noticed(|path| fs::remove_file(path).unwrap());
 }
 
+#[test]
+fn hub_logs_the_path_of_its_absent_position_file() {
+    let cluster = Cluster::start(2);
+    let directory = cluster.get_directory();
+    let read_log = || fs::read_to_string(directory.join("hub-1.log")).unwrap();
+    let expected_text = "hub-1.position is absent";
+    assert!(!read_log().contains(expected_text));
+    cluster.stop();
+    fs::remove_file(directory.join("hub-1.position")).unwrap();
+    cluster.restart();
+    wait_until("hub-1 names the file", || {
+        read_log().contains(expected_text)
+    });
+}
+
 fn assert_rollback_is_noticed(change_position_file: fn(&Path)) {
     let cluster = Cluster::start(3);
     let old_check_in = cluster.push_check_in("hub-1", "old");
