@@ -10,6 +10,6 @@
 
 **Tried and undone.** A second set for those ancestors, whose entries did not count as unlanded. In 425 random runs, `origin/main` once had such a commit that had not landed, and once still lacked a landed one, after git had restored its child.
 
-**Afterwards,** 2 of 348 random runs still differed. In one the tree had two merge bases with the tip, which no single commit can show. In the other, on a scoped leaf, `origin/main` was a commit and not its landing. Its cause is unknown.
+**Afterwards,** 2 of 348 random runs still differed. In one the tree had two merge bases with the tip, which no single commit can show. In the other, on a scoped leaf, `origin/main` was a commit and not its landing. That may have been [a tie of times](origin-main-precedes-landed-merge.md).
 
 **Tests.** The three whose names start with `origin_main_` and mention a dropped or restored commit, in `crates/weir/tests/e2e/git_directory/fast_forwards.rs`.

@@ -182,7 +182,8 @@ pub(crate) fn allow_missing_history<T>(result: Result<T, GitError>) -> Result<Op
     }
 }
 
-/// Sorts `ids` by generation and time, or by time alone if a scoped leaf's generations are only hints.
+/// Sorts `ids` by generation and time, or by time first if a scoped leaf's generations are only hints. A clean merge
+/// has the time of its later parent.
 fn sort_by_age<'a>(target: &Target<'_>, ids: impl Iterator<Item = &'a Id>) -> Result<Vec<Id>> {
     let mut nodes = Vec::new();
     for &id in ids {
@@ -191,9 +192,10 @@ fn sort_by_age<'a>(target: &Target<'_>, ids: impl Iterator<Item = &'a Id>) -> Re
     let mut present_nodes = nodes.iter().filter_map(|(node, _)| node.as_ref());
     let is_exact = present_nodes.all(|node| node.has_complete_history);
     nodes.sort_by_key(|(node, id)| {
-        let key = node
-            .as_ref()
-            .map(|node| (is_exact.then_some(node.generation), node.time_microseconds));
+        let key = node.as_ref().map(|node| {
+            let exact_generation = is_exact.then_some(node.generation);
+            (exact_generation, node.time_microseconds, node.generation)
+        });
         (key, *id)
     });
     Ok(nodes.into_iter().map(|(_, id)| id).collect())

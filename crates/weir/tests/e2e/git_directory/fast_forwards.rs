@@ -322,6 +322,28 @@ fn origin_main_has_a_landed_ancestor_of_a_dropped_commit_on_a_scoped_leaf() {
 }
 
 #[test]
+fn origin_main_is_a_landed_merge_that_has_the_time_of_its_parent_on_a_scoped_leaf() {
+    let (cluster, alice) = start_project();
+    super::land_task(&alice, "horizon", &["horizon"]);
+    let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1", "--no-daemon"]);
+    // An order by id would be right in half of the rounds.
+    for round in 0..8 {
+        let [own, merged, later, new] =
+            ["own", "merged", "later", "new"].map(|name| format!("{name}-{round}"));
+        bob.write_file(&own, "text");
+        bob.run_json(&["commit", "-m", "Own"]);
+        super::land_task(&alice, &merged, &[&merged]);
+        bob.run_json(&["pull"]);
+        bob.run_json(&["merge", "main"]);
+        super::land_task(&alice, &later, &[&later]);
+        bob.run_json(&["push"]);
+        bob.write_file(&new, "text");
+        bob.run_json(&["commit", "-m", "New"]);
+        assert_eq!(bob.run_git("diff --name-only origin/main"), new);
+    }
+}
+
+#[test]
 fn checkout_does_not_say_that_push_lands_a_dropped_commit() {
     let (_cluster, alice) = start_project();
     alice.write_file("dropped", "text");
