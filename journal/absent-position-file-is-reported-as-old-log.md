@@ -6,6 +6,6 @@
 
 **Cause.** A file that is absent, empty or unreadable silently counts as ahead of every log.
 
-**Fix.** The hub logs a warning with the file's path. The text of its status is unchanged.
+**Fix.** The hub logs a warning with the file's path. Its status names both possible causes.
 
 **Test:** `hub_logs_the_path_of_its_absent_position_file` failed before.

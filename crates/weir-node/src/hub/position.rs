@@ -58,7 +58,7 @@ impl PositionFile {
         let is_readable = content.is_some();
         if !is_readable {
             tracing::warn!(
-                "the position file {} is absent, empty or unreadable, so the hub recovers as if its log were behind",
+                "the position file {} is absent, empty or unreadable, so the hub cannot rule out a rollback",
                 path.display()
             );
         }

@@ -24,7 +24,7 @@ pub(super) enum Loss {
     InterruptedRecovery,
     #[error("part of its log is unreadable")]
     UnreadableLog,
-    #[error("its log is behind the position that it last recorded")]
+    #[error("its position file is lost or ahead of its log")]
     BehindRecordedPosition,
     #[error("its log is behind the position that it announced to a peer")]
     BehindAnnouncedPosition,
