@@ -12,6 +12,6 @@ The earlier fix also went on to that start when the right replay was uncertain.
 **Measured.** On 43,800 file merges of the tester's generator, which switches two lines between two or three values, clean results that differ from git's fell from 53 to 34. Such histories often have no single right result; those were not told apart.
 In the tester's model, wrong results fell from 454 to 39 of 157,402. Always merging like heads left 31, so the rest is [open](bases-of-bases-lose-shared-change.md).
 
-**Cost.** A second replay of each file on which the bases diverge. False conflicts among repeated lines rose from 1,206 to 1,209 of 57,600. The counts of the 26,524 comparisons with git are unchanged.
+**Cost.** A second replay of each file on which the bases diverge. False conflicts among repeated lines rose from 1,206 to 1,209 of 57,600. In 144,000 such merges, 12 were clean and wrong, where an earlier version had 11. The counts of the 26,524 comparisons with git are unchanged.
 
 **Test.** `a_virtual_base_does_not_repeat_a_change_that_a_base_has_merged_and_another_reverted` in crates/weir-history/tests/history/replay.rs.
