@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rustix::fs::Access;
 use weir_format::{escape_path, unescape_path};
@@ -108,12 +108,12 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
             && let is_aborted = !merge_head_path.exists()
             && (is_aborted || has_left_stash)
         {
+            let is_apply_outdated =
+                is_applied && is_last_stash_newer([&old_stashes, &stashes], &git_directory);
             let stashed_paths = if has_left_stash
                 && (is_aborted || has_pushed_stash([&old_stashes, &stashes], start_time))
             {
-                let is_applied =
-                    is_applied && !is_last_stash_newer([&old_stashes, &stashes], &git_directory);
-                original_index.list_stashed_paths(&runner, is_applied)?
+                original_index.list_stashed_paths(&runner, is_applied && !is_apply_outdated)?
             } else {
                 BTreeSet::new()
             };
@@ -132,6 +132,10 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
                 return Err(build_aborted_merge_error());
             }
             if !undone_paths.is_empty() {
+                if is_apply_outdated {
+                    // git would not log the stash of a repeated command within the same second.
+                    std::thread::sleep(Duration::from_millis(1100));
+                }
                 let message = "the pre-commit hook has undone changes of the pending merge, so they were put back and nothing was committed";
                 return Err(ApiError::new(ErrorCode::HookFailed, message).with_hint(SKIP_HINT));
             }

@@ -262,10 +262,12 @@ fn hook_that_pops_one_stash_and_leaves_another_does_not_undo_a_merge() {
     let script = "git stash -q -- library.txt; git stash pop -q; sleep 0.1
         git stash -q -- source; echo stamp >>source/main.txt; git add source";
     write_hook(&agent, ".git/hooks/pre-commit", script);
-    agent
-        .try_json(&["commit", "-m", "Merge"])
-        .expect_error(1, "hook_failed");
-    assert_eq!(agent.read_file("source/main.txt"), "landed\n");
+    for _ in 0..3 {
+        agent
+            .try_json(&["commit", "-m", "Merge"])
+            .expect_error(1, "hook_failed");
+        assert_eq!(agent.read_file("source/main.txt"), "landed\n");
+    }
 }
 
 #[test]
