@@ -6,6 +6,10 @@ use std::os::unix::fs::PermissionsExt;
 use super::{GitUser, list_changed_paths, start_project};
 use crate::support::{Agent, Cluster, CommandExt};
 
+/// Pops one stash and leaves another. The pause gives the second a later mtime than the pop.
+const TWO_STASH_SCRIPT: &str = "git stash -q -- library.txt; git stash pop -q; sleep 0.1
+    git stash -q -- source; echo stamp >>source/main.txt; git add source";
+
 fn write_hook(agent: &Agent, path: &str, script: &str) {
     agent.write_file(path, format!("#!/bin/sh\n{script}\n"));
     fs::set_permissions(agent.directory.join(path), PermissionsExt::from_mode(0o755)).unwrap();
@@ -258,15 +262,47 @@ fn hook_that_stashes_some_paths_does_not_undo_a_merge() {
 #[test]
 fn hook_that_pops_one_stash_and_leaves_another_does_not_undo_a_merge() {
     let (_cluster, agent) = resolve_merge_of_main();
-    // The pause gives the second stash a later mtime than the pop.
-    let script = "git stash -q -- library.txt; git stash pop -q; sleep 0.1
-        git stash -q -- source; echo stamp >>source/main.txt; git add source";
-    write_hook(&agent, ".git/hooks/pre-commit", script);
+    write_hook(&agent, ".git/hooks/pre-commit", TWO_STASH_SCRIPT);
     for _ in 0..3 {
         agent
             .try_json(&["commit", "-m", "Merge"])
             .expect_error(1, "hook_failed");
         assert_eq!(agent.read_file("source/main.txt"), "landed\n");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a repeat with fixed dates commits an undone merge")]
+fn hook_that_leaves_a_second_stash_with_fixed_dates_does_not_undo_a_merge() {
+    let (_cluster, agent) = resolve_merge_of_main();
+    write_hook(&agent, ".git/hooks/pre-commit", TWO_STASH_SCRIPT);
+    let run_commit = || {
+        agent
+            .build_command(&["--json", "commit", "-m", "Merge"])
+            .env("GIT_AUTHOR_DATE", "2020-01-01T00:00:00Z")
+            .env("GIT_COMMITTER_DATE", "2020-01-01T00:00:00Z")
+            .run()
+    };
+    run_commit().expect_error(1, "hook_failed");
+    run_commit();
+    assert!(
+        agent.read_file("source/main.txt").starts_with("landed\n"),
+        "known issue: a repeat with fixed dates commits an undone merge"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a merge is refused after a dropped second stash")]
+fn hook_that_applies_one_stash_and_drops_another_may_format_a_merged_file() {
+    let (_cluster, agent) = resolve_merge_of_main();
+    // The pause gives the drop a later mtime than the apply.
+    let script = "git stash -q -- source; git stash apply -q; echo stamp >>source/main.txt
+        git add source; sleep 0.1; git stash store -m backup $(git stash create); git stash drop -q";
+    write_hook(&agent, ".git/hooks/pre-commit", script);
+    let outcome = agent.try_json(&["commit", "-m", "Merge"]);
+    if outcome.exit_status != Some(0) {
+        outcome.expect_error(1, "hook_failed");
+        panic!("known issue: a merge is refused after a dropped second stash");
     }
 }
 
