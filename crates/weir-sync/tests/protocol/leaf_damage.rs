@@ -169,6 +169,9 @@ fn assert_lost_write_waits_for_second_hub(records: &[Record], expected_write_cou
         cluster.start_hub("hub-b");
         cluster.wait_for_reply("leaf", request_id).unwrap();
         assert!(has_write(&cluster, "hub-b"));
+        if last_reference.kind == Kind::Manifest {
+            assert!(cluster.is_visible("hub-b", last_reference.id));
+        }
 
         // One confirmation suffices for an epoch.
         cluster.run_for(seconds(3.0));
