@@ -204,3 +204,25 @@ fn landed_branch_does_not_return_after_an_agents_branch_has_displaced_it() {
     person.run_git(&["remote", "set-url", "origin", &url]);
     assert_eq!(person.list_remote_branches(), ["main"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a rewound branch means its first landing")]
+fn rewound_branch_means_the_commit_that_landed_last() {
+    let (_cluster, agent, server, person) = start_repository(2);
+    person.commit_file("work", "landed");
+    person.run_git(&["push", "origin", "HEAD:refs/heads/task"]);
+    land_task(&agent, &server);
+    person.run_git(&["push", "--force", "origin", "HEAD~1:refs/heads/task"]);
+    let has_work = || {
+        agent.run_json(&["pull"]);
+        let listing = agent.run_json(&["files", "task"]);
+        let files = listing["files"].as_array().unwrap();
+        files.iter().any(|file| file["path"] == "work")
+    };
+    assert!(!has_work(), "the push has not rewound the branch");
+    land_task(&agent, &server);
+    assert!(
+        !has_work(),
+        "known issue: a rewound branch means its first landing"
+    );
+}
