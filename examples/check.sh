@@ -1,6 +1,6 @@
 #!/bin/bash
 # Lints and type-checks the Python clients, validates the OpenAPI document, and runs the clients
-# and the curl commands of docs/http-api.md against a temporary cluster.
+# and the curl commands of docs/reference/http-api.md against a temporary cluster.
 # Usage: examples/check.sh [WEIR_BINARY]   (default: a debug build of this checkout)
 set -euo pipefail
 
@@ -28,5 +28,5 @@ WEIR_BINARY=$weir WEIR_CLIENT_CONFIG=$config timeout 120 python3 -m unittest
 timeout 60 python3 weir_client.py "$config" push -m "Add the client" weir_client.py | grep '"visible"'
 timeout 60 python3 weir_client.py "$config" follow --from-start --count 1 | grep '"parents"'
 
-commands=$(sed -n '/^```sh$/,/^```$/{/^```/!p}' ../docs/http-api.md)
+commands=$(sed -n '/^```sh$/,/^```$/{/^```/!p}' ../docs/reference/http-api.md)
 (cd "$directory" && timeout 60 bash -euo pipefail -c "$commands") | diff - <(printf 'Hello\nREADME\n')

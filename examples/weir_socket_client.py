@@ -7,7 +7,7 @@ It commits and checks out without starting a process:
     with LeafClient(Path("agent-2")) as leaf:
         leaf.run_operation("checkout", revision=commit["id"])
 
-docs/socket-api.md lists the operations.
+docs/reference/socket-api.md lists the operations.
 """
 
 import json

@@ -7,7 +7,7 @@ info:
     Every hub serves this API over HTTPS. client.toml has the hubs' addresses, the `token` and the `ca_certificate`.
     Writes return once two hubs hold the data durably, and are idempotent. Unknown JSON fields are refused, and
     so are unknown query parameters below /v1. A request that cannot be parsed as HTTP, or whose target or headers are
-    too long, gets 400, 414 or 431 without a body. docs/http-api.md has examples.
+    too long, gets 400, 414 or 431 without a body. docs/reference/http-api.md has examples.
 servers:
   - url: https://{address}
     variables:
@@ -659,7 +659,7 @@ paths:
       summary: Prometheus metrics. A recovering hub answers too.
       responses:
         "200":
-          description: The metrics of docs/monitoring.md.
+          description: The metrics of docs/reference/monitoring.md.
           content:
             application/openmetrics-text: {}
         default: { $ref: "#/components/responses/Error" }
@@ -831,7 +831,7 @@ components:
       type: object
       required: [code, message, hint, retryable]
       properties:
-        code: { type: string, description: Stable. docs/http-api.md lists the codes. }
+        code: { type: string, description: Stable. docs/reference/http-api.md lists the codes. }
         message: { type: string }
         hint: { type: [string, "null"] }
         retryable: { type: boolean, description: "Whether the same request may succeed later, or at another hub." }

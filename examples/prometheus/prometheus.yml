@@ -1,4 +1,4 @@
-# Scrapes every hub. docs/monitoring.md says how to create the two files that this names.
+# Scrapes every hub. docs/reference/monitoring.md says how to create the two files that this names.
 rule_files:
   - alerts.yml
 

@@ -1,7 +1,7 @@
 //! The replicated log that orders the tips of protected branches.
 //!
 //! [`Consensus`] wraps the `raft` library as a deterministic state machine without I/O. Its host passes in messages,
-//! the time and finished flushes, calls [`Consensus::poll`], and performs the [`Output`]s. docs/consensus.md states
+//! the time and finished flushes, calls [`Consensus::poll`], and performs the [`Output`]s. docs/internals/consensus.md states
 //! the rules that it adds to Raft, and `weir-model` checks them: change a rule only together with that model.
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]

@@ -1,11 +1,11 @@
-//! The test vectors of docs/format.md. A separate implementation in Python produced the ids and encodings; the chunk
+//! The test vectors of docs/internals/format.md. A separate implementation in Python produced the ids and encodings; the chunk
 //! lengths pin the behaviour of the `fastcdc` crate.
 
 use weir_format::{
     ChunkList, Entry, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Reference, split_chunks,
 };
 
-const DOCUMENT: &str = include_str!("../../../docs/format.md");
+const DOCUMENT: &str = include_str!("../../../docs/internals/format.md");
 
 /// Asserts that the document has the table row `| name | actual |`.
 #[track_caller]
@@ -13,7 +13,7 @@ fn assert_documented(name: &str, actual: impl ToString) {
     let row = format!("| {name} | `{}` |", actual.to_string());
     assert!(
         DOCUMENT.lines().any(|line| line == row),
-        "docs/format.md lacks the row {row}"
+        "docs/internals/format.md lacks the row {row}"
     );
 }
 

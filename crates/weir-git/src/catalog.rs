@@ -3,13 +3,11 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use weir_format::{Id, Ledger};
+use weir_format::Id;
 use weir_protocol::{BranchRecord, Tag};
-use weir_store::{Head, HeadQuery, Store};
+use weir_store::Head;
 
 use crate::Result;
-
-const TIMELINE_PAGE_SIZE: usize = 4096;
 
 /// Which manifests [`Catalog::find_by_time`] returns.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,72 +43,4 @@ pub trait Catalog {
 
     /// Returns a value that changes whenever the tags do.
     fn get_tags_version(&self) -> Result<Option<Id>>;
-}
-
-impl Catalog for Store {
-    fn list_heads(&self, branch: Option<&str>, open_only: bool) -> Result<Vec<Head>> {
-        Ok(Store::list_heads(
-            self,
-            HeadQuery {
-                branch,
-                open_only,
-                after: None,
-            },
-            usize::MAX,
-        )?)
-    }
-
-    fn list_open_heads(&self, prefix: &str, limit: usize) -> Result<Vec<Head>> {
-        Ok(self.list_open_heads_by_prefix(prefix, limit)?)
-    }
-
-    fn find_imported(&self, git_ids: &[String]) -> Result<Vec<Option<Id>>> {
-        git_ids
-            .iter()
-            .map(|git_id| Ok(Store::find_imported(self, git_id)?))
-            .collect()
-    }
-
-    fn list_imported_roots(&self) -> Result<Vec<String>> {
-        Ok(Store::list_imported_roots(self)?)
-    }
-
-    fn find_by_time(&self, query: &TimeQuery) -> Result<Vec<Id>> {
-        let mut ids = Vec::new();
-        if query.seconds.is_empty() {
-            return Ok(ids);
-        }
-        // Only on a scoped leaf can a manifest become visible before its ancestors.
-        let mut ordinals = Vec::new();
-        if !self.is_scoped() {
-            for &id in &query.ancestors {
-                ordinals.extend(self.get_manifest_info(id)?.map(|info| info.ordinal));
-            }
-        }
-        let mut ordinal = ordinals.into_iter().min().unwrap_or(0);
-        while let page @ [.., last] = &self.list_timeline_after(ordinal, TIMELINE_PAGE_SIZE)?[..] {
-            for info in page {
-                if query
-                    .seconds
-                    .contains(&(info.time_microseconds.max(0) / 1_000_000))
-                {
-                    ids.push(info.id);
-                }
-            }
-            ordinal = last.ordinal;
-        }
-        Ok(ids)
-    }
-
-    fn list_branch_records(&self) -> Result<Vec<BranchRecord>> {
-        Ok(weir_sync::list_branch_records(self)?)
-    }
-
-    fn list_tags(&self) -> Result<Vec<Tag>> {
-        Ok(weir_sync::list_tags(self)?)
-    }
-
-    fn get_tags_version(&self) -> Result<Option<Id>> {
-        Ok(weir_sync::read_ledger_head(self, Ledger::Tags)?.map(|head| head.id))
-    }
 }

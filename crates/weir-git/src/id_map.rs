@@ -2,7 +2,7 @@
 //!
 //! It is a cache, which spares later exports and imports the conversion of those commits. A manifest always exports
 //! to the same commit, so an entry never becomes wrong, and a lost one costs only time. The exception is what
-//! 0.3.0 exported, whose ids can differ (journal/export-fails-after-upgrade.md).
+//! 0.3.0 exported, whose ids can differ (journal/bugs/git-bridge/export-fails-after-upgrade.md).
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};

@@ -1,4 +1,4 @@
-//! Git LFS. A manifest holds a file's content, and git holds a pointer to it (journal/git-lfs.md).
+//! Git LFS. A manifest holds a file's content, and git holds a pointer to it (journal/design/git-lfs.md).
 
 use std::collections::BTreeMap;
 use std::fmt;

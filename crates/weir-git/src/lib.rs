@@ -1,4 +1,4 @@
-//! Import from and export to git, keeping git's commit ids. docs/git.md describes the mapping.
+//! Import from and export to git, keeping git's commit ids. docs/reference/git.md describes the mapping.
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 

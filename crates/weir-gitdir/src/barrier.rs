@@ -1,4 +1,4 @@
-//! Keeps every reader from seeing a git directory that is out of date (journal/git-directory.md).
+//! Keeps every reader from seeing a git directory that is out of date (journal/design/git-directory.md).
 //!
 //! `HEAD`, `index` and `packed-refs` are replaced with placeholders, on which git fails. While this process holds
 //! leases on those, the kernel also blocks each `open`, so a reader waits for the real content and does not fail.

@@ -1,5 +1,5 @@
 //! The `.git` directory of a working tree: a view of the weir repository for the tools that expect git.
-//! docs/git-directory.md describes what they see.
+//! docs/reference/git-directory.md describes what they see.
 //!
 //! Before a command uses the working tree, the caller follows [`GitDirectory::find_head_change`], and calls
 //! [`GitDirectory::read_index`]. Before it changes the tree, it calls [`GitDirectory::invalidate`]. It calls

@@ -1,4 +1,4 @@
-//! Building a commit's manifest: the choice of its baseline, by skip deltas (journal/baselines.md).
+//! Building a commit's manifest: the choice of its baseline, by skip deltas (journal/design/baselines.md).
 
 use std::collections::BTreeSet;
 

@@ -12,7 +12,7 @@ use crate::weighted_cache::WeightedCache;
 use crate::{Change, GraphNode, HistoryError, KnownMergeBases, Layer, Repository, Result, Tree};
 
 /// The cache holds this many times its largest manifest, which is the chains of a few trees, within the limits below.
-/// A fixed size would fill with outdated chains on every node that follows a branch (journal/soak.md).
+/// A fixed size would fill with outdated chains on every node that follows a branch (journal/design/soak.md).
 const CACHED_FULL_MANIFEST_COUNT: usize = 8;
 const MIN_CACHE_BYTES: usize = 32 << 20;
 const MAX_CACHE_BYTES: usize = 256 << 20;

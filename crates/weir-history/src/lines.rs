@@ -6,7 +6,7 @@ use gix_imara_diff::{Algorithm, Diff, InternedInput, Interner, NoSliderHeuristic
 use weir_format::delta::count_common_prefix;
 
 /// The histogram diff can scan the whole text once for each matching run. Past this many scanned lines, about 50 ms,
-/// Myers' diff is used. The limit is a count because a time would make merges nondeterministic (journal/line-diff.md).
+/// Myers' diff is used. The limit is a count because a time would make merges nondeterministic (journal/design/line-diff.md).
 const MAX_HISTOGRAM_SCAN_COUNT: usize = 1 << 23;
 /// With at most this many runs, the histogram diff is used for a text of any length.
 const MAX_LINEAR_RUN_COUNT: usize = 32;

@@ -1,4 +1,4 @@
-//! The HTTP API of a weir hub, which docs/http-api.md and openapi.yaml describe, and the server for git clients.
+//! The HTTP API of a weir hub, which docs/reference/http-api.md and openapi.yaml describe, and the server for git clients.
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 

@@ -8,10 +8,10 @@ use weir_history::HistoryError;
 use crate::batch::AdoptedHead;
 use crate::closing::find_restored_parent;
 use crate::heads::is_abandoned;
-use crate::job::Context;
+use crate::job::JobContext;
 use crate::mainline::{MainlineIndex, Relation};
 
-pub(crate) fn read_adopted_head(context: &Context, id: Id) -> Result<AdoptedHead, HistoryError> {
+pub(crate) fn read_adopted_head(context: &JobContext, id: Id) -> Result<AdoptedHead, HistoryError> {
     let text = context.store.find_pusher_text(id)?;
     let pusher = text.as_deref().map(Pusher::parse);
     let is_written_by_leader = pusher.is_some_and(|pusher| pusher.unix_time == 0)
@@ -26,7 +26,7 @@ pub(crate) fn read_adopted_head(context: &Context, id: Id) -> Result<AdoptedHead
     })
 }
 
-fn find_landing_epoch(context: &Context, id: Id) -> Result<Option<u64>, HistoryError> {
+fn find_landing_epoch(context: &JobContext, id: Id) -> Result<Option<u64>, HistoryError> {
     let manifest = context.history.read_manifest(id)?;
     Ok(manifest.header().get_landing_term().map(|term| term.epoch))
 }
@@ -35,7 +35,7 @@ fn find_landing_epoch(context: &Context, id: Id) -> Result<Option<u64>, HistoryE
 ///
 /// The search ends at a landing from which a later source descends, since that source may have reverted it.
 pub(crate) fn list_retired_heads(
-    context: &Context,
+    context: &JobContext,
     tip: Id,
     head: Id,
 ) -> Result<Vec<Id>, HistoryError> {

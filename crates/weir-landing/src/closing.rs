@@ -12,7 +12,7 @@ use weir_store::{ManifestInfo, VerifiedRecords};
 
 use crate::error::make_storage_error;
 use crate::heads::{find_merged_heads, is_abandoned, list_newest_heads, list_open_heads};
-use crate::job::{Context, Output};
+use crate::job::{JobContext, Output};
 use crate::mainline::{MainlineIndex, Relation};
 use crate::{Answer, Host, Job};
 
@@ -60,7 +60,10 @@ pub(crate) fn build_reopening_manifest(tip: &ManifestInfo) -> Result<Manifest, F
 }
 
 /// Returns the parent of `id` if `id` is its restoring or reopening manifest, and so has its tree.
-pub(crate) fn find_restored_parent(context: &Context, id: Id) -> Result<Option<Id>, HistoryError> {
+pub(crate) fn find_restored_parent(
+    context: &JobContext,
+    id: Id,
+) -> Result<Option<Id>, HistoryError> {
     let [parent_id] = context.read_info(id)?.parents[..] else {
         return Ok(None);
     };
@@ -163,7 +166,7 @@ struct Closings {
 }
 
 pub(crate) struct Closer {
-    context: Context,
+    context: JobContext,
     landed_sources: Vec<LandedSource>,
     merged_ids: Vec<Id>,
     recovered_forks: Vec<RecoveredFork>,
@@ -173,7 +176,7 @@ pub(crate) struct Closer {
 }
 
 impl Closer {
-    pub(crate) fn new(context: Context) -> Self {
+    pub(crate) fn new(context: JobContext) -> Self {
         Self {
             landed_sources: Vec::new(),
             merged_ids: Vec::new(),
@@ -336,7 +339,7 @@ impl Closer {
 
 /// The state of one closing job.
 struct Search<'a> {
-    context: &'a Context,
+    context: &'a JobContext,
     branches: &'a BranchSnapshot,
     /// The closing manifest of each closed head.
     closing_ids: BTreeMap<Id, Id>,

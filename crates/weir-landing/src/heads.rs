@@ -6,13 +6,13 @@ use weir_format::{Id, Manifest, Reference};
 use weir_history::{HistoryError, MAX_COMPARED_CLOSED_HEAD_COUNT, Repository};
 use weir_store::{HeadQuery, ManifestInfo, Store};
 
-use crate::job::Context;
+use crate::job::JobContext;
 
 /// How many commits from each head [`select_valid_commit`] reads.
 const MAX_VALIDATED_COMMIT_COUNT: usize = 64;
 
 /// Returns the open heads of `branch`, newest first.
-pub(crate) fn list_open_heads(context: &Context, branch: &str) -> Result<Vec<Id>, HistoryError> {
+pub(crate) fn list_open_heads(context: &JobContext, branch: &str) -> Result<Vec<Id>, HistoryError> {
     let query = HeadQuery {
         branch: Some(branch),
         open_only: true,
@@ -23,7 +23,10 @@ pub(crate) fn list_open_heads(context: &Context, branch: &str) -> Result<Vec<Id>
 }
 
 /// Returns the newest heads of `branch`, open or closed, among which the meaning of its name is chosen.
-pub(crate) fn list_newest_heads(context: &Context, branch: &str) -> Result<Vec<Id>, HistoryError> {
+pub(crate) fn list_newest_heads(
+    context: &JobContext,
+    branch: &str,
+) -> Result<Vec<Id>, HistoryError> {
     let query = HeadQuery {
         branch: Some(branch),
         ..HeadQuery::default()
@@ -35,7 +38,7 @@ pub(crate) fn list_newest_heads(context: &Context, branch: &str) -> Result<Vec<I
 }
 
 /// Whether `branch` has a head, open or closed.
-pub(crate) fn has_commits(context: &Context, branch: &str) -> Result<bool, HistoryError> {
+pub(crate) fn has_commits(context: &JobContext, branch: &str) -> Result<bool, HistoryError> {
     let query = HeadQuery {
         branch: Some(branch),
         ..HeadQuery::default()
@@ -124,7 +127,7 @@ pub fn is_abandoned(store: &Store, id: Id, tip: Option<Id>) -> Result<bool, Hist
 
 /// Returns those of `heads` that are proper ancestors of `tip`, in one walk down to the least of their generations.
 pub(crate) fn find_merged_heads(
-    context: &Context,
+    context: &JobContext,
     tip: Id,
     heads: &[ManifestInfo],
 ) -> Result<Vec<Id>, HistoryError> {
@@ -151,7 +154,10 @@ pub(crate) fn find_merged_heads(
 }
 
 /// Returns the manifest that the name `branch` means: its newest open head, or the last commit of a landed branch.
-pub(crate) fn resolve_branch(context: &Context, branch: &str) -> Result<Option<Id>, HistoryError> {
+pub(crate) fn resolve_branch(
+    context: &JobContext,
+    branch: &str,
+) -> Result<Option<Id>, HistoryError> {
     if let Some(&head) = list_open_heads(context, branch)?.first() {
         return Ok(Some(head));
     }
@@ -166,7 +172,7 @@ pub(crate) fn resolve_branch(context: &Context, branch: &str) -> Result<Option<I
 /// Returns the first tip for a request whose `source` was pushed to the target branch itself: the head that the name
 /// meant before the request's own commits, or the source if no other head stands in its way.
 pub(crate) fn resolve_branch_before(
-    context: &Context,
+    context: &JobContext,
     source: &ManifestInfo,
 ) -> Result<Id, HistoryError> {
     for head in list_open_heads(context, &source.branch)? {
@@ -191,7 +197,7 @@ pub(crate) fn resolve_branch_before(
 /// Returns the first of `heads` that a working tree can use. One with an invalid file stands for its nearest valid
 /// ancestor along first parents on its branch.
 pub(crate) fn select_valid_commit(
-    context: &Context,
+    context: &JobContext,
     heads: &[Id],
 ) -> Result<Option<Id>, HistoryError> {
     for &head in heads {

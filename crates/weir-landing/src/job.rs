@@ -18,13 +18,13 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 
 /// What every job of one leadership reads.
 #[derive(Clone)]
-pub(crate) struct Context {
+pub(crate) struct JobContext {
     pub(crate) store: Store,
     pub(crate) history: History,
     pub(crate) term: LandingTerm,
 }
 
-impl Context {
+impl JobContext {
     /// Returns the metadata of the visible manifest `id`.
     pub(crate) fn read_info(&self, id: weir_format::Id) -> Result<ManifestInfo, HistoryError> {
         self.store

@@ -11,7 +11,7 @@ use weir_protocol::{LandingKind, RefusalReason};
 
 use crate::error::{LandingError, refuse_on_panic};
 use crate::heads::is_abandoned;
-use crate::job::Context;
+use crate::job::JobContext;
 use crate::mainline::{MainlineIndex, Relation};
 use crate::prepared::{PreparedMerge, SourceTree, list_explained_paths};
 use crate::view::ProposalView;
@@ -89,7 +89,7 @@ impl Landing {
     }
 
     /// Refuses a delayed landing whose source, which is not in the tip, has been closed.
-    pub(crate) fn refuse_abandoned_source(&self, context: &Context) -> Result<(), LandingError> {
+    pub(crate) fn refuse_abandoned_source(&self, context: &JobContext) -> Result<(), LandingError> {
         if self.kind == LandingKind::Delayed && is_abandoned(&context.store, self.source, None)? {
             let message = format!("{:.12} has been closed", self.source);
             return Err(LandingError::Refused(RefusalReason::Abandoned, message));
@@ -98,7 +98,12 @@ impl Landing {
     }
 
     /// Does `work`, and keeps its result or its error for the next turn in the queue.
-    pub(crate) fn prepare(&mut self, context: &Context, view: Arc<ProposalView>, work: SlowWork) {
+    pub(crate) fn prepare(
+        &mut self,
+        context: &JobContext,
+        view: Arc<ProposalView>,
+        work: SlowWork,
+    ) {
         let result = refuse_on_panic(|| {
             match work {
                 SlowWork::Search { tip } => {
@@ -140,7 +145,7 @@ impl Landing {
     /// Returns the header of the manifest that lands `source` on `branch`, whose tip is `tip`.
     pub(crate) fn make_header(
         &self,
-        context: &Context,
+        context: &JobContext,
         branch: &str,
         tip: Option<&Manifest>,
         source: &Manifest,

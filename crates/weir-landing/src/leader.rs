@@ -9,7 +9,7 @@ use weir_protocol::{BranchRecord, BranchState, LandingKind, LandingRequest, Poli
 use weir_store::{Store, StoreError};
 
 use crate::closing::{BranchSnapshot, Closer};
-use crate::job::{Context, Output};
+use crate::job::{JobContext, Output};
 use crate::landing::Requester;
 use crate::ledger::LedgerQueue;
 use crate::queue::Queue;
@@ -22,7 +22,7 @@ const IDLE_QUEUE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Orders the landings of one leadership. Drop it when that ends: its unanswered requests may or may not commit.
 pub struct Leader {
-    context: Context,
+    context: JobContext,
     /// The committed record of each branch and ledger.
     records: BTreeMap<String, BranchRecord>,
     /// Each queue with the last time at which it had work.
@@ -45,7 +45,7 @@ impl Leader {
         records: Vec<BranchRecord>,
         adopting_branches: &[String],
     ) -> Self {
-        let context = Context {
+        let context = JobContext {
             store,
             history: history.with_landing_cache(),
             term,

@@ -1,4 +1,4 @@
-//! The leader's side of landing: a queue for each protected branch. docs/landing.md has the rules.
+//! The leader's side of landing: a queue for each protected branch. docs/reference/landing.md has the rules.
 //!
 //! A [`Leader`] lives for one leadership. It does no I/O and reads no clock: whatever reads the store is a [`Job`],
 //! and whatever writes, proposes or answers goes through its [`Host`].

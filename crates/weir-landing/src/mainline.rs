@@ -10,7 +10,7 @@ use weir_format::Id;
 use weir_history::{CopyIndex, CopyKey, CopyMatcher, HistoryError};
 use weir_store::ManifestInfo;
 
-use crate::job::Context;
+use crate::job::JobContext;
 
 /// The mainline commits that [`MainlineIndex::trim`] keeps: half an hour of landings at 500 a minute.
 const RETAINED_TIP_COUNT: i64 = 16_384;
@@ -108,7 +108,7 @@ impl MainlineIndex {
     /// Relates `source` to the tip, or returns `None` if that takes [`Self::search_exhaustively`].
     pub(crate) fn search(
         &mut self,
-        context: &Context,
+        context: &JobContext,
         source: Id,
     ) -> Result<Option<Relation>, HistoryError> {
         self.search_with_effort(context, source, Effort::Limited(MAX_INLINE_LOOKUP_COUNT))
@@ -116,7 +116,7 @@ impl MainlineIndex {
 
     /// Relates `source` to the visible manifest `tip`, however long that takes.
     pub(crate) fn search_exhaustively(
-        context: &Context,
+        context: &JobContext,
         tip: Id,
         source: Id,
     ) -> Result<Relation, HistoryError> {
@@ -138,7 +138,7 @@ impl MainlineIndex {
     /// Whether a copy of a commit of `relation` has landed after the tip `pinned_number`, which outdates its bases.
     pub(crate) fn has_new_copy(
         &self,
-        context: &Context,
+        context: &JobContext,
         relation: &Relation,
         pinned_number: i64,
     ) -> Result<bool, HistoryError> {
@@ -171,7 +171,7 @@ impl MainlineIndex {
     /// Returns each of `commits`, children first, of which the tip has a copy, with that copy. Leaves out their ancestors.
     fn list_copies(
         &self,
-        context: &Context,
+        context: &JobContext,
         commits: &[ManifestInfo],
     ) -> Result<Vec<(Id, Id)>, HistoryError> {
         let mut matcher = CopyMatcher::new(&context.history);
@@ -212,7 +212,7 @@ impl MainlineIndex {
     /// Forgets the oldest labels if there are many, but none of a landing after the tip `pinned_number`.
     pub(crate) fn trim(
         &mut self,
-        context: &Context,
+        context: &JobContext,
         pinned_number: Option<i64>,
     ) -> Result<(), HistoryError> {
         let cutoff = self.tip_number - RETAINED_TIP_COUNT;
@@ -225,7 +225,7 @@ impl MainlineIndex {
     }
 
     /// Returns the mainline commit `cutoff` to the frontier: every manifest with a label up to it is its ancestor.
-    fn forget_labels(&mut self, context: &Context, cutoff: i64) -> Result<(), HistoryError> {
+    fn forget_labels(&mut self, context: &JobContext, cutoff: i64) -> Result<(), HistoryError> {
         let Some(&label) = self.labels.values().find(|label| label.number == cutoff) else {
             return Ok(());
         };
@@ -240,7 +240,7 @@ impl MainlineIndex {
 
     fn search_with_effort(
         &mut self,
-        context: &Context,
+        context: &JobContext,
         source: Id,
         mut effort: Effort,
     ) -> Result<Option<Relation>, HistoryError> {
@@ -339,7 +339,7 @@ impl MainlineIndex {
     /// Labels every ancestor of at least `generation`. Returns false if `effort` runs out.
     fn extend_to(
         &mut self,
-        context: &Context,
+        context: &JobContext,
         generation: u64,
         effort: &mut Effort,
     ) -> Result<bool, HistoryError> {
@@ -370,7 +370,7 @@ impl MainlineIndex {
     /// `fork_number`. Returns false if `effort` runs out.
     fn label_possible_copies(
         &mut self,
-        context: &Context,
+        context: &JobContext,
         commits: &[ManifestInfo],
         min_generation: u64,
         fork_number: i64,
@@ -426,7 +426,7 @@ fn make_copy_key(info: &ManifestInfo) -> CopyKey {
 
 /// Returns the parents of `child`, each with the label that it inherits from it.
 fn read_labelled_parents(
-    context: &Context,
+    context: &JobContext,
     child: &ManifestInfo,
     label: Label,
 ) -> Result<Vec<(ManifestInfo, Label)>, HistoryError> {

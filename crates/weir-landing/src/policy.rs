@@ -6,7 +6,7 @@ use weir_protocol::{CheckResult, CheckState, Policy, RefusalReason};
 use crate::LedgerHeads;
 use crate::closing::find_restored_parent;
 use crate::error::LandingError;
-use crate::job::Context;
+use crate::job::JobContext;
 use crate::landing::Landing;
 
 /// Refuses `landing` unless `policy` allows its token, and each required check has passed on its source.
@@ -14,7 +14,7 @@ pub(crate) fn enforce_policy(
     policy: &Policy,
     branch: &str,
     landing: &Landing,
-    context: &Context,
+    context: &JobContext,
     ledgers: &LedgerHeads,
 ) -> Result<(), LandingError> {
     let source = landing.source;
@@ -65,7 +65,7 @@ pub(crate) fn enforce_policy(
 fn list_applicable_results(
     policy: &Policy,
     mut source: Id,
-    context: &Context,
+    context: &JobContext,
     ledgers: &LedgerHeads,
 ) -> Result<Vec<CheckResult>, LandingError> {
     let mut results = Vec::new();

@@ -13,7 +13,7 @@ use weir_store::{Presence, StoreError};
 use crate::batch::{AdoptedHead, Batch, Decision, Step, Task};
 use crate::closing::{LandedSource, RecoveredFork};
 use crate::error::{LandingError, make_storage_error};
-use crate::job::{Context, QueueOutput};
+use crate::job::{JobContext, QueueOutput};
 use crate::landing::{Landing, Requester, SlowWork};
 use crate::sequencer::Sequencer;
 use crate::view::ProposalView;
@@ -50,7 +50,7 @@ enum SequencerSlot {
 }
 
 pub(crate) struct Queue {
-    context: Context,
+    context: JobContext,
     branch: String,
     /// The committed record, unless the branch was never protected.
     record: Option<BranchRecord>,
@@ -78,7 +78,7 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    pub(crate) fn new(context: Context, branch: String, record: Option<BranchRecord>) -> Self {
+    pub(crate) fn new(context: JobContext, branch: String, record: Option<BranchRecord>) -> Self {
         Self {
             view: Arc::new(ProposalView::new(context.store.clone())),
             writer: Ok(Writer::default()),

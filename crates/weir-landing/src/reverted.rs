@@ -1,4 +1,4 @@
-//! Refuses a source that continues work which has landed and was then reverted, wholly or in part (journal/reverted-landings.md).
+//! Refuses a source that continues work which has landed and was then reverted, wholly or in part (journal/design/reverted-landings.md).
 //!
 //! That work is in the merge base, so the merge would take only what the source added to it.
 

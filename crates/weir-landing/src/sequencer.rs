@@ -16,7 +16,7 @@ use crate::error::LandingError;
 use crate::heads::{
     has_commits, list_open_heads, resolve_branch, resolve_branch_before, select_valid_commit,
 };
-use crate::job::Context;
+use crate::job::JobContext;
 use crate::landing::{Landing, Requester, validate_new_files};
 use crate::policy::enforce_policy;
 use crate::tip::Tip;
@@ -24,7 +24,7 @@ use crate::view::ProposalView;
 use crate::{LedgerHeads, Proposal};
 
 pub(crate) struct Sequencer {
-    context: Context,
+    context: JobContext,
     branch: String,
     /// The state and the policy after every step so far.
     state: BranchState,
@@ -37,7 +37,7 @@ pub(crate) struct Sequencer {
 
 impl Sequencer {
     /// Starts from the committed `record`, whose tip is visible.
-    pub(crate) fn new(context: Context, branch: String, record: Option<&BranchRecord>) -> Self {
+    pub(crate) fn new(context: JobContext, branch: String, record: Option<&BranchRecord>) -> Self {
         Self {
             context,
             branch,

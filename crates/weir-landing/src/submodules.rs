@@ -1,4 +1,4 @@
-//! Refuses a source with a merge whose conflict of submodules nobody has seen (journal/landings-drop-submodules.md).
+//! Refuses a source with a merge whose conflict of submodules nobody has seen (journal/bugs/git-bridge/landings-drop-submodules.md).
 //!
 //! A hub cannot check a merge that is written over HTTP before its parents.
 

@@ -7,7 +7,7 @@ use weir_protocol::SyncError;
 use weir_store::{StoreError, VerifiedRecords};
 
 use crate::error::make_storage_error;
-use crate::job::{Context, QueueOutput};
+use crate::job::{JobContext, QueueOutput};
 use crate::view::ProposalView;
 use crate::{Host, Job};
 
@@ -24,7 +24,7 @@ pub(crate) type Body = (VerifiedRecords, Option<Arc<str>>);
 
 impl Artifacts {
     /// A batch names one token, so each change of requester starts another.
-    fn encode_bodies(self, context: &Context) -> Result<Vec<Body>, StoreError> {
+    fn encode_bodies(self, context: &JobContext) -> Result<Vec<Body>, StoreError> {
         let mut records = self.contents;
         let mut bodies = Vec::new();
         for group in self.manifests.chunk_by(|left, right| left.1 == right.1) {
@@ -53,7 +53,7 @@ impl Writer {
     }
 
     /// Starts a job for the queued artifacts, unless one is running.
-    pub(crate) fn start_job(&mut self, context: &Context, branch: &str, host: &mut dyn Host) {
+    pub(crate) fn start_job(&mut self, context: &JobContext, branch: &str, host: &mut dyn Host) {
         if self.is_running || self.queued.manifests.is_empty() {
             return;
         }

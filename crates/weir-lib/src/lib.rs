@@ -7,10 +7,12 @@
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
 pub mod background;
+mod catalog;
 mod context;
 mod conversions;
 mod diff;
 mod error;
+mod history;
 mod hub_client;
 mod json_content;
 mod leaf;
@@ -23,8 +25,10 @@ mod queries;
 mod records;
 pub mod secrets;
 pub mod text;
+mod tree_state;
 mod worktree_errors;
 
+pub use catalog::StoreCatalog;
 pub use context::{Caller, Context, DEFAULT_TIMEOUT, Environment};
 pub use diff::{Diff, DiffFormat, DiffResult, DiffSource, FileChangeRecord, NewMode};
 pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument, PathContext, is_absent};

@@ -18,7 +18,7 @@ use weir_sync::HubAddress;
 use crate::config::parse_address;
 use crate::error::NodeError;
 
-/// rcgen's default is P-384, for which ring has no assembly (journal/small-push-throughput.md).
+/// rcgen's default is P-384, for which ring has no assembly (journal/design/small-push-throughput.md).
 const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 
 pub(crate) const HUB_IDENTITY_SUFFIX: &str = ".hub.weir.internal";

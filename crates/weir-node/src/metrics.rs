@@ -1,4 +1,4 @@
-//! Latency histograms of the driver's stages, and a hub's Prometheus metrics. docs/monitoring.md lists them.
+//! Latency histograms of the driver's stages, and a hub's Prometheus metrics. docs/reference/monitoring.md lists them.
 
 use std::fmt;
 use std::time::Instant;

@@ -111,7 +111,7 @@ fn recover_store(
 }
 
 /// Every node receives the same log, so with equal thresholds all would checkpoint, merge and pre-write in the same
-/// instant: 30 leaves on one disk, and every hub that could confirm a push (journal/synchronized-maintenance.md).
+/// instant: 30 leaves on one disk, and every hub that could confirm a push (journal/design/synchronized-maintenance.md).
 fn randomize_thresholds(options: StoreOptions) -> StoreOptions {
     let (entry_count, byte_count) = (options.checkpoint_entry_count, options.max_prewritten_bytes);
     StoreOptions {

@@ -170,7 +170,7 @@ pub(crate) fn parse_pem<T: PemObject>(key_name: &str, text: &str) -> Result<T, N
 
 #[allow(
     deprecated,
-    reason = "ring has no post-quantum key exchange, which docs/deployment.md states"
+    reason = "ring has no post-quantum key exchange, which docs/reference/deployment.md states"
 )]
 pub(crate) fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())

@@ -1,7 +1,7 @@
 //! A parallel map on threads that end with the call. Each caller decides how many threads its input justifies.
 //!
 //! A shared pool would keep idle threads in every leaf, and would let one command wait behind another that is blocked
-//! on back-pressure (journal/parallel-verification.md).
+//! on back-pressure (journal/design/parallel-verification.md).
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -31,7 +31,7 @@ pub enum ThreadCount {
     /// As many as the duration of the first items justifies. Each takes runs of adjacent items.
     ///
     /// A scoped thread costs 40 µs or more, and on a busy machine the caller waits until it has been scheduled
-    /// (journal/diverging-agents.md).
+    /// (journal/design/diverging-agents.md).
     Measured {
         /// The upper limit.
         max_count: usize,

@@ -1,4 +1,4 @@
-//! The messages that nodes exchange. docs/protocol.md specifies their bytes and their order.
+//! The messages that nodes exchange. docs/internals/protocol.md specifies their bytes and their order.
 //!
 //! A minimal client sends [`Message::Hello`], receives [`Message::Welcome`], and then sends [`Message::Push`] and
 //! receives [`Message::Acknowledged`] or [`Message::Rejected`]. It may ignore every other message, and must send
@@ -133,9 +133,9 @@ pub enum Message {
     /// number. The receiver has reused a sequence number, so its process was rolled back.
     BatchMismatch { origin: Origin, sequence: u64 },
     /// In place of a [`Message::Welcome`], to a hub of which the sender has never heard: asks how it joined.
-    RequestHubRecords,
-    /// Answers a [`Message::RequestHubRecords`] with the content of each signed admin record about a hub.
-    HubRecords(Vec<Bytes>),
+    RequestAdminRecords,
+    /// Answers a [`Message::RequestAdminRecords`] with the content of each signed admin record about a hub.
+    AdminRecords(Vec<Bytes>),
     /// From a scoped leaf: like [`Message::Fetch`], but the records of the reply may be deltas, may include
     /// their bases, and have not been checked against their hashes.
     FetchDeltas { request_id: u64, fetch: DeltaFetch },

@@ -1,4 +1,4 @@
-//! The artifact log, index and closure gate of a weir node. docs/storage.md describes the design and the files.
+//! The artifact log, index and closure gate of a weir node. docs/internals/storage.md describes the design and the files.
 //!
 //! A [`Store`] reads from any thread. The one [`StoreWriter`] stages [`VerifiedRecords`] in memory, and hands out
 //! the jobs that do its I/O. The crate has no clock or randomness of its own, starts threads only for large

@@ -2,7 +2,7 @@
 
 use weir_format::Id;
 
-/// 1,024 lanes of 16 bits. Collisions of a much shorter sum are easy to find (journal/cursor-checksum-collides.md).
+/// 1,024 lanes of 16 bits. Collisions of a much shorter sum are easy to find (journal/bugs/landing/cursor-checksum-collides.md).
 const STATE_BYTES: usize = 2048;
 
 /// The lane-wise wrapping sum of each id's extended hash.

@@ -1,4 +1,4 @@
-//! The replication state machines of weir, which docs/protocol.md describes.
+//! The replication state machines of weir, which docs/internals/protocol.md describes.
 //!
 //! [`Hub`] and [`Leaf`] implement [`StateMachine`]: they take [`Input`]s and return [`Action`]s, so the same code
 //! runs on real sockets and in the simulator.

@@ -95,7 +95,7 @@ pub struct Tuning {
     /// The same within a minute of a push or a wait. It leaves time to verify and fsync  within 50 ms of the push.
     pub active_feed_interval: Duration,
     /// How long after its last request a scoped leaf stops fetching tips while they keep moving. Zero makes it fetch only
-    /// on demand, which saves disk space and makes each handoff wait (journal/following.md).
+    /// on demand, which saves disk space and makes each handoff wait (journal/design/following.md).
     pub leaf_idle_timeout: Duration,
     /// The smallest manifest that a hub sends as a patch. A smaller one costs less to send than its bases cost the leaf to read.
     pub min_patched_bytes: usize,

@@ -15,7 +15,7 @@ const PROGRESS_INTERVAL: u64 = 256;
 
 /// The repository of a working tree, and where a command reports progress.
 #[derive(Clone, Copy)]
-pub struct Context<'a> {
+pub struct TreeContext<'a> {
     /// Reads manifests and blobs.
     pub history: &'a History,
     /// Receives the artifacts of commits and merges.
@@ -34,7 +34,7 @@ pub struct Context<'a> {
     pub timings: Option<&'a StageTimings>,
 }
 
-/// The time that commands spent in each of their stages. docs/working-tree.md lists the stages.
+/// The time that commands spent in each of their stages. docs/reference/working-tree.md lists the stages.
 #[derive(Debug, Default)]
 pub struct StageTimings(Mutex<BTreeMap<&'static str, Duration>>);
 
@@ -45,7 +45,7 @@ impl StageTimings {
     }
 }
 
-impl<'a> Context<'a> {
+impl<'a> TreeContext<'a> {
     /// Returns the context of a command of this process that reports nothing.
     pub fn new(history: &'a History, sink: &'a dyn RecordSink) -> Self {
         Self {

@@ -1,5 +1,5 @@
 //! Recognizes weir's own tokens and keys, private keys, and the tokens of well-known providers
-//! (journal/what-a-commit-takes.md).
+//! (journal/design/what-a-commit-takes.md).
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};

@@ -106,7 +106,7 @@ pub enum Error {
     /// The ignore file at the path has this size, and its rules are needed.
     #[error("{}: ignore file size is {}, over the limit of {MAX_IGNORE_FILE_BYTES}", escape_path(.0), .1)]
     IgnoreFileTooLarge(Vec<u8>, u64),
-    /// The command would use this one of [`crate::Context::foreign_paths`].
+    /// The command would use this one of [`crate::TreeContext::foreign_paths`].
     #[error("{} is mounted differently for this command and for the daemon", escape_path(.0))]
     ForeignPath(Vec<u8>),
     /// The tree, or the named part of it, equals the checked-out manifest.

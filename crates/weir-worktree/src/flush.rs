@@ -203,7 +203,7 @@ pub(crate) fn sync_moved_files(tree: &mut OpenTree, candidates: &[Candidate]) ->
 }
 
 /// Makes `files` durable without filling the device's queue, unless the flush is awaited
-/// (journal/working-tree-durability.md).
+/// (journal/design/working-tree-durability.md).
 pub(crate) fn sync_files<'a>(
     disk: &Disk,
     files: impl Iterator<Item = &'a UnsyncedFile>,

@@ -1,4 +1,4 @@
-//! What git's index and its unfinished commands mean for the commands of a tree (docs/git-directory.md).
+//! What git's index and its unfinished commands mean for the commands of a tree (docs/reference/git-directory.md).
 
 use std::collections::{BTreeMap, BTreeSet};
 

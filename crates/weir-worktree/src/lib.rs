@@ -1,11 +1,11 @@
-//! A working tree on disk: status, commit, checkout, merge and restore. docs/working-tree.md states the guarantees.
+//! A working tree on disk: status, commit, checkout, merge and restore. docs/reference/working-tree.md states the guarantees.
 //!
 //! ```
 //! use weir_history::MemoryRepository;
-//! use weir_worktree::{CheckoutRequest, CommitRequest, Context, Description, Options, WorkingTree};
+//! use weir_worktree::{CheckoutRequest, CommitRequest, TreeContext, Description, Options, WorkingTree};
 //!
 //! let (repository, history) = MemoryRepository::create_with_history();
-//! let context = Context::new(&history, &*repository);
+//! let context = TreeContext::new(&history, &*repository);
 //! let (first_root, second_root) = (tempfile::tempdir()?, tempfile::tempdir()?);
 //!
 //! let first_tree = WorkingTree::create(first_root.path(), "main", Options::default())?;
@@ -55,7 +55,7 @@ pub use commands::{
     ChangeKind, CheckoutRequest, Commit, CommitRequest, Description, MergeCommit, MergeOutcome,
     MergeRequest, PathChange, Status,
 };
-pub use context::{Context, StageTimings};
+pub use context::{StageTimings, TreeContext};
 pub use credentials::find_credential;
 pub use error::{Error, Result, list_paths};
 pub use git::{

@@ -35,7 +35,7 @@ const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REFRESH_SHARE_DIVISOR: u32 = 10;
 const REFRESH_BURST: Duration = Duration::from_secs(3);
 /// A file that changed this recently is likely to be opened again, by the flush or the next checkout. A watch that fires
-/// costs about as much as 15 `lstat` calls (journal/finding-changes.md).
+/// costs about as much as 15 `lstat` calls (journal/design/finding-changes.md).
 const MIN_WATCHED_FILE_AGE: Duration = Duration::from_secs(30);
 
 /// When each task is due.

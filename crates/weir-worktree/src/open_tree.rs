@@ -17,7 +17,7 @@ use crate::state_directory::StateDirectory;
 use crate::system::System;
 use crate::tree_kind::{PlainFiles, TreeKind};
 use crate::update::remove_abandoned_staging_directory;
-use crate::{Context, Error, Options, Result};
+use crate::{Error, Options, Result, TreeContext};
 
 pub(crate) struct OpenTree {
     options: Options,
@@ -100,7 +100,7 @@ impl OpenTree {
 
     /// Makes the tree ready for a command: reads the state again if it is stale or its directory was replaced, and
     /// finishes whatever a failure interrupted.
-    pub(crate) fn prepare(&mut self, context: Context<'_>) -> Result<()> {
+    pub(crate) fn prepare(&mut self, context: TreeContext<'_>) -> Result<()> {
         if self.journal.readiness() == Readiness::Stale
             || self.kind.is_disconnected()
             || self.state_directory.is_replaced()?
@@ -129,7 +129,7 @@ impl OpenTree {
     }
 
     /// Returns whether the repository has the checked-out manifest, if there is one.
-    pub(crate) fn is_manifest_stored(&self, context: Context<'_>) -> Result<bool> {
+    pub(crate) fn is_manifest_stored(&self, context: TreeContext<'_>) -> Result<bool> {
         let Some(id) = self.state().id else {
             return Ok(true);
         };
@@ -143,7 +143,7 @@ impl OpenTree {
     }
 
     /// Makes scans apply the global excludes of the caller of `context`.
-    pub(crate) fn load_global_excludes(&mut self, context: Context<'_>) -> Result<()> {
+    pub(crate) fn load_global_excludes(&mut self, context: TreeContext<'_>) -> Result<()> {
         let text = match context
             .caller
             .and_then(|caller| caller.global_excludes.clone())

@@ -17,7 +17,7 @@ use crate::disk::{FileStat, FileSystem, read_superblock_id};
 use crate::scan::notifier::Fanotify;
 
 /// Even on fewer cores a long step has this many threads, since some wait for uncached inodes and blobs
-/// (journal/checkout-writes.md).
+/// (journal/design/checkout-writes.md).
 const MIN_THREAD_LIMIT: usize = 6;
 
 /// The operating system of a working tree. Tests simulate one that is killed, loses power or has a coarse clock.

@@ -7,7 +7,7 @@ use crate::disk::{Fingerprint, Timestamp};
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
 use crate::update::{self, PlannedUpdate};
-use crate::{Context, Result};
+use crate::{Result, TreeContext};
 
 /// A commit whose files have been read.
 pub(crate) struct PreparedCommit<'a> {
@@ -41,7 +41,7 @@ pub(crate) trait TreeKind: Send + Sync {
     fn remove_lost_files(
         &self,
         tree: &OpenTree,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         target_id: Id,
         back_up: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<()>;
@@ -53,7 +53,7 @@ pub(crate) trait TreeKind: Send + Sync {
     fn execute_update(
         &self,
         tree: &mut OpenTree,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         update: PlannedUpdate<'_>,
     ) -> Result<()>;
 
@@ -61,12 +61,12 @@ pub(crate) trait TreeKind: Send + Sync {
     fn apply_commit(
         &self,
         tree: &mut OpenTree,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         commit: PreparedCommit<'_>,
     ) -> Result<()>;
 
     /// Finishes or undoes whatever a failure interrupted.
-    fn recover(&self, tree: &mut OpenTree, context: Context<'_>) -> Result<()>;
+    fn recover(&self, tree: &mut OpenTree, context: TreeContext<'_>) -> Result<()>;
 }
 
 /// Every file is a file of the directory's own file system.
@@ -84,7 +84,7 @@ impl TreeKind for PlainFiles {
     fn remove_lost_files(
         &self,
         _tree: &OpenTree,
-        _context: Context<'_>,
+        _context: TreeContext<'_>,
         _target_id: Id,
         _back_up: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<()> {
@@ -98,7 +98,7 @@ impl TreeKind for PlainFiles {
     fn execute_update(
         &self,
         tree: &mut OpenTree,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         update: PlannedUpdate<'_>,
     ) -> Result<()> {
         update::write_update(tree, context, update)
@@ -107,13 +107,13 @@ impl TreeKind for PlainFiles {
     fn apply_commit(
         &self,
         tree: &mut OpenTree,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         commit: PreparedCommit<'_>,
     ) -> Result<()> {
         update::apply_commit(tree, context, commit)
     }
 
-    fn recover(&self, tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
+    fn recover(&self, tree: &mut OpenTree, context: TreeContext<'_>) -> Result<()> {
         update::recover(tree, context)
     }
 }

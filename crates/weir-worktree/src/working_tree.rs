@@ -22,8 +22,8 @@ use crate::state_directory::STATE_DIRECTORY;
 use crate::system::Linux;
 use crate::update::adopt_checkout;
 use crate::{
-    CheckoutRequest, Commit, CommitRequest, Context, Description, Error, MergeOutcome,
-    MergeRequest, PathChange, Result, StagedCheckout, Status, TreeState, commands,
+    CheckoutRequest, Commit, CommitRequest, Description, Error, MergeOutcome, MergeRequest,
+    PathChange, Result, StagedCheckout, Status, TreeContext, TreeState, commands,
 };
 
 /// How a working tree is opened.
@@ -139,7 +139,7 @@ impl WorkingTree {
     }
 
     /// Returns what is checked out, without looking at the files.
-    pub fn get_state(&self, context: Context<'_>) -> Result<TreeState> {
+    pub fn get_state(&self, context: TreeContext<'_>) -> Result<TreeState> {
         self.run_command(context, |tree| Ok(tree.state().clone()))
     }
 
@@ -155,13 +155,13 @@ impl WorkingTree {
     }
 
     /// Returns what is checked out and how the files differ from it.
-    pub fn get_status(&self, context: Context<'_>) -> Result<Status> {
+    pub fn get_status(&self, context: TreeContext<'_>) -> Result<Status> {
         self.run_command(context, |tree| commands::get_status(tree, context))
     }
 
     /// Returns the changes in `paths`, or in the whole tree if there are none, with the ids that a commit would
     /// give them. The new content is not stored: [`Self::open_file`] reads it.
-    pub fn list_changes(&self, context: Context<'_>, paths: &[Vec<u8>]) -> Result<Vec<Change>> {
+    pub fn list_changes(&self, context: TreeContext<'_>, paths: &[Vec<u8>]) -> Result<Vec<Change>> {
         self.run_command(context, |tree| commands::list_changes(tree, context, paths))
     }
 
@@ -174,14 +174,14 @@ impl WorkingTree {
     }
 
     /// Commits, and returns after the manifest and this tree's new state are durable.
-    pub fn commit(&self, context: Context<'_>, request: CommitRequest<'_>) -> Result<Commit> {
+    pub fn commit(&self, context: TreeContext<'_>, request: CommitRequest<'_>) -> Result<Commit> {
         self.run_command(context, |tree| commands::commit(tree, context, request))
     }
 
     /// Returns the changes that a commit of `paths` would hold, or the error that it would fail with.
     pub fn preview_commit(
         &self,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         paths: &[Vec<u8>],
         allowed_paths: &[Vec<u8>],
     ) -> Result<Vec<PathChange>> {
@@ -192,7 +192,11 @@ impl WorkingTree {
 
     /// Moves to another manifest, and returns how many files were written or deleted. Uncommitted changes to other
     /// files stay.
-    pub fn checkout(&self, context: Context<'_>, request: CheckoutRequest<'_>) -> Result<usize> {
+    pub fn checkout(
+        &self,
+        context: TreeContext<'_>,
+        request: CheckoutRequest<'_>,
+    ) -> Result<usize> {
         self.run_command(context, |tree| commands::checkout(tree, context, request))
     }
 
@@ -200,14 +204,14 @@ impl WorkingTree {
     /// its manifest is visible and the tree is empty.
     pub fn adopt_checkout(
         &self,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         staged: StagedCheckout,
     ) -> Result<Option<usize>> {
         self.run_command(context, |tree| adopt_checkout(tree, context, staged))
     }
 
     /// Makes a commit refuse the deletion of each tracked file that is absent now, unless that is allowed. Returns their count.
-    pub fn mark_deletions_ambiguous(&self, context: Context<'_>) -> Result<usize> {
+    pub fn mark_deletions_ambiguous(&self, context: TreeContext<'_>) -> Result<usize> {
         self.run_command(context, |tree| {
             commands::mark_deletions_ambiguous(tree, context)
         })
@@ -218,7 +222,7 @@ impl WorkingTree {
     /// Returns the paths of those that a mounted tree could not read, and has removed.
     pub fn leave_lost_commit(
         &self,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         lost_id: Id,
         target_id: Id,
         backup_directory: &Path,
@@ -233,7 +237,7 @@ impl WorkingTree {
     }
 
     /// Durably sets the branch of the next commit.
-    pub fn set_branch(&self, context: Context<'_>, branch: &str) -> Result<()> {
+    pub fn set_branch(&self, context: TreeContext<'_>, branch: &str) -> Result<()> {
         self.run_command(context, |tree| commands::set_branch(tree, context, branch))
     }
 
@@ -241,7 +245,7 @@ impl WorkingTree {
     /// changes: another program has already written them. See [`crate::MergeRequest::landing_branch`].
     pub fn reset_state(
         &self,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         parents: &[Id],
         branch: &str,
         landing_branch: Option<&str>,
@@ -251,28 +255,32 @@ impl WorkingTree {
         })
     }
 
-    /// Fails if [`Context::git`] is a state that a commit cannot record.
-    pub fn check_git_state(&self, context: Context<'_>) -> Result<()> {
+    /// Fails if [`TreeContext::git`] is a state that a commit cannot record.
+    pub fn check_git_state(&self, context: TreeContext<'_>) -> Result<()> {
         self.run_command(context, |tree| {
             commands::check_git_state(tree, context, &Scope::default())
         })
     }
 
-    /// Returns the sorted paths of the ignored files that a commit takes because [`Context::git`] tracks them.
-    pub fn list_forced_paths(&self, context: Context<'_>) -> Result<Vec<Vec<u8>>> {
+    /// Returns the sorted paths of the ignored files that a commit takes because [`TreeContext::git`] tracks them.
+    pub fn list_forced_paths(&self, context: TreeContext<'_>) -> Result<Vec<Vec<u8>>> {
         self.run_command(context, |tree| {
             let files = commands::list_forced_files(tree, context, &Scope::all())?;
             Ok(files.into_iter().map(|file| file.path).collect())
         })
     }
 
-    /// Returns the conflicts in [`Context::git`] that keep the files from being committed.
-    pub fn list_git_conflicts(&self, context: Context<'_>) -> Result<Vec<Conflict>> {
+    /// Returns the conflicts in [`TreeContext::git`] that keep the files from being committed.
+    pub fn list_git_conflicts(&self, context: TreeContext<'_>) -> Result<Vec<Conflict>> {
         self.run_command(context, |tree| commands::list_git_conflicts(tree, context))
     }
 
     /// Merges other heads into the tree. Uncommitted changes to other files stay, and are not committed.
-    pub fn merge(&self, context: Context<'_>, request: MergeRequest<'_>) -> Result<MergeOutcome> {
+    pub fn merge(
+        &self,
+        context: TreeContext<'_>,
+        request: MergeRequest<'_>,
+    ) -> Result<MergeOutcome> {
         self.run_command(context, |tree| commands::merge(tree, context, request))
     }
 
@@ -280,7 +288,7 @@ impl WorkingTree {
     /// Otherwise the result is pending, as a merge's is.
     pub fn revert(
         &self,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         target: Id,
         description: Option<Description<'_>>,
     ) -> Result<MergeOutcome> {
@@ -292,7 +300,7 @@ impl WorkingTree {
     /// As [`Self::revert`], but applies the changes of `target`.
     pub fn cherry_pick(
         &self,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         target: Id,
         description: Option<Description<'_>>,
     ) -> Result<MergeOutcome> {
@@ -303,7 +311,7 @@ impl WorkingTree {
 
     /// Returns the conflicts that keep the pending merge from being committed. One with markers is resolved by removing
     /// them, any other by changing its file, and each by [`Self::resolve_conflicts`].
-    pub fn list_unresolved_conflicts(&self, context: Context<'_>) -> Result<Vec<Conflict>> {
+    pub fn list_unresolved_conflicts(&self, context: TreeContext<'_>) -> Result<Vec<Conflict>> {
         self.run_command(context, |tree| {
             commands::list_unresolved_conflicts(tree, context.history)
         })
@@ -313,14 +321,14 @@ impl WorkingTree {
     /// A file that may have markers must be named itself.
     pub fn resolve_conflicts(
         &self,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         paths: &[Vec<u8>],
     ) -> Result<Vec<Vec<u8>>> {
         self.run_command(context, |tree| commands::resolve_conflicts(tree, paths))
     }
 
     /// Resets the files that the pending merge changed, and returns how many were written or deleted.
-    pub fn abort_merge(&self, context: Context<'_>) -> Result<usize> {
+    pub fn abort_merge(&self, context: TreeContext<'_>) -> Result<usize> {
         self.run_command(context, |tree| commands::abort_merge(tree, context))
     }
 
@@ -328,7 +336,7 @@ impl WorkingTree {
     /// returns how many files were written or deleted. An untracked file is overwritten only if it is named itself.
     pub fn restore(
         &self,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         paths: &[Vec<u8>],
         source: Option<Id>,
     ) -> Result<usize> {
@@ -339,7 +347,7 @@ impl WorkingTree {
 
     /// Returns the stored content that the files depend on, beyond that of the checked-out manifest.
     /// A mounted tree has no copy of a file that was only moved or restored.
-    pub fn list_referenced_contents(&self, context: Context<'_>) -> Result<Vec<Reference>> {
+    pub fn list_referenced_contents(&self, context: TreeContext<'_>) -> Result<Vec<Reference>> {
         self.run_command(context, |tree| tree.kind.list_referenced_contents(tree))
     }
 
@@ -359,7 +367,7 @@ impl WorkingTree {
 
     fn run_command<T>(
         &self,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         command: impl FnOnce(&mut OpenTree) -> Result<T>,
     ) -> Result<T> {
         self.shared.waiting_count.fetch_add(1, Ordering::Relaxed);

@@ -5,6 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
+use weir_console::console::write_stdout;
+use weir_console::spool::SpoolGuard;
 use weir_history::History;
 use weir_lib::location::{LeafLock, Location};
 use weir_lib::operations::git::LeafStore;
@@ -15,11 +17,9 @@ use weir_lib::operations::{
 use weir_lib::{ApiResult, Context, ErrorCode, Leaf, Session};
 use weir_node::Connectivity;
 
-use crate::console::write_stdout;
 use crate::daemon::client::{DaemonClient, Dispatch};
 use crate::daemon::query_or_lock;
 use crate::daemon::remote_store::RemoteStore;
-use crate::spool::SpoolGuard;
 
 /// One command's access to a leaf. It keeps its connection, or the open leaf, between operations.
 pub(crate) struct LeafClient<'a> {
@@ -102,7 +102,7 @@ impl<'a> LeafClient<'a> {
             .leaf;
         leaf.wait_until_recovered(&self.context)?;
         let result = work(LeafStore {
-            catalog: leaf.node.store(),
+            catalog: &leaf.catalog,
             history: leaf.queries.history(),
             sink: &Session::new(leaf, &self.location.tree_root).sink,
         });

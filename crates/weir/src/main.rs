@@ -6,19 +6,11 @@
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
-mod admin;
 mod arguments;
 mod client;
 mod commands;
-mod console;
-mod context;
 mod daemon;
 mod demo;
-mod logging;
-mod memory;
-mod output;
-mod process;
-mod spool;
 mod usage;
 
 use std::ffi::OsString;
@@ -26,11 +18,12 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use serde_json::json;
+use weir_console::context::{CommandContext, capture_environment};
+use weir_console::output::{ErrorFormat, report_error};
+use weir_console::{logging, process};
 use weir_lib::ApiResult;
 
 use crate::arguments::{Arguments, Command};
-use crate::context::{Context, capture_environment};
-use crate::output::{ErrorFormat, report_error};
 
 fn main() -> ExitCode {
     process::initialize_signals();
@@ -41,7 +34,7 @@ fn main() -> ExitCode {
     };
     let exit_status = match capture_environment(&global) {
         Ok(environment) => {
-            let context = Context::new(&global, environment);
+            let context = CommandContext::new(&global, environment);
             let result = run_command(command, &context);
             context.warn_of_hidden_directory();
             result.unwrap_or_else(|error| context.report_error(&error))
@@ -53,7 +46,7 @@ fn main() -> ExitCode {
 }
 
 /// Returns the exit status of a command that has printed its outcome, or an error that is yet to be printed.
-fn run_command(command: Command, context: &Context) -> ApiResult<u8> {
+fn run_command(command: Command, context: &CommandContext) -> ApiResult<u8> {
     match command {
         Command::Leaf(command) => commands::run_leaf_command(command, context),
         Command::Clone(arguments) => commands::clone::run_clone(arguments, context).map(|()| 0),
@@ -65,12 +58,12 @@ fn run_command(command: Command, context: &Context) -> ApiResult<u8> {
             commands::verify::run_verify(data_directory.as_deref(), context).map(|()| 0)
         }
         Command::Demo => demo::run_demo(context).map(|()| 0),
-        Command::Admin(command) => admin::run_command(command, context).map(|()| 0),
+        Command::Admin(command) => weir_admin::run_command(command, context).map(|()| 0),
         Command::Completions { shell } => print_completions(shell, context).map(|()| 0),
     }
 }
 
-fn print_completions(shell: clap_complete::Shell, context: &Context) -> ApiResult<()> {
+fn print_completions(shell: clap_complete::Shell, context: &CommandContext) -> ApiResult<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Arguments::command(), "weir", &mut script);
     let script = String::from_utf8_lossy(&script);

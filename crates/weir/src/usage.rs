@@ -3,9 +3,8 @@
 use std::ffi::OsString;
 
 use clap::error::{ContextKind, ErrorKind};
+use weir_console::output::{ErrorFormat, report_error};
 use weir_lib::{ApiError, ErrorCode};
-
-use crate::output::{ErrorFormat, report_error};
 
 /// Prints help, the version or a usage error, and returns the exit status. A usage error is a JSON document if
 /// `--json` was given.

@@ -1,6 +1,6 @@
 //! Finds the manifests in a stopped hub's files, before it can fetch lost ones from its peers.
 //!
-//! The search relies only on the encodings of docs/format.md, not on the log's framing. It rebuilds every blob
+//! The search relies only on the encodings of docs/internals/format.md, not on the log's framing. It rebuilds every blob
 //! from its record and delta bases, and checks every hash.
 
 use std::collections::{HashMap, HashSet};
@@ -24,7 +24,7 @@ const MANIFEST_KIND: u8 = 2;
 const ZSTD_FLAG: u8 = 16;
 const DELTA_FLAG: u8 = 32;
 const MAX_CONTENT_BYTES: usize = 4 << 20;
-/// The rate of a hub's scrub, from docs/storage.md.
+/// The rate of a hub's scrub, from docs/internals/storage.md.
 const SCRUB_BYTES_PER_SECOND: u64 = 2 << 20;
 
 /// A kind and an id.
@@ -277,7 +277,7 @@ pub fn verify_disk(
 mod tests {
     use super::*;
 
-    /// Returns the records of the blob and the full manifest of the test vectors in docs/format.md.
+    /// Returns the records of the blob and the full manifest of the test vectors in docs/internals/format.md.
     fn build_records() -> (Vec<u8>, Vec<u8>) {
         let blob_id = blake3::hash(b"hello\n");
         let header =

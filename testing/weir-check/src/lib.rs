@@ -2,7 +2,7 @@
 //!
 //! Clients ([`machine`]) drive the `weir` binary and the HTTP API while nodes fail, and append what they
 //! send and receive to files ([`record`]). A separate step ([`check`]) reads only those files.
-//! [`local`] runs all of it on one machine. docs/testing.md is the manual.
+//! [`local`] runs all of it on one machine. docs/internals/testing.md is the manual.
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 

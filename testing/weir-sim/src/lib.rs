@@ -1,5 +1,5 @@
 //! A deterministic simulator that runs the production store and replication code over a simulated
-//! network and disk, and checks P1 to P6. docs/simulator.md describes its use and its fault model.
+//! network and disk, and checks P1 to P6. docs/internals/simulator.md describes its use and its fault model.
 //!
 //! A run is a function of its [`Scenario`] alone: one thread, virtual time, one seeded generator.
 

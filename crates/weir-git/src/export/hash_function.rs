@@ -1,4 +1,4 @@
-//! The hash function of a new git repository (journal/sha256-side-branch-changes-ids-of-main.md).
+//! The hash function of a new git repository (journal/bugs/git-bridge/sha256-side-branch-changes-ids-of-main.md).
 
 use weir_format::{Manifest, ManifestHeader};
 use weir_history::{RecordSink, SHA256_ID_LENGTH};

@@ -3,14 +3,15 @@
 use weir_format::{Id, LandingTerm, ManifestHeader};
 use weir_git::{Bridge, Catalog, ExportedRef, Result, TimeQuery};
 use weir_history::RecordSink;
+use weir_lib::StoreCatalog;
 use weir_protocol::{BranchRecord, BranchState, Tag, TipPosition};
-use weir_store::{Head, Store};
+use weir_store::Head;
 
 use crate::support::{Git, Leaf, commit_file, format_commit};
 
 /// A store on which `main` is protected.
 struct ProtectedMain<'a> {
-    store: &'a Store,
+    store: &'a StoreCatalog,
     tip: Id,
 }
 
@@ -100,7 +101,7 @@ fn a_protected_branch_is_its_tip_and_proposals_and_closed_heads_are_skipped() {
     let fork = commit_file(&leaf, "main", &[root], "fork");
     let bridge = Bridge {
         store: &ProtectedMain {
-            store: &leaf.store,
+            store: &leaf.catalog,
             tip,
         },
         ..leaf.get_bridge()
@@ -174,7 +175,7 @@ fn a_git_branch_with_imported_commits_that_have_not_landed_stays() {
     let branches = git.list_branches();
     let bridge = Bridge {
         store: &ProtectedMain {
-            store: &leaf.store,
+            store: &leaf.catalog,
             tip,
         },
         ..leaf.get_bridge()

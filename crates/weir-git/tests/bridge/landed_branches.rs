@@ -83,7 +83,7 @@ fn an_import_that_is_behind_reopens_a_merged_branch_only_if_it_has_not_landed() 
         git.run(&["branch", "--force", "task", "task^"], "");
         let bridge = Bridge {
             store: &CatalogWithTip {
-                catalog: &leaf.store,
+                catalog: &leaf.catalog,
                 tip: merge.id(),
             },
             ..leaf.get_bridge()

@@ -47,7 +47,7 @@ fn list_git_changes(git: &Git, old: &str, new: &str) -> BTreeMap<String, Option<
 }
 
 #[test]
-#[ignore = "needs the repository WEIR_GIT_REPOSITORY, and prints the table in docs/merging.md"]
+#[ignore = "needs the repository WEIR_GIT_REPOSITORY, and prints the table in docs/reference/merging.md"]
 fn clean_merges_of_a_real_history_equal_those_of_git() {
     let (leaf, git) = (Leaf::new(), Git(tempfile::tempdir().unwrap()));
     git.run(

@@ -8,11 +8,13 @@ use tempfile::TempDir;
 use weir_format::{Entry, FileState, Id, ManifestHeader, Mode};
 use weir_git::{Bridge, ExportReport, ImportOptions, ImportReport, Result, Warning, WarningKind};
 use weir_history::{History, RecordSink, StoreSink};
+use weir_lib::StoreCatalog;
 use weir_store::disk::MemoryDisk;
 use weir_store::{HeadQuery, Store, StoreOptions, StoreWriter};
 
 pub struct Leaf {
     pub store: Store,
+    pub catalog: StoreCatalog,
     pub history: History,
     pub sink: StoreSink,
 }
@@ -24,6 +26,7 @@ impl Leaf {
         let store = writer.store().clone();
         Self {
             history: History::new(Arc::new(store.clone())),
+            catalog: StoreCatalog(store.clone()),
             store,
             sink: StoreSink::new(writer),
         }
@@ -31,7 +34,7 @@ impl Leaf {
 
     pub fn get_bridge(&self) -> Bridge<'_> {
         Bridge {
-            store: &self.store,
+            store: &self.catalog,
             history: &self.history,
             report_progress: &|_| Ok(()),
         }

@@ -1,4 +1,4 @@
-//! What the name of a branch without an open head means (journal/landed-branch-resolves-to-older-commit.md).
+//! What the name of a branch without an open head means (journal/bugs/git-bridge/landed-branch-resolves-to-older-commit.md).
 
 use weir_format::{Id, ManifestHeader};
 

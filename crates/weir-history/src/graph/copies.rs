@@ -1,4 +1,4 @@
-//! Copies: manifests that are one commit in git (journal/one-git-commit-as-two-manifests.md).
+//! Copies: manifests that are one commit in git (journal/bugs/git-bridge/one-git-commit-as-two-manifests.md).
 //!
 //! A manifest has a branch and a git commit has none, so two nodes that import one commit independently can store
 //! two manifests. A commit of which both sides of a merge have a copy counts as a common ancestor.

@@ -1,4 +1,4 @@
-//! Summaries of the history between two full manifests, over which a path's log jumps (journal/log-at-any-age.md).
+//! Summaries of the history between two full manifests, over which a path's log jumps (journal/design/log-at-any-age.md).
 //!
 //! Skip deltas jump only within one baseline chain. Crossing a full manifest means reading it and its parent's whole
 //! chain, which is several megabytes for a large tree, so the paths that they change are kept.

@@ -1,4 +1,4 @@
-//! The delay that ends a storm of merges of merges (journal/merge-storms.md).
+//! The delay that ends a storm of merges of merges (journal/design/merge-storms.md).
 
 use std::collections::BTreeSet;
 use std::time::Duration;

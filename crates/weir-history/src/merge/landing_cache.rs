@@ -1,5 +1,5 @@
 //! What the searches for renames of successive landings share. Without it, each compares all that the tip has
-//! changed since the fork, or the whole trees after a collapse, and reads every added file (journal/landing-queue.md).
+//! changed since the fork, or the whole trees after a collapse, and reads every added file (journal/design/landing-queue.md).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Three-way merges of trees. docs/merging.md states the rules, and journal/merges.md the reasons.
+//! Three-way merges of trees. docs/reference/merging.md states the rules, and journal/design/merges.md the reasons.
 
 mod attributes;
 mod backoff;

@@ -1,6 +1,6 @@
 //! The `merge-edits` extension: how a merge manifest differs from the automatic merge of its parents.
 //!
-//! Without it, finding that out means merging the parents again, and their ancestors in turn (journal/merge-bases.md).
+//! Without it, finding that out means merging the parents again, and their ancestors in turn (journal/design/merge-bases.md).
 
 use std::collections::BTreeMap;
 

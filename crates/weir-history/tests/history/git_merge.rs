@@ -152,7 +152,7 @@ fn generate_history(fixture: &Fixture, seed: u64, cases: &mut Vec<Case>) {
     }
 }
 
-/// How weir's merge compares with git's. docs/merging.md explains the differences.
+/// How weir's merge compares with git's. docs/reference/merging.md explains the differences.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Outcome {
     SameTree,

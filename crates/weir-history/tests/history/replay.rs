@@ -154,7 +154,7 @@ fn storms_of_merges_without_records_merge_exactly() {
 }
 
 #[test]
-#[ignore = "takes minutes, and prints the table in docs/merging.md"]
+#[ignore = "takes minutes, and prints the table in docs/reference/merging.md"]
 fn large_storms_merge_exactly() {
     let storms = [
         (16, 200, Topology::Hypercube, true, false),

@@ -1,4 +1,4 @@
-//! The HTTPS server of `git serve`. docs/git-server.md describes it.
+//! The HTTPS server of `git serve`. docs/reference/git-server.md describes it.
 
 mod bodies;
 mod branch_locks;

@@ -17,7 +17,7 @@ use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_sync::Access;
 
 use super::connection::CONNECTION;
-use super::context::Context;
+use super::context::ServerContext;
 use super::response::{HttpError, HttpResult};
 
 /// Makes a browser or git ask for a password.
@@ -51,7 +51,7 @@ impl Caller {
 
 /// Requires a bearer token, with write access unless the method only reads. Adds the [`Caller`] to the request.
 pub(super) async fn require_token(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     mut request: Request,
     next: Next,
 ) -> HttpResult {
@@ -66,7 +66,7 @@ pub(super) async fn require_token(
 
 /// As [`require_token`], for a route whose handler decides what the token allows.
 pub(super) async fn require_any_token(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     mut request: Request,
     next: Next,
 ) -> HttpResult {
@@ -78,7 +78,7 @@ pub(super) async fn require_any_token(
 /// Checks the token `secret` before each step of `handler` and each piece of a streamed response. A request can stay
 /// open without limit, and must neither write nor read once its token is revoked or has expired.
 async fn run_while_authenticated(
-    context: Context,
+    context: ServerContext,
     secret: String,
     handler: impl Future<Output = Response>,
 ) -> HttpResult {
@@ -116,7 +116,7 @@ async fn run_while_authenticated(
 
 /// The token for which a response is sent. Nothing polls the body while its client does not read.
 pub(super) struct ResponseToken {
-    context: Context,
+    context: ServerContext,
     secret: String,
     timer: Option<tokio::time::Interval>,
 }
@@ -143,7 +143,7 @@ fn create_timer(period: Duration) -> tokio::time::Interval {
     tokio::time::interval_at(tokio::time::Instant::now() + period, period)
 }
 
-fn authenticate_caller(context: &Context, request: &mut Request) -> ApiResult<Caller> {
+fn authenticate_caller(context: &ServerContext, request: &mut Request) -> ApiResult<Caller> {
     let secret = get_credentials(request.headers(), "Bearer")
         .ok_or_else(create_missing_token_error)?
         .to_owned();
@@ -162,7 +162,7 @@ fn authenticate_caller(context: &Context, request: &mut Request) -> ApiResult<Ca
 /// Only the HTML pages accept Basic credentials. A browser attaches them to cross-site requests too, so they must
 /// never authorize a write or serve a user's file as it is.
 pub(super) async fn require_browser_token(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -177,7 +177,7 @@ pub(super) async fn require_browser_token(
 
 /// Refuses the request while the hub must not answer queries (I9).
 pub(super) async fn require_caught_up(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     request: Request,
     next: Next,
 ) -> HttpResult {
@@ -188,7 +188,7 @@ pub(super) async fn require_caught_up(
 /// As [`require_caught_up`], for reads by id. A hub cannot catch up while its disk is full, but what it holds under an
 /// id is right whatever it lacks. So it then answers those reads that succeed.
 pub(super) async fn require_caught_up_or_found(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     request: Request,
     next: Next,
 ) -> HttpResult {

@@ -15,7 +15,7 @@ use weir_format::{FormatError, normalize_encoding};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::frame_memory::{FrameReservation, STEP_TIMEOUT};
 
-use super::context::Context;
+use super::context::ServerContext;
 use super::request::create_input_error;
 
 /// The longest pause within a request body.
@@ -29,7 +29,7 @@ const MAX_INLINE_SCAN_BYTES: usize = 64 << 10;
 
 /// A request's body, and its share of the memory. Keep it until all that is made of the bytes is dropped.
 pub(super) struct RequestBody {
-    context: Context,
+    context: ServerContext,
     body: Body,
     reservation: FrameReservation,
     /// Whether the last piece was charged. A streamed upload is charged only until it reuses its buffers.
@@ -37,10 +37,13 @@ pub(super) struct RequestBody {
     received_bytes: usize,
 }
 
-impl FromRequest<Context> for RequestBody {
+impl FromRequest<ServerContext> for RequestBody {
     type Rejection = std::convert::Infallible;
 
-    async fn from_request(request: Request, context: &Context) -> Result<Self, Self::Rejection> {
+    async fn from_request(
+        request: Request,
+        context: &ServerContext,
+    ) -> Result<Self, Self::Rejection> {
         Ok(Self {
             context: context.clone(),
             body: request.into_body(),

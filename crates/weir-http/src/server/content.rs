@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use weir_format::{Id, Kind, Reference};
 use weir_lib::{ApiResult, LocalQueries};
 
-use super::context::Context;
+use super::context::ServerContext;
 use super::request::create_input_error;
 use super::response::{HttpError, HttpResult, create_stream_response};
 
@@ -63,7 +63,7 @@ impl ByteRange {
 
 /// Streams the blob or chunk list `content`, or the part of it that `headers` request.
 pub(super) async fn create_content_response(
-    context: Context,
+    context: ServerContext,
     content: Reference,
     headers: &HeaderMap,
 ) -> HttpResult {
@@ -84,7 +84,7 @@ pub(super) async fn create_content_response(
 }
 
 async fn create_partial_response(
-    context: Context,
+    context: ServerContext,
     content: Reference,
     range: ByteRange,
 ) -> HttpResult {
@@ -119,7 +119,7 @@ async fn create_partial_response(
 }
 
 /// The lengths come from hash-checked content: a damaged length in a record would shift every later byte.
-async fn load_layout(context: &Context, content: Reference) -> ApiResult<Layout> {
+async fn load_layout(context: &ServerContext, content: Reference) -> ApiResult<Layout> {
     if let Some(layout) = context.chunk_layouts().0.lock().get(&content) {
         return Ok(layout.clone());
     }

@@ -27,9 +27,9 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The state of every request. Cloning is cheap.
 #[derive(Clone)]
-pub(super) struct Context(Arc<ContextInner>);
+pub(super) struct ServerContext(Arc<ServerState>);
 
-struct ContextInner {
+struct ServerState {
     hub: HubHandle,
     queries: LocalQueries,
     blocking_threads: Arc<Semaphore>,
@@ -38,10 +38,10 @@ struct ContextInner {
     chunk_layouts: LayoutCache,
 }
 
-impl Context {
+impl ServerContext {
     pub(super) fn new(hub: HubHandle) -> Self {
         let history = History::new(Arc::new(hub.store().clone()));
-        Self(Arc::new(ContextInner {
+        Self(Arc::new(ServerState {
             queries: LocalQueries::new(hub.store().clone(), history, hub.shared().clone()),
             hub,
             blocking_threads: Arc::new(Semaphore::new(BLOCKING_THREAD_COUNT)),
@@ -85,7 +85,7 @@ impl Context {
         task.await.map_err(convert_join_error)?
     }
 
-    /// As [`Context::run_blocking`], on only a few threads, so that reads and writes keep the rest.
+    /// As [`ServerContext::run_blocking`], on only a few threads, so that reads and writes keep the rest.
     pub(super) async fn run_long_query<T: Send + 'static>(
         &self,
         query: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
@@ -108,7 +108,7 @@ impl Context {
             .await?)
     }
 
-    /// Whatever reads the disk belongs in [`Context::run_blocking`].
+    /// Whatever reads the disk belongs in [`ServerContext::run_blocking`].
     pub(super) fn queries(&self) -> &LocalQueries {
         &self.0.queries
     }

@@ -19,7 +19,7 @@ use weir_protocol::BranchRequest;
 use weir_sync::NodeState;
 
 use super::branch_events::{BranchPosition, create_cursor_error};
-use super::context::Context;
+use super::context::ServerContext;
 use super::request::Parameters;
 use super::response::{HttpResult, create_response};
 
@@ -44,7 +44,7 @@ pub(super) struct EventParameters {
 
 /// `GET /v1/events`
 pub(super) async fn stream_events(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Parameters(EventParameters { cursor, branch }): Parameters<EventParameters>,
     headers: HeaderMap,
 ) -> HttpResult {
@@ -78,7 +78,7 @@ pub(super) async fn stream_events(
 
 /// Runs [`find_start_position`]. A branch's cursor that the hub lacks although it shows the confirmed tips is invalid.
 async fn resolve_cursor(
-    context: &Context,
+    context: &ServerContext,
     branch: Option<String>,
     cursor: Option<String>,
 ) -> ApiResult<(Position, String)> {
@@ -109,7 +109,7 @@ async fn resolve_cursor(
 }
 
 /// Fails if the hub has no event after `position` and cannot receive one, so that the client moves to another hub.
-async fn require_event_source(context: &Context, position: &Position) -> ApiResult<()> {
+async fn require_event_source(context: &ServerContext, position: &Position) -> ApiResult<()> {
     let start_time = tokio::time::Instant::now();
     loop {
         let cause = match context.hub().shared().get_state() {
@@ -197,7 +197,7 @@ impl Position {
 }
 
 struct Subscription {
-    context: Context,
+    context: ServerContext,
     /// It is notified whenever a manifest becomes visible or a tip moves.
     visible_count: watch::Receiver<u64>,
     position: Position,

@@ -11,7 +11,7 @@ use weir_node::NodeError;
 use weir_node::fairness::{Client, JobPermit, PUSH_COST, REQUEST_COST};
 
 use super::access::Caller;
-use super::context::Context;
+use super::context::ServerContext;
 use super::response::HttpResult;
 
 /// The other side of a connection.
@@ -39,7 +39,7 @@ pub(super) async fn serve_peer<T>(address: String, connection: impl Future<Outpu
 
 /// Delays an authenticated request while its client is over its share, and refuses it if that takes too long.
 pub(super) async fn admit_request(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Extension(caller): Extension<Caller>,
     request: Request,
     next: Next,

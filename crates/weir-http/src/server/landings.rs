@@ -21,7 +21,7 @@ use weir_sync::{is_abandoned, select_landed_manifests};
 
 use super::access::Caller;
 use super::body::RequestBody;
-use super::context::Context;
+use super::context::ServerContext;
 use super::request::{NoParameters, Parameters, parse_json};
 use super::response::{HttpResult, create_json_response};
 
@@ -42,7 +42,7 @@ struct LandingDocument {
 
 /// `POST /v1/landings`
 pub(super) async fn post_landing(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Extension(caller): Extension<Caller>,
     _: Parameters<NoParameters>,
     mut body: RequestBody,
@@ -104,14 +104,14 @@ pub(super) async fn post_landing(
 
 /// `GET /v1/branches`
 pub(super) async fn list_branches(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     _: Parameters<NoParameters>,
 ) -> HttpResult {
     context.answer_query(LocalQueries::list_branches).await
 }
 
 async fn request_landing(
-    context: &Context,
+    context: &ServerContext,
     request: LandingRequest,
     timeout: Duration,
 ) -> ApiResult<LandingOutcome> {
@@ -121,7 +121,7 @@ async fn request_landing(
 }
 
 /// Fails unless the manifest `id`, which another hub may have acknowledged, becomes visible here soon.
-pub(super) async fn wait_for_source(context: &Context, id: Id) -> ApiResult<()> {
+pub(super) async fn wait_for_source(context: &ServerContext, id: Id) -> ApiResult<()> {
     context
         .wait_until_visible(id, Some(SOURCE_WAIT_SECONDS))
         .await?;
@@ -149,7 +149,7 @@ pub(super) fn describe_leader_error(error: NodeError) -> ApiError {
 /// Requests the landings of acknowledged `manifests`. Returns a record for each open one
 /// on a protected branch, unless a later one closes it.
 pub(super) async fn land_written_manifests(
-    context: &Context,
+    context: &ServerContext,
     manifests: Vec<WrittenManifest>,
     caller: &Caller,
 ) -> ApiResult<Vec<LandingRecord>> {
@@ -244,7 +244,7 @@ pub(super) async fn land_written_manifests(
 /// Returns the confirmed tip for each of `manifests` that its branch contains. The failure of a descendant's landing
 /// says nothing about these.
 async fn find_earlier_landings(
-    context: &Context,
+    context: &ServerContext,
     manifests: Vec<ManifestInfo>,
     deadline: Instant,
 ) -> ApiResult<HashMap<Id, Id>> {

@@ -14,7 +14,7 @@ use weir_protocol::{BranchRequest, BranchResponse, CheckState, Fence, Tag};
 use super::access::Caller;
 use super::arrival::ArrivalTime;
 use super::body::RequestBody;
-use super::context::Context;
+use super::context::ServerContext;
 use super::landings::{LANDING_TIMEOUT, describe_leader_error, wait_for_source};
 use super::request::{NoParameters, Parameters, PathId, parse_json};
 use super::response::{HttpResult, create_json_response};
@@ -37,7 +37,7 @@ struct CheckDocument {
 
 /// `GET /v1/tags`
 pub(super) async fn list_tags(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     _: Parameters<NoParameters>,
 ) -> HttpResult {
     context.answer_query(LocalQueries::list_tags).await
@@ -45,7 +45,7 @@ pub(super) async fn list_tags(
 
 /// `POST /v1/tags`
 pub(super) async fn post_tag(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Extension(caller): Extension<Caller>,
     _: Parameters<NoParameters>,
     mut body: RequestBody,
@@ -67,7 +67,7 @@ pub(super) async fn post_tag(
 
 /// `GET /v1/manifests/{id}/checks`
 pub(super) async fn list_checks(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Extension(caller): Extension<Caller>,
     PathId(id): PathId,
     _: Parameters<NoParameters>,
@@ -80,7 +80,7 @@ pub(super) async fn list_checks(
 
 /// `PUT /v1/manifests/{id}/checks/{name}`
 pub(super) async fn put_check(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Extension(caller): Extension<Caller>,
     PathId(id): PathId,
     _: Parameters<NoParameters>,
@@ -113,7 +113,7 @@ pub(super) async fn put_check(
 
 /// Fails if the check `name` has a result other than `state` on `id`. It may be newer than a request of age `delay`.
 async fn refuse_other_state(
-    context: &Context,
+    context: &ServerContext,
     caller: &Caller,
     id: Id,
     (name, state): (&str, CheckState),
@@ -137,7 +137,7 @@ async fn refuse_other_state(
 
 /// Sends the `request` of `caller` about the manifest `id`, once that is visible here.
 async fn ask_leader(
-    context: &Context,
+    context: &ServerContext,
     caller: &Caller,
     id: Id,
     mut request: BranchRequest,

@@ -41,7 +41,7 @@ use weir_node::{HttpHandler, HubHandle};
 pub(crate) use self::access::{BASIC_CHALLENGE, find_token};
 use self::arrival::{ArrivalTracker, PauseDetector};
 use self::connection::{CONNECTION, ConnectionState, TrackedStream};
-use self::context::Context;
+use self::context::ServerContext;
 pub(crate) use self::context::convert_join_error;
 use self::request::{NoParameters, Parameters};
 use self::response::{HttpError, create_response};
@@ -67,7 +67,7 @@ pub fn create_handler() -> HttpHandler {
         // Connections share caches and limits, until the hub reopens its store after a failed write.
         current.take_if(|(cached_hub, _)| !std::ptr::eq(cached_hub.store(), hub.store()));
         let (_, router) =
-            current.get_or_insert_with(|| (hub.clone(), create_router(Context::new(hub))));
+            current.get_or_insert_with(|| (hub.clone(), create_router(ServerContext::new(hub))));
         Box::pin(serve_connection(
             router.clone(),
             stream,
@@ -77,7 +77,7 @@ pub fn create_handler() -> HttpHandler {
     })
 }
 
-fn create_router(context: Context) -> Router {
+fn create_router(context: ServerContext) -> Router {
     let admission = from_fn_with_state(context.clone(), fairness::admit_request);
     let immutable_routes = Router::new()
         .route("/v1/blobs/{id}", get(reads::get_blob))

@@ -9,7 +9,7 @@ use weir_lib::{ApiError, ErrorCode};
 use weir_sync::NodeState;
 
 use super::access::{Caller, get_credentials};
-use super::context::Context;
+use super::context::ServerContext;
 use super::request::{NoParameters, Parameters};
 use super::response::{HttpResult, create_json_response, create_response};
 
@@ -17,7 +17,7 @@ const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0;
 
 /// `GET /v1/status`
 pub(super) async fn get_status(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     _: Parameters<NoParameters>,
 ) -> HttpResult {
     Ok(create_json_response(&context.get_status().await?))
@@ -25,7 +25,7 @@ pub(super) async fn get_status(
 
 /// `GET /v1/membership`: the hubs and the hashes of the tokens, for the administration commands.
 pub(super) async fn get_membership(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Extension(caller): Extension<Caller>,
     _: Parameters<NoParameters>,
 ) -> HttpResult {
@@ -36,7 +36,7 @@ pub(super) async fn get_membership(
 }
 
 /// `GET /metrics`
-pub(super) async fn get_metrics(State(context): State<Context>) -> HttpResult {
+pub(super) async fn get_metrics(State(context): State<ServerContext>) -> HttpResult {
     let metrics = context.hub().render_metrics().await?;
     Ok(create_response(METRICS_CONTENT_TYPE, metrics))
 }
@@ -44,7 +44,7 @@ pub(super) async fn get_metrics(State(context): State<Context>) -> HttpResult {
 /// Answers `GET /metrics` while the state machine is blocked, when the token check would refuse it and
 /// [`get_metrics`] would wait.
 pub(super) async fn report_stall(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -57,7 +57,7 @@ pub(super) async fn report_stall(
 }
 
 /// `GET /healthz`: 200 only while the hub acknowledges pushes. It needs no token, so it tells only the state.
-pub(super) async fn get_health(State(context): State<Context>) -> HttpResult {
+pub(super) async fn get_health(State(context): State<ServerContext>) -> HttpResult {
     let state = context.hub().shared().get_state();
     if context.hub().check_stall().is_err() {
         return Err(

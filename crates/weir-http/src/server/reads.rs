@@ -13,7 +13,7 @@ use weir_store::Presence;
 
 use super::archive::Archive;
 use super::content::create_content_response;
-use super::context::Context;
+use super::context::ServerContext;
 use super::request::{NoParameters, Parameters, PathId, deserialize_flag, deserialize_limit};
 use super::response::{HttpResult, create_stream_response};
 
@@ -81,7 +81,7 @@ struct VisibleManifest {
 
 /// `GET /v1/manifests/{id}`
 pub(super) async fn get_manifest(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     PathId(id): PathId,
     Parameters(WaitParameters { wait_seconds }): Parameters<WaitParameters>,
 ) -> HttpResult {
@@ -98,7 +98,7 @@ pub(super) async fn get_manifest(
 
 /// `GET /v1/manifests/{id}/files`
 pub(super) async fn list_files(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     PathId(id): PathId,
     Parameters(FilesParameters {
         wait_seconds,
@@ -114,7 +114,7 @@ pub(super) async fn list_files(
 
 /// `GET /v1/manifests/{id}/files/{path}`
 pub(super) async fn get_file(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     PathId(id): PathId,
     Parameters(WaitParameters { wait_seconds }): Parameters<WaitParameters>,
     uri: Uri,
@@ -130,7 +130,7 @@ pub(super) async fn get_file(
 
 /// `GET /v1/manifests/{id}/archive`
 pub(super) async fn get_archive(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     PathId(id): PathId,
     Parameters(WaitParameters { wait_seconds }): Parameters<WaitParameters>,
 ) -> HttpResult {
@@ -143,7 +143,7 @@ pub(super) async fn get_archive(
 
 /// `GET /v1/blobs/{id}`: a blob, or the whole file that a chunk list stands for.
 pub(super) async fn get_blob(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     PathId(id): PathId,
     _: Parameters<NoParameters>,
     headers: HeaderMap,
@@ -175,7 +175,7 @@ pub(super) async fn get_blob(
 
 /// `GET /v1/revision`
 pub(super) async fn resolve_revision(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Parameters(RevisionParameters { name }): Parameters<RevisionParameters>,
 ) -> HttpResult {
     context
@@ -185,7 +185,7 @@ pub(super) async fn resolve_revision(
 
 /// `GET /v1/timeline`
 pub(super) async fn list_timeline(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Parameters(TimelineParameters {
         start,
         path,
@@ -211,7 +211,7 @@ pub(super) async fn list_timeline(
 
 /// `GET /v1/leaves`
 pub(super) async fn list_heads(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Parameters(LeavesParameters {
         branch,
         open,
@@ -227,7 +227,7 @@ pub(super) async fn list_heads(
 
 /// `GET /v1/deferred`
 pub(super) async fn list_deferred(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Parameters(DeferredParameters { id, limit, cursor }): Parameters<DeferredParameters>,
 ) -> HttpResult {
     let (query, page) = (DeferredQuery { id }, PageRequest { limit, cursor });

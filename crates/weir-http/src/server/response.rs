@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde_json::json;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 
-use super::context::Context;
+use super::context::ServerContext;
 
 /// The result of a request handler.
 pub(super) type HttpResult<T = Response> = Result<T, HttpError>;
@@ -77,7 +77,7 @@ pub(super) fn create_json_response(document: &impl Serialize) -> Response {
 /// An error in the first two pieces is an error response. A later one aborts the connection before the final chunk,
 /// so that a client cannot take a partial body for a whole one.
 pub(super) async fn create_stream_response<I>(
-    context: Context,
+    context: ServerContext,
     content_type: &'static str,
     pieces: I,
 ) -> HttpResult

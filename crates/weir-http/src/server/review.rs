@@ -6,7 +6,7 @@ use weir_format::path::is_within;
 use weir_format::{Id, unescape_path, validate_branch, validate_path};
 use weir_lib::{ApiResult, Diff, DiffFormat, LocalQueries, MergeBaseResult, Queries};
 
-use super::context::Context;
+use super::context::ServerContext;
 use super::request::{Parameters, deserialize_flag};
 use super::response::{HttpResult, create_json_response};
 
@@ -48,7 +48,7 @@ pub(super) struct LandingStatusParameters {
 
 /// `GET /v1/diff`
 pub(super) async fn get_diff(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Parameters(parameters): Parameters<DiffParameters>,
 ) -> HttpResult {
     let compare = move |queries: &LocalQueries| {
@@ -72,7 +72,7 @@ pub(super) async fn get_diff(
 
 /// `GET /v1/merge-base`
 pub(super) async fn get_merge_base(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Parameters(parameters): Parameters<MergeBaseParameters>,
 ) -> HttpResult {
     let search = move |queries: &LocalQueries| {
@@ -86,7 +86,7 @@ pub(super) async fn get_merge_base(
 
 /// `GET /v1/landing-status`
 pub(super) async fn get_landing_status(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Parameters(LandingStatusParameters { source, branch }): Parameters<LandingStatusParameters>,
 ) -> HttpResult {
     validate_branch(&branch)?;
@@ -96,7 +96,7 @@ pub(super) async fn get_landing_status(
 
 /// `GET /v1/blame`
 pub(super) async fn get_blame(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Parameters(parameters): Parameters<BlameParameters>,
 ) -> HttpResult {
     if let Ok(id) = parameters.revision.parse() {

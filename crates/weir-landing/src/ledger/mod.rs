@@ -1,4 +1,4 @@
-//! The ledgers of tags and check results, as of one commit of the tip log (journal/ledgers.md).
+//! The ledgers of tags and check results, as of one commit of the tip log (journal/design/ledgers.md).
 
 mod lock;
 mod page;

@@ -14,7 +14,7 @@ use weir_store::{StoreOptions, StoreWriter};
 use super::*;
 
 struct Graph {
-    context: Context,
+    context: JobContext,
     sink: StoreSink,
     commit_count: i64,
 }
@@ -25,7 +25,7 @@ impl Graph {
             StoreWriter::open(Arc::new(MemoryDisk::new(1)), StoreOptions::for_leaf()).unwrap();
         let store = writer.store().clone();
         Self {
-            context: Context {
+            context: JobContext {
                 history: History::new(Arc::new(store.clone())),
                 store,
                 term: LandingTerm { epoch: 1, term: 1 },

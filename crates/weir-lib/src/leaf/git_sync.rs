@@ -25,8 +25,8 @@ use super::omitted_submodules::add_omitted_changes;
 use super::store_links::protect_unpushed_commits;
 use crate::operations::UnlandedCommit;
 use crate::operations::branch::check_branch_choice;
-use crate::operations::rewound_commits::{cancel_rewound_commits, restore_rewound_commits};
-use crate::operations::suspended_land::SuspendedLand;
+use crate::tree_state::rewound_commits::{cancel_rewound_commits, restore_rewound_commits};
+use crate::tree_state::suspended_land::SuspendedLand;
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 
 /// What a command does to a working tree.
@@ -99,8 +99,8 @@ pub(super) fn run_synchronized<T>(
     session: &Session,
     context: &Context,
     access: TreeAccess,
-    (tree, tree_context): (&WorkingTree, weir_worktree::Context<'_>),
-    operation: impl FnOnce(weir_worktree::Context<'_>) -> ApiResult<T>,
+    (tree, tree_context): (&WorkingTree, weir_worktree::TreeContext<'_>),
+    operation: impl FnOnce(weir_worktree::TreeContext<'_>) -> ApiResult<T>,
 ) -> ApiResult<T> {
     let entry = session.leaf.git_directories.get_entry(session.tree_root);
     let mut guard = tree_context.measure("lock", || entry.directory.lock());
@@ -159,7 +159,7 @@ pub(super) fn run_synchronized<T>(
             session,
         )?);
     }
-    let result = operation(weir_worktree::Context {
+    let result = operation(weir_worktree::TreeContext {
         git: git.as_ref(),
         ..tree_context
     });
@@ -187,7 +187,7 @@ pub(super) fn run_synchronized<T>(
 fn build_git_state<'a>(
     directory: &'a GitDirectory,
     access: TreeAccess,
-    (tree, tree_context): (&WorkingTree, weir_worktree::Context<'_>),
+    (tree, tree_context): (&WorkingTree, weir_worktree::TreeContext<'_>),
     session: &Session,
 ) -> ApiResult<GitState<'a>> {
     let index = directory.get_index_state();
@@ -274,12 +274,12 @@ fn reset_index_state(
     directory: &mut GitDirectory,
     access: TreeAccess,
     tree: &WorkingTree,
-    tree_context: weir_worktree::Context<'_>,
+    tree_context: weir_worktree::TreeContext<'_>,
     session: &Session,
 ) -> ApiResult<()> {
     let mut forced_paths = Vec::new();
     if access != TreeAccess::Overwrite && !directory.get_index_state().added_files.is_empty() {
-        forced_paths = tree.list_forced_paths(weir_worktree::Context {
+        forced_paths = tree.list_forced_paths(weir_worktree::TreeContext {
             git: Some(&build_git_state(
                 directory,
                 TreeAccess::Read,
@@ -319,7 +319,7 @@ fn invalidate_git_directory(session: &Session, context: &Context) -> ApiResult<(
 fn follow_git(
     directory: &mut GitDirectory,
     tree: &WorkingTree,
-    tree_context: weir_worktree::Context<'_>,
+    tree_context: weir_worktree::TreeContext<'_>,
     session: &Session,
     context: &Context,
 ) -> ApiResult<()> {
@@ -447,7 +447,7 @@ pub(crate) fn require_no_private_commits(session: &Session, context: &Context) -
             return Ok(Vec::new());
         };
         let mut changes = tree
-            .get_status(weir_worktree::Context {
+            .get_status(weir_worktree::TreeContext {
                 git: None,
                 ..tree_context
             })?

@@ -14,10 +14,10 @@ use weir_sync::{Request, Response};
 use weir_worktree::TreeState;
 
 use super::{Leaf, OutboxSink, Session};
-use crate::operations::pick_description::PickDescription;
 use crate::operations::reclone::list_latest_writes;
-use crate::operations::verified_tips::VerifiedTips;
 use crate::operations::{DEFAULT_BRANCH, build_leaf_query_config, is_awaiting_landing};
+use crate::tree_state::pick_description::PickDescription;
+use crate::tree_state::verified_tips::VerifiedTips;
 use crate::{ApiError, ApiResult, ErrorCode, HubClient, Queries};
 
 /// The directory, in the leaf's, through which its working trees share packs.
@@ -55,7 +55,7 @@ pub(super) fn count_tracked_files(tree_root: &Path, leaf: &Leaf) -> ApiResult<us
     let state = leaf
         .trees
         .open_tree(tree_root)?
-        .get_state(weir_worktree::Context::new(history, &sink))?;
+        .get_state(weir_worktree::TreeContext::new(history, &sink))?;
     Ok(history.load_tree(state.id)?.iterate_files().count())
 }
 
@@ -72,7 +72,7 @@ pub(super) fn update_git_directory(
     let status = leaf
         .trees
         .open_tree(tree_root)?
-        .get_status(weir_worktree::Context::new(history, &sink))?;
+        .get_status(weir_worktree::TreeContext::new(history, &sink))?;
     let merges = status.state.merge.iter();
     let ref_version = read_ref_version(&status.state.branch, leaf)?;
     let tags = list_visible_tags(Instant::now() + fetch_timeout, leaf)?;

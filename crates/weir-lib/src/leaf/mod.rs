@@ -38,7 +38,7 @@ pub(crate) use self::wait::WithoutMajority;
 use crate::context::Context;
 use crate::location::{LeafLock, is_trusted_user};
 use crate::operations::{DEFAULT_BRANCH, migrate_unlanded_commits};
-use crate::{ApiError, ApiResult, ErrorCode, HubClient, LocalQueries, PathContext};
+use crate::{ApiError, ApiResult, ErrorCode, HubClient, LocalQueries, PathContext, StoreCatalog};
 
 /// The store, network connection and working trees of one leaf.
 pub struct Leaf {
@@ -52,6 +52,8 @@ pub struct Leaf {
     pub git_directories: GitDirectories,
     /// The queries of the local store.
     pub queries: LocalQueries,
+    /// The store, as the git bridge reads it.
+    pub catalog: StoreCatalog,
     /// The store and the connection to the cluster.
     pub node: LeafHandle,
     /// The error of every operation but a query, if this process may only read the leaf.
@@ -134,6 +136,7 @@ impl Leaf {
             connectivity,
             trees,
             queries: LocalQueries::new(node.store().clone(), history, node.shared().clone()),
+            catalog: StoreCatalog(node.store().clone()),
             node,
             is_stopping: AtomicBool::new(false),
         };

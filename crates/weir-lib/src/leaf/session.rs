@@ -57,7 +57,7 @@ impl<'a> Session<'a> {
         &self,
         context: &Context,
         progress_label: &'static str,
-        operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<T>,
+        operation: impl FnOnce(&WorkingTree, weir_worktree::TreeContext<'_>) -> weir_worktree::Result<T>,
     ) -> ApiResult<T> {
         self.access_tree(context, progress_label, TreeAccess::Write, operation)
     }
@@ -66,7 +66,7 @@ impl<'a> Session<'a> {
     pub fn read_tree<T>(
         &self,
         context: &Context,
-        operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<T>,
+        operation: impl FnOnce(&WorkingTree, weir_worktree::TreeContext<'_>) -> weir_worktree::Result<T>,
     ) -> ApiResult<T> {
         self.access_tree(context, "Reading files", TreeAccess::Read, operation)
     }
@@ -76,7 +76,7 @@ impl<'a> Session<'a> {
         context: &Context,
         progress_label: &'static str,
         access: TreeAccess,
-        operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<T>,
+        operation: impl FnOnce(&WorkingTree, weir_worktree::TreeContext<'_>) -> weir_worktree::Result<T>,
     ) -> ApiResult<T> {
         let foreign_mounts = context.get_caller().check_tree_access(self.tree_root)?;
         let foreign_paths: Vec<_> = foreign_mounts
@@ -84,7 +84,7 @@ impl<'a> Session<'a> {
             .map(|path| path.as_os_str().as_bytes().to_vec())
             .collect();
         self.run_on_tree(context, progress_label, access, |tree, tree_context| {
-            let tree_context = weir_worktree::Context {
+            let tree_context = weir_worktree::TreeContext {
                 foreign_paths: &foreign_paths,
                 ..tree_context
             };
@@ -110,7 +110,7 @@ impl<'a> Session<'a> {
         context: &Context,
         progress_label: &'static str,
         access: TreeAccess,
-        operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> ApiResult<T>,
+        operation: impl FnOnce(&WorkingTree, weir_worktree::TreeContext<'_>) -> ApiResult<T>,
     ) -> ApiResult<T> {
         let tree = self.leaf.trees.open_tree(self.tree_root)?;
         let progress = Progress::start(context, progress_label);
@@ -122,12 +122,12 @@ impl<'a> Session<'a> {
             }
         };
         let sink = CommitMarker(self);
-        let tree_context = weir_worktree::Context {
+        let tree_context = weir_worktree::TreeContext {
             caller: Some(&context.environment.tree_caller),
             warnings: Some(&record_warning),
             progress: Some(&update_progress),
             timings: Some(&self.tree_timings),
-            ..weir_worktree::Context::new(self.leaf.queries.history(), &sink)
+            ..weir_worktree::TreeContext::new(self.leaf.queries.history(), &sink)
         };
         let result = run_synchronized(
             self,

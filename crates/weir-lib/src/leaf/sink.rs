@@ -17,7 +17,7 @@ const MAX_WRITE_CONTENT_BYTES: usize = 4 << 20;
 /// With this many writes awaiting their fsync, writers block.
 const MAX_PENDING_WRITE_COUNT: usize = 16;
 /// A write ends before the record that would take its payload past this. Every node fsyncs a write whole, and small
-/// pushes wait for that (journal/large-pushes.md).
+/// pushes wait for that (journal/design/large-pushes.md).
 const MAX_WRITE_PAYLOAD_BYTES: usize = 1 << 20;
 
 /// Groups one command's records into writes. Threads that fill a write also verify it, in parallel.

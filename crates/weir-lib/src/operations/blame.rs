@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::hub_queries::ask_hubs;
-use super::revision::{CURRENT_REVISION, resolve_revision};
 use super::{Access, Operation};
+use crate::history::hub_queries::ask_hubs;
+use crate::history::revision::{CURRENT_REVISION, resolve_revision};
 use crate::{ApiResult, BlameResult, Context, ErrorCode, LocalPath, Session};
 
 /// Finds the commit that last changed each line of a file. A scoped leaf asks a hub if it lacks history.

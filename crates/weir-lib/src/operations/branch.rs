@@ -10,9 +10,9 @@ use weir_node::{Connectivity, LEAF_DIRECTORY};
 use weir_os::files::allow_absence;
 use weir_protocol::BranchRecord;
 
-use super::history::find_or_fetch_merge_bases;
-use super::revision::{CURRENT_REVISION, split_ancestor_suffix};
 use super::{Access, DEFAULT_BRANCH, Operation};
+use crate::history::fetch::find_or_fetch_merge_bases;
+use crate::history::revision::{CURRENT_REVISION, split_ancestor_suffix};
 use crate::local::{is_qualified_tag, strip_branch_prefix};
 use crate::text::{escape_text, format_count};
 use crate::{ApiError, ApiResult, BranchList, Context, ErrorCode, PathContext, Session};
@@ -58,7 +58,7 @@ pub(super) fn refresh_tips(session: &Session, context: &Context) -> ApiResult<()
 /// Fetches what the leaf needs to answer for `branch`: its newest known tip or, on a scoped leaf, the
 /// hub's heads. Without a hub, a leaf that has some of the branch says that it may be outdated, and
 /// one that has none of it fails.
-pub(super) fn refresh_branch(branch: &str, session: &Session, context: &Context) -> ApiResult<()> {
+pub(crate) fn refresh_branch(branch: &str, session: &Session, context: &Context) -> ApiResult<()> {
     let leaf = session.leaf;
     if validate_branch(branch).is_err() {
         return Ok(());
@@ -268,7 +268,7 @@ pub(super) fn is_in_protected_branch(
 }
 
 /// Returns whether `id` is `ancestor` or descends from it.
-pub(super) fn is_ancestor(
+pub(crate) fn is_ancestor(
     ancestor: Id,
     id: Id,
     session: &Session,

@@ -6,8 +6,8 @@ use std::os::unix::ffi::OsStrExt;
 use serde::{Deserialize, Serialize};
 use weir_format::{escape_path, unescape_path};
 
-use super::revision::resolve_revision;
 use super::{Access, Operation};
+use crate::history::revision::resolve_revision;
 use crate::json_content::JsonContent;
 use crate::{ApiResult, Context, Encoding, ErrorCode, LocalPath, Revision, Session};
 

@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_protocol::{BranchRequest, BranchResponse, CheckResult, CheckState};
 
-use super::record::OperationRecord;
-use super::repeat::run_with_first_target;
-use super::revision::{CURRENT_REVISION, wait_for_revision};
 use super::{Access, Operation};
+use crate::history::revision::{CURRENT_REVISION, wait_for_revision};
 use crate::records::format_unix_time;
+use crate::tree_state::record::OperationRecord;
+use crate::tree_state::repeat::run_with_first_target;
 use crate::{ApiResult, Context, ErrorCode, Session};
 
 /// Records the result of a check, in place of any earlier one. The leaf's token must have been made for that check.

@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use super::branch::check_branch_choice;
-use super::lost_commit::leave_lost_commit;
-use super::record::OperationRecord;
-use super::revision::{CURRENT_REVISION, is_relative_to_current, wait_for_revision};
-use super::unlanded::list_unlanded_commits;
 use super::{Access, Operation, build_usage_error};
 use crate::context::Context;
+use crate::history::revision::{CURRENT_REVISION, is_relative_to_current, wait_for_revision};
 use crate::leaf::{Session, TreeAccess};
 use crate::text::escape_text;
+use crate::tree_state::lost_commit::leave_lost_commit;
+use crate::tree_state::record::OperationRecord;
+use crate::tree_state::unlanded::list_unlanded_commits;
 use crate::{ApiResult, Revision, Timings};
 
 /// Updates the working tree to a revision, or names the branch of the next commits.

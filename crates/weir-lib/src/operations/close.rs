@@ -9,11 +9,11 @@ use weir_sync::is_landing_head;
 
 use super::branch::{refresh_branch, release_branch_name};
 use super::outcome::{CommitOutcome, CommitResult};
-use super::record::OperationRecord;
-use super::revision::{CURRENT_REVISION, wait_for_revision};
 use super::{Access, Operation};
 use crate::context::Context;
+use crate::history::revision::{CURRENT_REVISION, wait_for_revision};
 use crate::leaf::Session;
+use crate::tree_state::record::OperationRecord;
 use crate::{ApiError, ApiResult, ErrorCode, Revision};
 
 /// Retires a head. Closing a head again returns the manifest that closed it.

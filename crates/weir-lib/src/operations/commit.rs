@@ -7,16 +7,16 @@ use weir_format::Id;
 use weir_format::path::is_within;
 
 use super::branch::{check_branch_choice, check_branch_name};
-use super::history::{load_merge_bases, use_tree_with_history};
 use super::new_directory::is_incomplete;
 use super::outcome::{CommitOutcome, CommitResult};
-use super::pick_description::PickDescription;
-use super::record::{Attempt, OperationRecord};
-use super::repeat::{is_result_in_use, load_outcome};
 use super::status::ChangeRecord;
 use super::{Access, Operation, check_message};
 use crate::context::Context;
+use crate::history::fetch::{load_merge_bases, use_tree_with_history};
 use crate::leaf::{Session, TreeAccess};
+use crate::tree_state::pick_description::PickDescription;
+use crate::tree_state::record::{Attempt, OperationRecord};
+use crate::tree_state::repeat::{is_result_in_use, load_outcome};
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
 
 /// Lists what a [`CommitRequest`] would commit, and stores nothing.

@@ -14,8 +14,8 @@ use weir_format::{Id, Reference};
 use weir_history::{Change, History};
 
 use super::merge_base::{find_merge_base, split_range};
-use super::revision::resolve_revision;
 use super::{Access, Operation};
+use crate::history::revision::resolve_revision;
 use crate::{ApiResult, Context, Diff, DiffFormat, DiffResult, DiffSource, LocalPath, Session};
 
 /// What `diff` and `show` print of a difference.

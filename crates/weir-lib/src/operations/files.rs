@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::revision::resolve_revision;
 use super::{Access, Operation};
+use crate::history::revision::resolve_revision;
 use crate::{ApiResult, Context, FilesPage, PageRequest, Revision, Session};
 
 /// Lists one page of a revision's files.

@@ -12,10 +12,10 @@ use weir_history::{History, RecordSink};
 
 use super::branch::refresh_tips;
 use super::push::{PushResult, push_and_land};
-use super::unlanded::UnlandedSet;
 use super::{Access, Operation};
 use crate::json_content::JsonContent;
 use crate::progress::Progress;
+use crate::tree_state::unlanded::UnlandedSet;
 use crate::{ApiError, ApiResult, Context, Encoding, ErrorCode, LocalPath, Session};
 
 const STREAM_BUFFER_BYTES: usize = 256 << 10;
@@ -34,7 +34,7 @@ pub struct LeafStore<'a> {
 impl<'a> From<&'a Session<'a>> for LeafStore<'a> {
     fn from(session: &'a Session<'a>) -> Self {
         Self {
-            catalog: session.leaf.node.store(),
+            catalog: &session.leaf.catalog,
             history: session.leaf.queries.history(),
             sink: &session.sink,
         }

@@ -11,17 +11,17 @@ use weir_sync::{Request, is_abandoned};
 use weir_worktree::{CheckoutRequest, MergeCommit, MergeRequest, TreeState};
 
 use super::branch::{check_branch_name, is_in_protected_branch, release_branch_name};
-use super::history::merge_with_history;
-use super::landing_message::{find_landing_message, save_landing_message};
 use super::merge::build_conflict_error;
 use super::outcome::CommitResult;
 use super::push::report_unneeded_landing;
-use super::record::OperationRecord;
-use super::revision::require_current_id;
 use super::status::require_clean_tree;
-use super::unlanded::UnlandedSet;
 use super::{Access, DEFAULT_BRANCH, Operation, check_message};
+use crate::history::fetch::merge_with_history;
+use crate::history::revision::require_current_id;
 use crate::leaf::{TreeAccess, WithoutMajority};
+use crate::tree_state::landing_message::{find_landing_message, save_landing_message};
+use crate::tree_state::record::OperationRecord;
+use crate::tree_state::unlanded::UnlandedSet;
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
 /// Pushes the checked-out commit, and has the hubs merge it into the tip of a branch, which is

@@ -8,10 +8,10 @@ use weir_format::{Id, escape_path};
 
 use self::cursor::LogCursor;
 use self::scoped_range::ScopedRange;
-use super::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use super::merge_base::split_range;
-use super::revision::resolve_revision;
 use super::{Access, Operation};
+use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
+use crate::history::revision::resolve_revision;
 use crate::{
     ApiError, ApiResult, Context, ErrorCode, LocalPath, LogPage, LogQuery, PageRequest, Queries,
     Revision, Session,

@@ -8,17 +8,17 @@ use weir_history::Conflict;
 use weir_worktree::{MergeCommit, MergeOutcome};
 
 use super::branch::check_heads_are_related;
-use super::head_selection::select_heads;
-use super::history::merge_with_history;
 use super::outcome::{CommitOutcome, CommitResult};
-use super::record::OperationRecord;
-use super::repeat::{Repeat, ResolvedCommand, classify_repeat, load_outcome};
-use super::revision::wait_for_revision;
 use super::status::{ConflictRecord, format_conflicts};
 use super::{Access, Operation, build_usage_error, check_message};
 use crate::context::Context;
+use crate::history::fetch::merge_with_history;
+use crate::history::head_selection::select_heads;
+use crate::history::revision::wait_for_revision;
 use crate::leaf::Session;
 use crate::text::format_count;
+use crate::tree_state::record::OperationRecord;
+use crate::tree_state::repeat::{Repeat, ResolvedCommand, classify_repeat, load_outcome};
 use crate::{ApiError, ApiResult, ErrorCode};
 
 /// The most conflicts in the error's message. Its `conflicts` field has all of them.

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
-use super::history::find_or_fetch_merge_bases;
-use super::revision::{CURRENT_REVISION, resolve_revision};
 use super::{Access, Operation};
+use crate::history::fetch::find_or_fetch_merge_bases;
+use crate::history::revision::{CURRENT_REVISION, resolve_revision};
 use crate::{ApiResult, Context, ErrorCode, MergeBaseResult, Queries, Revision, Session};
 
 /// Finds the best common ancestors of two revisions. A scoped leaf asks its hub if it lacks history.

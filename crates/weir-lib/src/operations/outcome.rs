@@ -8,14 +8,14 @@ use weir_protocol::{LandingKind, LandingRequest};
 
 use super::land::land_or_merge;
 use super::push::{LandingRecord, LandingReport, land_pushed_commit};
-use super::record::OperationRecord;
 use super::status::ConflictRecord;
-use super::unlanded::{UnlandedCommit, UnlandedSet};
 use crate::context::Context;
 use crate::leaf::Session;
 use crate::leaf::commit_marker::CommitMarker;
 use crate::records::to_microseconds;
 use crate::text::escape_text;
+use crate::tree_state::record::OperationRecord;
+use crate::tree_state::unlanded::{UnlandedCommit, UnlandedSet};
 use crate::{ApiError, ApiResult, ErrorCode, Timings};
 
 /// The manifest that an operation has committed.
@@ -220,7 +220,7 @@ fn record_unlanded(
         && (push || session.leaf.queries.find_tip(branch)? != Some(manifest.id()))
     {
         if unlanded.list()?.is_empty() {
-            super::rewound_commits::prune_superseded_commits(session)?;
+            crate::tree_state::rewound_commits::prune_superseded_commits(session)?;
         }
         unlanded.insert(manifest.id(), branch)?;
         needs_sync = true;

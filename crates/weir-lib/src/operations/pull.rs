@@ -5,9 +5,9 @@ use weir_node::PendingRequest;
 use weir_protocol::BranchRequest;
 use weir_sync::{NodeState, Request};
 
-use super::verified_tips::VerifiedTips;
 use super::{Access, Operation};
 use crate::text::escape_text;
+use crate::tree_state::verified_tips::VerifiedTips;
 use crate::{ApiResult, Context, Session, VisibleSummary};
 
 /// Waits until this leaf has all that its hub has now, and confirms the tips.

@@ -5,15 +5,15 @@ use weir_format::{Id, escape_path};
 use weir_protocol::{LandingKind, LandingOutcome, LandingRequest};
 
 use super::imported_tags::create_queued_tags;
-use super::landing_log::{log_landing, queue_lost_landings};
-use super::landing_message::find_landing_message;
-use super::lost_commit::check_commit_is_stored;
-use super::record::OperationRecord;
-use super::rewound_commits::follow_git_rewinds;
-use super::unlanded::{UnlandedCommit, UnlandedSet, find_unlanded_fast_forward};
 use super::{Access, Operation};
 use crate::leaf::WithoutMajority;
 use crate::text::{escape_text, format_count};
+use crate::tree_state::landing_log::{log_landing, queue_lost_landings};
+use crate::tree_state::landing_message::find_landing_message;
+use crate::tree_state::lost_commit::check_commit_is_stored;
+use crate::tree_state::record::OperationRecord;
+use crate::tree_state::rewound_commits::follow_git_rewinds;
+use crate::tree_state::unlanded::{UnlandedCommit, UnlandedSet, find_unlanded_fast_forward};
 use crate::{ApiResult, Context, Session};
 
 /// Waits until every local commit is acknowledged by two hubs. Then lands the commits that this working

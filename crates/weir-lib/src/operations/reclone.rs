@@ -29,10 +29,10 @@ use weir_worktree::mount::is_mounted_tree;
 
 use self::lost_manifests::{create_lag_error, push_lost_manifests};
 use self::own_commits::OwnCommits;
-use super::history::fetch_merge_history;
-use super::hub_queries::{HUB_TIMEOUT, build_leaf_query_config};
-use super::unlanded::UnlandedSet;
+use crate::history::fetch::fetch_merge_history;
+use crate::history::hub_queries::{HUB_TIMEOUT, build_leaf_query_config};
 use crate::location::LeafLock;
+use crate::tree_state::unlanded::UnlandedSet;
 use crate::{
     ApiError, ApiResult, Context, ErrorCode, HubClient, Leaf, PathContext, Queries, Session,
 };
@@ -407,7 +407,7 @@ impl RetainedSet {
             }
             if is_mounted_tree(root)? {
                 let tree_context =
-                    weir_worktree::Context::new(leaf.queries.history(), &session.sink);
+                    weir_worktree::TreeContext::new(leaf.queries.history(), &session.sink);
                 retained.contents.extend(
                     leaf.trees
                         .open_tree(root)?

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
-use super::revision::wait_for_revision;
 use super::{Access, Operation, build_usage_error};
+use crate::history::revision::wait_for_revision;
 use crate::{ApiResult, Context, LocalPath, Session};
 
 /// Discards the working tree's changes to paths, or takes them from another revision.

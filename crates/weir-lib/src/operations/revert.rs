@@ -9,17 +9,17 @@ use weir_sync::Request;
 use weir_worktree::Description;
 
 use super::branch::is_ancestor;
-use super::history::{find_or_fetch_merge_bases, run_with_history};
 use super::log::read_leaf_page;
 use super::merge::{find_pending_outcome, require_commit};
 use super::outcome::CommitResult;
-use super::pick_description::PickDescription;
-use super::record::OperationRecord;
-use super::repeat::{Repeat, ResolvedCommand, classify_repeat, load_outcome};
-use super::revision::wait_for_revision;
 use super::{Access, DEFAULT_BRANCH, Operation, check_message};
 use crate::context::Context;
+use crate::history::fetch::{find_or_fetch_merge_bases, run_with_history};
+use crate::history::revision::wait_for_revision;
 use crate::leaf::Session;
+use crate::tree_state::pick_description::PickDescription;
+use crate::tree_state::record::OperationRecord;
+use crate::tree_state::repeat::{Repeat, ResolvedCommand, classify_repeat, load_outcome};
 use crate::{ApiError, ApiResult, ErrorCode, LogQuery, PageRequest};
 
 /// Commits the inverse of a revision's changes.

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use super::diff::{DiffOptions, DiffPrinter};
-use super::revision::{CURRENT_REVISION, resolve_revision};
 use super::{Access, Operation};
+use crate::history::revision::{CURRENT_REVISION, resolve_revision};
 use crate::{ApiResult, Context, DiffResult, ErrorCode, ManifestRecord, Session};
 
 /// Describes a revision and its changes. A merge is compared with `REV^`, or with its first parent

@@ -36,7 +36,7 @@ pub(crate) fn stage_during_download(
     let stage_files = || {
         let id = repository.wait_for_manifest(expected)?;
         let history = History::new(repository.clone());
-        let context = weir_worktree::Context::new(&history, sink);
+        let context = weir_worktree::TreeContext::new(&history, sink);
         StagedCheckout::write(root, context, id)
             .inspect_err(|error| tracing::info!(%error, "cannot stage the checkout"))
             .ok()

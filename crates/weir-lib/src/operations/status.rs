@@ -7,9 +7,9 @@ use weir_node::Connectivity;
 use weir_sync::{NodeState, Scope};
 use weir_worktree::{PathChange, Status, Warning, WarningKind};
 
-use super::unlanded::{UnlandedCommit, list_unlanded_commits};
 use super::{Access, Operation};
 use crate::text::{escape_text, format_count};
+use crate::tree_state::unlanded::{UnlandedCommit, list_unlanded_commits};
 use crate::{ApiError, ApiResult, Context, ErrorCode, HubStatus, Session, VisibleSummary};
 
 /// Describes the working tree, the leaf's store and its connection.

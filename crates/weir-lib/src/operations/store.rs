@@ -110,6 +110,7 @@ impl Operation for StoreRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<StoreResult> {
         let store = session.leaf.node.store();
+        let catalog = &session.leaf.catalog;
         let mut result = StoreResult::default();
         match *self {
             Self::ReadArtifact(reference) => {
@@ -156,10 +157,10 @@ impl Operation for StoreRequest {
                 result.heads = heads.into_iter().map(SerializedHead).collect();
             }
             Self::FindImported(ref git_ids) => {
-                result.imported_ids = Catalog::find_imported(store, git_ids)?
+                result.imported_ids = catalog.find_imported(git_ids)?
             }
             Self::ListImportedRoots => result.git_ids = store.list_imported_roots()?,
-            Self::FindByTime(ref query) => result.ids = store.find_by_time(query)?,
+            Self::FindByTime(ref query) => result.ids = catalog.find_by_time(query)?,
             Self::ListBranchRecords => {
                 refresh_tips(session, context)?;
                 for record in weir_sync::list_branch_records(store)? {
@@ -170,8 +171,8 @@ impl Operation for StoreRequest {
             }
             Self::ListTags => context
                 .get_output()
-                .write_all(&encode_tags(&store.list_tags()?))?,
-            Self::GetTagsVersion => result.ids.extend(store.get_tags_version()?),
+                .write_all(&encode_tags(&catalog.list_tags()?))?,
+            Self::GetTagsVersion => result.ids.extend(catalog.get_tags_version()?),
             Self::QueueTags(ref encoded_tags) => queue_tags(encoded_tags, session)?,
             Self::ListHubs => result.hubs = session.leaf.node.get_config().hubs,
             Self::WriteRecords => {

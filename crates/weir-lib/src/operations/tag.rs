@@ -8,12 +8,12 @@ use weir_node::Connectivity;
 use weir_protocol::{BranchRequest, BranchResponse, Tag, TagOutcome};
 
 use super::branch::{check_name_has_no_credential, refresh_branch};
-use super::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use super::reclone::list_unpushed_manifests;
-use super::record::OperationRecord;
-use super::repeat::run_with_first_target;
-use super::revision::{CURRENT_REVISION, wait_for_revision};
 use super::{Access, Operation};
+use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
+use crate::history::revision::{CURRENT_REVISION, wait_for_revision};
+use crate::tree_state::record::OperationRecord;
+use crate::tree_state::repeat::run_with_first_target;
 use crate::{
     ApiError, ApiResult, Context, ErrorCode, HubClient, LocalQueries, Queries, Session, TagList,
 };

@@ -13,14 +13,14 @@ use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed,
 use super::branch::find_start_revision;
 use super::checkout::update_tree;
 use super::new_directory::NewDirectory;
-use super::revision::wait_for_revision;
 use super::status::require_clean_tree;
-use super::unlanded::{UnlandedSet, list_unlanded_commits};
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
 use crate::error::PathContext;
+use crate::history::revision::wait_for_revision;
 use crate::leaf::{Leaf, Session, create_git_directory, require_no_private_commits};
 use crate::text::format_count;
+use crate::tree_state::unlanded::{UnlandedSet, list_unlanded_commits};
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
 
 /// Creates another working tree on this leaf's store.

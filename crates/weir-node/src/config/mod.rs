@@ -1,4 +1,4 @@
-//! The configuration files of clients, hubs and administrators. docs/deployment.md lists their keys.
+//! The configuration files of clients, hubs and administrators. docs/reference/deployment.md lists their keys.
 //!
 //! Each file is self-contained, so deploying a node means copying one file.
 

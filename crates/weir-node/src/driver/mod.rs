@@ -162,7 +162,7 @@ impl<M: StateMachine> Driver<M> {
             self.run_iteration(&mut received, &mut actions);
             self.start_writes(&events);
             // A hub publishes a frame in the poll after the one that starts the next flush. Its acknowledgements
-            // must not wait for the connections' tasks and new events (journal/small-push-throughput.md).
+            // must not wait for the connections' tasks and new events (journal/design/small-push-throughput.md).
             if self.machine.get_next_timeout() <= self.start_time.elapsed() {
                 self.run_iteration(&mut received, &mut actions);
                 self.start_writes(&events);

@@ -1,7 +1,7 @@
 //! The frames that a connection has yet to send.
 //!
 //! One future writes them, and either of two threads may poll it: the connection's task, or an idle driver.
-//! The second saves a thread switch for each message (journal/small-push-throughput.md).
+//! The second saves a thread switch for each message (journal/design/small-push-throughput.md).
 
 use std::collections::VecDeque;
 use std::future::poll_fn;

@@ -1,5 +1,5 @@
 //! A thread for one future. A hub's state machine then keeps its core's cache, and never delays the connection
-//! tasks that it wakes (journal/small-push-throughput.md).
+//! tasks that it wakes (journal/design/small-push-throughput.md).
 
 use tokio::sync::oneshot;
 

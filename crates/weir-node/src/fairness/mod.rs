@@ -1,4 +1,4 @@
-//! Shares a hub's time between its clients (journal/fairness.md).
+//! Shares a hub's time between its clients (journal/design/fairness.md).
 //!
 //! A client is a token and a name. Within its [`Allowance`], its work starts at once. Any further work waits for the
 //! [`SharedBudget`], which tokens get in turn, and the clients of one token in turn. So however much some clients ask

@@ -157,8 +157,8 @@ pub(super) fn decode_message(body: &Bytes) -> Result<Message, SyncError> {
             request_id: read_request_id(reader)?,
             references: read_references(reader)?,
         },
-        39 => Message::RequestHubRecords,
-        40 => Message::HubRecords(read_list(reader, |reader| {
+        39 => Message::RequestAdminRecords,
+        40 => Message::AdminRecords(read_list(reader, |reader| {
             Ok(body.slice_ref(reader.read_bytes("admin record", body.len())?))
         })?),
         41 => Message::FetchDeltas {

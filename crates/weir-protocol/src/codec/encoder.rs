@@ -247,8 +247,8 @@ pub(super) fn write_fields(message: &Message, output: &mut Vec<u8>) {
             write_varint(output, *request_id);
             write_list(output, patches, |output, patch| patch.write_to(output));
         }
-        Message::RequestHubRecords => output.push(39),
-        Message::HubRecords(records) => {
+        Message::RequestAdminRecords => output.push(39),
+        Message::AdminRecords(records) => {
             output.push(40);
             write_list(output, records, |output, record| {
                 write_bytes(output, record)

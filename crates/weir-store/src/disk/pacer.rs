@@ -1,7 +1,7 @@
 //! Keeps long sequences of I/O just below the rate at which the device queues them, so that pushes find no queue.
 //!
 //! The kernel's I/O priorities cannot do this: a cloud disk's limits are enforced behind the guest's scheduler.
-//! The rate is found by probing, as a congestion window is. journal/disk-pacing.md has the measurements.
+//! The rate is found by probing, as a congestion window is. journal/design/disk-pacing.md has the measurements.
 
 use std::time::{Duration, Instant};
 

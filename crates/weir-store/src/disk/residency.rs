@@ -23,7 +23,7 @@ const MAX_MEMOIZED_BYTES: u64 = 64 << 10;
 const PAGE_BYTES: u64 = 4096;
 
 /// Hashes of a file, a range of pages and a time, each in the slot that it selects. The system calls took a tenth of a
-/// warm hub's CPU time (journal/cold-reads.md).
+/// warm hub's CPU time (journal/design/cold-reads.md).
 static RECENT_RANGES: [AtomicU64; 1 << 16] = [const { AtomicU64::new(0) }; 1 << 16];
 static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
 

@@ -3,7 +3,7 @@
 //! An artifact is closed when it is durable and all its references are closed. Until then it is
 //! deferred, and watches a window of at most [`WATCH_WINDOW_SIZE`] references that are not closed.
 //! An arrival touches only its watchers. When a window empties, the artifact is loaded again and
-//! the scan of its references continues. journal/deferred-set.md compares the alternatives.
+//! the scan of its references continues. journal/design/deferred-set.md compares the alternatives.
 
 mod deferred;
 mod references;

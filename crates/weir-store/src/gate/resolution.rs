@@ -75,7 +75,7 @@ pub(super) fn find_open(
 
 /// Removes the `references` that a collapse has copied: those in the links of its first parent's chain above its
 /// own baseline. Reading these links is faster even than cached lookups, and a branch's landings wait
-/// meanwhile (journal/landing-queue.md).
+/// meanwhile (journal/design/landing-queue.md).
 pub(super) fn remove_collapsed(
     store: &Store,
     header: &ManifestHeader,

@@ -1,4 +1,4 @@
-//! The append-only log, which is the source of truth. docs/storage.md specifies the bytes.
+//! The append-only log, which is the source of truth. docs/internals/storage.md specifies the bytes.
 //!
 //! One flush writes one frame to a segment's `.log` file. After the fsync returns, it appends the frame's summary
 //! (the frame without blob content) to the segment's `.summary` file. A summary therefore proves that its frame was

@@ -22,7 +22,7 @@ const MIN_PREWRITTEN_FLUSH_COUNT: u64 = 8;
 /// Zeros are synced in pieces of this size, so that the log's fsync never queues behind a long writeback.
 const PREWRITE_SYNC_BYTES: u32 = 512 << 10;
 /// Zeros are written a page at a time. The page cache keeps a larger write as one folio, all of which every later
-/// flush then dirties (journal/write-path.md).
+/// flush then dirties (journal/design/write-path.md).
 const PREWRITE_PIECE_BYTES: u32 = 4 << 10;
 
 /// The writer's view of the end of the log.

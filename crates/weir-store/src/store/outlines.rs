@@ -1,7 +1,7 @@
 //! Outlines: what the summary keeps of a fetched manifest whose files were all stored before it.
 //!
 //! Such a manifest closes with its parents and its baseline. So the gate and the index need no second copy of its
-//! entries, which only the log then holds, like a blob (journal/leaf-growth.md).
+//! entries, which only the log then holds, like a blob (journal/design/leaf-growth.md).
 
 use weir_format::{Artifact, FormatError, Id, Manifest, ManifestHeader, Reference};
 

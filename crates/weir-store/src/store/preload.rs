@@ -1,7 +1,7 @@
 //! Brings into the page cache what the writer will read, on threads that may wait for the disk (I13).
 //!
 //! Nothing here decides anything: the writer repeats each lookup. So results and errors are dropped, and an
-//! eviction in between costs only time. journal/cold-reads.md compares the alternatives.
+//! eviction in between costs only time. journal/design/cold-reads.md compares the alternatives.
 
 use std::convert::Infallible;
 

@@ -12,7 +12,7 @@ use crate::{Presence, Store, StoreError};
 /// The most bytes of local copies for one batch. Past it, a chain stays too long until its next delta arrives.
 const MAX_LOCAL_COPY_BYTES: usize = 128 << 20;
 /// A composed delta serves as the local copy while it is this many times smaller than the content: about half the size
-/// of a whole record. Versions then keep sharing one cached root (journal/leaf-feed-cost.md).
+/// of a whole record. Versions then keep sharing one cached root (journal/design/leaf-feed-cost.md).
 const MIN_COMPOSED_DELTA_RATIO: usize = 8;
 /// The deltas of a fetched blob's chain may have this many bytes, however small its content is.
 const MIN_FETCHED_CHAIN_BYTES: usize = 2048;

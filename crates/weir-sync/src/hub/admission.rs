@@ -38,7 +38,7 @@ impl Hub {
                 connection.role = Role::UnknownHub;
                 connection.name = name.as_str().into();
             }
-            self.replica.send(id, &Message::RequestHubRecords);
+            self.replica.send(id, &Message::RequestAdminRecords);
             return Ok(());
         } else if !self.peers.get(name).is_some_and(Peer::may_connect) {
             self.administration
@@ -405,10 +405,11 @@ impl Hub {
             Some(id) => {
                 format!("the admin record {id} is damaged, and is being fetched from a peer")
             }
-            None => {
-                self.recovery
-                    .describe_wait(&self.replica, &self.peers, self.rebuild.get_progress())
-            }
+            None => self.recovery.describe_wait(
+                &self.replica,
+                &self.peers,
+                self.catch_up.get_progress(),
+            ),
         }
     }
 }

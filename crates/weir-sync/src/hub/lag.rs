@@ -5,7 +5,7 @@
 //! covers a slow link, a slow disk and a busy processor alike.
 //!
 //! In a split of the hubs, the side without a majority of the voters sends its leaves away too. They would
-//! otherwise push children of commits that only the other side has (journal/failover.md).
+//! otherwise push children of commits that only the other side has (journal/design/failover.md).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -125,7 +125,7 @@ impl LostBatchRecovery {
         peers: &Peers,
         batch_repair: &mut BatchRepair,
     ) {
-        self.give_up_bases(replica, peers, &mut batch_repair.destroyed_bases);
+        self.record_destroyed_bases(replica, peers, &mut batch_repair.destroyed_bases);
         if replica.store.list_lost_batches(1).is_empty()
             || !peers.list_members().any(|peer| peer.is_responsive(replica))
         {
@@ -146,11 +146,16 @@ impl LostBatchRecovery {
     }
 
     /// Notes the delta bases that no member has supplied, and the deltas that were left out for them.
-    fn give_up_bases(&mut self, replica: &mut Replica, peers: &Peers, bases: &mut DestroyedBases) {
+    fn record_destroyed_bases(
+        &mut self,
+        replica: &mut Replica,
+        peers: &Peers,
+        bases: &mut DestroyedBases,
+    ) {
         bases.awaited.retain(|&id, _| !has_base(&replica.store, id));
-        let overdue = bases
-            .awaited
-            .extract_if(.., |_, time| peers.has_asked_every_member(replica, *time));
+        let overdue = bases.awaited.extract_if(.., |_, time| {
+            peers.has_request_timeout_elapsed(replica, *time)
+        });
         bases
             .omitted
             .extend(overdue.map(|(id, _)| Reference::blob(id)));
@@ -268,13 +273,13 @@ impl LostBatchRecovery {
         peers: &Peers,
         batch_repair: &mut BatchRepair,
     ) {
-        let has_asked_every_member = self
+        let has_request_timeout_elapsed = self
             .listing_time
-            .is_some_and(|time| peers.has_asked_every_member(replica, time));
+            .is_some_and(|time| peers.has_request_timeout_elapsed(replica, time));
 
         self.batches
             .retain(|&(origin, sequence)| replica.store.is_batch_lost(origin, sequence));
-        if !self.unreadable.is_subset(&self.noted) && !has_asked_every_member {
+        if !self.unreadable.is_subset(&self.noted) && !has_request_timeout_elapsed {
             return;
         }
         if self.unreadable != *self.noted && !self.save_note(replica, self.unreadable.clone()) {

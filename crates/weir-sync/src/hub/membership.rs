@@ -127,14 +127,14 @@ impl Administration {
     /// Tells the revoked hub `name` of its revocation, which it may have missed.
     pub(crate) fn send_hub_revocation(&self, replica: &mut Replica, id: ConnectionId, name: &str) {
         if let Some(record) = self.hub_revocations.get(name) {
-            replica.send(id, &Message::HubRecords(vec![record.clone()]));
+            replica.send(id, &Message::AdminRecords(vec![record.clone()]));
         }
     }
 
     /// Sends a new peer the records that it must apply before it catches up, which can take hours.
     pub(crate) fn send_all_records(&self, replica: &mut Replica, id: ConnectionId) {
         let records = self.hub_records.iter().chain(&self.token_revocations);
-        replica.send(id, &Message::HubRecords(records.cloned().collect()));
+        replica.send(id, &Message::AdminRecords(records.cloned().collect()));
     }
 
     /// Sends the connected peers such records as were applied since the last call.
@@ -142,7 +142,7 @@ impl Administration {
         if self.unsent_records.is_empty() {
             return;
         }
-        let message = Message::HubRecords(std::mem::take(&mut self.unsent_records));
+        let message = Message::AdminRecords(std::mem::take(&mut self.unsent_records));
         for peer in peers.values() {
             if let Some(id) = peer.get_connection(replica, Lane::Small) {
                 replica.send(id, &message);

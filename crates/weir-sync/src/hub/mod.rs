@@ -5,6 +5,7 @@
 
 mod admission;
 mod branches;
+mod catch_up;
 mod deltas;
 #[cfg(test)]
 mod fixture;
@@ -17,7 +18,6 @@ mod peers;
 mod pushes;
 mod quotas;
 mod read_probe;
-mod rebuild;
 mod recovery;
 mod revocations;
 mod slots;
@@ -64,7 +64,7 @@ pub struct Hub {
     lag_monitor: lag::LagMonitor,
     read_probe: read_probe::ReadProbe,
     recovery: recovery::Recovery,
-    rebuild: rebuild::Rebuild,
+    catch_up: catch_up::CatchUp,
     lost_batches: LostBatchRecovery,
     next_client_check_time: Time,
     has_warned_of_recovery: bool,
@@ -138,7 +138,7 @@ impl Hub {
             lag_monitor: lag::LagMonitor::default(),
             read_probe: read_probe::ReadProbe::new(now),
             recovery: recovery::Recovery::new(&replica),
-            rebuild: rebuild::Rebuild::default(),
+            catch_up: catch_up::CatchUp::default(),
             lost_batches: LostBatchRecovery::load(&replica),
             next_client_check_time: now,
             has_warned_of_recovery: false,
@@ -219,11 +219,11 @@ impl Hub {
                     self.attach_peer(id);
                 }
             }
-            Message::RequestHubRecords if connection.role == Role::Dialing => replica.send(
+            Message::RequestAdminRecords if connection.role == Role::Dialing => replica.send(
                 id,
-                &Message::HubRecords(self.administration.list_hub_records()),
+                &Message::AdminRecords(self.administration.list_hub_records()),
             ),
-            Message::HubRecords(records) => self.handle_hub_records(id, &records),
+            Message::AdminRecords(records) => self.handle_hub_records(id, &records),
             Message::Branch(message) => self.branches.handle_branch_message(
                 replica,
                 &self.administration.membership,
@@ -287,14 +287,14 @@ impl Hub {
                 recovery.handle_batch_mismatch(replica, peers, &name, origin, sequence)
             }
             Message::PlanCatchUp { request_id, vector } => {
-                rebuild::serve_plan(replica, id, request_id, vector)
+                catch_up::serve_plan(replica, id, request_id, vector)
             }
             Message::CatchUpPlan {
                 request_id,
                 slices,
                 remaining_bytes,
             } => self
-                .rebuild
+                .catch_up
                 .handle_plan(replica, request_id, slices, remaining_bytes),
             Message::ProbeLag => lag::answer_probe(replica, id),
             Message::LagPosition { vector } => {
@@ -563,12 +563,12 @@ impl StateMachine for Hub {
             self.recovery
                 .record_position(replica, peers, self.is_stopping);
         }
-        self.rebuild.poll(replica, peers);
+        self.catch_up.poll(replica, peers);
         if is_tick {
-            self.rebuild.tick(replica, &mut self.replication.receiver);
+            self.catch_up.tick(replica, &mut self.replication.receiver);
         }
-        self.replication.is_rebuilding = self.rebuild.is_active();
-        if self.rebuild.suspends_streams(replica.now) {
+        self.replication.is_catching_up = self.catch_up.is_active();
+        if self.catch_up.suspends_streams(replica.now) {
             self.sources.suspend(replica);
         } else {
             self.sources
@@ -604,7 +604,7 @@ impl StateMachine for Hub {
             sole_copy_batch_count: sole_copy_counts.sum(),
             sole_copy_ranges,
             last_copy_batch_count: peers.count_last_copies(replica),
-            catch_up: self.rebuild.get_progress(),
+            catch_up: self.catch_up.get_progress(),
             ..replica.get_status(now)
         };
         if status.state != NodeState::Serving {

@@ -417,7 +417,7 @@ impl Peers {
     }
 
     /// Whether every member has had time to supply what this hub has been requesting since `start_time`.
-    pub(crate) fn has_asked_every_member(&self, replica: &Replica, start_time: Time) -> bool {
+    pub(crate) fn has_request_timeout_elapsed(&self, replica: &Replica, start_time: Time) -> bool {
         replica.get_age(start_time.max(self.last_absence_time)) >= replica.tuning.max_fetch_interval
     }
 

@@ -1,4 +1,4 @@
-//! When scoped leaves hear of changes for which no request is waiting (journal/following.md).
+//! When scoped leaves hear of changes for which no request is waiting (journal/design/following.md).
 //!
 //! The leaves of one slot hear of the same tip, so they ask for the same reply. The slots are spread over a
 //! second, which keeps the fsyncs of one machine's leaves apart.

@@ -8,10 +8,6 @@ mod fetch;
 mod loss_recovery;
 mod metadata;
 mod outbox;
-mod outbox_audit;
-mod outbox_coverage;
-mod outbox_damage;
-mod outbox_waiters;
 mod own_commits;
 mod pulls;
 mod push_hedge;
@@ -28,8 +24,8 @@ use weir_store::{Store, StoreError, StoreWriter};
 
 pub use self::failover::load_membership;
 use self::loss_recovery::LossRecovery;
+pub(crate) use self::outbox::AuditPage;
 pub(crate) use self::outbox::BlockedWrites;
-pub(crate) use self::outbox_audit::AuditPage;
 pub use self::own_commits::{list_inherited_commits, list_unresolvable_commits};
 pub use self::scope::EpochBoundary;
 use self::scope::{Lookup, ScopeOutput};
@@ -235,7 +231,7 @@ impl Leaf {
                 .outbox
                 .handle_unresolvable(&mut self.replica, &request_ids, &references),
             Message::Position {
-                request_id: outbox_coverage::COVERAGE_REQUEST_ID,
+                request_id: outbox::COVERAGE_REQUEST_ID,
                 vector,
             } => self
                 .outbox

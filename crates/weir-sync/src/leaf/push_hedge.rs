@@ -1,4 +1,4 @@
-//! When a push is so much slower than usual that another hub is worth a handshake (journal/failover.md).
+//! When a push is so much slower than usual that another hub is worth a handshake (journal/design/failover.md).
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! The rate at which a node sends bulk data: the highest that adds no queueing delay to the small lane.
 //!
 //! While it sends, the node times probes on small-lane connections. A round trip above the recent minimum means that
-//! bulk data is queued in front of small pushes. journal/large-pushes.md has the measurements behind the constants.
+//! bulk data is queued in front of small pushes. journal/design/large-pushes.md has the measurements behind the constants.
 
 use std::time::Duration;
 

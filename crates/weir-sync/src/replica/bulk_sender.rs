@@ -2,7 +2,7 @@
 //!
 //! Left to TCP, every bulk connection gets an equal share of the link and together they fill its queue. Here they
 //! take turns, a frame each, and hubs come before clients: acknowledgements and every later hub of the ring wait for
-//! a hub's copy (journal/large-pushes.md). Other messages of a bulk connection overtake its queued frames.
+//! a hub's copy (journal/design/large-pushes.md). Other messages of a bulk connection overtake its queued frames.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -43,7 +43,7 @@ pub(crate) struct Replication {
     pub batch_repair: BatchRepair,
     pub digests: DigestChecker,
     /// Whether a hub is fetching slices of a peer's log, which hold what is missing.
-    pub is_rebuilding: bool,
+    pub is_catching_up: bool,
 }
 
 impl Replication {
@@ -120,8 +120,8 @@ impl Replication {
             Content::Other(
                 message @ (Message::Hello(_)
                 | Message::Welcome(_)
-                | Message::RequestHubRecords
-                | Message::HubRecords(_)),
+                | Message::RequestAdminRecords
+                | Message::AdminRecords(_)),
             ) if !is_established => replica.events.push_back(Event::Message(id, message)),
             _ if !is_established => replica.refuse(
                 id,
@@ -367,7 +367,7 @@ impl Replication {
             self.missing_artifacts.tick(replica);
             if replica.storage.get_fault().is_none() {
                 self.request_repairs(replica);
-                if !self.is_rebuilding {
+                if !self.is_catching_up {
                     self.missing_artifacts.begin_round(replica);
                     self.receiver.request_blocked_batches(replica);
                 }
@@ -381,7 +381,7 @@ impl Replication {
     }
 
     fn request_repairs(&mut self, replica: &mut Replica) {
-        let bases = if self.is_rebuilding {
+        let bases = if self.is_catching_up {
             Vec::new()
         } else {
             self.receiver.list_overdue_bases(replica)

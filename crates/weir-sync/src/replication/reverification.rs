@@ -1,7 +1,7 @@
 //! Verifies queued batches again, many in one job.
 //!
 //! While a stream's queue is not empty, the batches that arrive lack the delta bases that are in it. With a job for
-//! each, a busy node empties the queue more slowly than it fills, and never catches up (journal/soak.md).
+//! each, a busy node empties the queue more slowly than it fills, and never catches up (journal/design/soak.md).
 
 use std::collections::{HashSet, VecDeque};
 

@@ -153,8 +153,8 @@ fn list_examples() -> Vec<Message> {
             request_id,
             references: Vec::new(),
         },
-        Message::RequestHubRecords,
-        Message::HubRecords(vec![Bytes::from_static(b"signed")]),
+        Message::RequestAdminRecords,
+        Message::AdminRecords(vec![Bytes::from_static(b"signed")]),
         Message::FetchDeltas {
             request_id,
             fetch: weir_protocol::DeltaFetch {

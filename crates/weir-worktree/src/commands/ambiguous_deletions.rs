@@ -7,9 +7,12 @@ use crate::git::protect_metadata_directory;
 use crate::git_presence::{clear_git_deletion, has_git_deletion};
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
-use crate::{Context, Result};
+use crate::{Result, TreeContext};
 
-pub(crate) fn mark_deletions_ambiguous(tree: &mut OpenTree, context: Context<'_>) -> Result<usize> {
+pub(crate) fn mark_deletions_ambiguous(
+    tree: &mut OpenTree,
+    context: TreeContext<'_>,
+) -> Result<usize> {
     let mut candidates = find_candidates(tree, context, &Scope::all(), &Scope::default())?;
     candidates.retain(|file| file.stat.is_none());
     let file_count = candidates.len();
@@ -21,12 +24,15 @@ pub(crate) fn mark_deletions_ambiguous(tree: &mut OpenTree, context: Context<'_>
 }
 
 /// Marks the absent files if `.git` has been deleted since the last call, and unmarks those that have been restored.
-pub(super) fn update_ambiguous_deletions(tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
+pub(super) fn update_ambiguous_deletions(
+    tree: &mut OpenTree,
+    context: TreeContext<'_>,
+) -> Result<()> {
     let is_writable = !tree.state_directory.is_read_only;
     if context.git.is_none() && has_git_deletion(&tree.disk.root_path)? {
         mark_deletions_ambiguous(
             tree,
-            Context {
+            TreeContext {
                 warnings: None,
                 ..context
             },

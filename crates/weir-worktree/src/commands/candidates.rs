@@ -16,12 +16,12 @@ use crate::open_tree::OpenTree;
 use crate::scan::{
     Candidate, Exception, IgnoredMoves, Scanner, Scope, find_ignored_moves, list_masked_paths,
 };
-use crate::{Context, Result, WarningKind};
+use crate::{Result, TreeContext, WarningKind};
 
 /// Returns the candidates in `scope`, in path order. `allowed` is as [`crate::CommitRequest::allowed_paths`].
 pub(crate) fn find_candidates(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     scope: &Scope,
     allowed: &Scope,
 ) -> Result<Vec<Candidate>> {
@@ -87,7 +87,11 @@ pub(crate) fn find_candidates(
 }
 
 /// Returns whether no command reads or writes at or below `path`, unless a manifest or the user names it.
-pub(crate) fn is_excluded(tree: &mut OpenTree, context: Context<'_>, path: &[u8]) -> Result<bool> {
+pub(crate) fn is_excluded(
+    tree: &mut OpenTree,
+    context: TreeContext<'_>,
+    path: &[u8],
+) -> Result<bool> {
     if path.split(|&byte| byte == b'/').any(is_reserved) {
         return Ok(true);
     }
@@ -160,7 +164,7 @@ fn remove_submodule_files(
 fn add_moved_files(
     additions: &mut Vec<Candidate>,
     moves: IgnoredMoves,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     scope: &Scope,
     allowed: &Scope,
 ) {
@@ -231,7 +235,7 @@ fn list_replaced_ancestors(tree: &OpenTree, scope: &Scope) -> Result<Vec<Candida
 /// exception whose files have been deleted, tracked or ignored again.
 fn apply_exceptions(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     candidates: &mut Vec<Candidate>,
     additions: &[Candidate],
     scope: &Scope,

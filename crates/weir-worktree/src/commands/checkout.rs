@@ -11,7 +11,7 @@ use super::git_checks::{check_git_state, list_ignored_files};
 use crate::open_tree::OpenTree;
 use crate::scan::{Exception, RuleSource, Scope, list_emptied_volumes};
 use crate::update::{Overwrite, Update, apply_update};
-use crate::{Context, Error, PendingMerge, Result, TreeState};
+use crate::{Error, PendingMerge, Result, TreeContext, TreeState};
 
 /// What to check out.
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +26,7 @@ pub struct CheckoutRequest<'a> {
 
 pub(crate) fn checkout(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     request: CheckoutRequest<'_>,
 ) -> Result<usize> {
     if tree.state().merge.is_some() && !request.force {
@@ -66,7 +66,11 @@ pub(crate) fn checkout(
     apply_update(tree, context, update)
 }
 
-pub(crate) fn set_branch(tree: &mut OpenTree, context: Context<'_>, branch: &str) -> Result<()> {
+pub(crate) fn set_branch(
+    tree: &mut OpenTree,
+    context: TreeContext<'_>,
+    branch: &str,
+) -> Result<()> {
     validate_branch(branch)?;
     check_git_state(tree, context, &Scope::default())?;
     // git's index, which has the only copy of the merge's result, would be replaced.
@@ -90,7 +94,7 @@ pub(crate) fn set_branch(tree: &mut OpenTree, context: Context<'_>, branch: &str
 
 pub(crate) fn reset_state(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     parents: &[Id],
     branch: &str,
     landing_branch: Option<&str>,
@@ -129,7 +133,7 @@ pub(crate) fn reset_state(
 
 pub(crate) fn restore(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     paths: &[Vec<u8>],
     source: Option<Id>,
 ) -> Result<usize> {
@@ -262,11 +266,11 @@ fn check_merged_changes_are_kept(
 /// Of those that git hides, only `hidden_paths` are examined.
 fn list_modified_paths(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     scope: &Scope,
     hidden_paths: &Scope,
 ) -> Result<Vec<Vec<u8>>> {
-    let context = Context {
+    let context = TreeContext {
         warnings: None,
         ..context
     };

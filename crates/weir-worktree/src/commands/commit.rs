@@ -21,7 +21,7 @@ use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, read_path};
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scope};
 use crate::tree_kind::PreparedCommit;
-use crate::{Context, Error, GitSubmoduleChange, PathChange, Result, Warning, WarningKind};
+use crate::{Error, GitSubmoduleChange, PathChange, Result, TreeContext, Warning, WarningKind};
 
 const FILES_PER_THREAD: usize = 8;
 
@@ -93,7 +93,7 @@ pub struct Commit {
 
 pub(crate) fn commit(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     request: CommitRequest<'_>,
 ) -> Result<Commit> {
     let state = tree.state();
@@ -143,7 +143,7 @@ pub(crate) fn commit(
 
 pub(crate) fn preview_commit(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     paths: &[Vec<u8>],
     allowed_paths: &[Vec<u8>],
 ) -> Result<Vec<PathChange>> {
@@ -160,7 +160,7 @@ pub(crate) fn preview_commit(
 /// submodules from `allowed`, so that their ignored files stay ignored.
 fn select_candidates<'a>(
     tree: &mut OpenTree,
-    context: Context<'a>,
+    context: TreeContext<'a>,
     paths: &[Vec<u8>],
     allowed: &mut Scope,
 ) -> Result<(Vec<Candidate>, Vec<&'a GitSubmoduleChange>)> {
@@ -193,7 +193,7 @@ fn select_candidates<'a>(
         WarningKind::IgnoredAfterMove => moved_paths.lock().push(warning.path),
         kind => context.warn(kind, &warning.path),
     };
-    let scan_context = Context {
+    let scan_context = TreeContext {
         warnings: Some(&report_warning),
         ..context
     };
@@ -262,7 +262,7 @@ fn check_paths<'a>(
 /// Checks all candidates, and then sends new content to the sink.
 fn store_candidates(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     candidates: Vec<Candidate>,
     allowed: &Scope,
     read_time: Timestamp,

@@ -13,7 +13,7 @@ use crate::error::IoContext;
 use crate::index::Index;
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scope};
-use crate::{Context, Error, PendingMerge, Result};
+use crate::{Error, PendingMerge, Result, TreeContext};
 
 /// Marker lines are compared up to this length.
 const MAX_MARKER_BYTES: u64 = 256;
@@ -42,7 +42,10 @@ fn list_conflicted_paths(tree: &OpenTree) -> Scope {
 }
 
 /// Returns the conflicts of git's own commands that are still as git left them, or still have markers.
-pub(crate) fn list_git_conflicts(tree: &OpenTree, context: Context<'_>) -> Result<Vec<Conflict>> {
+pub(crate) fn list_git_conflicts(
+    tree: &OpenTree,
+    context: TreeContext<'_>,
+) -> Result<Vec<Conflict>> {
     let own_paths = list_conflicted_paths(tree);
     let mut checker = ConflictChecker::new(tree, context.history);
     let mut unresolved = Vec::new();

@@ -203,7 +203,7 @@ fn refuse_problems<'a>(problems: impl Iterator<Item = (&'a [u8], Option<Problem>
 /// Returns the paths at which a recovery could not tell damage from an edit, and where that is still so.
 pub(crate) fn list_ambiguous_paths(
     tree: &OpenTree,
-    context: crate::Context<'_>,
+    context: crate::TreeContext<'_>,
 ) -> Result<Vec<Vec<u8>>> {
     let mut paths = Vec::new();
     let mut cursor = tree.disk.create_cursor();

@@ -9,13 +9,13 @@ use crate::disk::{Timestamp, hash_path};
 use crate::git::{ignores_file_modes, is_sparse_checkout, read_sparse_patterns};
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Exception, RuleSource, Scope, build_sparse_matcher};
-use crate::{Context, Error, HiddenKind, Result, WarningKind};
+use crate::{Error, HiddenKind, Result, TreeContext, WarningKind};
 
 /// Fails if git is in a state that a commit cannot record. A command that changes what is checked out replaces git's
 /// index, and so would hide that state from the next commit.
 pub(crate) fn check_git_state(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     allowed: &Scope,
 ) -> Result<()> {
     let Some(git) = context.git else {
@@ -84,7 +84,7 @@ pub(crate) fn check_git_state(
 /// with a warning, unless another parent of the pending merge tracks them.
 pub(crate) fn list_forced_files(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     scope: &Scope,
 ) -> Result<Vec<Candidate>> {
     let added_paths = context.git.iter().flat_map(|git| &git.added_paths);
@@ -129,7 +129,7 @@ pub(crate) fn list_forced_files(
 /// Returns the files at those of `paths` that the rules of `source` ignore.
 pub(super) fn list_ignored_files<'a>(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     paths: impl Iterator<Item = &'a [u8]>,
     source: RuleSource,
 ) -> Result<Vec<Candidate>> {
@@ -153,7 +153,7 @@ pub(super) fn list_ignored_files<'a>(
 /// Removes the `candidates` that git takes to be unchanged, unless `allowed` names the file itself.
 pub(super) fn remove_hidden_files(
     tree: &OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     candidates: &mut Vec<Candidate>,
     allowed: &Scope,
 ) -> Result<()> {
@@ -190,7 +190,7 @@ pub(super) fn remove_hidden_files(
 /// deletion, or a file that has lost its flag.
 pub(super) fn check_sparse_deletions(
     tree: &OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     candidates: &[Candidate],
     allowed: &Scope,
 ) -> Result<()> {
@@ -206,7 +206,7 @@ pub(super) fn check_sparse_deletions(
 /// Returns the paths of the absent `candidates` that git's index has without a flag, outside a sparse checkout's patterns.
 fn list_unflagged_sparse_paths(
     tree: &OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     candidates: &[Candidate],
     allowed: &Scope,
 ) -> Result<Vec<Vec<u8>>> {
@@ -242,7 +242,7 @@ fn list_unflagged_sparse_paths(
 /// those in `scope`. A tree's files always have the modes of its manifest.
 pub(super) fn check_file_modes(
     tree: &OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     candidates: &[Candidate],
     scope: &Scope,
     allowed: &Scope,

@@ -1,4 +1,4 @@
-//! The changes of submodules that only git has (journal/git-rebase-drops-submodule-change.md).
+//! The changes of submodules that only git has (journal/bugs/git-directory/git-rebase-drops-submodule-change.md).
 //!
 //! Nothing tells a deliberate change from an outdated index entry, so a command fails unless `--allow` names the path.
 
@@ -15,14 +15,14 @@ use weir_history::{
 use crate::git::{has_submodule_path, read_optional_file, uses_sha256};
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
-use crate::{Context, Error, GitSubmoduleChange, Result};
+use crate::{Error, GitSubmoduleChange, Result, TreeContext};
 
 const GITMODULES_NAME: &str = ".gitmodules";
 
 /// Returns the changes that the next commit does not inherit. Fails unless `allowed` has the very path of each.
 pub(super) fn select_submodule_changes<'a>(
     tree: &OpenTree,
-    context: Context<'a>,
+    context: TreeContext<'a>,
     allowed: &Scope,
 ) -> Result<Vec<&'a GitSubmoduleChange>> {
     let Some(git) = context.git.filter(|git| !git.submodule_changes.is_empty()) else {
@@ -89,7 +89,7 @@ pub(super) fn select_submodule_changes<'a>(
 /// Lists the inherited submodules with `changes` in `header`, unless `changes` is empty.
 pub(super) fn apply_submodule_changes(
     tree: &OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     changes: &[&GitSubmoduleChange],
     header: &mut ManifestHeader,
 ) -> Result<()> {
@@ -121,7 +121,7 @@ pub(super) fn check_submodules_are_kept(
     Ok(())
 }
 
-fn load_inherited_submodules(tree: &OpenTree, context: Context<'_>) -> Result<Submodules> {
+fn load_inherited_submodules(tree: &OpenTree, context: TreeContext<'_>) -> Result<Submodules> {
     let state = tree.state();
     let parents = match &state.merge {
         Some(merge) => &merge.parents[..],

@@ -12,7 +12,7 @@ use crate::git::{has_inaccessible_excludes, read_global_excludes};
 use crate::git_presence::{had_git_directory, had_own_git_directory, has_git_mask};
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scanner, Scope, is_mask};
-use crate::{Context, Error, Result};
+use crate::{Error, Result, TreeContext};
 
 /// The hidden ignore files above some untracked paths.
 #[derive(Default)]
@@ -48,7 +48,7 @@ pub(super) fn apply_masked_rules(
 /// hide a deleted one.
 pub(super) fn check_rules_are_known(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     candidates: &[Candidate],
     allowed: &Scope,
 ) -> Result<()> {

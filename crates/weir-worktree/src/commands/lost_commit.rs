@@ -16,14 +16,14 @@ use crate::error::IoContext;
 use crate::index::Index;
 use crate::open_tree::OpenTree;
 use crate::scan::{Scanner, Scope, is_ignore_file_name};
-use crate::{Context, Result};
+use crate::{Result, TreeContext};
 
 /// Returns the paths of the files that only the store had, and that no cache of the mount holds.
 ///
 /// The journal changes last, so that after a kill no commit can take the old files for edits.
 pub(crate) fn leave_lost_commit(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     target_id: Id,
     backup_directory: &Path,
 ) -> Result<Vec<Vec<u8>>> {

@@ -11,7 +11,7 @@ use super::merge_output::MergeOutput;
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
 use crate::update::{Overwrite, Update, apply_update};
-use crate::{CheckoutRequest, Context, Description, Error, PendingMerge, Result, TreeState};
+use crate::{CheckoutRequest, Description, Error, PendingMerge, Result, TreeContext, TreeState};
 
 /// What to merge into the working tree.
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +55,7 @@ pub struct MergeOutcome {
 
 pub(crate) fn merge(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     request: MergeRequest<'_>,
 ) -> Result<MergeOutcome> {
     if tree.state().merge.is_some() {
@@ -124,7 +124,7 @@ pub(crate) fn merge(
 
 pub(crate) fn pick_changes(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     target: Id,
     direction: PickDirection,
     description: Option<Description<'_>>,
@@ -168,7 +168,7 @@ pub(crate) fn pick_changes(
     }
 }
 
-pub(crate) fn abort_merge(tree: &mut OpenTree, context: Context<'_>) -> Result<usize> {
+pub(crate) fn abort_merge(tree: &mut OpenTree, context: TreeContext<'_>) -> Result<usize> {
     if std::mem::take(&mut tree.has_recovered_abort) && tree.state().merge.is_none() {
         return Ok(0);
     }
@@ -199,7 +199,7 @@ pub(crate) fn abort_merge(tree: &mut OpenTree, context: Context<'_>) -> Result<u
 /// A tree without a manifest starts from the first head.
 fn merge_into_empty_tree(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     request: MergeRequest<'_>,
 ) -> Result<MergeOutcome> {
     let &id = request.others.first().ok_or(Error::NoCommit)?;
@@ -223,7 +223,7 @@ fn merge_into_empty_tree(
 /// Stores `manifest` if it is new, but only once its `changes` are written.
 fn check_out_result(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     manifest: &Manifest,
     state: TreeState,
     changes: Vec<Change>,
@@ -249,7 +249,7 @@ fn check_out_result(
 
 fn leave_result_pending(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     parents: Vec<Id>,
     state: TreeState,
     result: TreeMerge,

@@ -1,5 +1,5 @@
 //! Keeps the files with conflict markers out of the repository. No commit holds them, and every replica would have to
-//! verify and store them (journal/diverging-agents.md).
+//! verify and store them (journal/design/diverging-agents.md).
 
 use std::collections::HashSet;
 

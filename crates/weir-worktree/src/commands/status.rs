@@ -10,7 +10,7 @@ use crate::disk::{DirectoryCursor, Fingerprint, hash_path};
 use crate::flush::sync_moved_files;
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scope};
-use crate::{Context, Result, TreeState, WarningKind};
+use crate::{Result, TreeContext, TreeState, WarningKind};
 
 const FILES_PER_THREAD: usize = 16;
 /// How many files, and how many bytes of each, the background thread hashes at once. A command may wait for it.
@@ -74,7 +74,7 @@ impl From<Change> for PathChange {
 /// What a path holds, with the fingerprint that proves it, or `None` if it holds no file.
 pub(super) type Observation = Option<(FileState, Option<Fingerprint>)>;
 
-pub(crate) fn get_status(tree: &mut OpenTree, context: Context<'_>) -> Result<Status> {
+pub(crate) fn get_status(tree: &mut OpenTree, context: TreeContext<'_>) -> Result<Status> {
     let candidates = find_candidates(tree, context, &Scope::all(), &Scope::default())?;
     update_ambiguous_deletions(tree, context)?;
     for path in list_ambiguous_paths(tree, context)? {
@@ -150,7 +150,7 @@ fn partition_unsynced(
 
 pub(crate) fn list_changes(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     paths: &[Vec<u8>],
 ) -> Result<Vec<Change>> {
     let candidates = find_candidates(

@@ -1,4 +1,4 @@
-//! What each kind of file system reveals about the use of its files (journal/finding-changes.md).
+//! What each kind of file system reveals about the use of its files (journal/design/finding-changes.md).
 
 use std::os::fd::BorrowedFd;
 

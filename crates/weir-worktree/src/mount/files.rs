@@ -22,7 +22,7 @@ use crate::open_tree::OpenTree;
 use crate::scan::{ChangeDetector, Scope};
 use crate::tree_kind::{PreparedCommit, TreeKind};
 use crate::update::{PathState, PlannedUpdate, list_overrides, store_commit, store_manifest};
-use crate::{Context, Error, Result};
+use crate::{Error, Result, TreeContext};
 
 pub(crate) struct MountedFiles {
     connection: Arc<ServerConnection>,
@@ -43,7 +43,7 @@ impl TreeKind for MountedFiles {
     fn remove_lost_files(
         &self,
         tree: &OpenTree,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         target_id: Id,
         back_up: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<()> {
@@ -84,7 +84,7 @@ impl TreeKind for MountedFiles {
     fn execute_update(
         &self,
         tree: &mut OpenTree,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         planned: PlannedUpdate<'_>,
     ) -> Result<()> {
         let Err(error) = self.switch_files(tree, context, &planned) else {
@@ -100,7 +100,7 @@ impl TreeKind for MountedFiles {
     fn apply_commit(
         &self,
         tree: &mut OpenTree,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         commit: PreparedCommit<'_>,
     ) -> Result<()> {
         let transition = Transition {
@@ -128,7 +128,7 @@ impl TreeKind for MountedFiles {
         Ok(())
     }
 
-    fn recover(&self, tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
+    fn recover(&self, tree: &mut OpenTree, context: TreeContext<'_>) -> Result<()> {
         let identity =
             CacheIdentity::read(&Disk::open(&tree.state_directory.path, tree.disk.system)?);
         let mut findings = Findings::default();
@@ -182,7 +182,7 @@ impl MountedFiles {
     fn switch_files(
         &self,
         tree: &mut OpenTree,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         planned: &PlannedUpdate<'_>,
     ) -> Result<()> {
         let PlannedUpdate { update, plan, .. } = planned;
@@ -248,7 +248,7 @@ impl MountedFiles {
     }
 
     /// Undoes the unfinished update, unless the mount has applied it and its manifest is stored.
-    fn recover_update(&self, tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
+    fn recover_update(&self, tree: &mut OpenTree, context: TreeContext<'_>) -> Result<()> {
         let tag = tree.journal.get_unfinished_update_tag();
         if Some(self.sync_marker()?) == tag.map(|tag| Marker::Update(tag.0)) {
             if tree.is_manifest_stored(context)? {
@@ -276,7 +276,7 @@ impl MountedFiles {
     fn recover_commit(
         &self,
         tree: &mut OpenTree,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         cache_state: CacheState,
     ) -> Result<Vec<(Vec<u8>, Option<FileState>)>> {
         let &Transition { from, to, .. } = tree.journal.last_transition();
@@ -309,7 +309,7 @@ impl MountedFiles {
 }
 
 /// Returns a request without changes, for the caller of `context`.
-fn create_update_request(tree: &OpenTree, context: Context<'_>) -> UpdateRequest {
+fn create_update_request(tree: &OpenTree, context: TreeContext<'_>) -> UpdateRequest {
     let current_directory = context.caller.and_then(|caller| caller.current_directory);
     let umask = context.caller.and_then(|caller| caller.umask);
     UpdateRequest {

@@ -1,4 +1,4 @@
-//! Mounted working trees. docs/mounted-trees.md states their behavior, and journal/mounted-trees.md the reasons.
+//! Mounted working trees. docs/reference/mounted-trees.md states their behavior, and journal/design/mounted-trees.md the reasons.
 //!
 //! A [`MountServer`] serves one tree through FUSE, in a process of its own, so that the mount outlives the daemon. It
 //! knows nothing of manifests: each of its files is either stored, which is a reference to content, or an edit on

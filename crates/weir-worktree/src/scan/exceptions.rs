@@ -1,4 +1,4 @@
-//! The untracked paths for which the ignore rules do not decide (journal/what-a-commit-takes.md).
+//! The untracked paths for which the ignore rules do not decide (journal/design/what-a-commit-takes.md).
 
 use std::collections::BTreeMap;
 use std::io::Write;

@@ -32,7 +32,7 @@ pub(crate) fn is_ignore_file_name(name: &[u8]) -> bool {
 }
 
 /// Returns false if `new_text` only adds rules to `old_text` that ignore more.
-pub(crate) fn may_ignore_less(old_text: &[u8], new_text: &[u8]) -> bool {
+pub(crate) fn may_unignore_paths(old_text: &[u8], new_text: &[u8]) -> bool {
     let mut old_patterns = parse_patterns(old_text).into_iter().peekable();
     for pattern in parse_patterns(new_text) {
         if old_patterns.next_if_eq(&pattern).is_none() && pattern.is_negative() {

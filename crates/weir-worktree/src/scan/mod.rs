@@ -27,7 +27,7 @@ use self::directory::DirectoryScan;
 pub(crate) use self::exceptions::{Exception, IgnoreExceptions};
 use self::ignore::{IgnoreFileVersion, IgnoreMatcher};
 pub(crate) use self::ignore::{
-    RuleSource, build_sparse_matcher, is_ignore_file_name, may_ignore_less, read_ignore_file,
+    RuleSource, build_sparse_matcher, is_ignore_file_name, may_unignore_paths, read_ignore_file,
 };
 pub(crate) use self::masks::{check_is_unmasked, is_mask, list_emptied_volumes, list_masked_paths};
 pub(crate) use self::moves::{IgnoredMoves, find_ignored_moves};

@@ -11,7 +11,7 @@ use weir_history::{ConflictKind, MemoryRepository};
 use super::faults::{FAULTS, Fault};
 use super::fixture::{DESCRIPTION, Files, Fixture, assert_same_files, make_files, read_directory};
 use super::operation::Command;
-use crate::{CheckoutRequest, CommitRequest, Context, Error, Options, WorkingTree};
+use crate::{CheckoutRequest, CommitRequest, Error, Options, TreeContext, WorkingTree};
 
 fn schedule_fault(index: usize, fault: Fault) {
     FAULTS.with_borrow_mut(|faults| faults.scheduled = Some((index, fault)));
@@ -120,7 +120,7 @@ fn any_name_mode_and_size_survives_a_handoff_between_background_trees() {
     }
 
     let (repository, history) = MemoryRepository::create_with_history();
-    let context = Context::new(&history, &*repository);
+    let context = TreeContext::new(&history, &*repository);
     let options = Options {
         background: true,
         ..Options::default()

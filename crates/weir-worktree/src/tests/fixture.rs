@@ -22,7 +22,7 @@ use crate::flush::{FlushJob, FlushPriority};
 use crate::open_tree::OpenTree;
 use crate::scan::watcher::Watcher;
 use crate::{
-    Caller, CheckoutRequest, CommitRequest, Context, Description, Options, Result, TreeState,
+    Caller, CheckoutRequest, CommitRequest, Description, Options, Result, TreeContext, TreeState,
     Warning, WarningKind, commands,
 };
 
@@ -116,16 +116,16 @@ impl Fixture {
 
     pub(crate) fn run<T>(
         &mut self,
-        command: impl FnOnce(&mut OpenTree, Context<'_>) -> Result<T>,
+        command: impl FnOnce(&mut OpenTree, TreeContext<'_>) -> Result<T>,
     ) -> Result<T> {
         let _guard = self.mount.is_none().then(|| DESCRIPTOR_COPY_LOCK.read());
         let warnings = &self.warnings;
         warnings.lock().clear();
         let report_warning = |warning| warnings.lock().push(warning);
-        let context = Context {
+        let context = TreeContext {
             caller: Some(&self.caller),
             warnings: Some(&report_warning),
-            ..Context::new(&self.history, &*self.repository)
+            ..TreeContext::new(&self.history, &*self.repository)
         };
         self.tree.prepare(context)?;
         command(&mut self.tree, context)

@@ -4,7 +4,7 @@ use std::fs;
 
 use super::fixture::{Fixture, make_files};
 use super::operation::Command;
-use crate::{CheckoutRequest, Context, Error, WarningKind, commands};
+use crate::{CheckoutRequest, Error, TreeContext, WarningKind, commands};
 
 const NO_CHANGES: [&str; 0] = [];
 
@@ -172,11 +172,11 @@ pub(super) fn a_path_that_differs_for_the_caller_is_neither_read_nor_written() {
     let [build, source] = ["build", "src"].map(|path| vec![Vec::from(path)]);
     fixture
         .run(|tree, context| {
-            let ignored = Context {
+            let ignored = TreeContext {
                 foreign_paths: &build,
                 ..context
             };
-            let tracked = Context {
+            let tracked = TreeContext {
                 foreign_paths: &source,
                 ..context
             };

@@ -11,7 +11,7 @@ use super::faults::{Fault, SimulatedSystem};
 use super::fixture::{Files, Fixture, assert_same_files, make_files};
 use super::simulation::Simulation;
 use crate::update::adopt_checkout;
-use crate::{Context, Result, StagedCheckout};
+use crate::{Result, StagedCheckout, TreeContext};
 
 fn make_tree_files() -> Files {
     let mut files = make_files(&[
@@ -69,7 +69,7 @@ fn a_tree_that_has_a_file_or_lacks_the_manifest_adopts_nothing() {
     let id = fixture.store_files(None, &make_tree_files());
     let staged = stage(&mut fixture, id).unwrap();
     let (empty_repository, history) = MemoryRepository::create_with_history();
-    let context = Context::new(&history, &*empty_repository);
+    let context = TreeContext::new(&history, &*empty_repository);
     assert_eq!(
         adopt_checkout(&mut fixture.tree, context, staged).unwrap(),
         None

@@ -7,12 +7,12 @@ use crate::flush::UnsyncedFile;
 use crate::journal::{Phase, ReplacedPaths, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
 use crate::tree_kind::PreparedCommit;
-use crate::{Context, Result};
+use crate::{Result, TreeContext};
 
 /// Stores the manifest of `commit`, and checks it out.
 pub(crate) fn apply_commit(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     commit: PreparedCommit<'_>,
 ) -> Result<()> {
     let PreparedCommit {
@@ -62,7 +62,7 @@ pub(crate) fn apply_commit(
 /// Durably begins `transition` and stores the manifest of `commit`. The caller must finish the transition.
 pub(crate) fn store_commit(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     commit: &PreparedCommit<'_>,
     transition: Transition,
 ) -> Result<()> {

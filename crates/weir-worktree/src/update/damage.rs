@@ -1,5 +1,5 @@
 //! Decides, without changing anything, whether each file of some transitions is intact, damaged or edited
-//! (journal/working-tree-durability.md).
+//! (journal/design/working-tree-durability.md).
 
 use std::collections::BTreeMap;
 use std::os::fd::AsFd;

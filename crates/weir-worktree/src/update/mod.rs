@@ -46,7 +46,7 @@ use crate::journal::{Journal, Phase, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
 use crate::scan::{Exception, Scope, check_is_unmasked};
 use crate::state_directory::UpdateTag;
-use crate::{Context, Error, Result};
+use crate::{Error, Result, TreeContext};
 
 /// An update of at most this many files reads all their blobs first, so that a damaged one changes not even a
 /// timestamp. A larger one reads most blobs as it writes them, and relies on the undo.
@@ -126,7 +126,7 @@ pub(crate) struct PlannedUpdate<'a> {
 /// Applies `update` whole, or leaves the tree as it was. Returns how many files were written or deleted.
 pub(crate) fn apply_update(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     update: Update<'_>,
 ) -> Result<usize> {
     if update.state == *tree.state() && update.overrides.is_empty() {
@@ -139,7 +139,7 @@ pub(crate) fn apply_update(
     .to_vec();
     let history = context.history.with_local_blobs(&conflict_records);
     let plain_context = context;
-    let context = Context {
+    let context = TreeContext {
         history: &history,
         ..context
     };
@@ -216,7 +216,7 @@ pub(crate) fn apply_update(
 /// Carries out the steps of an update from the third on, for plain files.
 pub(crate) fn write_update(
     tree: &mut OpenTree,
-    plain_context: Context<'_>,
+    plain_context: TreeContext<'_>,
     planned: PlannedUpdate<'_>,
 ) -> Result<()> {
     let PlannedUpdate {
@@ -227,7 +227,7 @@ pub(crate) fn write_update(
         prefetched,
         log,
     } = planned;
-    let context = Context {
+    let context = TreeContext {
         history,
         ..plain_context
     };
@@ -404,7 +404,7 @@ fn create_planner<'a>(tree: &'a OpenTree, history: &'a History) -> Result<Planne
     })
 }
 
-pub(crate) fn store_manifest(context: Context<'_>, manifest: &Manifest) -> Result<()> {
+pub(crate) fn store_manifest(context: TreeContext<'_>, manifest: &Manifest) -> Result<()> {
     context.sink.write_manifest(manifest)?;
     Ok(context.sink.flush()?)
 }

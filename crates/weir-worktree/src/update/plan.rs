@@ -87,7 +87,7 @@ impl Action<'_> {
     /// Whether the file is overwritten in place, unless another process turns out to have it open or mapped.
     ///
     /// Overwriting frees no blocks and no inode, which makes it 3 to 25 times faster than replacing
-    /// (journal/checkout-writes.md). Another hard link would see it, so such a file is replaced.
+    /// (journal/design/checkout-writes.md). Another hard link would see it, so such a file is replaced.
     /// So is content that the repository lacks, since recovery could not recognize its remains.
     pub(crate) fn is_in_place(&self) -> bool {
         let (

@@ -21,12 +21,12 @@ use crate::error::IoContext;
 use crate::flush::{FlushPriority, SyncOutcome, UnsyncedFile, sync_files};
 use crate::journal::{Findings, Phase, Readiness};
 use crate::open_tree::OpenTree;
-use crate::{Context, Error, Result};
+use crate::{Error, Result, TreeContext};
 
 const PATHS_PER_THREAD: usize = 32;
 
 /// Finishes the last transition or else undoes it, and repairs whatever was lost of the others.
-pub(crate) fn recover(tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
+pub(crate) fn recover(tree: &mut OpenTree, context: TreeContext<'_>) -> Result<()> {
     let identity = CacheIdentity::read(&tree.disk);
     if tree.journal.transitions().is_empty() {
         tree.catch_up_index(context.history)?;
@@ -56,7 +56,11 @@ pub(crate) fn recover(tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
 }
 
 /// Undoes the unfinished update, which failed with `error`, and returns the error of the command.
-pub(crate) fn undo_failed_update(tree: &mut OpenTree, context: Context<'_>, error: Error) -> Error {
+pub(crate) fn undo_failed_update(
+    tree: &mut OpenTree,
+    context: TreeContext<'_>,
+    error: Error,
+) -> Error {
     let identity = tree.journal.cache_identity();
     let mut recovery = Recovery::new(tree, context, identity);
     if let Error::ConcurrentModification(path) = &error {
@@ -75,7 +79,7 @@ pub(crate) fn undo_failed_update(tree: &mut OpenTree, context: Context<'_>, erro
 
 struct Recovery<'a> {
     tree: &'a mut OpenTree,
-    context: Context<'a>,
+    context: TreeContext<'a>,
     identity: CacheIdentity,
     cache_state: CacheState,
     /// Whether the finished transitions are examined too.
@@ -96,7 +100,7 @@ struct Assessment<'a> {
 }
 
 impl<'a> Recovery<'a> {
-    fn new(tree: &'a mut OpenTree, context: Context<'a>, identity: CacheIdentity) -> Self {
+    fn new(tree: &'a mut OpenTree, context: TreeContext<'a>, identity: CacheIdentity) -> Self {
         let should_verify = tree.journal.readiness() == Readiness::NeedsVerification;
         let cache_state = if should_verify {
             identity.compare_with(tree.journal.cache_identity())
@@ -152,7 +156,7 @@ impl<'a> Recovery<'a> {
             .iter()
             .flat_map(|transition| &transition.conflict_records);
         let history = self.context.history.with_local_blobs(conflict_records);
-        let context = Context {
+        let context = TreeContext {
             history: &history,
             ..self.context
         };

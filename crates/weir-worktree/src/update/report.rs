@@ -15,7 +15,7 @@ use super::plan::{Action, PathState, check_is_stored};
 use crate::disk::{DirectoryCursor, open_file};
 use crate::error::IoContext;
 use crate::open_tree::OpenTree;
-use crate::{Context, Result};
+use crate::{Result, TreeContext};
 
 /// The list of repaired paths, relative to the root. Each line has a path, a tab and what was found there.
 pub const REPAIR_REPORT_PATH: &str = ".weir/repaired/paths";
@@ -23,7 +23,7 @@ pub const REPAIR_REPORT_PATH: &str = ".weir/repaired/paths";
 /// Durably adds the files of `actions` to the report, and returns how many it lists.
 pub(super) fn report_repairs<'a>(
     tree: &OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     actions: impl Iterator<Item = &'a Action<'a>>,
 ) -> Result<usize> {
     let report_path = tree.disk.root_path.join(REPAIR_REPORT_PATH);
@@ -61,7 +61,7 @@ pub(super) fn report_repairs<'a>(
 
 /// Copies the file of `action` into `directory` unless it can be rebuilt, and returns its description in the report.
 fn save_found_file(
-    context: Context<'_>,
+    context: TreeContext<'_>,
     cursor: &mut DirectoryCursor<'_>,
     action: &Action<'_>,
     directory: &Path,

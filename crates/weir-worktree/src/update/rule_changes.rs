@@ -9,8 +9,8 @@ use weir_format::path::{split_path, to_path};
 use super::plan::Plan;
 use crate::disk::list_subtree;
 use crate::open_tree::OpenTree;
-use crate::scan::{Scope, is_ignore_file_name, may_ignore_less, read_ignore_file};
-use crate::{Context, Error, Result};
+use crate::scan::{Scope, is_ignore_file_name, may_unignore_paths, read_ignore_file};
+use crate::{Error, Result, TreeContext};
 
 /// A directory with more files than this, and no tracked one, is excluded whole.
 const MAX_LISTED_FILE_COUNT: usize = 256;
@@ -18,7 +18,7 @@ const MAX_LISTED_FILE_COUNT: usize = 256;
 /// Returns the untracked files and directories that are ignored now, and not after `plan`.
 pub(crate) fn list_exposed_paths(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     plan: &Plan<'_>,
 ) -> Result<Vec<Vec<u8>>> {
     let mut new_texts = HashMap::new();
@@ -43,7 +43,7 @@ pub(crate) fn list_exposed_paths(
             Err(Error::IgnoreFileTooLarge(..)) => {}
             old_file => {
                 let old_text = old_file?.map(|(text, _)| text).unwrap_or_default();
-                if may_ignore_less(&old_text, &new_text) {
+                if may_unignore_paths(&old_text, &new_text) {
                     scope.insert(to_path(prefix));
                 }
             }

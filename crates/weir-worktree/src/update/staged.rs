@@ -22,7 +22,7 @@ use crate::journal::{Phase, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
 use crate::state_directory::UpdateTag;
 use crate::system::{Linux, System};
-use crate::{Context, Result};
+use crate::{Result, TreeContext};
 
 const STAGING_DIRECTORY: &str = ".weir/worktree/staging";
 
@@ -37,14 +37,14 @@ pub struct StagedCheckout {
 impl StagedCheckout {
     /// Writes the files of `id` for the working tree at `root`, about in path order. No presence check comes first,
     /// so the repository of `context` may block until an artifact arrives.
-    pub fn write(root: &Path, context: Context<'_>, id: Id) -> Result<Self> {
+    pub fn write(root: &Path, context: TreeContext<'_>, id: Id) -> Result<Self> {
         Self::write_on_system(&Linux, root, context, id)
     }
 
     pub(crate) fn write_on_system(
         system: &'static dyn System,
         root: &Path,
-        context: Context<'_>,
+        context: TreeContext<'_>,
         id: Id,
     ) -> Result<Self> {
         let directory = StagingDirectory::create(root)?;
@@ -134,7 +134,7 @@ fn list_names(directory_path: &Path) -> Result<Vec<Vec<u8>>> {
 
 pub(crate) fn adopt_checkout(
     tree: &mut OpenTree,
-    context: Context<'_>,
+    context: TreeContext<'_>,
     staged: StagedCheckout,
 ) -> Result<Option<usize>> {
     let StagedCheckout {

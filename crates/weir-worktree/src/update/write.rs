@@ -24,7 +24,7 @@ use crate::disk::{
 };
 use crate::error::IoContext;
 use crate::system::System;
-use crate::{Context, Error, Result};
+use crate::{Error, Result, TreeContext};
 
 const FILES_PER_THREAD: usize = 8;
 /// A file causes up to five events, and the queue holds 16,384. While one thread drains it, each of 15 others can
@@ -56,7 +56,7 @@ impl Outcome {
 
 /// Changes the files below one root, as the caller of a command would.
 pub(crate) struct Writer<'a> {
-    context: Context<'a>,
+    context: TreeContext<'a>,
     disk: &'a Disk,
     system: &'a dyn System,
     umask: Umask,
@@ -65,7 +65,7 @@ pub(crate) struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub(crate) fn new(context: Context<'a>, disk: &'a Disk) -> Self {
+    pub(crate) fn new(context: TreeContext<'a>, disk: &'a Disk) -> Self {
         let umask = Umask::new(context.caller.and_then(|caller| caller.umask));
         Self {
             context,

@@ -4,13 +4,13 @@ use std::fmt::Write;
 use std::path::PathBuf;
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::operations::blame::BlameRequest;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiResult, BlameResult};
 
 use super::options::unescape_argument;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 const AUTHOR_WIDTH: usize = 18;
 
@@ -28,7 +28,7 @@ pub(crate) struct BlameArguments {
 pub(crate) fn run_blame(
     arguments: BlameArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let request = BlameRequest {
         path: unescape_argument(&arguments.path),

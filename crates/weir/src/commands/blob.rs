@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use clap::Subcommand;
+use weir_console::context::CommandContext;
 use weir_lib::operations::blob::PutBlobsRequest;
 use weir_lib::{ApiResult, LocalPath};
 
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum BlobCommand {
@@ -23,7 +23,7 @@ pub(crate) enum BlobCommand {
 pub(crate) fn run_blob(
     arguments: BlobCommand,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let BlobCommand::Put { files } = arguments;
     let request = PutBlobsRequest {

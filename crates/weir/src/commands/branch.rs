@@ -1,13 +1,13 @@
 //! `branch`.
 
 use clap::Subcommand;
+use weir_admin::{PolicyArguments, ProtectionArguments, format_policy};
+use weir_console::context::CommandContext;
 use weir_lib::operations::branch::ListBranchesRequest;
 use weir_lib::text::{escape_text, format_count};
 use weir_lib::{ApiResult, ProtectedBranch};
 
-use crate::admin::{PolicyArguments, ProtectionArguments, format_policy};
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum BranchCommand {
@@ -20,7 +20,7 @@ pub(crate) enum BranchCommand {
 }
 
 /// Runs `branch list`.
-pub(crate) fn run_list(client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_list(client: &LeafClient, context: &CommandContext) -> ApiResult<()> {
     context.print_output(&client.run(&ListBranchesRequest {})?, |list| {
         list.branches.iter().map(format_branch).collect()
     })

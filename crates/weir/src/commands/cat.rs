@@ -3,12 +3,12 @@
 use std::ffi::OsString;
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::cat::CatRequest;
 
 use super::options::HubOption;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct CatArguments {
@@ -26,7 +26,7 @@ pub(crate) struct CatArguments {
 pub(crate) fn run_cat(
     arguments: CatArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let request = CatRequest {
         revision: arguments.revision,

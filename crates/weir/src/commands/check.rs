@@ -1,14 +1,14 @@
 //! `check`.
 
 use clap::{Subcommand, ValueEnum};
+use weir_console::context::CommandContext;
+use weir_console::output::format_variant;
 use weir_lib::ApiResult;
 use weir_lib::operations::check::{CheckRecord, ListChecksRequest, SetCheckRequest};
 use weir_lib::text::escape_text;
 use weir_protocol::CheckState;
 
 use crate::client::LeafClient;
-use crate::context::Context;
-use crate::output::format_variant;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum CheckCommand {
@@ -40,7 +40,7 @@ pub(crate) enum StateArgument {
 pub(crate) fn run_check(
     command: CheckCommand,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let list = match command {
         CheckCommand::Set {

@@ -1,12 +1,12 @@
 //! `checkout`.
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::checkout::CheckoutRequest;
 use weir_lib::text::{escape_text, format_count};
 
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct CheckoutArguments {
@@ -25,7 +25,7 @@ pub(crate) struct CheckoutArguments {
 pub(crate) fn run_checkout(
     arguments: CheckoutArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let request = CheckoutRequest {
         revision: arguments.revision,

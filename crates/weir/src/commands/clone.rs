@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::location::Location;
 use weir_lib::operations::clone::{CloneOptions, CloneResult, PopulateRequest, clone_leaf};
 use weir_lib::text::format_count;
@@ -11,7 +12,6 @@ use weir_node::ScopeConfig;
 
 use super::options::ScopeOptions;
 use crate::client::LeafClient;
-use crate::context::Context;
 use crate::daemon;
 
 #[derive(Debug, Args)]
@@ -45,7 +45,7 @@ pub(crate) struct CloneArguments {
 }
 
 /// Runs `clone`. A clone that fails leaves nothing behind.
-pub(crate) fn run_clone(arguments: CloneArguments, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_clone(arguments: CloneArguments, context: &CommandContext) -> ApiResult<()> {
     let options = CloneOptions {
         client_config: arguments.client_config.into(),
         directory: arguments.directory.into(),

@@ -1,12 +1,12 @@
 //! `close`.
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::close::CloseRequest;
 
 use super::commit::format_commit;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct CloseArguments {
@@ -22,7 +22,7 @@ pub(crate) struct CloseArguments {
 pub(crate) fn run_close(
     arguments: CloseArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let request = CloseRequest {
         revision: arguments.revision,

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::CommitResult;
 use weir_lib::operations::commit::{CommitRequest, PreviewCommitRequest};
@@ -13,7 +14,6 @@ use super::options::{MessageOption, unescape_arguments};
 use super::push::{format_acknowledgement, format_landings};
 use super::status::format_changes;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct CommitArguments {
@@ -43,7 +43,7 @@ pub(crate) struct CommitArguments {
 pub(crate) fn run_commit(
     arguments: CommitArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let mut request = CommitRequest {
         message: arguments.message.join_paragraphs(),

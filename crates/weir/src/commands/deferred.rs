@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::operations::deferred::DeferredRequest;
 use weir_lib::text::{escape_text, format_count};
 use weir_lib::{ApiResult, DeferredRecord};
@@ -10,7 +11,6 @@ use weir_lib::{ApiResult, DeferredRecord};
 use super::listing::Listing;
 use super::options::{HubOption, PageOptions};
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct DeferredArguments {
@@ -26,7 +26,7 @@ pub(crate) struct DeferredArguments {
 pub(crate) fn run_deferred(
     arguments: DeferredArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let listing = Listing {
         field: "deferred",

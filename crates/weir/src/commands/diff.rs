@@ -1,12 +1,12 @@
 //! `diff`.
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::diff::DiffRequest;
 
 use super::options::DiffOutputOptions;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct DiffArguments {
@@ -24,13 +24,13 @@ pub(crate) struct DiffArguments {
 pub(crate) fn run_diff(
     arguments: DiffArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let request = DiffRequest {
         old_revision: arguments.old_revision,
         new_revision: arguments.new_revision,
         options: arguments.options.to_request_options(context.json),
-        output_file: crate::console::identify_stdout_file(),
+        output_file: weir_console::console::identify_stdout_file(),
     };
     context.print_output(&client.run(&request)?, |_| String::new())
 }

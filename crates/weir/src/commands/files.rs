@@ -1,6 +1,8 @@
 //! `files`.
 
 use clap::Args;
+use weir_console::context::CommandContext;
+use weir_console::output::format_variant;
 use weir_lib::operations::files::FilesRequest;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiResult, FileRecord};
@@ -8,8 +10,6 @@ use weir_lib::{ApiResult, FileRecord};
 use super::listing::Listing;
 use super::options::{HubOption, PageOptions};
 use crate::client::LeafClient;
-use crate::context::Context;
-use crate::output::format_variant;
 
 #[derive(Debug, Args)]
 pub(crate) struct FilesArguments {
@@ -26,7 +26,7 @@ pub(crate) struct FilesArguments {
 pub(crate) fn run_files(
     arguments: FilesArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let format_record = &|file: &FileRecord| {
         let mode = format_variant(file.mode);

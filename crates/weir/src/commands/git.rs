@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use serde::Serialize;
+use weir_console::context::CommandContext;
+use weir_console::output::format_variant;
 use weir_git::{ImportReport, Warning};
 use weir_lib::ApiResult;
 use weir_lib::operations::git::{
@@ -20,8 +22,6 @@ use weir_protocol::{BranchRequest, split_tag_requests};
 use super::git_serve::{ServeArguments, run_serve};
 use super::push::format_landings;
 use crate::client::LeafClient;
-use crate::context::Context;
-use crate::output::format_variant;
 
 /// The most branches in one request to the daemon.
 const MAX_REQUEST_BRANCH_COUNT: usize = 4096;
@@ -79,7 +79,7 @@ struct GitImportResult {
 pub(crate) fn run_git(
     arguments: GitCommand,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     match arguments {
         GitCommand::Import(arguments) => run_import(arguments, client, context),
@@ -92,7 +92,11 @@ pub(crate) fn run_git(
     }
 }
 
-fn run_import(arguments: ImportArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
+fn run_import(
+    arguments: ImportArguments,
+    client: &LeafClient,
+    context: &CommandContext,
+) -> ApiResult<()> {
     let options = GitImportOptions {
         source: arguments.source.into(),
         main_branch: arguments.main_branch,
@@ -143,7 +147,11 @@ fn format_import(result: &GitImportResult) -> String {
     text
 }
 
-fn run_export(arguments: ExportArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
+fn run_export(
+    arguments: ExportArguments,
+    client: &LeafClient,
+    context: &CommandContext,
+) -> ApiResult<()> {
     let ExportArguments {
         destination,
         branches,
@@ -171,7 +179,7 @@ fn run_export(arguments: ExportArguments, client: &LeafClient, context: &Context
 }
 
 /// With `--json`, the warnings are part of the document instead.
-fn print_warnings(warnings: &[Warning], context: &Context) {
+fn print_warnings(warnings: &[Warning], context: &CommandContext) {
     if context.json {
         return;
     }

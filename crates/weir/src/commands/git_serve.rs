@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use clap::Args;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
+use weir_console::context::CommandContext;
 use weir_format::Id;
 use weir_git::Bridge;
 use weir_history::History;
@@ -22,7 +23,6 @@ use weir_node::https::{HttpsListener, generate_certificate};
 use weir_node::{CertifiedKey, ClientConfig, LEAF_CONFIG_FILE, write_private_file};
 use weir_os::files::create_directory;
 
-use crate::context::Context;
 use crate::daemon::client::{DaemonClient, Dispatch};
 use crate::daemon::remote_store::RemoteStore;
 use crate::daemon::{query_or_lock, start_daemon};
@@ -50,7 +50,7 @@ pub(crate) struct ServeArguments {
 }
 
 /// Runs `git serve` until SIGTERM or SIGINT.
-pub(crate) fn run_serve(arguments: &ServeArguments, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_serve(arguments: &ServeArguments, context: &CommandContext) -> ApiResult<()> {
     let context = &context.with_default_timeout();
     let location = Location::find(&context.environment.working_directory)?;
     let leaf = DaemonLeaf::new(&location, context)?;
@@ -58,11 +58,11 @@ pub(crate) fn run_serve(arguments: &ServeArguments, context: &Context) -> ApiRes
     let _lock = lock_server_directory(&directory)?;
     let host = choose_host(&arguments.listen);
     let (certificate_path, key) = load_certificate(arguments, &host, &directory, context)?;
-    crate::process::unblock_signals();
-    crate::logging::initialize_logging(context.json)?;
-    crate::memory::configure_git_server_allocator();
+    weir_console::process::unblock_signals();
+    weir_console::logging::initialize_logging(context.json)?;
+    weir_console::memory::configure_git_server_allocator();
     let runtime = tokio::runtime::Runtime::new()?;
-    runtime.spawn(crate::memory::trim_hub_heap());
+    runtime.spawn(weir_console::memory::trim_hub_heap());
     let listener = runtime.block_on(HttpsListener::bind(&arguments.listen, &key))?;
     let url = format!(
         "https://{host}:{}/repository.git",
@@ -103,7 +103,7 @@ pub(crate) fn run_serve(arguments: &ServeArguments, context: &Context) -> ApiRes
     result
 }
 
-fn start_absent_daemon(location: &Location, context: &Context) -> ApiResult<()> {
+fn start_absent_daemon(location: &Location, context: &CommandContext) -> ApiResult<()> {
     if let Dispatch::Locked(lock) = query_or_lock(location, context)? {
         drop(lock);
         start_daemon(location, context)?;
@@ -148,7 +148,7 @@ fn load_certificate(
     arguments: &ServeArguments,
     host: &str,
     directory: &Path,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<(PathBuf, CertifiedKey)> {
     let host = host.trim_matches(['[', ']']);
     let [certificate_path, key_path] = match (&arguments.certificate, &arguments.private_key) {

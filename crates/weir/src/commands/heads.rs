@@ -1,6 +1,7 @@
 //! `heads`.
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::operations::heads::HeadsRequest;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiResult, HeadRecord};
@@ -8,7 +9,6 @@ use weir_lib::{ApiResult, HeadRecord};
 use super::listing::Listing;
 use super::options::{HubOption, PageOptions};
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct HeadsArguments {
@@ -28,7 +28,7 @@ pub(crate) struct HeadsArguments {
 pub(crate) fn run_heads(
     arguments: HeadsArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let format_record = &|head: &HeadRecord| {
         format!(

@@ -1,13 +1,13 @@
 //! `land`.
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::land::LandRequest;
 
 use super::commit::format_commit;
 use super::options::MessageOption;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct LandArguments {
@@ -25,7 +25,7 @@ pub(crate) struct LandArguments {
 pub(crate) fn run_land(
     arguments: LandArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let request = LandRequest {
         into: Some(arguments.target_branch),

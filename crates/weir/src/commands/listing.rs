@@ -4,12 +4,12 @@ use std::io::Write;
 
 use serde::Serialize;
 use serde_json::{Map, Value};
+use weir_console::context::CommandContext;
+use weir_console::output::to_json_object;
 use weir_format::limits::MAX_PAGE_SIZE;
 use weir_lib::{ApiResult, Page, PageRequest, Revision};
 
 use super::options::PageOptions;
-use crate::context::Context;
-use crate::output::to_json_object;
 
 /// Text starts with a small page, so that `weir log | head` reads little. Each later page is larger.
 const FIRST_TEXT_PAGE_SIZE: usize = 256;
@@ -29,7 +29,7 @@ impl<R: Serialize> Listing<'_, R> {
     pub(crate) fn print<P: Page<Record = R>>(
         self,
         options: &PageOptions,
-        context: &Context,
+        context: &CommandContext,
         mut fetch_page: impl FnMut(PageRequest) -> ApiResult<(P, Option<Revision>)>,
     ) -> ApiResult<()> {
         self.print_with_fields(options, context, |request| {
@@ -45,7 +45,7 @@ impl<R: Serialize> Listing<'_, R> {
     pub(crate) fn print_with_fields<P: Page<Record = R>>(
         self,
         options: &PageOptions,
-        context: &Context,
+        context: &CommandContext,
         mut fetch_page: impl FnMut(PageRequest) -> ApiResult<(P, Map<String, Value>)>,
     ) -> ApiResult<()> {
         let limit = options.limit.map_or(usize::MAX, |limit| limit as usize);

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use weir_console::context::CommandContext;
+use weir_console::output::to_json_object;
 use weir_lib::operations::log::LogRequest;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiResult, ManifestRecord};
@@ -10,8 +12,6 @@ use weir_lib::{ApiResult, ManifestRecord};
 use super::listing::Listing;
 use super::options::{HubOption, PageOptions, unescape_argument};
 use crate::client::LeafClient;
-use crate::context::Context;
-use crate::output::to_json_object;
 
 #[derive(Debug, Args)]
 pub(crate) struct LogArguments {
@@ -40,7 +40,7 @@ pub(crate) struct LogArguments {
 pub(crate) fn run_log(
     arguments: LogArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let mut revision = arguments.revision;
     let listing = Listing {

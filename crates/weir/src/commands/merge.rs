@@ -1,6 +1,7 @@
 //! `merge`.
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::merge::{AbortMergeRequest, MergeRequest, MergeResult};
 use weir_lib::text::format_count;
@@ -8,7 +9,6 @@ use weir_lib::text::format_count;
 use super::commit::format_commit;
 use super::options::MessageOption;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct MergeArguments {
@@ -35,7 +35,7 @@ pub(crate) struct MergeArguments {
 pub(crate) fn run_merge(
     arguments: MergeArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     if arguments.abort {
         return context.print_output(&client.run(&AbortMergeRequest {})?, |result| {

@@ -1,11 +1,11 @@
 //! `merge-base`.
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::merge_base::MergeBaseRequest;
 
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct MergeBaseArguments {
@@ -24,7 +24,7 @@ pub(crate) struct MergeBaseArguments {
 pub(crate) fn run_merge_base(
     arguments: MergeBaseArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let request = MergeBaseRequest {
         revisions: [arguments.first_revision, arguments.second_revision],

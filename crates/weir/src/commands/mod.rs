@@ -38,13 +38,13 @@ mod wait;
 mod worktree;
 
 use clap::Subcommand;
+use weir_admin::{protect_branch, set_protection};
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::location::Location;
 
 use self::branch::BranchCommand;
-use crate::admin::{protect_branch, set_protection};
 use crate::client::LeafClient;
-use crate::context::Context;
 
 /// The commands that operate on a leaf. They run in its daemon, or in this process if none is running.
 #[derive(Debug, Subcommand)]
@@ -121,7 +121,7 @@ pub(crate) enum LeafCommand {
 
 /// Runs `command` on the leaf of the current directory, prints its outcome, and returns the exit
 /// status.
-pub(crate) fn run_leaf_command(command: LeafCommand, context: &Context) -> ApiResult<u8> {
+pub(crate) fn run_leaf_command(command: LeafCommand, context: &CommandContext) -> ApiResult<u8> {
     // These two are administration, and need no leaf.
     match command {
         LeafCommand::Branch(BranchCommand::Protect(arguments)) => {
@@ -142,7 +142,11 @@ pub(crate) fn run_leaf_command(command: LeafCommand, context: &Context) -> ApiRe
     Ok(exit_status)
 }
 
-fn dispatch_command(command: LeafCommand, client: &LeafClient, context: &Context) -> ApiResult<()> {
+fn dispatch_command(
+    command: LeafCommand,
+    client: &LeafClient,
+    context: &CommandContext,
+) -> ApiResult<()> {
     match command {
         LeafCommand::Status(arguments) => status::run_status(arguments, client, context),
         LeafCommand::Commit(arguments) => commit::run_commit(arguments, client, context),

@@ -1,14 +1,14 @@
 //! `pull`.
 
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::pull::{PullRequest, PullResult};
 use weir_lib::text::format_count;
 
 use crate::client::LeafClient;
-use crate::context::Context;
 
 /// Runs `pull`.
-pub(crate) fn run_pull(client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_pull(client: &LeafClient, context: &CommandContext) -> ApiResult<()> {
     context.print_output(&client.run(&PullRequest {})?, format_summary)
 }
 

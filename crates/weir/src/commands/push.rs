@@ -1,14 +1,14 @@
 //! `push`.
 
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::push::{LandingRecord, LandingReport, PushRequest};
 use weir_lib::text::escape_text;
 
 use crate::client::LeafClient;
-use crate::context::Context;
 
 /// Runs `push`.
-pub(crate) fn run_push(client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_push(client: &LeafClient, context: &CommandContext) -> ApiResult<()> {
     context.print_output(&client.run(&PushRequest {})?, |result| {
         let text = if result.acknowledged_by.is_empty() {
             "This leaf has nothing to push.\n".to_owned()

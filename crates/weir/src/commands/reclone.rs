@@ -1,13 +1,13 @@
 //! `reclone`.
 
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::text::format_count;
 
 use crate::client::LeafClient;
-use crate::context::Context;
 
 /// Runs `reclone`.
-pub(crate) fn run_reclone(client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_reclone(client: &LeafClient, context: &CommandContext) -> ApiResult<()> {
     context.print_output(&client.reclone_leaf()?, |result| {
         format!(
             "Freed {} MB. The new store has {} in {} MB.",

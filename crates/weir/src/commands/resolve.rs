@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::resolve::ResolveRequest;
 use weir_lib::operations::status::format_conflicts;
@@ -10,7 +11,6 @@ use weir_lib::text::format_count;
 
 use super::options::unescape_arguments;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct ResolveArguments {
@@ -23,7 +23,7 @@ pub(crate) struct ResolveArguments {
 pub(crate) fn run_resolve(
     arguments: ResolveArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let request = ResolveRequest {
         paths: unescape_arguments(&arguments.paths),

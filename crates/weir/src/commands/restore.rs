@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::restore::RestoreRequest;
 use weir_lib::text::format_count;
 
 use super::options::unescape_arguments;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct RestoreArguments {
@@ -25,7 +25,7 @@ pub(crate) struct RestoreArguments {
 pub(crate) fn run_restore(
     arguments: RestoreArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let request = RestoreRequest {
         paths: unescape_arguments(&arguments.paths),

@@ -1,13 +1,13 @@
 //! `revert` and `cherry-pick`.
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::revert::PickRequest;
 
 use super::commit::format_commit;
 use super::options::MessageOption;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct PickArguments {
@@ -25,7 +25,7 @@ pub(crate) struct PickArguments {
 pub(crate) fn run_pick<const REVERTS: bool>(
     arguments: PickArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let request = PickRequest::<REVERTS> {
         revision: arguments.revision,

@@ -1,13 +1,13 @@
 //! `scope widen`.
 
 use clap::Subcommand;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::scope::WidenScopeRequest;
 
 use super::options::ScopeOptions;
 use super::pull::format_summary;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum ScopeCommand {
@@ -19,7 +19,7 @@ pub(crate) enum ScopeCommand {
 pub(crate) fn run_scope(
     arguments: ScopeCommand,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let ScopeCommand::Widen(options) = arguments;
     let request = WidenScopeRequest {

@@ -3,13 +3,13 @@
 use std::fmt::Write;
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::operations::show::ShowRequest;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiResult, ManifestRecord};
 
 use super::options::DiffOutputOptions;
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct ShowArguments {
@@ -24,7 +24,7 @@ pub(crate) struct ShowArguments {
 pub(crate) fn run_show(
     arguments: ShowArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let mut request = ShowRequest {
         revision: arguments.revision,

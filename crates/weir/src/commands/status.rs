@@ -2,6 +2,8 @@
 
 use std::fmt::Write;
 
+use weir_console::context::CommandContext;
+use weir_console::output::format_variant;
 use weir_lib::operations::status::{
     ChangeRecord, ConnectionStatus, HubStatusRequest, StatusRequest, StatusResult, format_conflicts,
 };
@@ -11,14 +13,12 @@ use weir_sync::NodeState;
 
 use super::options::HubOption;
 use crate::client::LeafClient;
-use crate::context::Context;
-use crate::output::format_variant;
 
 /// Runs `status`.
 pub(crate) fn run_status(
     arguments: HubOption,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     if let Some(hub) = arguments.hub_name {
         let status = client.run(&HubStatusRequest { hub })?;
@@ -163,7 +163,7 @@ fn format_hub_status(status: &HubStatus) -> String {
         .iter()
         .map(|line| format!("{}\n", escape_text(line)))
         .collect();
-    text + &crate::output::format_busiest_tokens(&node.busiest_tokens)
+    text + &weir_console::output::format_busiest_tokens(&node.busiest_tokens)
         + &format_counts(
             &status.summary,
             node.unacknowledged_count,

@@ -1,12 +1,12 @@
 //! `tag`.
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::operations::tag::{CreateTagRequest, ListTagsRequest};
 use weir_lib::text::escape_text;
 use weir_lib::{ApiResult, TagRecord};
 
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct TagArguments {
@@ -24,7 +24,7 @@ pub(crate) struct TagArguments {
 pub(crate) fn run_tag(
     arguments: TagArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let Some(name) = arguments.name else {
         let format_tag = |tag: &TagRecord| format!("{}  {}\n", tag.id, escape_text(&tag.name));

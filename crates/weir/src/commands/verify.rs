@@ -6,20 +6,19 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
+use weir_console::context::CommandContext;
+use weir_console::output::{PathContext, format_count};
 use weir_format::Id;
 use weir_lib::location::Location;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{LEAF_DIRECTORY, LEAF_STORE_DIRECTORY};
 use weir_store::disk::FileDisk;
 
-use crate::context::Context;
-use crate::output::{PathContext, format_count};
-
 /// The most violations in the error's message. Its `violations` field has all of them.
 const LISTED_VIOLATION_COUNT: usize = 20;
 
 /// Runs `verify`. It reads only the log, so it needs no lock and works on a store that does not open.
-pub(crate) fn run_verify(data_directory: Option<&Path>, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_verify(data_directory: Option<&Path>, context: &CommandContext) -> ApiResult<()> {
     let store_directory = &find_store_directory(data_directory, context)?;
     let disk = FileDisk::open_read_only(store_directory).with_path(store_directory)?;
     weir_store::check_restore_finished(&disk)?;
@@ -74,7 +73,7 @@ pub(crate) fn run_verify(data_directory: Option<&Path>, context: &Context) -> Ap
 }
 
 /// Runs `scrub`. It only leaves a request, so it returns before the pass starts.
-pub(crate) fn run_scrub(data_directory: Option<&Path>, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_scrub(data_directory: Option<&Path>, context: &CommandContext) -> ApiResult<()> {
     let directory = find_store_directory(data_directory, context)?;
     let read_only_disk = FileDisk::open_read_only(&directory).with_path(&directory)?;
     weir_store::check_restore_finished(&read_only_disk)?;
@@ -87,7 +86,10 @@ pub(crate) fn run_scrub(data_directory: Option<&Path>, context: &Context) -> Api
 }
 
 /// Returns the store of `data_directory`, or else of the current leaf.
-fn find_store_directory(data_directory: Option<&Path>, context: &Context) -> ApiResult<PathBuf> {
+fn find_store_directory(
+    data_directory: Option<&Path>,
+    context: &CommandContext,
+) -> ApiResult<PathBuf> {
     let directory = match data_directory {
         Some(directory) => context.resolve_path(directory),
         None => Location::find(&context.environment.working_directory)?.leaf_directory,

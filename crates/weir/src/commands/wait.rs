@@ -1,11 +1,11 @@
 //! `wait`.
 
 use clap::Args;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::wait::WaitRequest;
 
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct WaitArguments {
@@ -17,7 +17,7 @@ pub(crate) struct WaitArguments {
 pub(crate) fn run_wait(
     arguments: WaitArguments,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     let result = client.run(&WaitRequest { id: arguments.id })?;
     context.print_output(&result, |result| format!("{} is visible.", result.id))

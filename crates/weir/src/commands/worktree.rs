@@ -5,6 +5,7 @@ mod mount;
 use std::path::PathBuf;
 
 use clap::Subcommand;
+use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::worktree::{
     AddWorktreeRequest, ListWorktreesRequest, RemoveWorktreeRequest, WorktreeList,
@@ -12,7 +13,6 @@ use weir_lib::operations::worktree::{
 use weir_lib::text::{escape_text, format_count};
 
 use crate::client::LeafClient;
-use crate::context::Context;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum WorktreeCommand {
@@ -56,7 +56,7 @@ pub(crate) enum WorktreeCommand {
 pub(crate) fn run_worktree(
     arguments: WorktreeCommand,
     client: &LeafClient,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<()> {
     match arguments {
         WorktreeCommand::Add {

@@ -2,7 +2,7 @@
 //!
 //! The mount tables show whether a path is the same file for both. Restrictions that the daemon
 //! cannot inspect, such as Landlock's, are tested: the client must create an entry with a random
-//! name, or read a file with random content. journal/socket-api.md has the alternatives.
+//! name, or read a file with random content. journal/design/socket-api.md has the alternatives.
 
 use std::collections::HashMap;
 use std::fs::{self, File};

@@ -9,7 +9,7 @@ const ACTIVE_BASE_CACHE_BYTES: usize = 64 << 20;
 /// How long after the last command that cache returns to a leaf's default size.
 const IDLE_DELAY: Duration = Duration::from_secs(30);
 
-/// Gives a leaf a large cache of delta bases only while commands arrive (journal/diverging-agents.md).
+/// Gives a leaf a large cache of delta bases only while commands arrive (journal/design/diverging-agents.md).
 #[derive(Default)]
 pub(crate) struct BaseCacheSizer {
     /// Set while the cache is large.

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
+use weir_console::options::convert_seconds;
 use weir_lib::location::{FileIdentity, Location, is_trusted_user};
 use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneResult, StagedStore};
 use weir_lib::operations::{
@@ -30,7 +31,6 @@ use super::protocol::{
 use super::record_locks::RecordLocks;
 use super::remote_caller::RemoteCaller;
 use super::unread_results::UnreadResults;
-use crate::arguments::convert_seconds;
 
 /// What the connections of one opening of the leaf share.
 pub(crate) struct RequestHandler {

@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Signal, kill_process};
 use serde::de::IgnoredAny;
 use serde_json::json;
+use weir_console::context::CommandContext;
 use weir_lib::background::start_process;
 use weir_lib::location::{LeafLock, Location};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
@@ -31,12 +32,11 @@ use weir_lib::{ApiError, ApiResult, ErrorCode};
 use self::client::{DaemonClient, Dispatch};
 use self::protocol::{DaemonStatus, Request, STATUS_OPERATION, STOP_OPERATION, VERSION};
 use crate::arguments::DaemonCommand;
-use crate::context::Context;
 
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Runs `daemon start`, `stop` or `run`.
-pub(crate) fn run_command(command: DaemonCommand, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_command(command: DaemonCommand, context: &CommandContext) -> ApiResult<()> {
     let location = Location::find(&context.environment.working_directory)?;
     if let DaemonCommand::Stop = command {
         stop_daemon(&location, context)?;
@@ -81,7 +81,7 @@ pub(crate) fn query_or_lock(
     DaemonClient::new(location, context).send_or_lock(&request, &[])
 }
 
-fn print_running(pid: u32, context: &Context) -> ApiResult<()> {
+fn print_running(pid: u32, context: &CommandContext) -> ApiResult<()> {
     context.print_result(&json!({ "running": true, "pid": pid }), || {
         format!("The daemon is running (pid {pid}).")
     })
@@ -93,7 +93,7 @@ fn build_version_error(message: &str) -> ApiError {
 }
 
 /// Starts `weir daemon run` in a session of its own, and returns when it or another daemon accepts commands.
-pub(crate) fn start_daemon(location: &Location, context: &Context) -> ApiResult<()> {
+pub(crate) fn start_daemon(location: &Location, context: &CommandContext) -> ApiResult<()> {
     let timeout = context.get_timeout().as_secs_f64().to_string();
     start_process(
         location.get_clone_root(),
@@ -104,7 +104,7 @@ pub(crate) fn start_daemon(location: &Location, context: &Context) -> ApiResult<
 }
 
 /// Asks the daemon to stop, if one is running, and returns when it has released the leaf.
-pub(crate) fn stop_daemon(location: &Location, context: &Context) -> ApiResult<()> {
+pub(crate) fn stop_daemon(location: &Location, context: &CommandContext) -> ApiResult<()> {
     let request = Request {
         operation: STOP_OPERATION.to_owned(),
         ..Request::default()

@@ -31,7 +31,7 @@ impl LeafOwnership {
             rustix::fs::fstat(&self.socket_file).is_ok_and(|status| status.st_nlink == 0);
         if is_socket_deleted || self.lock.is_orphaned() {
             tracing::info!("the leaf was deleted, moved or replaced");
-            crate::logging::flush_log();
+            weir_console::logging::flush_log();
             std::process::exit(0);
         }
     }

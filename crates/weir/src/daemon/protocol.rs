@@ -1,4 +1,4 @@
-//! The messages of the socket API, which docs/socket-api.md specifies.
+//! The messages of the socket API, which docs/reference/socket-api.md specifies.
 //!
 //! A message is one line of JSON. One with a `byte_count` is followed by that many raw bytes. The
 //! protocol passes no descriptors, so any pair of byte streams can carry it.

@@ -7,6 +7,8 @@ use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use signal_hook::consts::{SIGINT, SIGTERM};
+use weir_console::context::CommandContext;
+use weir_console::memory::HeapTrimmer;
 use weir_lib::location::{LeafLock, Location};
 use weir_lib::{ApiError, ApiResult, ErrorCode, Leaf, PathContext};
 use weir_node::Connectivity;
@@ -18,8 +20,6 @@ use super::handler::RequestHandler;
 use super::ownership::LeafOwnership;
 use super::pipes::PipeListener;
 use super::protocol::HEARTBEAT_INTERVAL;
-use crate::context::Context;
-use crate::memory::HeapTrimmer;
 
 /// How long a stopping daemon lets running requests finish. Every operation is safe to interrupt.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,14 +29,18 @@ const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Opens the leaf, prints that the daemon is running, and serves until it is stopped or the leaf is
 /// deleted. After a failure of the store, it opens the leaf again for as long as that takes.
-pub(crate) fn run_daemon(location: &Location, lock: LeafLock, context: &Context) -> ApiResult<()> {
-    crate::logging::initialize_logging(false)?;
+pub(crate) fn run_daemon(
+    location: &Location,
+    lock: LeafLock,
+    context: &CommandContext,
+) -> ApiResult<()> {
+    weir_console::logging::initialize_logging(false)?;
     let (stop_receiver, stop_sender) = UnixStream::pair()?;
     for signal in [SIGINT, SIGTERM] {
         signal_hook::low_level::pipe::register(signal, stop_sender.try_clone()?)?;
     }
     let git_readers = GitReaders::register()?;
-    crate::process::unblock_signals();
+    weir_console::process::unblock_signals();
     let stop_sender = Arc::new(stop_sender);
     let heap_trimmer = HeapTrimmer::start();
     let mut leaf = Ok(Leaf::open(&lock, Connectivity::Daemon, context)?);
@@ -81,7 +85,7 @@ pub(crate) fn run_daemon(location: &Location, lock: LeafLock, context: &Context)
                 if !server.close_leaf(&handler) {
                     // The lock must outlast every thread that writes, so only the end of the
                     // process may release it.
-                    crate::logging::flush_log();
+                    weir_console::logging::flush_log();
                     std::process::exit(0);
                 }
                 return Ok(());

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use weir_console::context::CommandContext;
+use weir_console::output::to_microseconds;
 use weir_format::{
     Artifact, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record, Reference,
 };
@@ -14,14 +16,12 @@ use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{ClientConfig, WireClient};
 
 use self::sandbox::{AGENTS, CLUSTER_DIRECTORY, Sandbox};
-use crate::context::Context;
-use crate::output::to_microseconds;
 
 const CLIENT_CONFIG: &str = "cluster/client.toml";
 const HUB_NAMES: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
 
 /// Runs the demo. It leaves no process or file behind.
-pub(crate) fn run_demo(context: &Context) -> ApiResult<()> {
+pub(crate) fn run_demo(context: &CommandContext) -> ApiResult<()> {
     let mut sandbox = Sandbox::create(context)?;
     sandbox.print_line("1. Start three hubs, and two agents on different hubs.");
     let (cluster, _) =
@@ -111,7 +111,7 @@ fn show_landings(sandbox: &mut Sandbox) -> ApiResult<String> {
     Ok(id.to_owned())
 }
 
-fn show_deferral(sandbox: &mut Sandbox, parent_id: Id, context: &Context) -> ApiResult<()> {
+fn show_deferral(sandbox: &mut Sandbox, parent_id: Id, context: &CommandContext) -> ApiResult<()> {
     const CONTENT: &str = "arrived late\n";
     sandbox.print_line(
         "\n4. A deferral: a client sends a manifest, and disconnects before it sends the file.",
@@ -148,7 +148,7 @@ fn push_manifest_without_blob(
     sandbox: &Sandbox,
     parent_id: Id,
     blob_id: Id,
-    context: &Context,
+    context: &CommandContext,
 ) -> ApiResult<Id> {
     let header = ManifestHeader {
         parents: vec![parent_id],

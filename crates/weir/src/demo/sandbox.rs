@@ -10,10 +10,9 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
+use weir_console::context::CommandContext;
+use weir_console::output::PathContext;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
-
-use crate::context::Context;
-use crate::output::PathContext;
 
 /// The cluster's directory, inside the temporary one.
 pub(crate) const CLUSTER_DIRECTORY: &str = "cluster";
@@ -23,7 +22,7 @@ pub(crate) const AGENTS: [&str; 2] = ["alice", "bob"];
 /// A temporary directory with a cluster and agents. Dropping it stops their processes and deletes it.
 pub(crate) struct Sandbox<'a> {
     directory: TempDir,
-    context: &'a Context,
+    context: &'a CommandContext,
     is_interrupted: Arc<AtomicBool>,
     /// What has been checked so far.
     pub checks: Vec<String>,
@@ -31,7 +30,7 @@ pub(crate) struct Sandbox<'a> {
 
 impl<'a> Sandbox<'a> {
     /// Creates the directory. From now on a signal ends the demo at its next command, so it can clean up.
-    pub(crate) fn create(context: &'a Context) -> ApiResult<Self> {
+    pub(crate) fn create(context: &'a CommandContext) -> ApiResult<Self> {
         let is_interrupted = Arc::new(AtomicBool::new(false));
         for signal in [SIGHUP, SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, is_interrupted.clone())?;

@@ -66,7 +66,7 @@ fn run_agent_guide(clone_options: &[&str]) {
     colleague.write_file("handoff.txt", "for you\n");
     let handoff_id = colleague.commit_and_push("Hand off");
 
-    let script = extract_script(&read_document("docs/agents.md"));
+    let script = extract_script(&read_document("docs/guide/agents.md"));
     build_shell(&script, &agent.directory)
         .env("ID", handoff_id)
         .run()
@@ -86,7 +86,7 @@ fn agent_guide_reverts_its_own_landing_if_that_had_landed_already() {
     colleague.commit_and_push("Start");
     colleague.write_file("other.txt", "other\n");
     let agent = cluster.clone_agent("agent", &[]);
-    let guide = read_document("docs/agents.md");
+    let guide = read_document("docs/guide/agents.md");
     let script = extract_script(guide.split_once("## Undoing").unwrap().1);
     let commit_line = "weir commit -m \"Try an idea\"\n";
     let (start, rest) = script.split_once(commit_line).unwrap();
@@ -105,7 +105,7 @@ fn agent_guide_reverts_its_own_landing_if_that_had_landed_already() {
 fn every_option_in_the_guide_and_the_reference_exists() {
     let pattern = regex::Regex::new(r"`weir ([a-z][a-z -]*?)( [^a-z`][^`]*)?`").unwrap();
     let option_pattern = regex::Regex::new(r"--[a-z][a-z-]+").unwrap();
-    let text = read_document("docs/agents.md") + &read_document("docs/cli.md");
+    let text = read_document("docs/guide/agents.md") + &read_document("docs/reference/cli.md");
     let mut checked_count = 0;
     for captures in pattern
         .captures_iter(&text)

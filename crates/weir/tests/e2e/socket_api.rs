@@ -237,11 +237,11 @@ fn daemon_with_another_protocol_is_reported_with_the_remedy() {
 
 #[test]
 fn every_operation_is_documented() {
-    let documentation = include_str!("../../../../docs/socket-api.md");
+    let documentation = include_str!("../../../../docs/reference/socket-api.md");
     for name in OPERATION_NAMES {
         assert!(
             documentation.contains(&format!("| `{name}` |")),
-            "docs/socket-api.md has no row for the operation {name}"
+            "docs/reference/socket-api.md has no row for the operation {name}"
         );
     }
 }

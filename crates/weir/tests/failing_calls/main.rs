@@ -1,5 +1,5 @@
 //! Fails each system call of each command in turn. The command, repeated once if it fails, must leave exactly what it
-//! leaves without a fault. docs/testing.md lists the options.
+//! leaves without a fault. docs/internals/testing.md lists the options.
 
 mod injector;
 mod scenarios;

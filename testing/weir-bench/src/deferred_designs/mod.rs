@@ -1,6 +1,6 @@
 //! Compares designs for the deferred set in memory, without a disk or a socket.
 //!
-//! Prints one JSON line per workload and design. journal/deferred-set.md discusses the results.
+//! Prints one JSON line per workload and design. journal/design/deferred-set.md discusses the results.
 
 mod designs;
 mod heap;

@@ -1,4 +1,4 @@
-//! A client of a daemon's socket API (docs/socket-api.md).
+//! A client of a daemon's socket API (docs/reference/socket-api.md).
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};

@@ -1,4 +1,4 @@
-//! One agent's loop, as docs/agents.md gives it.
+//! One agent's loop, as docs/guide/agents.md gives it.
 
 use std::fs;
 use std::path::PathBuf;

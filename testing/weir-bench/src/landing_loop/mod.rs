@@ -1,4 +1,4 @@
-//! Agents with scoped leaves land tasks on `main` through the command line, as docs/agents.md tells them to.
+//! Agents with scoped leaves land tasks on `main` through the command line, as docs/guide/agents.md tells them to.
 //!
 //! Every pulled `main`, every conflict and the final tree are compared with a model that merges nothing.
 

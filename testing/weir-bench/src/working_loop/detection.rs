@@ -9,7 +9,7 @@ use crate::usage::get_process_cpu_time;
 use crate::workload::{SourceTree, make_random};
 use anyhow::{Result, ensure};
 use weir_history::MemoryRepository;
-use weir_worktree::{CommitRequest, Context, Description, WorkingTree};
+use weir_worktree::{CommitRequest, Description, TreeContext, WorkingTree};
 
 use super::report::Report;
 
@@ -38,7 +38,7 @@ pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> R
         fs::write(path, index.to_string())?;
     }
     let (repository, history) = MemoryRepository::create_with_history();
-    let context = Context::new(&history, &*repository);
+    let context = TreeContext::new(&history, &*repository);
     let description = Description {
         author: "benchmark",
         message: "Edit",

@@ -1,4 +1,4 @@
-//! The ways to give a file new content, and the ways to make it durable (journal/checkout-writes.md).
+//! The ways to give a file new content, and the ways to make it durable (journal/design/checkout-writes.md).
 
 use std::fs::{self, File};
 use std::io::{self, Write};

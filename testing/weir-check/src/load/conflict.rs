@@ -1,4 +1,4 @@
-//! An agent's merge with conflicts, whose outcome docs/merging.md fixes to the byte.
+//! An agent's merge with conflicts, whose outcome docs/reference/merging.md fixes to the byte.
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;

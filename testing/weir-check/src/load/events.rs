@@ -1,4 +1,4 @@
-//! A client of `GET /v1/events` that resumes by cursor, at the same hub or another, as docs/http-api.md says.
+//! A client of `GET /v1/events` that resumes by cursor, at the same hub or another, as docs/reference/http-api.md says.
 
 use std::collections::HashSet;
 use std::io::{BufRead, BufReader};

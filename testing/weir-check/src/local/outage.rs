@@ -111,7 +111,7 @@ impl Injector<'_> {
         let snapshot = self.take_snapshot()?;
         let (partner, others) = snapshot.peers.split_at(1);
         if loss == DiskLoss::OldMachine {
-            // P3 needs a peer that has recorded something of the hub since the snapshot (docs/promises.md).
+            // P3 needs a peer that has recorded something of the hub since the snapshot (docs/reference/promises.md).
             self.cluster.wait_for_new_position(others[0])?;
         }
         self.kill_hubs(others)?;

@@ -75,7 +75,7 @@ fn pull_without_majority(injector: &mut Injector) -> Result<()> {
     )
 }
 
-/// A leader proposes a landing only once a majority has reported its source (docs/landing.md). This one hears that from
+/// A leader proposes a landing only once a majority has reported its source (docs/reference/landing.md). This one hears that from
 /// two peers in turn, so its entry reaches only the second. It may not acknowledge the landing.
 fn land_without_majority(injector: &mut Injector) -> Result<()> {
     let session = injector.session;

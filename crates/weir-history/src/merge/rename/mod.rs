@@ -1,4 +1,4 @@
-//! Rename detection: a function of one side's diff from the base (journal/renames.md).
+//! Rename detection: a function of one side's diff from the base (journal/design/renames.md).
 
 mod directory;
 mod pairing;

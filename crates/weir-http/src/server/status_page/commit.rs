@@ -9,7 +9,7 @@ use weir_lib::text::escape_text;
 use weir_lib::{ApiResult, Diff, DiffFormat, LocalQueries, ManifestRecord};
 
 use super::{HTML_CONTENT_TYPE, TIME_FORMAT, render_document, render_link, render_text};
-use crate::server::context::Context;
+use crate::server::context::ServerContext;
 use crate::server::request::{NoParameters, Parameters};
 use crate::server::response::{HttpResult, create_response};
 
@@ -17,7 +17,7 @@ const MAX_PATCH_BYTES: usize = 512 << 10;
 
 /// `GET /commits/{id}`
 pub(crate) async fn get_commit_page(
-    State(context): State<Context>,
+    State(context): State<ServerContext>,
     Path(id): Path<String>,
     _: Parameters<NoParameters>,
 ) -> HttpResult {

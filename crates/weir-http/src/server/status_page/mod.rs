@@ -14,7 +14,7 @@ use weir_lib::{
 use weir_node::RecentRequests;
 use weir_sync::NodeState;
 
-use super::context::Context;
+use super::context::ServerContext;
 use super::response::{HttpResult, create_response};
 
 const REFRESH_SECONDS: u32 = 10;
@@ -28,7 +28,7 @@ const MISSING_ROW_COUNT: usize = 4;
 const MAX_TEXT_LENGTH: usize = 200;
 
 /// `GET /`
-pub(super) async fn get_status_page(State(context): State<Context>) -> HttpResult {
+pub(super) async fn get_status_page(State(context): State<ServerContext>) -> HttpResult {
     let status = context.get_status().await?;
     let recent_pushes = context.hub().get_recent_pushes(&status.node);
     let readiness = context.check_caught_up();

@@ -14,7 +14,7 @@ use weir_lib::{ApiResult, LocalQueries, MissingRecord};
 use super::PIPELINE_DEPTH;
 use super::documents::EncodedPush;
 use crate::server::access::Caller;
-use crate::server::context::Context;
+use crate::server::context::ServerContext;
 use crate::server::landings::land_written_manifests;
 
 /// The records of a request go to the hub in groups of about this size.
@@ -66,16 +66,16 @@ impl ManifestResult {
 /// Stores records on behalf of a request's caller.
 #[derive(Clone)]
 pub(crate) struct Writer {
-    pub context: Context,
+    pub context: ServerContext,
     caller: Caller,
 }
 
-impl FromRequestParts<Context> for Writer {
+impl FromRequestParts<ServerContext> for Writer {
     type Rejection = std::convert::Infallible;
 
     async fn from_request_parts(
         parts: &mut Parts,
-        context: &Context,
+        context: &ServerContext,
     ) -> Result<Self, Self::Rejection> {
         let caller: &Caller = parts.extensions.get().expect("the route requires a token");
         Ok(Self {

@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use weir_format::Id;
 use weir_store::Store;
 
-use crate::operations::hub_queries::{HUB_TIMEOUT, ask_hubs};
+use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use crate::{ApiResult, Context, ErrorCode, HubClient, LogQuery, PageRequest, Queries, Session};
 
 /// The part of a range that the leaf holds.

@@ -8,7 +8,7 @@ use weir_format::{Kind, Record, Reference};
 use weir_history::RecordSink;
 use weir_store::{Presence, Store};
 
-use crate::operations::hub_queries::{HUB_TIMEOUT, ask_hubs};
+use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use crate::operations::tag::REPEATED_PUSH_DELAY;
 use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Leaf, Session};
 

@@ -1,7 +1,7 @@
 //! The consensus groups that a hub's records descend from, which tell a successor from a second cluster.
 //!
 //! Of two records the one with the later epoch wins. That is right only if the later group started from all that the
-//! earlier one had committed, or if an operator gave that up with a rebuild. journal/second-cluster.md has the cases.
+//! earlier one had committed, or if an operator gave that up with a rebuild. journal/bugs/administration/second-cluster.md has the cases.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;

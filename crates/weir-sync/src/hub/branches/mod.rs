@@ -1,7 +1,7 @@
 //! Protected branches on a hub: the tip log, the leader's landing queues, and the requests of clients.
 //!
 //! Every request takes one path: the [`Forwarder`] of the hub that received it sends it to the [`Leading`] hub, which
-//! may be the same one. docs/landing.md describes the steps.
+//! may be the same one. docs/reference/landing.md describes the steps.
 
 mod catch_up;
 mod deferred_landings;
@@ -38,7 +38,7 @@ use self::leading::{Leading, Origin};
 pub use self::lineage::continues_records;
 use self::lineage::{LaterGroup, Lineage};
 use self::mesh::Mesh;
-use self::records::HubRecords;
+use self::records::StoredBranchRecords;
 use self::replies::{Caller, HeldReplies};
 use self::sources::SourceWatches;
 use crate::job::Output;
@@ -58,7 +58,7 @@ pub(crate) enum BranchJobOutput {
 
 pub(super) struct Branches {
     consensus: Consensus,
-    records: HubRecords,
+    records: StoredBranchRecords,
     lineage: Lineage,
     /// The peers whose last connection was refused for its lineage.
     diverged_peers: BTreeMap<Arc<str>, LaterGroup>,
@@ -93,7 +93,7 @@ impl Branches {
             seed: replica.random.random(),
             tuning: replica.tuning.consensus.clone(),
         };
-        let records = HubRecords::load(replica)?;
+        let records = StoredBranchRecords::load(replica)?;
         Ok(Self {
             consensus: Consensus::open(replica.now, options, disk).map_err(|error| {
                 StoreError::Io {
@@ -612,7 +612,7 @@ impl Branches {
 
 struct ConsensusHost<'a> {
     closures: &'a crate::replica::ClosureLookups,
-    records: &'a HubRecords,
+    records: &'a StoredBranchRecords,
     recorded_commit: TipPosition,
 }
 

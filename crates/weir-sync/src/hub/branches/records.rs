@@ -2,7 +2,7 @@
 //!
 //! Only a leader can tell that an entry of the tip log has committed, and I12 can leave the hubs
 //! without one. With a second stored copy, they converge on every record that any node has shown (P5),
-//! and a hub that loses a record gets it back in its recovery (I11). journal/showing-tips.md has the options.
+//! and a hub that loses a record gets it back in its recovery (I11). journal/design/showing-tips.md has the options.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use weir_store::StoreError;
 use crate::replica::Replica;
 use crate::tips::{RecordStage, TipTable};
 
-pub(super) struct HubRecords {
+pub(super) struct StoredBranchRecords {
     /// The first stage: this hub's copies, which only its peers learn of.
     stored: TipTable,
     /// The second stage: the records that two hubs have stored.
@@ -23,7 +23,7 @@ pub(super) struct HubRecords {
     recovery_records: Vec<BranchRecord>,
 }
 
-impl HubRecords {
+impl StoredBranchRecords {
     pub(super) fn load(replica: &Replica) -> Result<Self, StoreError> {
         let mut records = Self {
             stored: TipTable::load(&replica.store, RecordStage::Stored)?,
@@ -182,7 +182,10 @@ mod tests {
     }
 
     /// Completes both stages as far as possible, and returns what a query then reads.
-    fn advance_records(records: &mut HubRecords, replica: &mut Replica) -> Vec<BranchRecord> {
+    fn advance_records(
+        records: &mut StoredBranchRecords,
+        replica: &mut Replica,
+    ) -> Vec<BranchRecord> {
         for _ in 0..3 {
             records.advance_stored(replica);
             records.advance_shown(replica);
@@ -196,11 +199,11 @@ mod tests {
     #[test]
     fn a_record_with_one_copy_is_not_shown_even_after_a_restart() {
         let replica = &mut Fixture::new().replica;
-        let mut records = HubRecords::load(replica).unwrap();
+        let mut records = StoredBranchRecords::load(replica).unwrap();
         records.add_committed(make_record(5));
         assert_eq!(advance_records(&mut records, replica), []);
 
-        let mut records = HubRecords::load(replica).unwrap();
+        let mut records = StoredBranchRecords::load(replica).unwrap();
         assert_eq!(records.list_stored(), [make_record(5)]);
         assert_eq!(advance_records(&mut records, replica), []);
         assert!(!records.is_replicated(&make_record(5)));
@@ -214,7 +217,7 @@ mod tests {
     #[test]
     fn a_recovering_hub_shows_what_one_peer_has_stored() {
         let replica = &mut Fixture::new().replica;
-        let mut records = HubRecords::load(replica).unwrap();
+        let mut records = StoredBranchRecords::load(replica).unwrap();
         records.require_for_recovery(&[make_record(5)]);
         records.add_copy(&"hub-b".into(), make_record(5));
         assert!(!records.has_recovered(replica));

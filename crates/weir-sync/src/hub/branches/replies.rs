@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_format::{Id, Reference};
 use weir_protocol::{BranchMessage, BranchResponse, LandingOutcome};
 
-use super::records::HubRecords;
+use super::records::StoredBranchRecords;
 use crate::replica::Replica;
 use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
 
@@ -55,7 +55,7 @@ impl HeldReplies {
     pub(super) fn hold(
         &mut self,
         now: Time,
-        records: &mut HubRecords,
+        records: &mut StoredBranchRecords,
         caller: Caller,
         response: BranchResponse,
         closing_id: Option<Id>,
@@ -83,7 +83,7 @@ impl HeldReplies {
 
     /// Sends the responses whose records two hubs have stored. A caller in this process reads the store next, so its
     /// response also waits until the hub shows them.
-    pub(super) fn poll(&mut self, replica: &mut Replica, records: &HubRecords) {
+    pub(super) fn poll(&mut self, replica: &mut Replica, records: &StoredBranchRecords) {
         for mut reply in std::mem::take(&mut self.replies) {
             // After an error, the next poll repeats the lookup.
             reply.closing_id.take_if(|id| {

@@ -39,7 +39,7 @@ impl Default for Caches {
 
 /// The blobs that were sent without a base, each whole or as a delta on a whole one.
 ///
-/// A clone's 12 jobs read every entry once, so an order of use would only make them contend (journal/scoped-clones.md).
+/// A clone's 12 jobs read every entry once, so an order of use would only make them contend (journal/design/scoped-clones.md).
 /// A full cache is emptied instead, which costs one clone's reads.
 pub(super) struct CloneCache {
     capacity_bytes: usize,

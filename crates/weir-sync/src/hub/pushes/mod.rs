@@ -37,7 +37,7 @@ const BULK_IDLE_TIMEOUT: Duration = Duration::from_millis(350);
 /// The wait for a delta base after which a push is rejected.
 const BASE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most pushes that wait for a base on a lagging hub. Every poll looks up each of their bases, so without a limit
-/// they keep the hub from catching up (journal/soak.md).
+/// they keep the hub from catching up (journal/design/soak.md).
 const MAX_LAGGING_PUSH_COUNT: usize = 64;
 /// How long admin records may wait for an acknowledgement at a hub that rejects other pushes.
 const ADMIN_PUSH_TIMEOUT: Duration = Duration::from_secs(5);

@@ -325,7 +325,7 @@ impl Recovery {
     /// may have been visible before the start.
     fn is_waiting_for_repair(&self, replica: &Replica, peers: &Peers) -> bool {
         (replica.store.has_missing_data() || replica.storage.has_unreadable_deferral())
-            && !peers.has_asked_every_member(replica, self.start_time)
+            && !peers.has_request_timeout_elapsed(replica, self.start_time)
     }
 
     /// Hubs that have all lost their disks and position files cannot tell a new cluster from one that has grown since

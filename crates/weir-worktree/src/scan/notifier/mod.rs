@@ -1,4 +1,4 @@
-//! The kernel's two interfaces for watching inodes (journal/finding-changes.md).
+//! The kernel's two interfaces for watching inodes (journal/design/finding-changes.md).
 
 mod fanotify;
 mod inotify;

@@ -12,7 +12,7 @@ use crate::tests::faults::Fault;
 use crate::tests::fixture::{DESCRIPTION, Fixture, make_files};
 use crate::tests::operation::get_seed_count;
 use crate::tests::simulation::Simulation;
-use crate::{CommitRequest, Context, Error, WarningKind};
+use crate::{CommitRequest, Error, TreeContext, WarningKind};
 
 const LOG_PATH: &str = ".weir/mount/nodes";
 
@@ -123,7 +123,7 @@ fn a_commit_whose_edits_a_power_loss_dropped_is_not_reverted_by_the_next() {
             let sink = &UnconfirmedSink(context.sink);
             commit(
                 tree,
-                Context { sink, ..context },
+                TreeContext { sink, ..context },
                 CommitRequest::new(DESCRIPTION),
             )
         });
@@ -156,7 +156,7 @@ fn a_revert_whose_manifest_cannot_be_stored_is_undone() {
         let id = fixture.store_files(parent, &files);
         fixture.checkout(id).unwrap();
         let result = fixture.run(|tree, context| {
-            let context = Context {
+            let context = TreeContext {
                 sink: &FullSink,
                 ..context
             };

@@ -6,22 +6,21 @@ use std::process::Stdio;
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+use weir_console::context::CommandContext;
+use weir_console::memory::HeapTrimmer;
+use weir_console::process::{build_detached_command, unblock_signals};
 use weir_lib::background::start_mount_server;
 use weir_lib::location::Location;
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalPath};
 use weir_worktree::mount::{MountServer, is_mounted_tree, unmount_tree};
 
-use crate::context::Context;
-use crate::memory::HeapTrimmer;
-use crate::process::{build_detached_command, unblock_signals};
-
-pub(super) fn run_mount(foreground: bool, context: &Context) -> ApiResult<()> {
+pub(super) fn run_mount(foreground: bool, context: &CommandContext) -> ApiResult<()> {
     let root = &find_location(context)?.tree_root;
     if !foreground {
         start_mount_server(root)?;
         return print_state(root, true, context);
     }
-    crate::logging::initialize_logging(false)?;
+    weir_console::logging::initialize_logging(false)?;
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     unblock_signals();
     let mut heap_trimmer = HeapTrimmer::start();
@@ -35,13 +34,13 @@ pub(super) fn run_mount(foreground: bool, context: &Context) -> ApiResult<()> {
     Ok(server.run(|| heap_trimmer.trim_if_grown())?)
 }
 
-pub(super) fn run_unmount(context: &Context) -> ApiResult<()> {
+pub(super) fn run_unmount(context: &CommandContext) -> ApiResult<()> {
     let root = &find_location(context)?.tree_root;
     unmount_tree(root)?;
     print_state(root, false, context)
 }
 
-fn find_location(context: &Context) -> ApiResult<Location> {
+fn find_location(context: &CommandContext) -> ApiResult<Location> {
     let location = Location::find(&context.environment.working_directory)?;
     if !is_mounted_tree(&location.tree_root)? {
         let message = format!("{} is a tree of plain files", location.tree_root.display());
@@ -51,7 +50,7 @@ fn find_location(context: &Context) -> ApiResult<Location> {
     Ok(location)
 }
 
-fn print_state(root: &Path, is_mounted: bool, context: &Context) -> ApiResult<()> {
+fn print_state(root: &Path, is_mounted: bool, context: &CommandContext) -> ApiResult<()> {
     let document = json!({ "directory": LocalPath::from(root), "mounted": is_mounted });
     let state = if is_mounted { "mounted" } else { "not mounted" };
     context.print_result(&document, || format!("{} is {state}.", root.display()))

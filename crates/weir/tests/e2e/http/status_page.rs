@@ -211,7 +211,10 @@ fn the_example_alerts_use_only_metrics_that_a_hub_exports() {
             .collect()
     };
     let exported_names = list_names(&metrics);
-    for path in ["examples/prometheus/alerts.yml", "docs/monitoring.md"] {
+    for path in [
+        "examples/prometheus/alerts.yml",
+        "docs/reference/monitoring.md",
+    ] {
         let text = std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR")))
             .unwrap();
         let names = list_names(&text);

@@ -1,4 +1,4 @@
-//! A client of the daemon's socket API, written from docs/socket-api.md.
+//! A client of the daemon's socket API, written from docs/reference/socket-api.md.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};

@@ -1,0 +1,308 @@
+//! `weir cluster status`: what each hub is doing.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use serde::Serialize;
+use weir_consensus::{ConsensusStatus, MAX_VOTER_COUNT, Role};
+use weir_console::output::{escape_local_path, format_busiest_tokens, format_variant};
+use weir_lib::text::escape_text;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
+use weir_node::RecentRequests;
+use weir_os::threads::map_on_threads;
+use weir_sync::{HubAddress, NodeState, PeerStatus, TokenActivity, select_busiest_tokens};
+
+use super::directory::ClusterDirectory;
+use super::group_report::GroupReport;
+use super::membership::connect_as_admin;
+use super::process::{HubProcess, find_hub_process};
+use super::sole_copies::SoleCopyRange;
+
+/// How long a hub gets to report its status.
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The result of the `cluster` commands.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct ClusterStatus {
+    pub hubs: Vec<HubReport>,
+    pub consensus: GroupReport,
+    /// The sums of the hubs' lists.
+    pub busiest_tokens: Vec<TokenActivity>,
+    /// The file to pass to `weir clone`.
+    pub client_config: String,
+}
+
+/// One hub of a [`ClusterStatus`].
+#[derive(Clone, Debug, Default, Serialize)]
+pub(crate) struct HubReport {
+    pub name: String,
+    pub state: HubState,
+    /// Why the hub is not serving.
+    pub detail: Option<String>,
+    /// The batches that a peer has and this hub lacks: the progress of a catch-up.
+    pub backlog_batch_count: Option<u64>,
+    /// The bytes, rate and remaining time of a long catch-up.
+    pub catch_up: Option<weir_sync::TransferProgress>,
+    /// The hub's process, if it runs on this machine.
+    pub pid: Option<i32>,
+    pub api_url: String,
+    pub config: String,
+    /// `None` if the configuration is no longer in the cluster's directory.
+    pub data_directory: Option<String>,
+    /// The hub's view of the group that orders landings, if it answered.
+    pub consensus: Option<ConsensusStatus>,
+    /// The peers that a recovering hub waits for (I9).
+    #[serde(skip)]
+    pub awaited_peers: Vec<String>,
+    /// The hub's peers whose addresses it knows.
+    #[serde(skip)]
+    pub peers: Vec<HubAddress>,
+    #[serde(skip)]
+    pub sole_copy_ranges: Vec<SoleCopyRange>,
+    /// Whether its disk blocks, so that it acknowledges nothing whatever its state is.
+    #[serde(skip)]
+    pub is_stalled: bool,
+    #[serde(skip)]
+    pub recent_landings: RecentRequests,
+    #[serde(skip)]
+    pub busiest_tokens: Vec<TokenActivity>,
+}
+
+/// A hub's state as seen from outside.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum HubState {
+    /// A loopback hub without a process.
+    #[default]
+    Stopped,
+    /// It did not answer.
+    Unreachable,
+    /// What the hub says of itself.
+    #[serde(untagged)]
+    Reported(NodeState),
+}
+
+impl ClusterStatus {
+    /// Asks every hub of `cluster`, and the peers that another copy of its directory has added.
+    pub(super) fn collect(cluster: &ClusterDirectory) -> ApiResult<Self> {
+        let mut reports = Vec::new();
+        let mut hubs = cluster.get_hubs().to_vec();
+        while !hubs.is_empty() {
+            reports.extend(report_hubs(cluster, &hubs)?);
+            hubs = reports.iter().flat_map(|hub| hub.peers.clone()).collect();
+            hubs.retain(|peer| reports.iter().all(|hub| hub.name != peer.name));
+            hubs.sort();
+            hubs.dedup_by(|a, b| a.name == b.name);
+        }
+        Ok(Self::new(cluster, reports))
+    }
+
+    pub(super) fn collect_from(cluster: &ClusterDirectory, hubs: &[HubAddress]) -> ApiResult<Self> {
+        Ok(Self::new(cluster, report_hubs(cluster, hubs)?))
+    }
+
+    fn new(cluster: &ClusterDirectory, hubs: Vec<HubReport>) -> Self {
+        Self {
+            consensus: GroupReport::new(&hubs),
+            busiest_tokens: select_busiest_tokens(
+                hubs.iter().flat_map(|hub| hub.busiest_tokens.clone()),
+            ),
+            hubs,
+            client_config: escape_local_path(&cluster.get_client_config_path()),
+        }
+    }
+
+    /// Returns the view of the consensus group of each hub that answered.
+    pub(super) fn list_groups(&self) -> impl Iterator<Item = &ConsensusStatus> {
+        self.hubs.iter().filter_map(|hub| hub.consensus.as_ref())
+    }
+
+    /// Returns the name of the leader, or else of any hub that answered.
+    pub(super) fn choose_hub(&self) -> ApiResult<&String> {
+        let answering_hub = self.hubs.iter().find(|hub| hub.consensus.is_some());
+        let name = self
+            .consensus
+            .leader
+            .as_ref()
+            .or(answering_hub.map(|hub| &hub.name));
+        name.ok_or_else(|| {
+            ApiError::new(ErrorCode::Unavailable, "no hub answers")
+                .with_hint("run `weir cluster status`, and start the hubs")
+        })
+    }
+
+    /// Describes the hubs that do not serve, if there are any. It omits those that another copy of the directory has removed.
+    pub(super) fn describe_absent_hubs(&self) -> Option<String> {
+        let is_serving = |hub: &HubReport| hub.state == HubState::Reported(NodeState::Serving);
+        let is_removed = |hub: &HubReport| {
+            let mut peers = self.hubs.iter().flat_map(|hub| &hub.peers);
+            self.hubs.iter().any(is_serving) && peers.all(|peer| peer.name != hub.name)
+        };
+        let absent_hubs = self
+            .hubs
+            .iter()
+            .filter(|hub| hub.is_stalled || !(is_serving(hub) || is_removed(hub)));
+        absent_hubs
+            .map(HubReport::describe_state)
+            .reduce(|text, state| format!("{text}, {state}"))
+    }
+
+    /// Says what the consensus group has yet to do with the hubs that serve, if anything.
+    pub(super) fn describe_instability(&self) -> Option<String> {
+        if self.consensus.leader.is_none() {
+            return Some(self.consensus.describe_outage());
+        }
+        let voters = &self.consensus.voters;
+        for hub in &self.hubs {
+            let (HubState::Reported(NodeState::Serving), Some(group)) = (hub.state, &hub.consensus)
+            else {
+                continue;
+            };
+            if !group.has_reached_bound || group.leader != self.consensus.leader {
+                return Some(format!("{} has not caught up with the leader", hub.name));
+            }
+            if let Some(error) = &group.flush_error {
+                return Some(format!("{} cannot write its tip log: {error}", hub.name));
+            }
+            let awaits_promotion = group.role == Role::Learner
+                && (voters.len() < MAX_VOTER_COUNT || voters.contains(&hub.name));
+            if awaits_promotion || group.is_reconfiguring || group.voters != *voters {
+                return Some("the voters are changing".to_owned());
+            }
+        }
+        None
+    }
+
+    /// Formats one line for each hub, and one for the consensus group if any hub answered.
+    pub(super) fn format_table(&self) -> String {
+        let name_width = self
+            .hubs
+            .iter()
+            .map(|hub| hub.name.len())
+            .max()
+            .unwrap_or(0);
+        let format_line = |hub: &HubReport| {
+            let pid = hub
+                .pid
+                .map(|pid| format!("  pid {pid}"))
+                .unwrap_or_default();
+            let detail = hub
+                .detail
+                .as_deref()
+                .map(|detail| format!("  {}", escape_text(detail)))
+                .unwrap_or_default();
+            format!(
+                "{:name_width$}  {:11}  {}{pid}{detail}\n",
+                hub.name,
+                format_variant(hub.state),
+                hub.api_url
+            )
+        };
+        let mut table: String = self.hubs.iter().map(format_line).collect();
+        table += &format_busiest_tokens(&self.busiest_tokens);
+        if self.list_groups().next().is_some() {
+            table += &self.consensus.format_line();
+        }
+        table
+    }
+}
+
+impl HubReport {
+    /// Describes the hub's state in a clause, for an error message.
+    pub(super) fn describe_state(&self) -> String {
+        let detail = self
+            .detail
+            .as_ref()
+            .map(|detail| format!(" ({detail})"))
+            .unwrap_or_default();
+        format!("{} is {}{detail}", self.name, format_variant(self.state))
+    }
+}
+
+/// Calls `operation` for each of `hubs` on a thread of its own, so that dead hubs cost one timeout in all.
+pub(super) fn map_hubs<T: Send>(
+    hubs: &[HubAddress],
+    operation: impl Fn(&HubAddress) -> T + Sync,
+) -> Vec<T> {
+    let Ok(results) = map_on_threads(hubs, hubs.len(), |hub| Ok::<_, Infallible>(operation(hub)));
+    results
+}
+
+/// Asks each of `hubs` for its status, concurrently.
+pub(super) fn report_hubs(
+    cluster: &ClusterDirectory,
+    hubs: &[HubAddress],
+) -> ApiResult<Vec<HubReport>> {
+    let reports = map_hubs(hubs, |hub| report_hub(cluster, hub));
+    reports.into_iter().collect()
+}
+
+fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubReport> {
+    let config = cluster.load_hub_config(&hub.name)?;
+    let process = config.as_ref().map_or(Ok(None), find_hub_process)?;
+    let is_loopback = config
+        .as_ref()
+        .is_some_and(|config| config.listen.ip().is_loopback());
+    let mut report = HubReport {
+        name: hub.name.clone(),
+        pid: process
+            .and_then(HubProcess::get_pid)
+            .map(|pid| pid.as_raw_pid()),
+        api_url: format!("https://{}", hub.address),
+        config: escape_local_path(&cluster.get_hub_config_path(&hub.name)),
+        data_directory: config.map(|config| escape_local_path(&config.data_directory)),
+        ..HubReport::default()
+    };
+    match connect_as_admin(cluster, hub).and_then(|client| client.get_status()) {
+        Ok(status) => {
+            report.state = HubState::Reported(status.node.state);
+            report.detail = status.node.detail;
+            report.backlog_batch_count = Some(status.node.backlog_batch_count);
+            report.catch_up = status.node.catch_up;
+            report.consensus = status.node.consensus;
+            report.awaited_peers = status.node.waiting_for;
+            report.sole_copy_ranges = status.node.sole_copy_ranges;
+            report.is_stalled = status.node.is_stalled;
+            for PeerStatus { name, address, .. } in status.node.peers {
+                if !address.is_empty() {
+                    report.peers.push(HubAddress { name, address });
+                }
+            }
+            report.recent_landings = status.recent_landings;
+            report.busiest_tokens = status.node.busiest_tokens;
+        }
+        // A hub that runs from a copy of its configuration has no process here, so it was asked first.
+        Err(error) if is_loopback && process.is_none() && error.code != ErrorCode::Recovering => {}
+        Err(error) => {
+            report.state = match error.code {
+                // It is rebuilding its index.
+                ErrorCode::Recovering => HubState::Reported(NodeState::Recovering),
+                _ => HubState::Unreachable,
+            };
+            report.detail = Some(error.message);
+        }
+    }
+    Ok(report)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stalled_hub_is_absent_although_it_serves() {
+        let make_report = |name: &str, is_stalled| HubReport {
+            name: name.to_owned(),
+            state: HubState::Reported(NodeState::Serving),
+            is_stalled,
+            ..HubReport::default()
+        };
+        let status = ClusterStatus {
+            hubs: vec![make_report("hub-1", false), make_report("hub-2", true)],
+            consensus: GroupReport::default(),
+            busiest_tokens: Vec::new(),
+            client_config: String::new(),
+        };
+        assert_eq!(status.describe_absent_hubs().unwrap(), "hub-2 is serving");
+    }
+}

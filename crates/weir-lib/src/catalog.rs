@@ -1,0 +1,80 @@
+//! The git bridge's view of a store.
+
+use weir_format::{Id, Ledger};
+use weir_git::{Catalog, Result, TimeQuery};
+use weir_protocol::{BranchRecord, Tag};
+use weir_store::{Head, HeadQuery, Store};
+
+const TIMELINE_PAGE_SIZE: usize = 4096;
+
+/// The [`Catalog`] of a store that this process has open.
+pub struct StoreCatalog(pub Store);
+
+impl Catalog for StoreCatalog {
+    fn list_heads(&self, branch: Option<&str>, open_only: bool) -> Result<Vec<Head>> {
+        Ok(Store::list_heads(
+            &self.0,
+            HeadQuery {
+                branch,
+                open_only,
+                after: None,
+            },
+            usize::MAX,
+        )?)
+    }
+
+    fn list_open_heads(&self, prefix: &str, limit: usize) -> Result<Vec<Head>> {
+        Ok(self.0.list_open_heads_by_prefix(prefix, limit)?)
+    }
+
+    fn find_imported(&self, git_ids: &[String]) -> Result<Vec<Option<Id>>> {
+        git_ids
+            .iter()
+            .map(|git_id| Ok(Store::find_imported(&self.0, git_id)?))
+            .collect()
+    }
+
+    fn list_imported_roots(&self) -> Result<Vec<String>> {
+        Ok(Store::list_imported_roots(&self.0)?)
+    }
+
+    fn find_by_time(&self, query: &TimeQuery) -> Result<Vec<Id>> {
+        let mut ids = Vec::new();
+        if query.seconds.is_empty() {
+            return Ok(ids);
+        }
+        // Only on a scoped leaf can a manifest become visible before its ancestors.
+        let mut ordinals = Vec::new();
+        if !self.0.is_scoped() {
+            for &id in &query.ancestors {
+                ordinals.extend(self.0.get_manifest_info(id)?.map(|info| info.ordinal));
+            }
+        }
+        let mut ordinal = ordinals.into_iter().min().unwrap_or(0);
+        while let page @ [.., last] = &self.0.list_timeline_after(ordinal, TIMELINE_PAGE_SIZE)?[..]
+        {
+            for info in page {
+                if query
+                    .seconds
+                    .contains(&(info.time_microseconds.max(0) / 1_000_000))
+                {
+                    ids.push(info.id);
+                }
+            }
+            ordinal = last.ordinal;
+        }
+        Ok(ids)
+    }
+
+    fn list_branch_records(&self) -> Result<Vec<BranchRecord>> {
+        Ok(weir_sync::list_branch_records(&self.0)?)
+    }
+
+    fn list_tags(&self) -> Result<Vec<Tag>> {
+        Ok(weir_sync::list_tags(&self.0)?)
+    }
+
+    fn get_tags_version(&self) -> Result<Option<Id>> {
+        Ok(weir_sync::read_ledger_head(&self.0, Ledger::Tags)?.map(|head| head.id))
+    }
+}

@@ -1,0 +1,6 @@
+//! Resolving revisions, and getting the history that a scoped leaf lacks.
+
+pub(crate) mod fetch;
+pub(crate) mod head_selection;
+pub(crate) mod hub_queries;
+pub(crate) mod revision;

@@ -1,0 +1,28 @@
+# Landing a fix of a reverted task
+
+## Problem
+
+A task lands, breaks `main` and is reverted. Its agent commits a fix on the same branch and lands again. The task's first part is in the merge base, so only the fix landed, with exit status 0. git does the same,
+but with automatic reverts it would be routine.
+
+## Options
+
+| Option | |
+|---|---|
+| A header that names what a revert undid | It misses reverts made by hand, in git or by an older version, and the leader would have to search every landing since the base for one, and for its own revert |
+| Apply the first part again automatically | Someone removed it on purpose, and the fix may be for something else |
+| Ask the content: would reverting that landing change the tip? (chosen) | It needs no record, and ends by itself once the work is restored |
+
+The mainline index already knows which landing brought in each base. The check runs only for a source that continues landed commits, or that starts at the landing of its own branch. It reads no content unless every file
+of that landing has changed since.
+
+A source that merges the tip first is not refused: its agent then has the tree that will land.
+
+## False refusals
+
+The first version ran an ordinary merge as its trial revert. With `merge=union`, a later line beside the landed one made that merge change nothing, so unreverted work was refused.
+The simulator, which has no union file, also saw nine false refusals in 220,000 seeds. The trial now compares each path by itself, without attributes or renames, and a source
+that has undone the work too is not refused. We made both changes together. [fix-lands-without-reverted-task.md](../bugs/merging/fix-lands-without-reverted-task.md) has the later changes.
+
+Seed 70121029 of the `landing` profile looked like another false refusal, but the checker was wrong. The tip had undone every change of the landing, and had also edited other lines of one of its files.
+The checker compared whole files. It now compares the shared text file slot by slot, in the tip and in the source.
