@@ -20,6 +20,8 @@ paths:
     post:
       operationId: postBlob
       summary: Store a file of any size. One over 4 MiB becomes a chunk list.
+      parameters:
+        - $ref: "#/components/parameters/AllowCredentials"
       requestBody: { $ref: "#/components/requestBodies/Bytes" }
       responses:
         "200": { $ref: "#/components/responses/StoredBlob" }
@@ -31,6 +33,8 @@ paths:
     put:
       operationId: putBlob
       summary: Store a blob of at most 4 MiB, if its BLAKE3 hash is the id.
+      parameters:
+        - $ref: "#/components/parameters/AllowCredentials"
       requestBody: { $ref: "#/components/requestBodies/Bytes" }
       responses:
         "200": { $ref: "#/components/responses/StoredBlob" }
@@ -51,6 +55,7 @@ paths:
       summary: Store a manifest, even if some of its references are missing.
       parameters:
         - $ref: "#/components/parameters/DryRun"
+        - $ref: "#/components/parameters/AllowCredentials"
       requestBody:
         required: true
         content:
@@ -70,7 +75,7 @@ paths:
                       - required: [acknowledged_by]
                         properties:
                           acknowledged_by: { $ref: "#/components/schemas/HubNames" }
-        "409": { $ref: "#/components/responses/Deferred" }
+        "409": { $ref: "#/components/responses/RefusedWrite" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/push:
@@ -79,6 +84,7 @@ paths:
       summary: Store many blobs and manifests, in any order. If one is invalid, none is stored.
       parameters:
         - $ref: "#/components/parameters/DryRun"
+        - $ref: "#/components/parameters/AllowCredentials"
       requestBody:
         required: true
         content:
@@ -122,7 +128,7 @@ paths:
                       properties:
                         source: { $ref: "#/components/schemas/Id" }
                         branch: { type: string }
-        "409": { $ref: "#/components/responses/Deferred" }
+        "409": { $ref: "#/components/responses/RefusedWrite" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/landings:
@@ -725,6 +731,11 @@ components:
       in: query
       description: Validate, return the ids and store nothing.
       schema: { type: boolean, default: false }
+    AllowCredentials:
+      name: allow_credentials
+      in: query
+      description: Store the request although it seems to add a token or a private key.
+      schema: { type: boolean, default: false }
     WaitSeconds:
       name: wait_seconds
       in: query
@@ -798,6 +809,14 @@ components:
             properties:
               state: { const: deferred }
               error: { $ref: "#/components/schemas/Error" }
+    RefusedWrite:
+      description: A parent or baseline that the write needs is deferred, or the write adds a credential.
+      content:
+        application/json:
+          schema:
+            oneOf:
+              - $ref: "#/components/responses/Deferred/content/application~1json/schema"
+              - $ref: "#/components/responses/Error/content/application~1json/schema"
     Error:
       description: The request failed.
       headers:
@@ -855,7 +874,9 @@ components:
 
     NewEntry:
       type: object
-      description: A deletion has no content. Any other entry has `id`, or its content in `text` or `base64`.
+      description: >-
+        A deletion has no content, and a `kind` declares that it is of a file. Any other entry has `id`, or its content in
+        `text` or `base64`.
       additionalProperties: false
       required: [path, mode]
       properties:

@@ -18,6 +18,9 @@ pub enum GitError {
         /// What is wrong there.
         reason: String,
     },
+    /// The stream may be cut off.
+    #[error("the fast-import stream does not end with `done`, so it may be cut off")]
+    MissingDone,
     /// A commit of a git repository holds something that weir cannot store.
     #[error("git commit {git_id}: {reason}")]
     Commit {

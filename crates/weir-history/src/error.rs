@@ -26,13 +26,27 @@ pub enum HistoryError {
     /// The manifest to revert is a merge with no one side that stays.
     #[error("cannot tell which side of the merge {0} it brought in: name its commits one by one")]
     AmbiguousRevert(Id),
+    /// What is to be written adds a credential.
+    #[error("{subject} has {description}")]
+    Credential {
+        /// A path, or a part of a commit.
+        subject: String,
+        /// The kind of credential.
+        description: &'static str,
+    },
     /// A manifest or a file to be written is invalid.
     #[error(transparent)]
     Format(#[from] FormatError),
     /// A reader or a writer that the caller passed in failed.
     #[error(transparent)]
-    Io(#[from] std::io::Error),
+    Io(std::io::Error),
     /// A [`crate::Repository`] or a [`crate::RecordSink`] failed. Downcast the box to recover the cause.
     #[error(transparent)]
     Storage(Box<dyn std::error::Error + Send + Sync>),
+}
+
+impl From<std::io::Error> for HistoryError {
+    fn from(error: std::io::Error) -> Self {
+        error.downcast().unwrap_or_else(Self::Io)
+    }
 }

@@ -23,6 +23,7 @@
 mod baseline;
 mod blame;
 mod content;
+mod credentials;
 mod error;
 mod graph;
 mod grouper;
@@ -43,6 +44,10 @@ mod weighted_cache;
 pub use baseline::{ATTRIBUTES_EXTENSION, MERGED_POINTERS_VALUE};
 pub use blame::BlamedLine;
 pub use content::{ContentChunks, hash_file};
+pub use credentials::{
+    CredentialCheckingReader, CredentialScanner, Credentials, check_header_credentials,
+    check_scanned_credentials, find_credential,
+};
 pub use error::{HistoryError, Result};
 pub use graph::{
     CopyIndex, CopyKey, CopyMatcher, DELETED_REF_VALUE, KnownMergeBases, Log, LogFilter,

@@ -110,6 +110,7 @@ impl From<HistoryError> for ApiError {
                     .with_detail("missing_ancestors", missing)
             }
             HistoryError::AmbiguousRevert(_) => ApiError::new(ErrorCode::InvalidInput, message),
+            HistoryError::Credential { .. } => ApiError::new(ErrorCode::CredentialsFound, message),
             HistoryError::Format(cause) => cause.into(),
             HistoryError::Io(cause) => cause.into(),
             HistoryError::Storage(cause) => cause

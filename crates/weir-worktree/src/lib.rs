@@ -24,7 +24,6 @@
 mod caller;
 mod commands;
 mod context;
-mod credentials;
 mod disk;
 mod error;
 mod flush;
@@ -56,7 +55,6 @@ pub use commands::{
     MergeRequest, PathChange, Status,
 };
 pub use context::{StageTimings, TreeContext};
-pub use credentials::find_credential;
 pub use error::{Error, Result, list_paths};
 pub use git::{
     find_git_directory, find_hooks_directory, find_submodule_repository, is_linked_git_worktree,

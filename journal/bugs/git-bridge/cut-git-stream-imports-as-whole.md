@@ -22,3 +22,9 @@ shell gets.
 
 **Test.** `a_stream_from_git_that_is_cut_gives_no_commit_that_git_lacks` in crates/weir-git/tests/bridge/bad_streams.rs fails without the fix.
 `a_stream_without_done_that_is_cut_after_a_commit_is_refused` is expected to fail.
+
+## Later: demand `done`
+
+The rejected option was taken after all. A whole stream and a cut one can have the same bytes, so the only rule without a guess refuses both, and says what to run:
+`git fast-export --use-done-feature`, or `(EXPORTER && echo done)`, which passes the exporter's status through the pipe. `--allow-missing-done` imports whatever
+arrives, as `git fast-import` does. The rules on blobs and blank lines are deleted. The test is `a_stream_is_refused_at_every_length_before_its_done`.

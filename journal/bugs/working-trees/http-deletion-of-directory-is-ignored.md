@@ -18,3 +18,16 @@ These are seconds for one write to a tree of 90,000 files, in three runs on an o
 | `auto`, 1,600 more layers | 0.44 to 0.60 | 0.65 to 1.17 | 1.66 to 2.42 | 2.61 to 3.24 | 0.97 to 1.31 |
 
 **Test:** `a_deletion_of_a_directory_deletes_its_files_or_is_refused`.
+
+## Later: a baseline that is not visible
+
+That case still stored a deletion without effect. These were considered:
+
+| Option | |
+|---|---|
+| Give the deletion of a directory a meaning in the format | Stored manifests and the previous release's nodes would resolve one manifest to two trees |
+| Refuse its landing | A task's branch would still show the directory |
+| Refuse every deletion until the baseline is visible | A deferred chain could then delete no file |
+| The same, unless the client declares that the path is a file (chosen) | The declaration is `"kind": "blob"`, which 0.5.0 accepts and ignores, so one client works with both releases. It does not change the id |
+
+A baseline in the same push is resolved from that push. The test is `deletion_of_a_directory_is_never_accepted_without_effect`.

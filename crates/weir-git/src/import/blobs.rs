@@ -9,7 +9,7 @@ use bytes::Bytes;
 use lru::LruCache;
 use weir_format::limits::MAX_BLOB_BYTES;
 use weir_format::{Artifact, Id, Kind, Record, Reference};
-use weir_history::RecordSink;
+use weir_history::{CredentialCheckingReader, RecordSink};
 
 use crate::lfs::{LfsStore, Pointer, is_pointer};
 use crate::{Bridge, Result};
@@ -43,6 +43,8 @@ pub(super) struct BlobWriter<'a> {
     lfs_store: Option<&'a LfsStore>,
     /// The object of each blob that is a Git LFS pointer.
     lfs_objects: HashMap<Id, LfsObject>,
+    /// The stored commits that the stream continues, if new credentials are refused.
+    checked_parents: Option<Vec<Id>>,
 }
 
 /// The content that a Git LFS pointer names.
@@ -59,6 +61,7 @@ impl<'a> BlobWriter<'a> {
         bridge: Bridge<'a>,
         sink: &'a dyn RecordSink,
         lfs_store: Option<&'a LfsStore>,
+        checked_parents: Option<Vec<Id>>,
     ) -> Self {
         Self {
             bridge,
@@ -72,13 +75,19 @@ impl<'a> BlobWriter<'a> {
             batch_bytes: 0,
             lfs_store,
             lfs_objects: HashMap::new(),
+            checked_parents,
         }
     }
 
     /// Reads a file of `length` bytes. It is batched at the latest when [`BlobWriter::assign_path`] names it.
     pub(super) fn read_file(&mut self, source: &mut dyn Read, length: u64) -> Result<Reference> {
         if length > MAX_BLOB_BYTES as u64 {
-            return Ok(self.bridge.history.write_file(source, None, self.sink)?);
+            let history = self.bridge.history;
+            return Ok(if self.checked_parents.is_some() {
+                history.write_file(CredentialCheckingReader::new(source), None, self.sink)?
+            } else {
+                history.write_file(source, None, self.sink)?
+            });
         }
         let mut content = vec![0; length as usize];
         source.read_exact(&mut content)?;
@@ -93,7 +102,7 @@ impl<'a> BlobWriter<'a> {
         while self.waiting_bytes > MAX_WAITING_BYTES
             && let Some((id, content)) = self.waiting_blobs.pop_lru()
         {
-            self.write_blob(id, content, None)?;
+            self.write_blob(b"", id, content, None)?;
         }
         Ok(Reference::blob(id))
     }
@@ -118,6 +127,9 @@ impl<'a> BlobWriter<'a> {
     }
 
     pub(super) fn assign_path(&mut self, content: Reference, path: &[u8]) -> Result<()> {
+        if let Some(parents) = &self.checked_parents {
+            self.bridge.history.check_path_credentials(path, parents)?;
+        }
         let Some(bytes) = self.waiting_blobs.pop(&content.id) else {
             return Ok(());
         };
@@ -129,13 +141,24 @@ impl<'a> BlobWriter<'a> {
         {
             self.base_bytes -= evicted.len();
         }
-        self.write_blob(content.id, bytes, base)
+        self.write_blob(path, content.id, bytes, base)
     }
 
-    fn write_blob(&mut self, id: Id, content: Bytes, base: Option<(Id, Bytes)>) -> Result<()> {
+    /// `path` is empty if it is unknown.
+    fn write_blob(
+        &mut self,
+        path: &[u8],
+        id: Id,
+        content: Bytes,
+        base: Option<(Id, Bytes)>,
+    ) -> Result<()> {
         self.waiting_bytes -= content.len();
         if !self.written_ids.insert(id) {
             return Ok(());
+        }
+        if let Some(parents) = &self.checked_parents {
+            let history = self.bridge.history;
+            history.check_content_credentials(path, &content, Reference::blob(id), parents)?;
         }
         self.batch_bytes += content.len();
         self.batch.push(BatchedBlob { id, content, base });

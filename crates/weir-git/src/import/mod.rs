@@ -16,7 +16,7 @@ use std::io::BufRead;
 
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id, Manifest, escape_path};
-use weir_history::{RecordSink, Tree};
+use weir_history::{RecordSink, Tree, check_header_credentials};
 use weir_protocol::Tag;
 
 use self::parser::{Parser, StreamSource};
@@ -38,6 +38,10 @@ pub struct ImportOptions {
     /// Whether an abridged commit of a tree's `.git` that equals no manifest is stored, with its false parents.
     /// Otherwise it fails the import. The same holds for a submodule's alias that stands for no stored id.
     pub allow_abridged_commits: bool,
+    /// Whether a stream may end without `done`, although it cannot then be told from one that was cut off.
+    pub allow_missing_done: bool,
+    /// Whether a new credential fails the import, before it is stored.
+    pub refuse_credentials: bool,
 }
 
 /// What an import did.
@@ -139,7 +143,7 @@ impl Bridge<'_> {
         options: &ImportOptions,
         sink: &dyn RecordSink,
     ) -> Result<ImportReport> {
-        let stream = Parser::new(*self, input, sink, StreamSource::User).parse_stream()?;
+        let stream = Parser::new(*self, input, sink, StreamSource::User, options).parse_stream()?;
         self.prepare_commits(None, stream, options)?
             .finish_import(self, sink)
     }
@@ -174,6 +178,11 @@ impl Bridge<'_> {
             return Err(GitError::UnresolvedSubmoduleAlias(
                 escape_path(&path).to_string(),
             ));
+        }
+        if options.refuse_credentials {
+            for manifest in &built.new_manifests {
+                check_header_credentials(manifest.header())?;
+            }
         }
         let abridged_git_ids = (built.abridged_commits.iter())
             .filter_map(|(manifest, _)| manifest.header().get_git_id().map(str::to_owned))

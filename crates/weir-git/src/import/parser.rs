@@ -1,6 +1,6 @@
 //! The commands of a fast-import stream.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::BufRead;
 
 use bstr::ByteSlice;
@@ -9,7 +9,7 @@ use weir_format::{FileState, Id, Mode, Reference, escape_path, validate_path};
 use weir_history::RecordSink;
 
 use super::blobs::{BlobWriter, LfsObject};
-use super::{Commit, Item, Operation, ParsedStream, Revision};
+use super::{Commit, ImportOptions, Item, Operation, ParsedStream, Revision};
 use crate::commit::{CommitText, is_git_id, parse_identity_time, skip_ref_manifests};
 use crate::export::list_branch_heads;
 use crate::lfs::LfsStore;
@@ -51,8 +51,7 @@ pub(super) struct Parser<'a> {
     reader: StreamReader<'a>,
     blobs: BlobWriter<'a>,
     marks: HashMap<u64, Object>,
-    /// The marks of the blobs that no file command has named yet.
-    unused_marks: HashSet<u64>,
+    options: &'a ImportOptions,
     stream: ParsedStream,
     /// The `original-oid` of the commit that is being parsed, in a repository's stream.
     current_git_id: Option<String>,
@@ -65,17 +64,22 @@ impl<'a> Parser<'a> {
         input: &'a mut dyn BufRead,
         sink: &'a dyn RecordSink,
         source: StreamSource<'a>,
+        options: &'a ImportOptions,
     ) -> Self {
-        let lfs_store = match source {
-            StreamSource::User => None,
-            StreamSource::Repository { lfs_store, .. } => Some(lfs_store),
+        let (lfs_store, known_ids) = match source {
+            StreamSource::User => (None, Vec::new()),
+            StreamSource::Repository {
+                lfs_store,
+                known_ids,
+            } => (Some(lfs_store), known_ids.values().copied().collect()),
         };
+        let checked_parents = options.refuse_credentials.then_some(known_ids);
         Self {
             bridge,
             reader: StreamReader::new(input),
-            blobs: BlobWriter::new(bridge, sink, lfs_store),
+            blobs: BlobWriter::new(bridge, sink, lfs_store, checked_parents),
             marks: HashMap::new(),
-            unused_marks: HashSet::new(),
+            options,
             source,
             stream: ParsedStream::default(),
             current_git_id: None,
@@ -101,15 +105,8 @@ impl<'a> Parser<'a> {
 
     fn parse_commands(&mut self) -> Result<()> {
         let mut needs_done = false;
-        let mut last_command = Vec::new();
-        let (mut has_blobs, mut ends_commits_with_blank_line) = (false, false);
         while let Some(line) = self.reader.read_line()? {
             let (command, argument) = line.split_once_str(" ").unwrap_or((&line, b""));
-            has_blobs |= command == b"blob";
-            ends_commits_with_blank_line |= command.is_empty() && last_command == b"commit";
-            if !command.is_empty() {
-                command.clone_into(&mut last_command);
-            }
             match (command, argument) {
                 (b"" | b"checkpoint" | b"progress" | b"option", _) => {}
                 (b"done", _) => return Ok(()),
@@ -136,21 +133,12 @@ impl<'a> Parser<'a> {
                 }
             }
         }
-        // An exporter writes a blob for a later commit, and ends each commit with a blank line.
-        let has_unused_blobs = !self.unused_marks.is_empty();
-        let is_incomplete = match &last_command[..] {
-            b"commit" if self.reader.is_after_blank_line => false,
-            b"commit" => has_unused_blobs || (has_blobs && ends_commits_with_blank_line),
-            b"blob" => true,
-            b"reset" => has_unused_blobs && self.stream.refs.is_empty(),
-            _ => false,
-        };
         if needs_done {
             Err(self
                 .reader
                 .make_error("the stream is cut off before `done`"))
-        } else if is_incomplete {
-            Err(self.reader.make_error("the stream is cut off before the end of a commit; if it is whole, end it with the line `done`"))
+        } else if !self.options.allow_missing_done {
+            Err(GitError::MissingDone)
         } else {
             Ok(())
         }
@@ -164,7 +152,6 @@ impl<'a> Parser<'a> {
             .stream_data(|source, length| self.blobs.read_file(source, length))?;
         self.marks
             .extend(mark.map(|mark| (mark, Object::File(content))));
-        self.unused_marks.extend(mark);
         Ok(())
     }
 
@@ -389,9 +376,6 @@ impl<'a> Parser<'a> {
         let mode = self.check_syntax(parse_mode(mode))?;
         let path = self.check_syntax(parse_path(path))?;
         validate_path(&path).map_err(|error| self.reader.make_error(error))?;
-        if let Some(mark) = parse_mark(source) {
-            self.unused_marks.remove(&mark);
-        }
         let content = match (
             mode,
             parse_mark(source).and_then(|mark| self.marks.get(&mark)),

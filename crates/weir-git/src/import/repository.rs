@@ -117,7 +117,7 @@ impl RepositoryImporter<'_> {
         let graph =
             GraphLoader::new(&self.bridge, &self.repository, self.id_map).load_graph(&tips)?;
 
-        let mut stream = self.read_new_commits(&graph, &refs)?;
+        let mut stream = self.read_new_commits(&graph, &refs, options)?;
         for &id in graph.known_ids.values() {
             if self
                 .id_map
@@ -199,7 +199,12 @@ impl RepositoryImporter<'_> {
             .collect())
     }
 
-    fn read_new_commits(&self, graph: &CommitGraph, refs: &[GitRef]) -> Result<ParsedStream> {
+    fn read_new_commits(
+        &self,
+        graph: &CommitGraph,
+        refs: &[GitRef],
+        options: &ImportOptions,
+    ) -> Result<ParsedStream> {
         let new_refs = refs.iter().filter(|git_ref| {
             git_ref
                 .commit_id
@@ -223,7 +228,9 @@ impl RepositoryImporter<'_> {
             let stream = repository.read_output(
                 &EXPORT_ARGUMENTS,
                 &[revision_lines, exclusion_lines].concat(),
-                |output| Parser::new(self.bridge, output, self.sink, source).parse_stream(),
+                |output| {
+                    Parser::new(self.bridge, output, self.sink, source, options).parse_stream()
+                },
             );
             Ok::<_, GitError>((
                 stream,

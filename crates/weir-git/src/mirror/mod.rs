@@ -54,7 +54,7 @@ const SETTINGS: [[&str; 2]; 12] = [
     ["uploadpack.hideRefs", refs::CHECKPOINT_NAMESPACE],
     ["receive.hideRefs", selection::MANIFEST_NAMESPACE],
     ["receive.advertiseAtomic", "false"],
-    ["receive.advertisePushOptions", "false"],
+    ["receive.advertisePushOptions", "true"],
     ["repack.updateServerInfo", "false"],
 ];
 

@@ -103,6 +103,10 @@ pub type RefOutcome = Result<(), String>;
 pub struct PushRequest {
     /// It is empty in the request with which git tests its credentials.
     pub updates: Vec<RefUpdate>,
+    /// Whether the client passed `--push-option=allow-credentials`.
+    pub allows_credentials: bool,
+    /// Any other push option.
+    pub unknown_option: Option<String>,
     uses_side_band: bool,
 }
 
@@ -110,14 +114,16 @@ impl PushRequest {
     /// Reads a request's `body` up to its pack.
     pub fn read(body: &mut dyn Read) -> Result<Self> {
         let mut request = Self::default();
+        let mut has_options = false;
         while let Some(line) = read_packet(body)? {
             if line.starts_with(b"shallow ") {
                 continue;
             }
             let (command, capabilities) = line.split_once_str("\0").unwrap_or((&line, b""));
-            request.uses_side_band |= capabilities
-                .split_str(" ")
-                .any(|name| name == b"side-band-64k");
+            for name in capabilities.split_str(" ") {
+                request.uses_side_band |= name == b"side-band-64k";
+                has_options |= name == b"push-options";
+            }
             let update = parse_update(command).ok_or_else(|| {
                 GitError::Request(format!(
                     "expected `OLD_ID NEW_ID REF` in UTF-8, found {:.200?}",
@@ -131,6 +137,13 @@ impl PushRequest {
             )?;
             request.updates.push(update);
             check_count("refs", request.updates.len(), MAX_REF_UPDATE_COUNT)?;
+        }
+        while has_options && let Some(option) = read_packet(body)? {
+            if option == b"allow-credentials" {
+                request.allows_credentials = true;
+            } else {
+                request.unknown_option = Some(option.to_str_lossy().into_owned());
+            }
         }
         Ok(request)
     }

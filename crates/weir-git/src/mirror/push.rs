@@ -12,7 +12,7 @@ use weir_history::RecordSink;
 use weir_protocol::Tag;
 
 use super::push_checks::CHANGED_ID_REASON;
-use super::{BRANCH_PREFIX, Mirror, RefOutcome, RefUpdate, read_command_output};
+use super::{BRANCH_PREFIX, Mirror, PushRequest, RefOutcome, RefUpdate, read_command_output};
 use crate::import::PreparedCommits;
 use crate::process::{GitRepository, join_lines};
 use crate::ref_manifests::RefManifestWriter;
@@ -99,14 +99,14 @@ impl Mirror {
         directories
     }
 
-    /// Sends the commits of `updates` to `sink`, and moves unprotected branches. No other push may change those
+    /// Sends the commits of `request` to `sink`, and moves unprotected branches. No other push may change those
     /// meanwhile, and the leaf must show the earlier ones.
     ///
     /// The manifest of each ref is written even if it exists, so that a flush of `sink` confirms it.
     pub fn import_push(
         &self,
         bridge: &Bridge<'_>,
-        updates: &[RefUpdate],
+        request: &PushRequest,
         objects: &PushedObjects,
         sink: &dyn RecordSink,
     ) -> Result<ImportedPush> {
@@ -115,8 +115,9 @@ impl Mirror {
             bridge,
             repository: GitRepository(objects.0.path()),
             sink,
+            allows_credentials: request.allows_credentials,
         };
-        importer.import_updates(updates)
+        importer.import_updates(&request.updates)
     }
 
     /// Returns a repository without refs that borrows the mirror's objects.
@@ -157,6 +158,7 @@ pub(super) struct PushImporter<'a> {
     /// It has the pushed objects, and a ref for each update that is not refused.
     pub repository: GitRepository<'a>,
     sink: &'a dyn RecordSink,
+    allows_credentials: bool,
 }
 
 impl PushImporter<'_> {
@@ -216,6 +218,7 @@ impl PushImporter<'_> {
         let options = ImportOptions {
             allow_lfs_pointers: true,
             allow_abridged_commits: true,
+            refuse_credentials: !self.allows_credentials,
             ..ImportOptions::default()
         };
         loop {

@@ -13,8 +13,6 @@ pub(crate) struct StreamReader<'a> {
     line_feed_count: u64,
     /// The number of the line that was returned last.
     line_number: u64,
-    /// Whether an optional line feed was consumed last.
-    pub is_after_blank_line: bool,
     /// A line that was read ahead, with its number.
     next_line: Option<(Vec<u8>, u64)>,
 }
@@ -26,7 +24,6 @@ impl<'a> StreamReader<'a> {
             line_feed_count: 0,
             line_number: 0,
             next_line: None,
-            is_after_blank_line: false,
         }
     }
 
@@ -57,7 +54,6 @@ impl<'a> StreamReader<'a> {
             .take_if(|(line, _)| line.starts_with(prefix.as_bytes()))
             .map(|(mut line, number)| {
                 self.line_number = number;
-                self.is_after_blank_line = line.is_empty();
                 line.drain(..prefix.len());
                 line
             }))
@@ -125,7 +121,6 @@ impl<'a> StreamReader<'a> {
         };
         if self.input.fill_buf()?.starts_with(b"\n") {
             self.input.consume(1);
-            self.is_after_blank_line = true;
             self.line_feed_count += 1;
         }
         result

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use weir_git::GitError;
+use weir_git::{GitError, ImportOptions};
 use weir_history::RecordSink;
 
 use crate::support::{Git, Leaf, format_commit};
@@ -192,33 +192,24 @@ fn export_stream_without_done() -> (Git, String) {
 }
 
 #[test]
-fn a_stream_from_git_that_is_cut_gives_no_commit_that_git_lacks() {
+fn a_stream_is_refused_at_every_length_before_its_done() {
     let (git, stream) = export_stream_without_done();
-    let commit_ids = git.run(&["rev-list", "main"], "");
-    let mut accepted_count = 0;
-    for (index, _) in stream.match_indices('\n') {
-        let leaf = Leaf::new();
-        if leaf.import_stream(&stream[..=index]).is_ok() {
-            let tip = leaf.export_stream().0.list_branches();
-            let tip = tip.split(' ').next().unwrap();
-            assert!(
-                !tip.is_empty() && commit_ids.contains(tip),
-                "{:?}",
-                &stream[..=index]
-            );
-            accepted_count += 1;
-        }
+    let stream = stream + "done\n";
+    let leaf = Leaf::new();
+    let import_prefix = |length: usize| {
+        let mut input = &stream.as_bytes()[..length];
+        leaf.get_bridge()
+            .import_stream(&mut input, &ImportOptions::default(), &leaf.sink)
+    };
+    for length in 0..stream.len() {
+        let error = import_prefix(length).unwrap_err();
+        assert!(
+            matches!(error, GitError::MissingDone | GitError::Stream { .. }),
+            "{error}"
+        );
     }
-    assert!(accepted_count >= 4);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a stream that is cut after a whole commit is imported")]
-fn a_stream_without_done_that_is_cut_after_a_commit_is_refused() {
-    let (_git, stream) = export_stream_without_done();
-    let length = stream.find("\n\nblob\nmark :4").unwrap() + 2;
-    assert!(
-        Leaf::new().import_stream(&stream[..length]).is_err(),
-        "known issue: a stream that is cut after a whole commit is imported"
-    );
+    leaf.sink.flush().unwrap();
+    assert_eq!(leaf.store.get_visible_count(), 0);
+    import_prefix(stream.len()).unwrap();
+    assert_eq!(leaf.export_stream().0.list_branches(), git.list_branches());
 }

@@ -41,8 +41,12 @@ impl Leaf {
     }
 
     pub fn import_stream(&self, stream: impl AsRef<[u8]>) -> Result<ImportReport> {
+        let options = ImportOptions {
+            allow_missing_done: true,
+            ..ImportOptions::default()
+        };
         self.get_bridge()
-            .import_stream(&mut stream.as_ref(), &ImportOptions::default(), &self.sink)
+            .import_stream(&mut stream.as_ref(), &options, &self.sink)
     }
 
     pub fn import_repository(&self, git: &Git) -> ImportReport {

@@ -10,6 +10,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::json;
 use weir_git::LfsPointer;
+use weir_history::CredentialCheckingReader;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 
 use super::GitServer;
@@ -20,6 +21,9 @@ use super::routes::{PUSH_PERMITS, acquire_permit};
 
 /// Follows the repository's part of a request's path.
 pub(super) const OBJECTS_PATH: &str = "/info/lfs/objects/";
+pub(super) const CONTENT_TYPE: &str = "application/vnd.git-lfs+json";
+/// git-lfs sends no push options, but it sends git's `http.extraHeader`.
+const OVERRIDE_HEADER: &str = "Weir-Allow-Credentials";
 const MAX_BATCH_OBJECT_COUNT: usize = 10_000;
 
 #[derive(Deserialize)]
@@ -57,16 +61,25 @@ pub(super) async fn answer_request(
     if parts.method == Method::PUT {
         weir_format::FormatError::check_limit("Git LFS object size", length, MAX_PUSH_BYTES)?;
         let permit = acquire_permit(&PUSH_PERMITS).await;
+        let allows_credentials = parts
+            .headers
+            .get(OVERRIDE_HEADER)
+            .is_some_and(|value| value == "true");
         // The object goes to the hubs as it arrives, since git-lfs waits only 30 s for the answer.
         let upload = move |server: &GitServer| {
             let _permit = permit;
             let session = server.open_session(token)?;
-            store_object(
-                server,
-                &session,
-                &pointer,
-                BodyReader::new(body).take(length + 1),
-            )
+            let source = BodyReader::new(body).take(length + 1);
+            if allows_credentials {
+                return store_object(server, &session, &pointer, source);
+            }
+            let source = CredentialCheckingReader::new(source);
+            store_object(server, &session, &pointer, source).map_err(|mut error| {
+                if error.code == ErrorCode::CredentialsFound {
+                    error.message += &format!("; if it is not secret, run `git -c http.extraHeader={OVERRIDE_HEADER}:true push`");
+                }
+                error
+            })
         };
         server.run_blocking(upload).await?;
         return Ok(().into_response());
@@ -172,11 +185,7 @@ fn answer_batch(
         objects.push(object);
     }
     let document = json!({"transfer": "basic", "objects": objects}).to_string();
-    Ok((
-        [(header::CONTENT_TYPE, "application/vnd.git-lfs+json")],
-        document,
-    )
-        .into_response())
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], document).into_response())
 }
 
 fn parse_pointer(hash: &str, length: u64) -> ApiResult<LfsPointer> {

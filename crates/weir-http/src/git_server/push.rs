@@ -5,7 +5,7 @@ use std::fs::File;
 use std::time::Duration;
 
 use weir_format::Id;
-use weir_git::{ImportedPush, PushRequest, RefChange, RefUpdate, Warning};
+use weir_git::{ImportedPush, PushRequest, RefChange, Warning};
 use weir_lib::operations::push::LandingRecord;
 use weir_lib::operations::tag::CreateTagResult;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
@@ -31,7 +31,7 @@ pub(super) fn receive_push(
     if request.updates.is_empty() {
         return Ok(Vec::new());
     }
-    let push = match store_commits(server, session, &request.updates, body) {
+    let push = match store_commits(server, session, &request, body) {
         Ok(push) => push,
         // git prints the reason for a ref, but not the body of an error response.
         Err(error) => {
@@ -68,13 +68,19 @@ pub(super) fn receive_push(
     Ok(request.encode_report(&outcomes, &messages))
 }
 
-/// Stores the commits of `updates`, and moves their unprotected branches under the locks of those.
+/// Stores the commits of `request`, and moves their unprotected branches under the locks of those.
 fn store_commits(
     server: &GitServer,
     session: &HubSession<'_>,
-    updates: &[RefUpdate],
+    request: &PushRequest,
     pack: File,
 ) -> ApiResult<ImportedPush> {
+    if let Some(option) = &request.unknown_option {
+        let message =
+            format!("the push option {option:.100?} is unknown; expected allow-credentials");
+        return Err(ApiError::new(ErrorCode::InvalidInput, message));
+    }
+    let updates = &request.updates;
     let (mirror, leaf) = (&server.mirror, &*server.leaf);
     let objects = mirror.index_pack(updates, pack)?;
     // git cannot hold `a` beside `a/b`, so the creation of `a/b` takes the lock of `a` too.
@@ -85,7 +91,7 @@ fn store_commits(
     let sink = HubSink::new(session, leaf, Some(&locks));
     let result = leaf
         .wait_until_visible(&earlier_heads)
-        .and_then(|()| Ok(mirror.import_push(&leaf.get_bridge(), updates, &objects, &sink)?));
+        .and_then(|()| Ok(mirror.import_push(&leaf.get_bridge(), request, &objects, &sink)?));
     match &result {
         Ok(push) => {
             let mut heads = push.heads.clone();
@@ -195,6 +201,11 @@ fn create_tag(server: &GitServer, session: &HubSession<'_>, tag: Tag) -> ApiResu
 fn describe_error(error: ApiError) -> String {
     if error.retryable {
         format!("not confirmed, so push again: {}", error.message)
+    } else if error.code == ErrorCode::CredentialsFound {
+        format!(
+            "{}; remove it from every pushed commit, or push with `-o allow-credentials` if it is not secret",
+            error.message
+        )
     } else {
         error.message
     }

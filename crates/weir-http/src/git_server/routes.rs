@@ -23,9 +23,10 @@ pub(super) static PUSH_PERMITS: Semaphore = Semaphore::const_new(32);
 
 pub(super) fn create_router(server: Arc<GitServer>) -> Router {
     let handler = async |State(server): State<Arc<GitServer>>, request: Request| {
+        let is_lfs_request = request.uri().path().contains(lfs::OBJECTS_PATH);
         answer_request(&server, request)
             .await
-            .unwrap_or_else(create_error_response)
+            .unwrap_or_else(|error| create_error_response(error, is_lfs_request))
     };
     Router::new().fallback(handler).with_state(server)
 }
@@ -185,7 +186,7 @@ pub(super) async fn acquire_permit(permits: &'static Semaphore) -> SemaphorePerm
 }
 
 /// git prints a body of plain text, and asks for credentials after a challenge.
-fn create_error_response(error: ApiError) -> Response {
+fn create_error_response(error: ApiError, is_lfs_request: bool) -> Response {
     let status =
         StatusCode::from_u16(error.code.get_http_status()).expect("the table has valid statuses");
     if status.is_server_error() {
@@ -193,5 +194,16 @@ fn create_error_response(error: ApiError) -> Response {
     }
     let challenge = (status == StatusCode::UNAUTHORIZED)
         .then_some([(header::WWW_AUTHENTICATE, BASIC_CHALLENGE)]);
+    if is_lfs_request {
+        // git-lfs prints a message only from this form.
+        let document = serde_json::json!({"message": error.message}).to_string();
+        return (
+            status,
+            challenge,
+            [(header::CONTENT_TYPE, lfs::CONTENT_TYPE)],
+            document,
+        )
+            .into_response();
+    }
     (status, challenge, format!("{}\n", error.message)).into_response()
 }

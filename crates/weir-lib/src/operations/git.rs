@@ -16,7 +16,7 @@ use super::{Access, Operation};
 use crate::json_content::JsonContent;
 use crate::progress::Progress;
 use crate::tree_state::unlanded::UnlandedSet;
-use crate::{ApiError, ApiResult, Context, Encoding, ErrorCode, LocalPath, Session};
+use crate::{ApiError, ApiResult, Context, Encoding, ErrorCode, Session};
 
 const STREAM_BUFFER_BYTES: usize = 256 << 10;
 
@@ -41,41 +41,23 @@ impl<'a> From<&'a Session<'a>> for LeafStore<'a> {
     }
 }
 
-/// What to import.
-#[derive(Clone, Debug, Default)]
-pub struct GitImportOptions {
-    /// A git repository, a file with a fast-import stream, or `-` for the caller's input.
-    pub source: LocalPath,
-    /// The git branch to import as `main`.
-    pub main_branch: Option<String>,
-    /// Whether a Git LFS pointer whose object is absent is stored as the file.
-    pub allow_lfs_pointers: bool,
-    /// Whether an abridged commit of a tree's `.git` that equals no manifest is stored, with its false parents.
-    pub allow_abridged_commits: bool,
-}
-
-/// Imports a git repository or a fast-import stream. Commits that are already here are skipped.
-/// Pass its branches to a [`FinishImportRequest`].
+/// Imports a git repository, a file with a fast-import stream, or for `-` the caller's input. Commits that are
+/// already here are skipped. Pass its branches to a [`FinishImportRequest`].
 pub fn import_history(
-    options: &GitImportOptions,
+    source: &Path,
+    options: &ImportOptions,
     store: LeafStore<'_>,
     context: &Context,
 ) -> ApiResult<ImportReport> {
-    let source = &*options.source;
     refuse_url(source, "run `git clone --bare URL DIR`, and import DIR")?;
     let path = context.resolve_path(source);
-    let options = ImportOptions {
-        main_branch: options.main_branch.clone(),
-        allow_lfs_pointers: options.allow_lfs_pointers,
-        allow_abridged_commits: options.allow_abridged_commits,
-    };
     use_bridge(store, context, |bridge| {
         let result = if source != Path::new("-") && path.is_dir() {
-            bridge.import_repository(&path, &options, store.sink)
+            bridge.import_repository(&path, options, store.sink)
         } else {
             let mut input =
                 BufReader::with_capacity(STREAM_BUFFER_BYTES, context.open_input(source)?);
-            bridge.import_stream(&mut input, &options, store.sink)
+            bridge.import_stream(&mut input, options, store.sink)
         };
         let report = result?;
         // A head that was already here is not in the outbox, and hubs that were restored may lack it.
@@ -246,6 +228,9 @@ impl From<GitError> for ApiError {
                 "no commit was imported; run the import again with a whole, corrected stream",
             )
         }
+        GitError::MissingDone => invalid_input.with_hint(
+            "no commit was imported; use `git fast-export --use-done-feature`, or `(EXPORTER && echo done)`, or pass --allow-missing-done",
+        ),
         GitError::Commit { .. } => {
             invalid_input.with_hint("no commit was imported; rewrite that commit in git first")
         }

@@ -191,7 +191,7 @@ fn check_message(message: Option<&str>) -> ApiResult<()> {
                 .with_hint("describe the change with `-m MESSAGE`"),
         );
     }
-    if let Some(credential) = message.and_then(weir_worktree::find_credential) {
+    if let Some(credential) = message.and_then(weir_history::find_credential) {
         return Err(ApiError::new(
             ErrorCode::CredentialsFound,
             format!("the message of -m has {credential}"),

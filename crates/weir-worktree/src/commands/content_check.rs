@@ -6,9 +6,8 @@ use std::io::{self, BufWriter, Write};
 use std::sync::OnceLock;
 
 use weir_format::{FileState, Id};
-use weir_history::History;
+use weir_history::{CredentialScanner, History, find_credential};
 
-use crate::credentials::{CredentialScanner, find_credential};
 use crate::disk::{DirectoryCursor, FileStat, Timestamp, hash_path, open_file};
 use crate::error::IoContext;
 use crate::flush::UnsyncedFiles;
@@ -155,7 +154,7 @@ impl<'a> ContentChecker<'a> {
         path: &[u8],
         scanner: CredentialScanner,
     ) -> Result<Option<&'static str>> {
-        let mut credentials = scanner.finish(path);
+        let credentials = scanner.finish(path);
         if credentials.is_empty() {
             return Ok(None);
         }
@@ -169,13 +168,9 @@ impl<'a> ContentChecker<'a> {
         for &parent in self.merge_parents {
             previous_files.extend(self.history.load_tree(parent)?.find_file(path));
         }
-        for file in previous_files {
-            let mut scanner = CredentialScanner::default();
-            self.history.copy_content(file.content, &mut scanner)?;
-            let previous_credentials = scanner.finish(path);
-            credentials.retain(|hash, _| !previous_credentials.contains_key(hash));
-        }
-        Ok(credentials.into_values().min())
+        Ok(self
+            .history
+            .select_new_credential(path, credentials, previous_files)?)
     }
 }
 

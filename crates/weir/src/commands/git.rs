@@ -7,10 +7,10 @@ use clap::{Args, Subcommand};
 use serde::Serialize;
 use weir_console::context::CommandContext;
 use weir_console::output::format_variant;
-use weir_git::{ImportReport, Warning};
+use weir_git::{ImportOptions, ImportReport, Warning};
 use weir_lib::ApiResult;
 use weir_lib::operations::git::{
-    ExportStreamRequest, FinishImportRequest, GitImportOptions, export_repository, import_history,
+    ExportStreamRequest, FinishImportRequest, export_repository, import_history,
 };
 use weir_lib::operations::imported_tags::encode_tags;
 use weir_lib::operations::push::PushResult;
@@ -52,6 +52,9 @@ pub(crate) struct ImportArguments {
     /// Store the commits that the .git of another repository's working tree has without their real parents
     #[arg(long)]
     allow_abridged_commits: bool,
+    /// Import a stream that does not end with `done`, although it may be cut off
+    #[arg(long)]
+    allow_missing_done: bool,
     /// Wait until the import is acknowledged, and land what it adds to protected branches
     #[arg(long)]
     push: bool,
@@ -97,13 +100,15 @@ fn run_import(
     client: &LeafClient,
     context: &CommandContext,
 ) -> ApiResult<()> {
-    let options = GitImportOptions {
-        source: arguments.source.into(),
+    let options = ImportOptions {
         main_branch: arguments.main_branch,
         allow_lfs_pointers: arguments.allow_lfs_pointers,
         allow_abridged_commits: arguments.allow_abridged_commits,
+        allow_missing_done: arguments.allow_missing_done,
+        refuse_credentials: false,
     };
-    let mut report = client.use_store(|store| import_history(&options, store, context))?;
+    let mut report =
+        client.use_store(|store| import_history(&arguments.source, &options, store, context))?;
     for request in split_tag_requests(std::mem::take(&mut report.new_tags)) {
         if let BranchRequest::CreateTags(tags) = request {
             client.run(&StoreRequest::QueueTags(encode_tags(&tags)))?;

@@ -83,7 +83,7 @@ fn no_branch_can_change_the_meaning_of_head() {
     let id = agent.commit_and_push("Add");
     let stream = b"commit refs/heads/HEAD\ncommitter A <a@example.com> 1 +0000\ndata 1\nm\n";
     agent
-        .build_command(&["git", "import", "-"])
+        .build_command(&["git", "import", "-", "--allow-missing-done"])
         .run_with_input(stream)
         .expect_success();
     assert!(

@@ -80,7 +80,7 @@ fn an_imported_branch_does_not_silently_replace_an_id_prefix() {
     let stream =
         format!("commit refs/heads/{prefix}\ncommitter A <a@example.com> 1 +0000\ndata 1\nm\n");
     agent
-        .build_command(&["git", "import", "-"])
+        .build_command(&["git", "import", "-", "--allow-missing-done"])
         .run_with_input(stream.as_bytes())
         .expect_success();
     agent

@@ -40,7 +40,14 @@ fn a_cut_import_shows_nothing_and_a_repeated_one_reaches_another_agent_once() {
     let stream = build_stream();
     let import = |stream: &str| {
         importer
-            .build_command(&["--json", "git", "import", "-", "--push"])
+            .build_command(&[
+                "--json",
+                "git",
+                "import",
+                "-",
+                "--allow-missing-done",
+                "--push",
+            ])
             .run_with_input(stream.as_bytes())
     };
 
@@ -144,7 +151,7 @@ fn killed_git_process_is_retryable() {
 fn shallow_leaf_exports_only_after_it_has_the_whole_history() {
     let cluster = Cluster::start(2);
     let author = cluster.clone_agent("author", &[]);
-    let arguments = ["git", "import", "-", "--push"];
+    let arguments = ["git", "import", "-", "--allow-missing-done", "--push"];
     author
         .build_command(&arguments)
         .run_with_input(build_stream().as_bytes())
@@ -220,7 +227,7 @@ fn a_submodule_that_both_sides_changed_conflicts_until_it_is_resolved() {
         );
     }
     agent
-        .build_command(&["git", "import", "-", "--push"])
+        .build_command(&["git", "import", "-", "--allow-missing-done", "--push"])
         .run_with_input(stream.as_bytes())
         .expect_success();
     for branch in branches {
@@ -277,7 +284,7 @@ fn files_that_span_several_batches_pass_through_the_daemon_unchanged() {
     }
     assert!(agent.get_daemon_pid().is_some());
     agent
-        .build_command(&["git", "import", "-", "--push"])
+        .build_command(&["git", "import", "-", "--allow-missing-done", "--push"])
         .run_with_input(stream.as_bytes())
         .expect_success();
     let exported = agent.run(&["git", "export"]).stdout;
@@ -297,7 +304,8 @@ fn annotated_tags_keep_their_ids_through_a_repository_and_a_stream() {
         let agent = cluster.clone_agent("agent", &[]);
         let root = cluster.get_root();
         create_repository(&root.join("original"), stream.as_bytes());
-        let mut command = agent.build_command(&["git", "import", source, "--push"]);
+        let mut command =
+            agent.build_command(&["git", "import", source, "--allow-missing-done", "--push"]);
         command.run_with_input(stream.as_bytes()).expect_success();
         agent.run_json(&["git", "export", "../exported"]);
         create_repository(

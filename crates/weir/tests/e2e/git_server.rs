@@ -1,6 +1,7 @@
 //! Stock git clients against `git serve`.
 
 mod branches;
+mod credentials;
 mod landed_branches;
 mod lfs;
 mod mirror;
@@ -331,7 +332,14 @@ fn among_many_branches_git_gets_those_that_it_names() {
         )
     };
     let stream = String::from_iter((0..1_100).map(format_commit));
-    let mut command = importer.build_command(&["--json", "git", "import", "-", "--push"]);
+    let mut command = importer.build_command(&[
+        "--json",
+        "git",
+        "import",
+        "-",
+        "--allow-missing-done",
+        "--push",
+    ]);
     let report = command.run_with_input(stream.as_bytes()).expect_json();
     assert_eq!(person.list_remote_branches(), ["main"]);
 

@@ -11,7 +11,14 @@ pub fn import_commit(agent: &Agent, branch: &str, parent: Option<&str>, commands
     let stream = format!(
         "commit refs/heads/{branch}\ncommitter A <a> 1 +0000\ndata 0\n{parent}{commands}\n"
     );
-    let mut command = agent.build_command(&["--json", "git", "import", "-", "--push"]);
+    let mut command = agent.build_command(&[
+        "--json",
+        "git",
+        "import",
+        "-",
+        "--allow-missing-done",
+        "--push",
+    ]);
     let report = command.run_with_input(stream.as_bytes()).expect_json();
     get_string(&report["branches"][0], "id")
 }

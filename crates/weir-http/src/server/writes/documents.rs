@@ -1,7 +1,7 @@
 //! The JSON forms of manifests and blobs, and their conversion to records.
 
 use std::borrow::Cow;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -10,12 +10,14 @@ use serde::Deserialize;
 use weir_format::limits::MAX_JSON_BODY_BYTES;
 use weir_format::{
     Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record,
-    Reference, escape_path, unescape_path, validate_file_content,
+    Reference, unescape_path, validate_file_content,
 };
 use weir_history::{FileSplitter, HistoryError};
 use weir_lib::{ApiResult, LocalQueries};
 use weir_store::gate::Lookup;
 
+use super::credentials::{SuspectContent, add_override_hint};
+use super::deletions::{UncheckedDeletions, check_deletions, list_implied_deletions};
 use super::finish_file;
 use super::submodules::{check_unlisted_merges, merge_submodules};
 use crate::server::landings::WrittenManifest;
@@ -114,6 +116,10 @@ pub(crate) struct EncodedPush {
     pub manifest_records: Vec<Record>,
     manifests: Vec<Manifest>,
     manifest_bytes: u64,
+    unchecked_deletions: Vec<UncheckedDeletions>,
+    /// The path and content of each entry that is no deletion.
+    written_files: Vec<(Vec<u8>, Reference)>,
+    suspect_content: SuspectContent,
 }
 
 impl EncodedPush {
@@ -128,8 +134,7 @@ impl EncodedPush {
             push.add_manifest(manifest, queries)
                 .map_err(|error| error.with_context(format!("manifests[{index}]")))?;
         }
-        check_unlisted_merges(&push.manifests, queries)?;
-        Ok(push)
+        push.check_manifests(queries).map(|()| push)
     }
 
     /// Validates and encodes a manifest, with the content in its entries.
@@ -139,7 +144,19 @@ impl EncodedPush {
     ) -> ApiResult<Self> {
         let mut push = Self::default();
         push.add_manifest(document, queries)?;
-        check_unlisted_merges(&push.manifests, queries).map(|()| push)
+        push.check_manifests(queries).map(|()| push)
+    }
+
+    fn check_manifests(&self, queries: &LocalQueries) -> ApiResult<()> {
+        check_deletions(&self.unchecked_deletions, &self.manifests, queries)?;
+        check_unlisted_merges(&self.manifests, queries)
+    }
+
+    /// Fails if the push adds a credential.
+    pub(crate) fn check_credentials(&mut self, queries: &LocalQueries) -> ApiResult<()> {
+        std::mem::take(&mut self.suspect_content)
+            .check_push(&self.manifests, &self.written_files, queries)
+            .map_err(add_override_hint)
     }
 
     pub(crate) fn list_manifests(&self) -> Vec<WrittenManifest> {
@@ -184,29 +201,22 @@ impl EncodedPush {
                 .map_err(|error| error.with_context(format!("entries[{index}]")))?;
             files.push((unescape_path(&entry.path), file));
         }
-        match baseline {
-            Some(Baseline::Auto) => {
-                for &parent in &header.parents {
-                    let result = queries.require_visible(parent);
-                    result.map_err(|error| {
-                        error.with_context("`\"baseline\": \"auto\"` needs visible parents")
-                    })?;
-                }
-                let paths =
-                    list_implied_deletions(&files, header.parents.first().copied(), queries)?;
-                files.extend(paths.into_iter().map(|path| (path.into(), None)));
+        if matches!(baseline, Some(Baseline::Auto)) {
+            for &parent in &header.parents {
+                let result = queries.require_visible(parent);
+                result.map_err(|error| {
+                    error.with_context("`\"baseline\": \"auto\"` needs visible parents")
+                })?;
             }
-            // These entries are stored unchanged, since the id must not depend on whether the baseline has arrived.
-            Some(Baseline::Manifest(id)) if queries.store().is_visible(id)? => {
-                if let Some(path) = list_implied_deletions(&files, Some(id), queries)?.first() {
-                    return Err(create_input_error(format!(
-                        "an entry deletes a directory that contains {}: list each of its files, or use `\"baseline\": \"auto\"`",
-                        escape_path(path)
-                    )));
-                }
-            }
-            _ => {}
+            let paths = list_implied_deletions(&files, header.parents.first().copied(), queries)?;
+            files.extend(paths.into_iter().map(|path| (path.into(), None)));
         }
+        let deletions = entries
+            .iter()
+            .filter(|entry| matches!(entry.mode, EntryMode::Deleted) && entry.kind.is_none());
+        let deleted_paths =
+            Vec::from_iter(deletions.map(|entry| unescape_path(&entry.path).to_vec()));
+        let has_chosen_baseline = matches!(baseline, Some(Baseline::Manifest(_)));
         let entries = files.iter().map(|(path, file)| Entry { path, file: *file });
         let manifest = match baseline {
             None => Manifest::build(&header, entries)?,
@@ -238,6 +248,12 @@ impl EncodedPush {
             self.manifest_bytes,
             MAX_JSON_BODY_BYTES,
         )?;
+        if has_chosen_baseline && !deleted_paths.is_empty() {
+            self.unchecked_deletions.push(UncheckedDeletions {
+                manifest: manifest.clone(),
+                paths: deleted_paths,
+            });
+        }
         self.manifest_records.push(record);
         self.manifests.push(manifest);
         Ok(())
@@ -303,6 +319,7 @@ impl EncodedPush {
         {
             return Err(error.into());
         }
+        self.written_files.push((path.to_vec(), content));
         Ok(Some(file))
     }
 
@@ -316,32 +333,9 @@ impl EncodedPush {
             .into());
         }
         self.content_records.extend(records);
+        self.suspect_content.insert_if_suspect(reference, content);
         Ok(reference)
     }
-}
-
-/// Lists the files of `base` that are below a path that `entries` deletes, and have no entry.
-fn list_implied_deletions(
-    entries: &[(impl AsRef<[u8]>, Option<FileState>)],
-    base: Option<Id>,
-    queries: &LocalQueries,
-) -> ApiResult<BTreeSet<Vec<u8>>> {
-    let deletions = entries.iter().filter(|(_, file)| file.is_none());
-    let deleted_paths = BTreeSet::from_iter(deletions.map(|(path, _)| path.as_ref()));
-    let mut paths = BTreeSet::new();
-    if !deleted_paths.is_empty() {
-        let tree = queries.history().load_tree(base)?;
-        for directory in deleted_paths {
-            paths.extend(
-                tree.iterate_directory(directory)
-                    .map(|(path, _)| path.to_vec()),
-            );
-        }
-        for (path, _) in entries {
-            paths.remove(path.as_ref());
-        }
-    }
-    Ok(paths)
 }
 
 fn decode_content<'a>(

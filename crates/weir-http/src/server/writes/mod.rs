@@ -1,21 +1,26 @@
 //! The routes that store artifacts. Each returns only once P1 holds.
 
+mod credentials;
+mod deletions;
 mod documents;
 mod submodules;
 mod writer;
 
+use std::io::Write;
+
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MAX_BLOB_BYTES;
 use weir_format::{FormatError, Id, Kind, Record, Reference};
-use weir_history::FileSplitter;
+use weir_history::{CredentialScanner, FileSplitter, check_scanned_credentials};
 use weir_lib::operations::push::LandingReport;
-use weir_lib::{ApiResult, ErrorCode};
+use weir_lib::{ApiResult, ErrorCode, LocalQueries};
 
+use self::credentials::add_override_hint;
 use self::documents::EncodedPush;
 use self::writer::{HubNames, StoredPush, Writer};
 use super::body::RequestBody;
 use super::context::convert_join_error;
-use super::request::{NoParameters, Parameters, PathId, deserialize_flag, parse_json};
+use super::request::{Parameters, PathId, deserialize_flag, parse_json};
 use super::response::{HttpResult, create_json_response};
 
 /// An upload is split into chunks whenever this much of it is buffered.
@@ -28,6 +33,15 @@ const PIPELINE_DEPTH: usize = 3;
 pub(super) struct PushParameters {
     #[serde(default, deserialize_with = "deserialize_flag")]
     dry_run: bool,
+    #[serde(default, deserialize_with = "deserialize_flag")]
+    allow_credentials: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BlobParameters {
+    #[serde(default, deserialize_with = "deserialize_flag")]
+    allow_credentials: bool,
 }
 
 #[derive(Serialize)]
@@ -53,12 +67,14 @@ struct DryRunResult {
 /// `POST /v1/blobs`: streams a file of any size.
 pub(super) async fn post_blob(
     writer: Writer,
-    _: Parameters<NoParameters>,
+    Parameters(BlobParameters { allow_credentials }): Parameters<BlobParameters>,
     mut body: RequestBody,
 ) -> HttpResult {
     let context = &writer.context;
     let max_buffered_bytes = (PIPELINE_DEPTH + 1) * UPLOAD_WINDOW_BYTES;
     let mut splitter = FileSplitter::default();
+    let mut scanner = (!allow_credentials).then(CredentialScanner::default);
+    let mut scanned_length = 0;
     let mut acknowledged_by = HubNames::new();
     // Dropping the set, as an error does, cancels its tasks.
     let mut windows = tokio::task::JoinSet::new();
@@ -68,9 +84,18 @@ pub(super) async fn post_blob(
             continue;
         }
         let chunks;
-        (chunks, splitter) = context
-            .run_blocking(move |_| Ok((splitter.take_chunks()?, splitter)))
+        (chunks, splitter, scanner) = context
+            .run_blocking(move |_| {
+                if let Some(scanner) = &mut scanner {
+                    scanner.write_all(&splitter.buffer[scanned_length..])?;
+                    if scanner.has_match() {
+                        check_scanned_credentials(scanner).map_err(add_override_hint)?;
+                    }
+                }
+                Ok((splitter.take_chunks()?, splitter, scanner))
+            })
             .await?;
+        scanned_length = splitter.buffer.len();
         acknowledged_by.extend(join_windows(&mut windows, PIPELINE_DEPTH - 1).await?);
         let writer = writer.clone();
         windows.spawn(async move {
@@ -81,7 +106,23 @@ pub(super) async fn post_blob(
             writer.push_records(records, false).await
         });
     }
-    let (result, records) = context.run_blocking(|_| finish_file(splitter)).await?;
+    let finish_upload = move |queries: &LocalQueries| {
+        if let Some(scanner) = &mut scanner {
+            scanner.write_all(&splitter.buffer[scanned_length..])?;
+        }
+        let (reference, records) = finish_file(splitter)?;
+        if let Some(scanner) = &scanner
+            && let Err(error) = check_scanned_credentials(scanner)
+            && !queries
+                .history()
+                .repository()
+                .contains_artifact(reference)?
+        {
+            return Err(add_override_hint(error));
+        }
+        Ok((reference, records))
+    };
+    let (result, records) = context.run_blocking(finish_upload).await?;
     acknowledged_by.extend(writer.push_records(records, false).await?);
     acknowledged_by.extend(join_windows(&mut windows, 0).await?);
     Ok(create_json_response(&Acknowledged {
@@ -101,7 +142,7 @@ fn finish_file(splitter: FileSplitter) -> ApiResult<(Reference, Vec<Record>)> {
 pub(super) async fn put_blob(
     writer: Writer,
     PathId(id): PathId,
-    _: Parameters<NoParameters>,
+    Parameters(BlobParameters { allow_credentials }): Parameters<BlobParameters>,
     mut body: RequestBody,
 ) -> HttpResult {
     let content = body
@@ -113,7 +154,19 @@ pub(super) async fn put_blob(
         })?;
     let record = writer
         .context
-        .run_blocking(|_| Ok(Record::from_content(Kind::Blob, content)?))
+        .run_blocking(move |queries| {
+            let record = Record::from_content(Kind::Blob, content.clone())?;
+            if !allow_credentials {
+                let result = queries.history().check_content_credentials(
+                    b"",
+                    &content,
+                    record.reference(),
+                    &[],
+                );
+                result.map_err(add_override_hint)?;
+            }
+            Ok(record)
+        })
         .await?;
     if record.id != id {
         return Err(FormatError::HashMismatch {
@@ -132,13 +185,22 @@ pub(super) async fn put_blob(
 /// `POST /v1/manifests`
 pub(super) async fn post_manifest(
     writer: Writer,
-    Parameters(PushParameters { dry_run }): Parameters<PushParameters>,
+    Parameters(PushParameters {
+        dry_run,
+        allow_credentials,
+    }): Parameters<PushParameters>,
     mut body: RequestBody,
 ) -> HttpResult {
     let content = body.read_json().await?;
     let push = writer
         .context
-        .run_blocking(move |queries| EncodedPush::from_manifest(parse_json(&content)?, queries))
+        .run_blocking(move |queries| {
+            let mut push = EncodedPush::from_manifest(parse_json(&content)?, queries)?;
+            if !allow_credentials {
+                push.check_credentials(queries)?;
+            }
+            Ok(push)
+        })
         .await?;
     if dry_run {
         return Ok(create_json_response(&DryRunResult {
@@ -159,13 +221,22 @@ pub(super) async fn post_manifest(
 /// `POST /v1/push`
 pub(super) async fn post_push(
     writer: Writer,
-    Parameters(PushParameters { dry_run }): Parameters<PushParameters>,
+    Parameters(PushParameters {
+        dry_run,
+        allow_credentials,
+    }): Parameters<PushParameters>,
     mut body: RequestBody,
 ) -> HttpResult {
     let content = body.read_json().await?;
     let mut push = writer
         .context
-        .run_blocking(move |queries| EncodedPush::from_document(parse_json(&content)?, queries))
+        .run_blocking(move |queries| {
+            let mut push = EncodedPush::from_document(parse_json(&content)?, queries)?;
+            if !allow_credentials {
+                push.check_credentials(queries)?;
+            }
+            Ok(push)
+        })
         .await?;
     let blobs = std::mem::take(&mut push.blob_references);
     if dry_run {

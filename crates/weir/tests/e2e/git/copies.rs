@@ -157,7 +157,8 @@ fn a_scoped_leaf_does_not_compare_every_pair_of_commits_with_one_time() {
             }
             stream += "\n";
         }
-        let mut command = agent.build_command(&["git", "import", "-", "--push"]);
+        let mut command =
+            agent.build_command(&["git", "import", "-", "--allow-missing-done", "--push"]);
         command.run_with_input(stream.as_bytes()).expect_success();
     };
     import_branch(&cluster.clone_agent("agent", &[]), "main", 300);
@@ -331,7 +332,13 @@ fn long_histories_that_differ_only_at_the_start_are_no_copies() {
     }
     stream += &format_commit("main", 200, "", 0);
     std::fs::write(cluster.get_root().join("stream"), stream).unwrap();
-    agent.run_json(&["git", "import", "../stream", "--push"]);
+    agent.run_json(&[
+        "git",
+        "import",
+        "../stream",
+        "--allow-missing-done",
+        "--push",
+    ]);
     let expected = get_string(&agent.run_json(&["show", "main~198"]), "id");
     let options = ["--branch", "main", "--branch", "task", "--depth", "199"];
     for leaf in [&agent, &cluster.clone_agent("scoped", &options)] {
@@ -360,7 +367,13 @@ fn merges_from_a_stream_are_copies() {
     let stream = run_git(&source, &["fast-export", "main"], b"");
     std::fs::write(cluster.get_root().join("stream"), stream + "\n").unwrap();
     let importer = cluster.clone_agent("importer", &["--branch", "main"]);
-    let report = importer.run_json(&["git", "import", "../stream", "--push"]);
+    let report = importer.run_json(&[
+        "git",
+        "import",
+        "../stream",
+        "--allow-missing-done",
+        "--push",
+    ]);
     assert_eq!(report["imported_count"], 3);
     push_deletion(&agent, "first");
     agent.run_json(&["pull"]);
@@ -391,7 +404,13 @@ fn land_similar_commits(main_parent_seconds: u32) -> String {
         )
     });
     std::fs::write(cluster.get_root().join("stream"), commits.concat()).unwrap();
-    agent.run_json(&["git", "import", "../stream", "--push"]);
+    agent.run_json(&[
+        "git",
+        "import",
+        "../stream",
+        "--allow-missing-done",
+        "--push",
+    ]);
     agent.run_json(&["checkout", "task"]);
     agent.run_json(&["land"]);
     get_string(&agent.run_json(&["cat", "main", "flag"]), "content")

@@ -292,7 +292,14 @@ fn import_submodule_ids(
             "commit refs/heads/{branch}\ncommitter {branch} <a> {index} +0000\ndata 0\nM 160000 {git_id} lib\n\n"
         )
     });
-    let mut command = agent.build_command(&["--json", "git", "import", "-", "--push"]);
+    let mut command = agent.build_command(&[
+        "--json",
+        "git",
+        "import",
+        "-",
+        "--allow-missing-done",
+        "--push",
+    ]);
     command
         .args(options)
         .run_with_input(String::from_iter(commits).as_bytes())
@@ -437,7 +444,13 @@ fn handoff_does_not_wait_for_a_paused_hub_to_resolve_the_id() {
     let stream = "commit refs/heads/task\ncommitter A <a> 1 +0000\ndata 0\n";
     let stream_path = cluster.get_root().join("stream");
     std::fs::write(&stream_path, stream).unwrap();
-    let import_arguments = ["git", "import", stream_path.to_str().unwrap(), "--push"];
+    let import_arguments = [
+        "git",
+        "import",
+        stream_path.to_str().unwrap(),
+        "--allow-missing-done",
+        "--push",
+    ];
     let other_cluster = Cluster::start(2);
     let other = other_cluster.clone_agent("other", &[]);
     other.run_json(&import_arguments);

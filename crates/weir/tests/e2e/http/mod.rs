@@ -2,7 +2,9 @@
 
 mod access;
 mod client;
+mod credentials;
 mod cursors;
+mod deletions;
 mod events;
 mod invalid_files;
 mod invalid_input;
@@ -18,6 +20,7 @@ use serde_json::{Value, json};
 use weir_format::{Id, Kind};
 
 pub use client::{Api, connect_tls};
+pub use credentials::format_token_line;
 pub use events::EventStream;
 
 /// Returns a manifest document that is a delta on its first parent.

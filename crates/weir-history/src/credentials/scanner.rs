@@ -99,7 +99,7 @@ static SEARCHER: LazyLock<(AhoCorasick, Vec<Pattern>)> = LazyLock::new(|| {
 });
 
 /// The description of each credential in a file, by a hash of the credential.
-pub(crate) type Credentials = BTreeMap<u64, &'static str>;
+pub type Credentials = BTreeMap<u64, &'static str>;
 
 /// Returns the description of a credential in `text`, such as "a GitHub token", if there is one.
 pub fn find_credential(text: &str) -> Option<&'static str> {
@@ -111,8 +111,8 @@ pub fn find_credential(text: &str) -> Option<&'static str> {
 }
 
 /// Searches the bytes that are written to it, in bounded memory.
-#[derive(Default)]
-pub(crate) struct CredentialScanner {
+#[derive(Clone, Default)]
+pub struct CredentialScanner {
     /// Up to [`LOOKBEHIND_BYTES`] searched bytes, and then those that are not searched yet.
     buffer: Vec<u8>,
     start: usize,
@@ -123,12 +123,25 @@ pub(crate) struct CredentialScanner {
 }
 
 impl CredentialScanner {
-    pub(crate) fn has_zero_byte(&self) -> bool {
+    /// Returns the credentials in `content`, which is that of `path`.
+    pub fn scan_content(path: &[u8], mut content: &[u8]) -> Credentials {
+        let mut scanner = Self::default();
+        io::copy(&mut content, &mut scanner).expect("a scanner's writes do not fail");
+        scanner.finish(path)
+    }
+
+    /// Returns whether the searched bytes have a token or a private key. The last ones are searched only by `finish`.
+    pub fn has_match(&self) -> bool {
+        !self.tokens.is_empty() || !self.private_keys.is_empty()
+    }
+
+    /// Returns whether a zero byte was written.
+    pub fn has_zero_byte(&self) -> bool {
         self.has_zero_byte
     }
 
     /// Returns the credentials in the content, which is that of `path`.
-    pub(crate) fn finish(mut self, path: &[u8]) -> Credentials {
+    pub fn finish(mut self, path: &[u8]) -> Credentials {
         self.search_until(self.buffer.len());
         if !self.private_keys.is_empty() && !self.has_inline_test && !is_test_data_path(path) {
             self.tokens.extend(self.private_keys);
