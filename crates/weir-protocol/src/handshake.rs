@@ -1,36 +1,15 @@
-//! The first two messages of a connection, and the capabilities with which the protocol grows.
+//! The first two messages of a connection.
 
 use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::{FormatError, Lane};
 
 use crate::codec::{read_choice, read_flag, read_name, read_state};
-use crate::{ErrorCode, NodeState, SyncError};
+use crate::{Capabilities, ErrorCode, NodeState, Release, SyncError};
 
 /// The version of the wire protocol. Nodes refuse any other, so additions use [`Capabilities`].
 pub const PROTOCOL_VERSION: u64 = 4;
 
 const MAGIC: [u8; 4] = *b"weir";
-
-/// The optional parts of the protocol that a node understands.
-///
-/// A message, field or code that is added to the protocol gets a bit, and is sent only to nodes that
-/// announce it. Unknown bits are ignored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Capabilities(pub u64);
-
-impl Capabilities {
-    /// Only the messages that every node understands.
-    pub const NONE: Self = Self(0);
-    /// [`crate::Message::Branch`] and [`crate::Message::Ordering`].
-    pub const BRANCHES: Self = Self(1);
-    /// Everything that this release understands.
-    pub const SUPPORTED: Self = Self::BRANCHES;
-
-    /// Whether every capability of `other` is included.
-    pub fn contains(self, other: Self) -> bool {
-        self.0 & other.0 == other.0
-    }
-}
 
 /// The introduction of the side that connects.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +27,8 @@ pub struct Hello {
     pub is_scoped: bool,
     /// A client's token. A hub sends none, and its certificate must name it.
     pub token: Option<String>,
+    /// The release that the sender runs.
+    pub release: Release,
 }
 
 /// The acceptance of a connection.
@@ -61,6 +42,8 @@ pub struct Welcome {
     pub state: NodeState,
     /// As in [`crate::Progress`].
     pub is_lagging: bool,
+    /// The release that the sender runs.
+    pub release: Release,
 }
 
 impl Hello {
@@ -73,6 +56,7 @@ impl Hello {
             lane,
             is_scoped: false,
             token: token.map(str::to_owned),
+            release: Release::CURRENT,
         }
     }
 
@@ -90,6 +74,7 @@ impl Hello {
         if let Some(token) = &self.token {
             write_bytes(output, token.as_bytes());
         }
+        write_release(output, self.release);
     }
 
     pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, SyncError> {
@@ -99,7 +84,7 @@ impl Hello {
             );
         }
         check_version(reader.read_varint("protocol version")?)?;
-        let hello = Self {
+        Ok(Self {
             capabilities: Capabilities(reader.read_varint("capabilities")?),
             repository: read_name(reader, "repository id")?,
             name: read_name(reader, "node name")?,
@@ -110,9 +95,8 @@ impl Hello {
             } else {
                 None
             },
-        };
-        skip_unknown_fields(reader);
-        Ok(hello)
+            release: read_release(reader)?,
+        })
     }
 }
 
@@ -121,23 +105,34 @@ impl Welcome {
         write_varint(output, self.capabilities.0);
         output.extend([self.state as u8, self.is_lagging.into()]);
         write_bytes(output, self.name.as_bytes());
+        write_release(output, self.release);
     }
 
     pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        let welcome = Self {
+        Ok(Self {
             capabilities: Capabilities(reader.read_varint("capabilities")?),
             state: read_state(reader)?,
             is_lagging: read_flag(reader)?,
             name: read_name(reader, "node name")?,
-        };
-        skip_unknown_fields(reader);
-        Ok(welcome)
+            release: read_release(reader)?,
+        })
     }
 }
 
-/// A hello precedes the exchange of capabilities, so later releases may append fields to the handshake.
-fn skip_unknown_fields(reader: &mut Reader<'_>) {
+fn write_release(output: &mut Vec<u8>, release: Release) {
+    if release != Release::PREVIOUS {
+        release.write_to(output);
+    }
+}
+
+/// Reads the last known field of a handshake, and skips those that a later release has appended.
+fn read_release(reader: &mut Reader<'_>) -> Result<Release, FormatError> {
+    if reader.is_empty() {
+        return Ok(Release::PREVIOUS);
+    }
+    let release = Release::read_from(reader)?;
     *reader = Reader::new(&[]);
+    Ok(release)
 }
 
 /// The message is displayed by the refused node, so it is written from that node's side.
@@ -149,27 +144,10 @@ fn check_version(version: u64) -> Result<(), SyncError> {
         "install the hubs' release of weir on this machine, then run `weir daemon stop` in a leaf, \
          or restart a hub. Stored data and unpushed commits are kept"
     } else {
-        OUTDATED_HUB_ADVICE
+        "install this release of weir on every hub and relay, and restart them"
     };
     let message = format!(
         "protocol version {version} is not supported: the other side speaks version {PROTOCOL_VERSION}; {advice}"
     );
     Err(SyncError::new(ErrorCode::UnsupportedVersion, message))
-}
-
-const OUTDATED_HUB_ADVICE: &str =
-    "install this release of weir on every hub and relay, and restart them";
-
-/// Adds the remedy to a refusal that `sender` has sent, if its protocol is too old to name one.
-pub fn explain_refusal(sender: &str, refusal: SyncError) -> SyncError {
-    // This is the whole text with which protocol 1 refuses a hello of this version.
-    let outdated_text =
-        format!("protocol version {PROTOCOL_VERSION} is not supported: this node speaks 1");
-    if refusal.message != outdated_text {
-        return refusal;
-    }
-    let message = format!(
-        "{sender} runs weir 0.3.0 or older, which does not speak protocol version {PROTOCOL_VERSION}: {OUTDATED_HUB_ADVICE}"
-    );
-    SyncError::new(refusal.code, message)
 }

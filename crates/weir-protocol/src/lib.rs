@@ -6,6 +6,7 @@ mod admin;
 mod branch;
 mod branch_lock;
 mod branch_request;
+mod capabilities;
 mod check;
 mod codec;
 mod deferred_landing;
@@ -17,6 +18,7 @@ mod manifest_patch;
 mod message;
 mod ordering;
 mod policy;
+mod release;
 mod tag;
 
 pub use admin::{
@@ -31,12 +33,13 @@ pub use branch_lock::{
     LOCK_LEASE_SECONDS, LockAction, LockOutcome, LockRequest, MAX_LOCK_BRANCH_COUNT,
 };
 pub use branch_request::{BranchMessage, BranchRequest, BranchResponse, Fence};
+pub use capabilities::{Capabilities, EncodedMessage};
 pub use check::{CheckResult, CheckState};
 pub use codec::{FRAME_HEADER_BYTES, parse_frame_header, write_batch_header};
 pub use deferred_landing::DeferredLandingMessage;
 pub use delta_fetch::{DeltaFetch, DeltaTarget};
 pub use error::{ErrorCode, SyncError};
-pub use handshake::{Capabilities, Hello, PROTOCOL_VERSION, Welcome, explain_refusal};
+pub use handshake::{Hello, PROTOCOL_VERSION, Welcome};
 pub use listing::{BranchRule, Listing, ListingQuery, find_depth};
 pub use manifest_patch::ManifestPatch;
 pub use message::{
@@ -44,4 +47,5 @@ pub use message::{
 };
 pub use ordering::OrderingMessage;
 pub use policy::Policy;
+pub use release::Release;
 pub use tag::{Tag, TagOutcome, is_remote_branch_name, split_tag_requests};

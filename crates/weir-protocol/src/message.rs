@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Batch, Id, Origin, Record, Reference, VersionVector};
 
 use crate::{
-    AdminChange, BranchMessage, Capabilities, DeltaFetch, Hello, Listing, ListingQuery,
-    ManifestPatch, SyncError, Welcome,
+    AdminChange, BranchMessage, DeltaFetch, Hello, Listing, ListingQuery, ManifestPatch, SyncError,
+    Welcome,
 };
 
 /// One message. Cloning is cheap for those that carry records.
@@ -161,16 +161,6 @@ pub enum Message {
         request_ids: Vec<u64>,
         references: Vec<Reference>,
     },
-}
-
-impl Message {
-    /// Returns what a node must have announced to be sent this message.
-    pub fn get_required_capabilities(&self) -> Capabilities {
-        match self {
-            Self::Branch(_) | Self::Ordering(_) => Capabilities::BRANCHES,
-            _ => Capabilities::NONE,
-        }
-    }
 }
 
 /// What a node can do at present. The discriminants are part of the wire format.

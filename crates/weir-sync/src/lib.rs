@@ -42,6 +42,6 @@ pub use weir_landing::{is_abandoned, select_landed_manifests};
 pub use weir_protocol::{
     Access, AdminChange, AdminKey, BatchHash, BatchIdentity, BranchRule, Capabilities, Condition,
     Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, Listing, ListingQuery, Membership,
-    Message, NodeState, PROTOCOL_VERSION, PeerState, Progress, Removal, SyncError, Token, Welcome,
-    hash_token, parse_frame_header,
+    Message, NodeState, PROTOCOL_VERSION, PeerState, Progress, Release, Removal, SyncError, Token,
+    Welcome, hash_token, parse_frame_header,
 };

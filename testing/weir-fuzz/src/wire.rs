@@ -69,6 +69,7 @@ pub(crate) fn create_message_seeds() -> Vec<Vec<u8>> {
             name: name.clone(),
             state: NodeState::Recovering,
             is_lagging: false,
+            release: weir_protocol::Release::CURRENT,
         }),
         Message::Progress(Progress {
             durable_changes: vector.clone(),

@@ -9,7 +9,7 @@ use weir_format::Id;
 
 pub use record::{Access, AdminChange, AdminKey, HubAddress, Removal, Token, hash_token};
 
-use crate::{ErrorCode, NodeState, SyncError};
+use crate::{ErrorCode, NodeState, Release, SyncError};
 
 /// The name of the token in `admin.toml`. It cannot be revoked, so no other token can have the name.
 pub const ADMIN_TOKEN_NAME: &str = "admin";
@@ -29,6 +29,8 @@ pub struct Membership {
     min_epoch: u64,
     #[serde(default)]
     explicit_min_epoch: u64,
+    #[serde(default)]
+    finalized_release: Release,
     /// The addresses in this node's configuration, which may be those of gateways.
     #[serde(skip)]
     configured_addresses: BTreeMap<String, String>,
@@ -78,6 +80,9 @@ impl Membership {
             AdminChange::RebuildAfterRemoval { min_epoch } => {
                 self.min_epoch = self.min_epoch.max(min_epoch)
             }
+            AdminChange::Finalize { release } => {
+                self.finalized_release = self.finalized_release.max(release);
+            }
             AdminChange::RevokeToken { hash } => {
                 self.revoked_tokens.insert(hash);
             }
@@ -101,6 +106,26 @@ impl Membership {
         self.revoked_tokens.extend(&other.revoked_tokens);
         self.min_epoch = self.min_epoch.max(other.min_epoch);
         self.explicit_min_epoch = self.explicit_min_epoch.max(other.explicit_min_epoch);
+        self.finalized_release = self.finalized_release.max(other.finalized_release);
+    }
+
+    /// Returns the release whose formats the cluster uses. No hub of an earlier one is admitted.
+    pub fn get_finalized_release(&self) -> Release {
+        self.finalized_release
+    }
+
+    /// Whether hubs may store and forward the formats of this release (I18). Once true, it stays true.
+    pub fn is_finalized(&self) -> bool {
+        self.finalized_release >= Release::FORMAT
+    }
+
+    /// Fails with [`SyncError::not_finalized`] for `feature` unless [`Self::is_finalized`].
+    pub fn check_finalized(&self, feature: &str) -> Result<(), SyncError> {
+        if self.is_finalized() {
+            Ok(())
+        } else {
+            Err(SyncError::not_finalized(feature))
+        }
     }
 
     /// Whether `name` is a hub that has not been removed.

@@ -6,6 +6,7 @@ use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::limits::MAX_NAME_BYTES;
 use weir_format::{FormatError, Id, Kind, Record};
 
+use crate::Release;
 use crate::codec::{read_names, write_names};
 
 const PREAMBLE: [u8; 3] = *b"WA\x01";
@@ -72,6 +73,8 @@ pub enum AdminChange {
     RebuildGroup { min_epoch: u64 },
     /// The same as part of a forced removal, which gives up no landing that a backup holds.
     RebuildAfterRemoval { min_epoch: u64 },
+    /// Enables the formats of `release`, and excludes the hubs of earlier ones. The highest release wins.
+    Finalize { release: Release },
 }
 
 /// How far a hub has been removed. Each variant overrides those before it.
@@ -194,6 +197,10 @@ impl AdminChange {
                 output.push(10);
                 write_varint(output, *min_epoch);
             }
+            Self::Finalize { release } => {
+                output.push(11);
+                release.write_to(output);
+            }
             Self::RevokeToken { hash } => {
                 output.push(4);
                 output.extend_from_slice(&hash.0);
@@ -249,6 +256,9 @@ impl AdminChange {
             },
             10 => Self::RebuildAfterRemoval {
                 min_epoch: reader.read_varint("minimum epoch")?,
+            },
+            11 => Self::Finalize {
+                release: Release::read_from(reader)?,
             },
             tag => {
                 return Err(FormatError::malformed(

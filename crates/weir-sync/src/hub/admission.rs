@@ -45,6 +45,7 @@ impl Hub {
                 .send_hub_revocation(&mut self.replica, id, name);
             format!("the hub {name:?} is not a member of this cluster")
         } else {
+            self.check_peer_release(name, hello.release)?;
             self.replica
                 .send_welcome(id, Role::Peer, name.as_str().into(), hello);
             self.attach_peer(id);
@@ -192,6 +193,7 @@ impl Hub {
         self.replica.shared.set_membership(membership.clone());
         self.branches.set_membership(&membership);
         self.peers.apply_membership(&self.replica, &membership);
+        self.disconnect_outdated_peers();
         self.recovery
             .set_hub_records(self.administration.list_hub_records());
         self.administration
@@ -314,7 +316,7 @@ impl Hub {
         let mut quota_result = Ok(());
         for artifact in records.artifacts() {
             if artifact.reference().kind == Kind::Admin {
-                self.administration.verify_record(artifact.content())?;
+                self.check_admin_change(&self.administration.verify_record(artifact.content())?)?;
             } else if artifact.reference().kind == Kind::LedgerPage {
                 let message = "only the leader writes ledger pages";
                 return Err(SyncError::new(ErrorCode::PermissionDenied, message));

@@ -7,6 +7,7 @@ mod admission;
 mod branches;
 mod catch_up;
 mod deltas;
+mod finalization;
 #[cfg(test)]
 mod fixture;
 mod lag;
@@ -216,7 +217,10 @@ impl Hub {
             }
             Message::Welcome(welcome) => {
                 if replica.accept_welcome(id, Role::Peer, &welcome) {
-                    self.attach_peer(id);
+                    match self.check_peer_release(&welcome.name, welcome.release) {
+                        Ok(()) => self.attach_peer(id),
+                        Err(error) => self.replica.refuse(id, error),
+                    }
                 }
             }
             Message::RequestAdminRecords if connection.role == Role::Dialing => replica.send(

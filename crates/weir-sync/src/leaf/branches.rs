@@ -321,6 +321,20 @@ impl BranchClient {
         if replica.is_scoped() {
             self.tag_pages.send_request(replica, connection, &self.tips);
         }
+        // A hub of the previous release proves that the cluster is not finalized.
+        let is_unsupported = |request: &BranchRequest| {
+            let capabilities = request.get_required_capabilities();
+            capabilities.needs_finalization()
+                && replica.is_established(connection)
+                && !replica.has_capabilities(connection, capabilities)
+        };
+        let unsupported_requests: Vec<_> = self
+            .requests
+            .extract_if(.., |_, pending| is_unsupported(&pending.request))
+            .collect();
+        for (request_id, _) in unsupported_requests {
+            replica.reply(request_id, Err(SyncError::not_finalized("this request")));
+        }
         for pending in self.requests.values_mut() {
             let Delivery::Unsent { due_time } = pending.delivery else {
                 continue;

@@ -8,7 +8,7 @@ use weir_format::{Id, Lane, VersionVector};
 use weir_protocol::BranchMessage;
 
 use super::{FetchRequest, TICK_INTERVAL};
-use crate::{Access, Capabilities, ListingQuery, Message, Time, Tuning};
+use crate::{Access, Capabilities, ListingQuery, Message, Release, Time, Tuning};
 
 /// The heartbeat interval of a hub or relay on a connection that carries no feed.
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -70,6 +70,7 @@ pub(crate) struct Connection {
     /// Whether the other side is a scoped leaf.
     pub is_scoped: bool,
     pub capabilities: Capabilities,
+    pub release: Release,
     pub last_receive_time: Time,
     liveness: Liveness,
     /// When records last arrived, or received batches were last consumed.
@@ -103,6 +104,7 @@ impl Connection {
             is_following: false,
             is_scoped: false,
             capabilities: Capabilities::NONE,
+            release: Release::PREVIOUS,
             last_receive_time: now,
             liveness: Liveness::Heartbeats,
             last_data_time: now,

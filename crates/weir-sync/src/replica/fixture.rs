@@ -36,6 +36,8 @@ pub(crate) fn create_hub_replica_on(disk: MemoryDisk) -> Replica {
 pub(crate) fn add_connection(replica: &mut Replica, name: &str, role: Role) -> ConnectionId {
     let id = ConnectionId::Inbound(replica.allocate_number());
     let mut connection = Connection::new(replica.now, role);
+    connection.capabilities = crate::Capabilities::SUPPORTED;
+    connection.release = crate::Release::CURRENT;
     connection.name = name.into();
     replica.connections.insert(id, connection);
     id

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_format::limits::{MAX_FETCH_REFERENCE_COUNT, MAX_PENDING_FETCH_COUNT};
 use weir_format::{Batch, Lane, Reference, VersionVector};
-use weir_protocol::DeltaFetch;
+use weir_protocol::{DeltaFetch, EncodedMessage};
 use weir_store::StoreError;
 
 use super::batches::{EncodedBatches, read_batches};
@@ -15,8 +15,8 @@ use super::publisher::{FEED_INTERVAL_PER_SUBSCRIPTION, Publisher};
 use super::{Connection, Event, FetchPurpose, FetchRequest, Lag, Replica, Role};
 use crate::job::Output;
 use crate::{
-    Action, Capabilities, ConnectionId, Endpoint, ErrorCode, Hello, Message, Progress, SyncError,
-    Welcome,
+    Action, Capabilities, ConnectionId, Endpoint, ErrorCode, Hello, Message, Progress, Release,
+    SyncError, Welcome,
 };
 
 impl Replica {
@@ -88,6 +88,7 @@ impl Replica {
         connection.lane = hello.lane;
         connection.is_scoped = hello.is_scoped;
         connection.capabilities = hello.capabilities;
+        connection.release = hello.release;
         self.send(
             id,
             &Message::Welcome(Welcome {
@@ -95,6 +96,7 @@ impl Replica {
                 name: self.name.to_string(),
                 state: self.state,
                 is_lagging: self.lag == Lag::BehindPeers,
+                release: Release::CURRENT,
             }),
         );
     }
@@ -110,24 +112,28 @@ impl Replica {
             Some(connection) if connection.role == Role::Dialing => {
                 connection.role = role;
                 connection.capabilities = welcome.capabilities;
+                connection.release = welcome.release;
             }
             _ => self.refuse_message(id),
         }
         self.connections.contains_key(&id)
     }
 
-    /// Whether the connection is open, and the other side understands `message`.
-    pub(crate) fn can_send(&self, id: ConnectionId, message: &Message) -> bool {
-        self.connections.get(&id).is_some_and(|connection| {
-            connection
-                .capabilities
-                .contains(message.get_required_capabilities())
-        })
+    /// Whether the connection is open, and the other side has announced `capabilities`.
+    pub(crate) fn has_capabilities(&self, id: ConnectionId, capabilities: Capabilities) -> bool {
+        self.connections
+            .get(&id)
+            .is_some_and(|connection| connection.capabilities.contains(capabilities))
+    }
+
+    /// Fails, with an error that names `feature`, unless this hub knows that the cluster is finalized (I18).
+    pub(crate) fn check_finalized(&self, feature: &str) -> Result<(), SyncError> {
+        self.shared.get_membership().check_finalized(feature)
     }
 
     /// Sends `message`, unless the connection has been closed or lacks the capability.
     pub(crate) fn send(&mut self, id: ConnectionId, message: &Message) {
-        if !self.can_send(id, message) {
+        if !self.has_capabilities(id, message.get_required_capabilities()) {
             return;
         }
         if !self.is_hub()
@@ -145,8 +151,15 @@ impl Replica {
         }
     }
 
-    /// Sends encoded messages.
-    pub(crate) fn send_frames(&mut self, id: ConnectionId, frames: Bytes) {
+    /// As [`Self::send`], for a message that was encoded once for several connections.
+    pub(crate) fn send_encoded(&mut self, id: ConnectionId, message: &EncodedMessage) {
+        if self.has_capabilities(id, message.required_capabilities) {
+            self.send_frames(id, message.frame.clone());
+        }
+    }
+
+    /// Sends frames whose capabilities the caller has checked, or batches, which need none.
+    fn send_frames(&mut self, id: ConnectionId, frames: Bytes) {
         match self.bulk_sender.get_partial_frame(id) {
             Some(parts) => parts.push_back(frames),
             None => self.write_frames(id, frames),

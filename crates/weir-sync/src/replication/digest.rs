@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use weir_format::limits::MAX_FETCH_REFERENCE_COUNT;
 use weir_format::{Id, Lane, Reference};
+use weir_protocol::EncodedMessage;
 
 use crate::job::Output;
 use crate::replica::{FetchPurpose, Replica, Role};
@@ -120,10 +121,10 @@ impl DigestChecker {
         if replica.is_hub()
             && let Some(digest) = self.compute_digest(replica)
         {
-            let frame = Message::Digest(digest).encode();
+            let frame = EncodedMessage::from(&Message::Digest(digest));
             for id in replica.list_connections(Role::is_established) {
                 if replica.connections[&id].lane == Lane::Small {
-                    replica.send_frames(id, frame.clone());
+                    replica.send_encoded(id, &frame);
                 }
             }
         }

@@ -113,10 +113,7 @@ impl Replication {
         let is_client = matches!(connection.role, Role::Client { .. });
         let is_recovering = replica.get_state() == NodeState::Recovering;
         match content {
-            Content::Other(Message::Refused(error)) => {
-                let error = weir_protocol::explain_refusal(&connection.name, error);
-                replica.close(id, error);
-            }
+            Content::Other(Message::Refused(error)) => replica.close(id, error),
             Content::Other(
                 message @ (Message::Hello(_)
                 | Message::Welcome(_)
@@ -133,7 +130,9 @@ impl Replication {
             Content::Batch(..) | Content::Other(Message::LostBatch { .. }) if is_client => {
                 replica.refuse_message(id)
             }
-            Content::Other(message) if !replica.can_send(id, &message) => {
+            Content::Other(message)
+                if !replica.has_capabilities(id, message.get_required_capabilities()) =>
+            {
                 replica.refuse_message(id)
             }
             Content::Other(message)

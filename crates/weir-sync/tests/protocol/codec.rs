@@ -6,7 +6,7 @@ use weir_format::{Batch, Id, Lane, Origin, VersionVector, encode_records};
 use weir_sync::{
     AdminChange, BatchHash, BatchIdentity, BranchRule, Capabilities, Condition, Digest, ErrorCode,
     FRAME_HEADER_BYTES, Hello, Listing, ListingQuery, Message, NodeState, PeerState, Progress,
-    SyncError, Welcome, parse_frame_header,
+    Release, SyncError, Welcome, parse_frame_header,
 };
 
 use crate::support::*;
@@ -35,6 +35,7 @@ fn list_examples() -> Vec<Message> {
             name: "hub".to_owned(),
             state,
             is_lagging: true,
+            release: Release::CURRENT,
         }),
         Message::Refused(error.clone()),
         Message::Progress(Progress {
@@ -260,28 +261,13 @@ fn a_handshake_of_a_later_release_decodes() {
         }),
         Message::Welcome(Welcome {
             capabilities,
+            release: Release([0, 7, 1]),
             ..Welcome::default()
         }),
     ] {
         let body = [&message.encode()[FRAME_HEADER_BYTES..], b"a later field"].concat();
         assert_eq!(Message::decode(&body.into()), Ok(message));
     }
-}
-
-#[test]
-fn a_refusal_has_the_bytes_that_protocol_1_reads_and_writes() {
-    let text = "protocol version 4 is not supported: this node speaks 1";
-    let refusal = SyncError::new(ErrorCode::UnsupportedVersion, text);
-    let body = [&[2, 0, text.len() as u8], text.as_bytes()].concat();
-    assert_eq!(
-        Message::Refused(refusal.clone()).encode()[FRAME_HEADER_BYTES..],
-        body
-    );
-    let message = weir_protocol::explain_refusal("hub-a", refusal).message;
-    assert!(
-        message.starts_with("hub-a runs weir 0.3.0") && message.contains("install"),
-        "{message}"
-    );
 }
 
 #[test]

@@ -68,7 +68,7 @@ fn a_client_cannot_act_as_a_hub() {
             capabilities: Capabilities::SUPPORTED,
             name: "hub-b".to_owned(),
             state: NodeState::Serving,
-            is_lagging: false,
+            ..Welcome::default()
         }),
     ] {
         cluster.connect_client_with("client", "hub-a", make_hello("hub-b", Some(WRITE_TOKEN)));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_protocol::{BranchMessage, BranchRecord};
+use weir_protocol::{BranchMessage, BranchRecord, EncodedMessage};
 
 use crate::hub::slots::{SLOT_COUNT, get_next_slot_time, get_slot_index};
 use crate::replica::Replica;
@@ -30,9 +30,9 @@ struct Group {
 
 fn send_epoch(replica: &mut Replica, tips: &TipTable, ids: impl IntoIterator<Item = ConnectionId>) {
     if let Some((epoch, names)) = tips.get_epoch() {
-        let frame = Message::Branch(BranchMessage::Epoch { epoch, names }).encode();
+        let frame = EncodedMessage::from(&Message::Branch(BranchMessage::Epoch { epoch, names }));
         for id in ids {
-            replica.send_frames(id, frame.clone());
+            replica.send_encoded(id, &frame);
         }
     }
 }
@@ -143,9 +143,9 @@ impl RecordFeed {
                 replica.now + replica.tuning.heartbeat_interval
             };
             let records = std::mem::take(&mut group.changes).into_values().collect();
-            let frame = Message::Branch(BranchMessage::Records(records)).encode();
+            let frame = EncodedMessage::from(&Message::Branch(BranchMessage::Records(records)));
             for &id in &group.subscribers {
-                replica.send_frames(id, frame.clone());
+                replica.send_encoded(id, &frame);
             }
         }
     }

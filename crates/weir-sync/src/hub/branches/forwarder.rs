@@ -102,6 +102,11 @@ impl Forwarder {
         caller: Caller,
         request: BranchRequest,
     ) {
+        if request.get_required_capabilities().needs_finalization()
+            && let Err(error) = replica.check_finalized("this request")
+        {
+            return caller.reply(replica, Err(error));
+        }
         if let BranchRequest::Land(landing) = &request
             && let Some(token_name) = &landing.requested_by
         {

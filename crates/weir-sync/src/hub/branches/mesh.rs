@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use weir_protocol::OrderingMessage;
+use weir_protocol::{EncodedMessage, OrderingMessage};
 
+use crate::ConnectionId;
 use crate::replica::Replica;
-use crate::{ConnectionId, Message};
 
 /// The way to a hub. What was sent on an earlier route may have been lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,15 +69,15 @@ impl Mesh {
         if *replica.name == *hub {
             self.own_messages.push_back(message);
         } else if let Some(&id) = self.connections.get(hub) {
-            replica.send(id, &Message::Ordering(message.encode()));
+            replica.send_encoded(id, &EncodedMessage::from(&message));
         }
     }
 
     /// Sends `message` to every connected peer.
     pub(super) fn broadcast(&self, replica: &mut Replica, message: &OrderingMessage) {
-        let frame = Message::Ordering(message.encode()).encode();
+        let frame = EncodedMessage::from(message);
         for &id in self.connections.values() {
-            replica.send_frames(id, frame.clone());
+            replica.send_encoded(id, &frame);
         }
     }
 

@@ -1,0 +1,280 @@
+//! What a node must understand to be sent each message (I18).
+//!
+//! No match here has a wildcard, so a new variant does not compile until it is assigned a capability.
+//! docs/internals/compatibility.md has the rules.
+
+use std::ops::BitOr;
+
+use bytes::Bytes;
+
+use crate::{
+    AdminChange, BranchMessage, BranchRequest, BranchResponse, CheckResult, CheckState,
+    DeferredLandingMessage, DeltaTarget, ErrorCode, LandingKind, LandingOutcome, ListingQuery,
+    Message, OrderingMessage, RefusalReason, Release, SyncError,
+};
+
+/// The optional parts of the protocol that a node understands.
+///
+/// A message that is added to the protocol needs a bit, and is sent only to nodes that announce it. Unknown bits are
+/// ignored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Capabilities(pub u64);
+
+impl Capabilities {
+    /// Only the messages that every node understands.
+    pub const NONE: Self = Self(0);
+    /// [`Message::Branch`] and [`Message::Ordering`].
+    pub const BRANCHES: Self = Self(1);
+    /// Everything that 0.6.0 added.
+    pub const RELEASE_0_6: Self = Self(2);
+    /// Everything that [`Release::PREVIOUS`] understands.
+    pub const PREVIOUS: Self = Self::BRANCHES;
+    /// Everything that this release understands.
+    pub const SUPPORTED: Self = Self(Self::PREVIOUS.0 | Self::RELEASE_0_6.0);
+
+    /// Whether every capability of `other` is included.
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    /// Whether a hub may store or forward what requires these capabilities only once the cluster is finalized.
+    pub fn needs_finalization(self) -> bool {
+        !Self::PREVIOUS.contains(self)
+    }
+}
+
+impl BitOr for Capabilities {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl FromIterator<Self> for Capabilities {
+    fn from_iter<I: IntoIterator<Item = Self>>(values: I) -> Self {
+        values.into_iter().fold(Self::NONE, BitOr::bitor)
+    }
+}
+
+/// A frame for any number of receivers, with what they must have announced.
+#[derive(Clone, Debug)]
+pub struct EncodedMessage {
+    /// The header and the body.
+    pub frame: Bytes,
+    /// The capabilities that the message and its nested messages require.
+    pub required_capabilities: Capabilities,
+}
+
+impl From<&Message> for EncodedMessage {
+    fn from(message: &Message) -> Self {
+        Self {
+            frame: message.encode(),
+            required_capabilities: message.get_required_capabilities(),
+        }
+    }
+}
+
+impl From<&OrderingMessage> for EncodedMessage {
+    fn from(message: &OrderingMessage) -> Self {
+        Self {
+            frame: Message::Ordering(message.encode()).encode(),
+            required_capabilities: Capabilities::BRANCHES | message.get_required_capabilities(),
+        }
+    }
+}
+
+impl SyncError {
+    /// Returns the error for `feature`, such as "a tip check", in a cluster that is not finalized. Every release
+    /// decodes it, and reports it as `incompatible`.
+    pub fn not_finalized(feature: &str) -> Self {
+        let message = format!(
+            "{feature} needs a cluster that is finalized at weir {}: upgrade every hub, then run \
+             `weir cluster finalize`",
+            Release::FORMAT
+        );
+        Self::new(ErrorCode::UnsupportedVersion, message)
+    }
+}
+
+impl Message {
+    /// Returns what a node must have announced to be sent this message. The body of [`Self::Ordering`] is opaque here,
+    /// so send an [`OrderingMessage`] as an [`EncodedMessage`].
+    pub fn get_required_capabilities(&self) -> Capabilities {
+        match self {
+            Self::Branch(message) => Capabilities::BRANCHES | message.get_required_capabilities(),
+            Self::Ordering(_) => Capabilities::BRANCHES,
+            Self::HubChanges(changes) => changes
+                .iter()
+                .map(AdminChange::get_required_capabilities)
+                .collect(),
+            Self::List { query, .. } => match query {
+                ListingQuery::Heads { .. }
+                | ListingQuery::Timeline { .. }
+                | ListingQuery::Branch { .. }
+                | ListingQuery::Ancestors { .. }
+                | ListingQuery::MergeBases(_) => Capabilities::NONE,
+            },
+            Self::FetchDeltas { fetch, .. } => match fetch.target {
+                DeltaTarget::Manifest(_) | DeltaTarget::Files(_) => Capabilities::NONE,
+            },
+            // A signed record of a new form exists only in a finalized cluster, whose hubs all understand it.
+            Self::AdminRecords(_)
+            | Self::Hello(_)
+            | Self::Welcome(_)
+            | Self::Refused(_)
+            | Self::Progress(_)
+            | Self::Synchronize(_)
+            | Self::Subscribe { .. }
+            | Self::SubscribeOrigin { .. }
+            | Self::UnsubscribeOrigin { .. }
+            | Self::Batch(_)
+            | Self::Push { .. }
+            | Self::Acknowledged { .. }
+            | Self::Rejected { .. }
+            | Self::Confirm(_)
+            | Self::Confirmed(_)
+            | Self::Pull { .. }
+            | Self::Position { .. }
+            | Self::Fetch { .. }
+            | Self::Artifacts { .. }
+            | Self::Digest(_)
+            | Self::ListVisible { .. }
+            | Self::VisibleList { .. }
+            | Self::Unsubscribe
+            | Self::Listing { .. }
+            | Self::Pace { .. }
+            | Self::FetchBatches(_)
+            | Self::PlanCatchUp { .. }
+            | Self::CatchUpPlan { .. }
+            | Self::LostBatch { .. }
+            | Self::Ping { .. }
+            | Self::Pong { .. }
+            | Self::ProbeLag
+            | Self::LagPosition { .. }
+            | Self::RequestRecoveryTarget { .. }
+            | Self::RecoveryTarget { .. }
+            | Self::BatchMismatch { .. }
+            | Self::RequestAdminRecords
+            | Self::PatchedArtifacts { .. }
+            | Self::FindAbsent { .. }
+            | Self::Absent { .. }
+            | Self::Unresolvable { .. } => Capabilities::NONE,
+        }
+    }
+}
+
+impl BranchMessage {
+    fn get_required_capabilities(&self) -> Capabilities {
+        match self {
+            Self::Request { request, .. } => request.get_required_capabilities(),
+            Self::Response { response, .. } => response.get_required_capabilities(),
+            Self::Rejected { .. }
+            | Self::Records(_)
+            | Self::FetchPages { .. }
+            | Self::Pages(_)
+            | Self::Epoch { .. } => Capabilities::NONE,
+        }
+    }
+}
+
+impl BranchRequest {
+    /// Returns what a hub must understand to take the request. Hubs forward requests, so they refuse one that
+    /// [needs finalization](Capabilities::needs_finalization) until then.
+    pub fn get_required_capabilities(&self) -> Capabilities {
+        match self {
+            Self::Fenced(_, request) => request.get_required_capabilities(),
+            Self::Land(request) => match request.kind {
+                LandingKind::Explicit | LandingKind::Implied | LandingKind::Delayed => {
+                    Capabilities::NONE
+                }
+            },
+            Self::SetCheck(_, result) => result.get_required_capabilities(),
+            Self::ConfirmTips
+            | Self::SetProtection { .. }
+            | Self::CreateTags(_)
+            | Self::ListChecks(_)
+            | Self::Lock(_)
+            | Self::CreateTag(_) => Capabilities::NONE,
+        }
+    }
+}
+
+impl BranchResponse {
+    fn get_required_capabilities(&self) -> Capabilities {
+        match self {
+            Self::Landing(LandingOutcome::Refused { reason, .. }) => match reason {
+                RefusalReason::UnknownBranch
+                | RefusalReason::UnrelatedHistories
+                | RefusalReason::ClosingManifest
+                | RefusalReason::InvalidResult
+                | RefusalReason::RevertedWork
+                | RefusalReason::Forbidden
+                | RefusalReason::ChecksPending
+                | RefusalReason::NotProtected
+                | RefusalReason::Abandoned => Capabilities::NONE,
+            },
+            Self::Checks { results, .. } => results
+                .iter()
+                .map(CheckResult::get_required_capabilities)
+                .collect(),
+            Self::Landing(LandingOutcome::Landed { .. } | LandingOutcome::Conflicted { .. })
+            | Self::ConfirmedTips(_)
+            | Self::Tags { .. }
+            | Self::Lock(_)
+            | Self::Fence(_) => Capabilities::NONE,
+        }
+    }
+}
+
+impl CheckResult {
+    fn get_required_capabilities(&self) -> Capabilities {
+        match self.state {
+            CheckState::Failed | CheckState::Passed => Capabilities::NONE,
+        }
+    }
+}
+
+impl OrderingMessage {
+    fn get_required_capabilities(&self) -> Capabilities {
+        match self {
+            Self::Forward { request, .. } => request.get_required_capabilities(),
+            Self::Answer {
+                result: Ok(response),
+                ..
+            }
+            | Self::ClosedAnswer { response, .. } => response.get_required_capabilities(),
+            Self::DeferredLandings(
+                DeferredLandingMessage::Store { .. }
+                | DeferredLandingMessage::Stored { .. }
+                | DeferredLandingMessage::Refused(_),
+            ) => Capabilities::NONE,
+            // The group itself waits for finalization before it sends a new kind of message or command.
+            Self::Consensus(_)
+            | Self::Answer { result: Err(_), .. }
+            | Self::NotLeader { .. }
+            | Self::WatchVisible(_)
+            | Self::Visible(_)
+            | Self::QueryVector { .. }
+            | Self::DurableVector { .. }
+            | Self::StoredRecords(_)
+            | Self::Lineage { .. } => Capabilities::NONE,
+        }
+    }
+}
+
+impl AdminChange {
+    /// Returns what a hub must understand to apply the change. Hubs refuse a record that
+    /// [needs finalization](Capabilities::needs_finalization) until then, except [`Self::Finalize`] itself.
+    pub fn get_required_capabilities(&self) -> Capabilities {
+        match self {
+            Self::Finalize { .. } => Capabilities::RELEASE_0_6,
+            Self::AddHub { .. }
+            | Self::RemoveHub { .. }
+            | Self::AddToken(_)
+            | Self::RevokeToken { .. }
+            | Self::RebuildGroup { .. }
+            | Self::RebuildAfterRemoval { .. } => Capabilities::NONE,
+        }
+    }
+}
