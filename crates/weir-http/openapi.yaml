@@ -479,6 +479,43 @@ paths:
         "409": { $ref: "#/components/responses/Deferred" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/import-matches:
+    post:
+      operationId: matchImport
+      summary: Find what the hub has of a git repository. `weir git import` asks this on a scoped leaf.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                commits:
+                  description: Each commit's time in seconds, and a 32-bit hash of its headers and message.
+                  type: array
+                  items: { type: array, minItems: 2, maxItems: 2, items: { type: integer } }
+                ancestors:
+                  description: If not empty, manifests that descend from none of these may be left out.
+                  type: array
+                  items: { $ref: "#/components/schemas/Id" }
+                branches: { type: array, items: { type: string } }
+      responses:
+        "200":
+          description: The manifests that the commits may be, and the last git commit of each protected one of `branches`.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [ids, last_imports]
+                properties:
+                  ids: { type: array, items: { $ref: "#/components/schemas/Id" } }
+                  last_imports:
+                    type: object
+                    additionalProperties: { type: array, items: { $ref: "#/components/schemas/Id" } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/blame:
     get:
       operationId: getBlame
@@ -942,6 +979,7 @@ components:
           oneOf: [{ $ref: "#/components/schemas/Id" }, { type: "null" }]
         branch: { type: string }
         closed: { type: boolean }
+        git_pointer: { type: boolean, description: "Present if it only points its branch at its parent, a git commit." }
         author: { type: string }
         time: { type: string, format: date-time }
         message: { type: string }

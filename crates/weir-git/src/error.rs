@@ -59,6 +59,19 @@ pub enum GitError {
         "the source has only an alias of the commit of the submodule {0}, and this leaf lacks its id"
     )]
     UnresolvedSubmoduleAlias(String),
+    /// A protected branch of the source lacks a commit that git had on it before.
+    #[error(
+        "{branch} in the source lacks commit {id:.12}, which git had on it before, and a landing would keep that commit's changes"
+    )]
+    DivergedBranch {
+        /// The branch.
+        branch: String,
+        /// The commit.
+        id: Id,
+    },
+    /// The git repository exists, and does not have this hash function.
+    #[error("the git repository exists, and its object format is not {0}")]
+    OtherObjectFormat(&'static str),
     /// An option names a branch that does not exist.
     #[error("there is no branch {0:?}")]
     UnknownBranch(String),

@@ -28,8 +28,11 @@ use weir_history::History;
 pub use self::catalog::{Catalog, TimeQuery};
 pub use self::commit::{MANIFEST_HEADER, encode_commit, list_git_parents, skip_ref_manifests};
 pub use self::error::{GitError, Result};
-pub use self::export::{ExportReport, ExportedRef};
-pub use self::import::{ImportOptions, ImportReport, ImportedBranch, ImportedTag};
+pub use self::export::{ExportReport, ExportedRef, ObjectFormat};
+pub use self::import::{
+    ImportMatcher, ImportMatches, ImportOptions, ImportQuery, ImportReport, ImportedBranch,
+    ImportedTag, match_import,
+};
 pub use self::lfs::{LfsStore, Pointer as LfsPointer};
 pub use self::mirror::{
     FetchRequest, ImportedPush, Mirror, PushRequest, PushedObjects, RefChange, RefOutcome,

@@ -40,11 +40,13 @@ impl History {
     /// the header and the resulting tree, so equal commits on different nodes get one id.
     pub fn build_manifest<'a>(
         &self,
-        header: ManifestHeader,
+        mut header: ManifestHeader,
         base: Option<Id>,
         changes: impl IntoIterator<Item = Entry<'a>>,
     ) -> Result<Manifest> {
-        let tree = self.load_tree(base)?.apply_changes(changes)?;
+        let base_tree = self.load_tree(base)?;
+        let tree = base_tree.apply_changes(changes)?;
+        self.add_first_submodule_list(&mut header, &base_tree, &tree)?;
         let parents = header.parents.iter().take(MAX_CANDIDATE_PARENT_COUNT);
         let parent_trees = parents
             .map(|&parent| self.load_tree(parent))

@@ -5,9 +5,10 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Empty};
+use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{SendRequest, handshake};
+use hyper::http::request::Builder;
 use hyper::{Request, Response, header};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -16,6 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 use weir_format::{Id, escape_path};
+use weir_git::{ImportMatches, ImportQuery};
 use weir_node::ClientConfig;
 use weir_node::tls::{ClientTlsConfig, HTTP_PROTOCOL, build_client_config, connect_to_hub};
 use weir_sync::{HubAddress, Membership};
@@ -26,7 +28,7 @@ use crate::{
     PageRequest, Queries, Revision,
 };
 
-type Connection = SendRequest<Empty<Bytes>>;
+type Connection = SendRequest<Full<Bytes>>;
 
 /// Answers [`Queries`] from one hub and no other. Its methods block, so they must not run on a tokio runtime.
 pub struct HubClient {
@@ -107,6 +109,12 @@ impl HubClient {
         self.get_json(&format!("/v1/blame?{parameters}"))
     }
 
+    /// Returns what the hub has of an import's source.
+    pub fn match_import(&self, query: &ImportQuery) -> ApiResult<ImportMatches> {
+        let body = serde_json::to_vec(query).expect("a query serializes to JSON");
+        self.read_json(self.send_with_body(Request::post("/v1/import-matches"), body.into())?)
+    }
+
     fn get_page<T: DeserializeOwned>(
         &self,
         path: &str,
@@ -126,8 +134,12 @@ impl HubClient {
     }
 
     fn get_json<T: DeserializeOwned>(&self, target: &str) -> ApiResult<T> {
+        self.read_json(self.send_request(target)?)
+    }
+
+    fn read_json<T: DeserializeOwned>(&self, response: Response<Incoming>) -> ApiResult<T> {
         let mut body = Vec::new();
-        self.copy_body(self.send_request(target)?, &mut body)?;
+        self.copy_body(response, &mut body)?;
         serde_json::from_slice(&body).map_err(|error| {
             ApiError::new(
                 ErrorCode::Incompatible,
@@ -136,12 +148,16 @@ impl HubClient {
         })
     }
 
-    /// Returns a successful response, or the error that the hub sent.
     fn send_request(&self, target: &str) -> ApiResult<Response<Incoming>> {
-        let request = Request::get(target)
+        self.send_with_body(Request::get(target), Bytes::new())
+    }
+
+    /// Returns a successful response, or the error that the hub sent.
+    fn send_with_body(&self, builder: Builder, body: Bytes) -> ApiResult<Response<Incoming>> {
+        let request = builder
             .header(header::HOST, &self.hub.address)
             .header(header::AUTHORIZATION, &self.authorization)
-            .body(Empty::new())
+            .body(Full::new(body))
             .map_err(|error| {
                 ApiError::new(ErrorCode::InvalidInput, format!("invalid request: {error}"))
             })?;
@@ -232,7 +248,7 @@ async fn open_connection(tls_config: ClientTlsConfig, hub: &HubAddress) -> io::R
 
 async fn exchange_messages(
     connection: &mut Connection,
-    request: Request<Empty<Bytes>>,
+    request: Request<Full<Bytes>>,
 ) -> hyper::Result<Response<Incoming>> {
     connection.ready().await?;
     connection.send_request(request).await

@@ -23,6 +23,9 @@ pub struct ManifestRecord {
     pub branch: String,
     /// Whether the manifest is a closed head.
     pub closed: bool,
+    /// Whether it only points its branch at its parent, which is the commit in git.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub git_pointer: bool,
     /// The name that the committer gave.
     pub author: String,
     /// By the author's clock. It is RFC 3339 in UTC, in JSON and in `Display`.
@@ -40,6 +43,9 @@ impl ManifestRecord {
             [first, _, ..] if header.has_ordered_parents() => Some(first),
             _ => None,
         };
+        let git_pointer = !header.closed
+            && header.parents.len() == 1
+            && header.extensions.contains_key(weir_history::REF_EXTENSION);
         let ManifestHeader {
             parents,
             baseline,
@@ -58,6 +64,7 @@ impl ManifestRecord {
             baseline,
             branch,
             closed,
+            git_pointer,
             author,
             time,
             message,

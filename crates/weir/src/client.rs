@@ -9,7 +9,7 @@ use weir_console::console::write_stdout;
 use weir_console::spool::SpoolGuard;
 use weir_history::History;
 use weir_lib::location::{LeafLock, Location};
-use weir_lib::operations::git::LeafStore;
+use weir_lib::operations::git::{LeafStore, use_session_store};
 use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneResult, StagedStore};
 use weir_lib::operations::{
     Access, Operation, OperationRecord, find_missing_tree_manifest, run_operation,
@@ -95,17 +95,15 @@ impl<'a> LeafClient<'a> {
                 catalog: &*store,
                 history: &History::new(store.clone()),
                 sink: &*store,
+                matcher: &|query| store.match_import(query),
             });
         };
         let leaf = &local_leaf
             .insert(self.open_leaf(lock, Connectivity::Client)?)
             .leaf;
         leaf.wait_until_recovered(&self.context)?;
-        let result = work(LeafStore {
-            catalog: &leaf.catalog,
-            history: leaf.queries.history(),
-            sink: &Session::new(leaf, &self.location.tree_root).sink,
-        });
+        let session = Session::new(leaf, &self.location.tree_root);
+        let result = use_session_store(&session, &self.context, work);
         // Without a daemon, nothing would fetch the good copy afterwards.
         if let Err(error) = &result
             && error.code == ErrorCode::Damaged

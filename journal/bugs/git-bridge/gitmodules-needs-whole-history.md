@@ -24,3 +24,8 @@ was rejected: it would hide conflicts. So was trusting the paths in `.gitmodules
 **Test.** `submodules::a_scoped_leaf_reverts_offline_if_gitmodules_describes_no_submodule` in crates/weir/tests/e2e.
 `a_scoped_leaf_reverts_an_edit_offline_although_no_commit_lists_the_submodules` covers picks, and
 `scoped_leaf_reverts_a_new_file_offline_after_an_agent_has_added_gitmodules` the recorded list.
+
+## Later: the commit that adds `.gitmodules` starts the list
+
+A leaf with the history searches it once, since git allows a submodule without that file. A scoped leaf records an empty list, which is what every merge of the parent already assumes.
+Only a `.gitmodules` that an earlier release committed without a list still needs a hub.

@@ -1,4 +1,4 @@
-# A SHA-256 side branch changed the git ids of a `main` that began in weir (partly open)
+# A SHA-256 side branch changed the git ids of a `main` that began in weir
 
 **Found by** an independent tester (a model).
 
@@ -20,3 +20,8 @@
 
 Another tester (a model) found that the import wrote no marker after that of a SHA-1 branch, or if its branch was `main` and stayed a fork. Now only an earlier SHA-256 root prevents it
 (`side_branches_of_both_hash_functions_leave_the_git_ids_of_main` and `imported_fork_leaves_the_git_ids_of_main`).
+
+## Later: the root of `main` decides
+
+The marker inferred an order that nothing records. The rejected rule replaced it: the first commit of `main` decides, and no later import can change that. Existing mirrors and exports keep their hash function,
+and `--object-format` gives a new one the other, which answers the objection about ids that were served already. The marker is neither written nor read.

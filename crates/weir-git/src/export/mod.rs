@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 pub(crate) use self::commits::CommitExporter;
+pub use self::hash_function::ObjectFormat;
 pub(crate) use self::plan::ExportPlan;
 pub(crate) use self::refs::{check_ref_name, find_landed_source, list_branch_heads};
 pub(crate) use self::tags::ExportedTags;

@@ -14,7 +14,7 @@ use crate::id_map::{ExportedCommit, IdMap};
 use crate::lfs::LfsStore;
 use crate::process::{GitRepository, join_lines};
 use crate::sync::sync_paths;
-use crate::{Bridge, Result};
+use crate::{Bridge, ObjectFormat, Result};
 
 /// Exists in a new repository until `git init` has succeeded.
 const INCOMPLETE_MARKER: &str = "weir-incomplete";
@@ -61,11 +61,16 @@ impl Bridge<'_> {
     /// Exports as [`Bridge::export_stream`] does, into the git repository at `path`. An absent or empty directory
     /// becomes a bare repository. Only the commits that it lacks are written. The export fails if a git branch has a
     /// commit that this leaf lacks.
-    pub fn export_repository(&self, branches: &[String], path: &Path) -> Result<ExportReport> {
+    pub fn export_repository(
+        &self,
+        branches: &[String],
+        path: &Path,
+        object_format: Option<ObjectFormat>,
+    ) -> Result<ExportReport> {
         let mut warnings = Vec::new();
         let (branch_heads, tags) = self.select_heads_and_tags(branches, &mut warnings)?;
         let repository = GitRepository(path);
-        self.create_absent_repository(path, &branch_heads, &[])?;
+        self.create_absent_repository(path, &branch_heads, &[], object_format)?;
         let id_map = IdMap::open(&repository.find_git_directory()?)?;
         let git_refs = GitRefs::read(&repository, &id_map)?;
         let mut refs =
@@ -99,17 +104,20 @@ impl Bridge<'_> {
         })
     }
 
-    /// Makes `path` a bare repository with `settings` if it is absent or empty. It gets the hash function of the
-    /// repository that the history was imported from.
+    /// Makes `path` a bare repository with `settings` if it is absent or empty. An existing one must have
+    /// `object_format`, if that is given.
     pub(crate) fn create_absent_repository(
         &self,
         path: &Path,
         branch_heads: &refs::BranchHeads,
         settings: &[[&str; 2]],
+        object_format: Option<ObjectFormat>,
     ) -> Result<()> {
         fs::create_dir_all(path)?;
         if !claim_new_directory(path)? {
-            return Ok(());
+            return object_format.map_or(Ok(()), |format| {
+                format.check_repository(&GitRepository(path))
+            });
         }
         let refs = refs::choose_refs(self, branch_heads, BTreeSet::new(), &mut Vec::new())?;
         let names = refs
@@ -119,12 +127,15 @@ impl Bridge<'_> {
             .min_by_key(|name| (*name != "main", *name != "master"))
             .unwrap_or("main");
         let branch_option = format!("--initial-branch={default_branch}");
-        let mut arguments = vec!["init", "--quiet", "--bare", &branch_option];
-        arguments.push(if self.uses_sha256()? {
-            "--object-format=sha256"
-        } else {
-            "--object-format=sha1"
-        });
+        let object_format = object_format.map_or_else(|| self.choose_object_format(), Ok)?;
+        let arguments = [
+            "init",
+            "--quiet",
+            "--bare",
+            &branch_option,
+            "--object-format",
+            object_format.into(),
+        ];
         let repository = GitRepository(path);
         repository.run(&arguments, b"")?;
         for [name, value] in settings {

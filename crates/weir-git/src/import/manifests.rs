@@ -89,7 +89,7 @@ pub(super) fn build_manifests(
 }
 
 /// Returns the query for every manifest that one of `commits` may already be.
-fn build_time_query(commits: &[Commit]) -> TimeQuery {
+pub(super) fn build_time_query(commits: &[Commit]) -> TimeQuery {
     let mut query = TimeQuery::default();
     for commit in commits {
         query

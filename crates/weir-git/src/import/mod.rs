@@ -5,6 +5,7 @@ mod blobs;
 mod branches;
 mod commit_graph;
 mod manifests;
+mod matches;
 mod parser;
 mod repository;
 mod sha256_submodules;
@@ -19,6 +20,7 @@ use weir_format::{FileState, Id, Manifest, escape_path};
 use weir_history::{RecordSink, Tree, check_header_credentials};
 use weir_protocol::Tag;
 
+pub use self::matches::{ImportMatcher, ImportMatches, ImportQuery, match_import};
 use self::parser::{Parser, StreamSource};
 use crate::commit::CommitText;
 use crate::process::GitRepository;
@@ -29,8 +31,8 @@ use crate::{Bridge, GitError, Result, Warning, WarningKind, skip_ref_manifests};
 const MAX_LISTED_REF_COUNT: usize = 5;
 
 /// The settings of an import.
-#[derive(Clone, Debug, Default)]
-pub struct ImportOptions {
+#[derive(Clone, Default)]
+pub struct ImportOptions<'a> {
     /// The git branch to import as `main`.
     pub main_branch: Option<String>,
     /// Whether a Git LFS pointer whose object is absent is stored as the file. Otherwise it fails the import.
@@ -42,6 +44,10 @@ pub struct ImportOptions {
     pub allow_missing_done: bool,
     /// Whether a new credential fails the import, before it is stored.
     pub refuse_credentials: bool,
+    /// Whether a protected branch may lack the commit at which it was last imported, whose changes then stay.
+    pub allow_divergence: bool,
+    /// Without it, the leaf counts as current and whole, and no divergence is found.
+    pub matcher: Option<ImportMatcher<'a>>,
 }
 
 /// What an import did.
@@ -155,6 +161,7 @@ impl Bridge<'_> {
         options: &ImportOptions,
     ) -> Result<PreparedCommits> {
         let plan = branches::assign_branches(&mut stream, options)?;
+        let last_imports = matches::fetch_matches(&stream.commits, plan.tips.keys(), options)?;
         let built =
             manifests::build_manifests(self, repository, &mut stream, &plan.commit_branches)?;
         if let Some(path) = built
@@ -191,6 +198,11 @@ impl Bridge<'_> {
             Revision::Parsed(index) => built.ids[index],
             Revision::Existing(id) => id,
         };
+        for (branch, ids) in &last_imports {
+            if let Some(&tip) = plan.tips.get(branch) {
+                matches::check_descent(self, branch, get_id(tip), &built.new_manifests, ids)?;
+            }
+        }
         let commits = StoredCommits {
             imported_count: built.new_manifests.len(),
             existing_count: built.ids.len() - built.new_manifests.len(),
@@ -235,7 +247,6 @@ pub(crate) struct PreparedCommits {
 
 impl PreparedCommits {
     fn finish_import(self, bridge: &Bridge<'_>, sink: &dyn RecordSink) -> Result<ImportReport> {
-        bridge.keep_hash_function(&self.new_manifests, sink)?;
         for manifest in &self.new_manifests {
             sink.write_manifest(manifest)?;
         }

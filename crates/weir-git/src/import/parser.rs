@@ -51,7 +51,7 @@ pub(super) struct Parser<'a> {
     reader: StreamReader<'a>,
     blobs: BlobWriter<'a>,
     marks: HashMap<u64, Object>,
-    options: &'a ImportOptions,
+    options: &'a ImportOptions<'a>,
     stream: ParsedStream,
     /// The `original-oid` of the commit that is being parsed, in a repository's stream.
     current_git_id: Option<String>,
@@ -64,7 +64,7 @@ impl<'a> Parser<'a> {
         input: &'a mut dyn BufRead,
         sink: &'a dyn RecordSink,
         source: StreamSource<'a>,
-        options: &'a ImportOptions,
+        options: &'a ImportOptions<'a>,
     ) -> Self {
         let (lfs_store, known_ids) = match source {
             StreamSource::User => (None, Vec::new()),

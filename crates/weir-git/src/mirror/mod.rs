@@ -31,7 +31,7 @@ use crate::lfs::LfsStore;
 use crate::process::GitRepository;
 use crate::sync::sync_paths;
 use crate::tags::TAG_PREFIX;
-use crate::{Bridge, GitError, Result, skip_ref_manifests};
+use crate::{Bridge, GitError, ObjectFormat, Result, skip_ref_manifests};
 
 const GIT_DIRECTORY: &str = "mirror.git";
 /// Holds the body and the repository of each push in progress.
@@ -68,6 +68,8 @@ pub struct Mirror {
     state: Mutex<MirrorState>,
     /// Held while commits are written. Two `git fast-import` processes fail if they write the same pack.
     export_lock: Mutex<()>,
+    /// The operator's choice.
+    object_format: Option<ObjectFormat>,
 }
 
 struct MirrorState {
@@ -80,7 +82,11 @@ struct MirrorState {
 
 impl Mirror {
     /// Opens or creates the mirror in `directory`, which no other process may be using.
-    pub fn open(bridge: &Bridge<'_>, directory: &Path) -> Result<Self> {
+    pub fn open(
+        bridge: &Bridge<'_>,
+        directory: &Path,
+        object_format: Option<ObjectFormat>,
+    ) -> Result<Self> {
         let git_directory = directory.join(GIT_DIRECTORY);
         let push_directory = directory.join(PUSH_DIRECTORY);
         allow_absence(fs::remove_dir_all(&push_directory))?;
@@ -88,7 +94,12 @@ impl Mirror {
         let records = bridge.store.list_branch_records()?.into_iter();
         let tips =
             records.filter_map(|record| Some((record.branch.clone(), vec![record.get_tip()?])));
-        bridge.create_absent_repository(&git_directory, &tips.collect(), &SETTINGS)?;
+        bridge.create_absent_repository(
+            &git_directory,
+            &tips.collect(),
+            &SETTINGS,
+            object_format,
+        )?;
         let repository = GitRepository(&git_directory);
         let refs = MirrorRefs::load(&repository)?;
         let named_refs = NamedRefs::load(&git_directory, refs.iterate_names(BRANCH_PREFIX))?;
@@ -102,6 +113,7 @@ impl Mirror {
                 tags_version: None,
             }),
             export_lock: Mutex::new(()),
+            object_format,
             git_directory,
             push_directory,
         })
@@ -343,7 +355,11 @@ impl Mirror {
         let guard = (!is_exported).then(|| self.export_lock.lock());
         let repository = self.get_repository();
         // A mirror that was created before the first import takes that import's hash function.
-        if guard.is_some() && !packs::remove_keep_files(&repository)? && bridge.uses_sha256()? {
+        if guard.is_some()
+            && !packs::remove_keep_files(&repository)?
+            && self.object_format.is_none()
+            && bridge.choose_object_format()? == ObjectFormat::Sha256
+        {
             repository.run(&["config", "core.repositoryFormatVersion", "1"], b"")?;
             repository.run(&["config", "extensions.objectFormat", "sha256"], b"")?;
             sync_paths(["config", "."].map(|name| self.git_directory.join(name)))?;

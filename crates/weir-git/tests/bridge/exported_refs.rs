@@ -107,7 +107,7 @@ fn a_protected_branch_is_its_tip_and_proposals_and_closed_heads_are_skipped() {
         ..leaf.get_bridge()
     };
 
-    let report = bridge.export_repository(&[], git.0.path()).unwrap();
+    let report = bridge.export_repository(&[], git.0.path(), None).unwrap();
     assert_eq!(
         report.refs,
         [
@@ -116,7 +116,7 @@ fn a_protected_branch_is_its_tip_and_proposals_and_closed_heads_are_skipped() {
         ]
     );
     let report = bridge
-        .export_repository(&["task".into()], git.0.path())
+        .export_repository(&["task".into()], git.0.path(), None)
         .unwrap();
     assert_eq!(report.refs, [make_ref("refs/heads/task", source)]);
     assert_eq!(
@@ -138,7 +138,7 @@ fn a_reused_name_replaces_its_git_branch_and_keeps_the_old_commit() {
 
     assert_eq!(
         leaf.get_bridge()
-            .export_repository(&[], git.0.path())
+            .export_repository(&[], git.0.path(), None)
             .unwrap()
             .warnings
             .len(),
@@ -180,7 +180,7 @@ fn a_git_branch_with_imported_commits_that_have_not_landed_stays() {
         },
         ..leaf.get_bridge()
     };
-    let report = bridge.export_repository(&[], git.0.path()).unwrap();
+    let report = bridge.export_repository(&[], git.0.path(), None).unwrap();
     assert_eq!(
         report.refs[0],
         make_ref(format!("refs/weir/heads/{tip}"), tip)
@@ -214,7 +214,7 @@ fn a_branch_moves_forward_from_a_commit_that_is_dated_after_its_descendants() {
     let leaf = Leaf::new();
     leaf.import_repository(&source);
     leaf.get_bridge()
-        .export_repository(&[], git.0.path())
+        .export_repository(&[], git.0.path(), None)
         .unwrap();
     assert_eq!(git.list_branches(), source.list_branches());
 }

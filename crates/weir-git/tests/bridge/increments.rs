@@ -61,14 +61,14 @@ fn one_new_commit_is_imported_and_exported_without_reading_the_history() {
         tip = commit_file(&leaf, "main", &[tip], &format!("weir-{index}"));
     }
     leaf.get_bridge()
-        .export_repository(&[], git.0.path())
+        .export_repository(&[], git.0.path(), None)
         .unwrap();
 
     commit_file(&leaf, "main", &[tip], "new");
     let read_count = count_reads(&leaf, |bridge| {
         assert_eq!(
             bridge
-                .export_repository(&[], git.0.path())
+                .export_repository(&[], git.0.path(), None)
                 .unwrap()
                 .commit_count,
             1
@@ -111,7 +111,7 @@ fn a_merge_of_main_into_a_task_reads_only_the_tasks_files() {
     leaf.sink.flush().unwrap();
 
     let read_count = count_reads(&leaf, |bridge| {
-        bridge.export_repository(&[], git.0.path()).unwrap();
+        bridge.export_repository(&[], git.0.path(), None).unwrap();
     });
     assert!(read_count < 100, "the export read {read_count} artifacts");
     let expected_branches = leaf.export_stream().0.list_branches();
@@ -143,7 +143,7 @@ fn the_child_of_a_commit_with_an_irregular_tree_has_one_id_in_every_export() {
         "new",
     );
     leaf.get_bridge()
-        .export_repository(&[], git.0.path())
+        .export_repository(&[], git.0.path(), None)
         .unwrap();
     assert_eq!(
         git.list_branches(),
@@ -234,7 +234,7 @@ fn is_export_of_tasks_linear(attributes: &str) -> bool {
     let directory = tempfile::tempdir().unwrap();
     let reads = record_reads(&leaf, |bridge| {
         bridge
-            .export_repository(&["main".to_owned()], directory.path())
+            .export_repository(&["main".to_owned()], directory.path(), None)
             .unwrap();
     });
     reads.node_count.load(Ordering::Relaxed) < 20 * TASK_COUNT

@@ -236,7 +236,7 @@ fn work_goes_from_weir_to_git_and_back_without_duplicates() {
     git.import_stream(format_commit("main", 1, "from refs/heads/main^0\n"));
     let error = leaf
         .get_bridge()
-        .export_repository(&[], git.0.path())
+        .export_repository(&[], git.0.path(), None)
         .unwrap_err();
     assert!(
         matches!(error, GitError::Process { .. }),
@@ -270,7 +270,7 @@ fn a_later_export_writes_only_new_commits_and_gives_the_ids_of_a_full_one() {
     let export = |expected_count: usize| {
         let report = leaf
             .get_bridge()
-            .export_repository(&[], git.0.path())
+            .export_repository(&[], git.0.path(), None)
             .unwrap();
         assert_eq!(report.commit_count, expected_count);
         assert_eq!(git.list_branches(), leaf.export_stream().0.list_branches());
@@ -296,7 +296,7 @@ fn a_later_export_writes_only_new_commits_and_gives_the_ids_of_a_full_one() {
 fn a_checked_out_branch_moves_with_its_files_and_keeps_uncommitted_work() {
     let (leaf, git) = (Leaf::new(), Git(tempfile::tempdir().unwrap()));
     git.run(&["init", "--quiet", "--initial-branch=main"], "");
-    let export = || leaf.get_bridge().export_repository(&[], git.0.path());
+    let export = || leaf.get_bridge().export_repository(&[], git.0.path(), None);
     let root = commit_file(&leaf, "main", &[], "first");
     export().unwrap();
     assert_eq!(git.run(&["status", "--porcelain"], ""), "");
@@ -326,7 +326,7 @@ fn paths_that_differ_by_case_survive_and_paths_that_git_refuses_are_named() {
     }
     let report = leaf
         .get_bridge()
-        .export_repository(&[], git.0.path())
+        .export_repository(&[], git.0.path(), None)
         .unwrap();
     assert_eq!(
         git.run(&["ls-tree", "-r", "--name-only", "main"], ""),

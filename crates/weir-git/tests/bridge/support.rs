@@ -66,7 +66,7 @@ impl Leaf {
         let git = Git(tempfile::tempdir().unwrap());
         let report = self
             .get_bridge()
-            .export_repository(&[], git.0.path())
+            .export_repository(&[], git.0.path(), None)
             .unwrap();
         (git, report)
     }

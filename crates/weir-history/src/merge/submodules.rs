@@ -305,6 +305,30 @@ impl History {
         Ok(())
     }
 
+    /// Adds the list to `header` if `files` have the first sign of submodules, which would make scoped leaves
+    /// search the history. If this node lacks that history, the list is empty, as merges of `parent` take it to be.
+    pub(crate) fn add_first_submodule_list(
+        &self,
+        header: &mut ManifestHeader,
+        parent: &Tree,
+        files: &Tree,
+    ) -> Result<()> {
+        if let [parent_id] = header.parents[..]
+            && may_have_submodules(files)
+            && parent.id() == Some(parent_id)
+            && find_submodules(header).is_none()
+            && !may_have_submodules(parent)
+        {
+            let submodules =
+                match SubmoduleCache::default().load_present_submodules(self, parent_id) {
+                    Err(HistoryError::HistoryMissing { .. }) => Rc::default(),
+                    submodules => submodules?,
+                };
+            header.extensions.extend([encode_submodules(&submodules)]);
+        }
+        Ok(())
+    }
+
     /// Adds the merge of the submodules to `tree`, which [`History::merge_paths`] returned for the same sides.
     /// `commits` are the source and its ancestors that the tip lacks.
     ///

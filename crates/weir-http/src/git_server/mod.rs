@@ -54,8 +54,12 @@ pub struct GitServer {
 
 impl GitServer {
     /// Opens or creates the mirror of `leaf` in `directory`, and makes it current.
-    pub fn open(leaf: Box<dyn ServedLeaf>, directory: &Path) -> ApiResult<Self> {
-        let mirror = Mirror::open(&leaf.get_bridge(), directory)?;
+    pub fn open(
+        leaf: Box<dyn ServedLeaf>,
+        directory: &Path,
+        object_format: Option<weir_git::ObjectFormat>,
+    ) -> ApiResult<Self> {
+        let mirror = Mirror::open(&leaf.get_bridge(), directory, object_format)?;
         let hub_index = AtomicUsize::new(std::process::id() as usize);
         let server = Self {
             old_uploads: OldUploads::open(mirror.lfs_store())?,

@@ -101,6 +101,7 @@ fn create_router(context: ServerContext) -> Router {
         .route("/v1/diff", get(review::get_diff))
         .route("/v1/merge-base", get(review::get_merge_base))
         .route("/v1/landing-status", get(review::get_landing_status))
+        .route("/v1/import-matches", post(review::match_import))
         .route("/v1/blame", get(review::get_blame))
         .route("/v1/timeline", get(reads::list_timeline))
         .route("/v1/leaves", get(reads::list_heads))

@@ -4,10 +4,11 @@ use axum::extract::State;
 use serde::Deserialize;
 use weir_format::path::is_within;
 use weir_format::{Id, unescape_path, validate_branch, validate_path};
-use weir_lib::{ApiResult, Diff, DiffFormat, LocalQueries, MergeBaseResult, Queries};
+use weir_lib::{ApiResult, Diff, DiffFormat, LocalQueries, MergeBaseResult, Queries, StoreCatalog};
 
+use super::body::RequestBody;
 use super::context::ServerContext;
-use super::request::{Parameters, deserialize_flag};
+use super::request::{NoParameters, Parameters, deserialize_flag, parse_json};
 use super::response::{HttpResult, create_json_response};
 
 #[derive(Deserialize)]
@@ -111,6 +112,21 @@ pub(super) async fn get_blame(
         ))
     };
     Ok(context.run_long_query(blame).await?)
+}
+
+/// `POST /v1/import-matches`
+pub(super) async fn match_import(
+    State(context): State<ServerContext>,
+    _: Parameters<NoParameters>,
+    mut body: RequestBody,
+) -> HttpResult {
+    let content = body.read_json().await?;
+    let find_matches = move |queries: &LocalQueries| {
+        let catalog = StoreCatalog(queries.store().clone());
+        let matches = weir_git::match_import(&parse_json(&content)?, &catalog, queries.history())?;
+        Ok(create_json_response(&matches))
+    };
+    Ok(context.run_long_query(find_matches).await?)
 }
 
 fn resolve_pair(queries: &LocalQueries, first: &str, second: &str) -> ApiResult<[Id; 2]> {

@@ -233,9 +233,12 @@ impl Resolver<'_> {
         Some(result.and_then(|revision| (self.wait_for_id)(revision.id).map(|()| revision)))
     }
 
-    /// Returns the mainline parent of `id`, if it has exactly one.
+    /// Returns the mainline parent of `id`, if it has exactly one. A pointer to a git commit has that commit's.
     fn find_parent(&self, id: Id) -> ApiResult<Id> {
-        let manifest = self.read_manifest(id)?;
+        let mut manifest = self.read_manifest(id)?;
+        while manifest.git_pointer {
+            manifest = self.read_manifest(manifest.parents[0])?;
+        }
         if let (Some(parent_id), _) | (None, &[parent_id]) =
             (manifest.mainline_parent, &manifest.parents[..])
         {

@@ -6,13 +6,15 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use weir_git::{
-    Bridge, Catalog, ExportReport, GitError, ImportOptions, ImportReport, ImportedBranch,
+    Bridge, Catalog, ExportReport, GitError, ImportMatcher, ImportOptions, ImportReport,
+    ImportedBranch, ObjectFormat,
 };
-use weir_history::{History, RecordSink};
+use weir_history::{History, HistoryError, RecordSink};
 
 use super::branch::refresh_tips;
 use super::push::{PushResult, push_and_land};
 use super::{Access, Operation};
+use crate::history::import_matches::fetch_import_matches;
 use crate::json_content::JsonContent;
 use crate::progress::Progress;
 use crate::tree_state::unlanded::UnlandedSet;
@@ -29,16 +31,25 @@ pub struct LeafStore<'a> {
     pub history: &'a History,
     /// Its outbox.
     pub sink: &'a dyn RecordSink,
+    /// Its way to ask the hubs.
+    pub matcher: ImportMatcher<'a>,
 }
 
-impl<'a> From<&'a Session<'a>> for LeafStore<'a> {
-    fn from(session: &'a Session<'a>) -> Self {
-        Self {
-            catalog: &session.leaf.catalog,
-            history: session.leaf.queries.history(),
-            sink: &session.sink,
-        }
-    }
+/// Calls `work` with the store of `session`.
+pub fn use_session_store<T>(
+    session: &Session,
+    context: &Context,
+    work: impl FnOnce(LeafStore<'_>) -> T,
+) -> T {
+    work(LeafStore {
+        catalog: &session.leaf.catalog,
+        history: session.leaf.queries.history(),
+        sink: &session.sink,
+        matcher: &|query| {
+            fetch_import_matches(query, session, context)
+                .map_err(|error| HistoryError::Storage(error.into()))
+        },
+    })
 }
 
 /// Imports a git repository, a file with a fast-import stream, or for `-` the caller's input. Commits that are
@@ -51,6 +62,10 @@ pub fn import_history(
 ) -> ApiResult<ImportReport> {
     refuse_url(source, "run `git clone --bare URL DIR`, and import DIR")?;
     let path = context.resolve_path(source);
+    let options = &ImportOptions {
+        matcher: Some(store.matcher),
+        ..options.clone()
+    };
     use_bridge(store, context, |bridge| {
         let result = if source != Path::new("-") && path.is_dir() {
             bridge.import_repository(&path, options, store.sink)
@@ -142,7 +157,7 @@ impl Operation for ExportStreamRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<GitExportResult> {
         refresh_tips(session, context)?;
-        use_bridge(LeafStore::from(session), context, |bridge| {
+        let export_stream = |bridge: Bridge<'_>| {
             if self.stream {
                 let mut output =
                     BufWriter::with_capacity(STREAM_BUFFER_BYTES, context.get_output());
@@ -155,6 +170,9 @@ impl Operation for ExportStreamRequest {
                 encoding: Some(encoding),
                 stream: Some(stream),
             })
+        };
+        use_session_store(session, context, |store| {
+            use_bridge(store, context, export_stream)
         })
     }
 }
@@ -173,6 +191,7 @@ impl From<ExportReport> for GitExportResult {
 pub fn export_repository(
     destination: &Path,
     branches: &[String],
+    object_format: Option<ObjectFormat>,
     store: LeafStore<'_>,
     context: &Context,
 ) -> ApiResult<ExportReport> {
@@ -183,7 +202,7 @@ pub fn export_repository(
     let path = context.resolve_path(destination);
     use_bridge(store, context, |bridge| {
         bridge
-            .export_repository(branches, &path)
+            .export_repository(branches, &path, object_format)
             .map_err(|error| ApiError::from(error).with_context(path.display()))
     })
 }
@@ -253,6 +272,12 @@ impl From<GitError> for ApiError {
             "no commit was imported; import on a full leaf after `weir pull`, or, if the source is from another \
              repository, pass --allow-abridged-commits to store the alias",
         ),
+        GitError::DivergedBranch { id, .. } => ApiError::new(ErrorCode::InvalidState, error.to_string())
+            .with_hint(format!(
+                "no commit was imported; if the source is outdated, update it. Otherwise pass --allow-divergence, and undo what git dropped with `weir revert {id:.12}`, or with `weir close` if it has not landed"
+            ))
+            .with_detail("id", id),
+        GitError::OtherObjectFormat(_) => invalid_input.with_hint("leave out --object-format, or use a new repository"),
         GitError::Process { .. } | GitError::Request(_) => invalid_input,
         GitError::Interrupted(message) => {
             ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again")

@@ -44,8 +44,13 @@ impl Operation for ShowRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<ShowResult> {
         let queries = &session.leaf.queries;
         let text = self.revision.as_deref().unwrap_or(CURRENT_REVISION);
-        let manifest =
-            queries.describe_manifest(resolve_revision(text, queries, session, context)?.id)?;
+        let describe_revision = |text: &str| {
+            queries.describe_manifest(resolve_revision(text, queries, session, context)?.id)
+        };
+        let mut manifest = describe_revision(text)?;
+        while manifest.git_pointer {
+            manifest = describe_revision(&manifest.parents[0].to_string())?;
+        }
         let parent_id = match manifest.parents.first() {
             None => None,
             Some(&first_id) => {

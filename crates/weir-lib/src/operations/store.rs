@@ -1,12 +1,13 @@
 //! Access to a leaf's store from another process, for work that must run with the caller's own
 //! permissions, such as the git bridge.
 
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MAX_MANIFEST_BYTES;
 use weir_format::{FormatError, Id, Reference, parse_records};
-use weir_git::{Catalog, TimeQuery};
+use weir_git::{Catalog, ImportQuery, TimeQuery};
 use weir_history::{GraphNode, RecordSink, Repository};
 use weir_store::{Head, HeadQuery};
 use weir_sync::HubAddress;
@@ -14,6 +15,7 @@ use weir_sync::HubAddress;
 use super::branch::refresh_tips;
 use super::imported_tags::{encode_tags, queue_tags};
 use super::{Access, Operation};
+use crate::history::import_matches::fetch_import_matches;
 use crate::{ApiResult, Context, Session};
 
 /// The most encoded records in one [`StoreRequest::WriteRecords`]. Any single record fits.
@@ -55,6 +57,10 @@ pub enum StoreRequest {
     ListImportedRoots,
     /// Answers the manifests that match.
     FindByTime(TimeQuery),
+    /// Waits until the leaf has all that its hub has now.
+    Pull,
+    /// Answers for the whole repository, and fetches the manifests of the answer.
+    MatchImport(ImportQuery),
     /// Answers the wire encoding of each branch record.
     ListBranchRecords,
     /// Streams the encoded tags.
@@ -90,6 +96,8 @@ pub struct StoreResult {
     pub git_ids: Vec<String>,
     /// The manifests.
     pub ids: Vec<Id>,
+    /// The last imports of the protected branches.
+    pub last_imports: BTreeMap<String, Vec<Id>>,
     /// The hubs.
     pub hubs: Vec<HubAddress>,
     /// The encoded branch records.
@@ -103,7 +111,7 @@ impl Operation for StoreRequest {
     fn get_access(&self) -> Access {
         match self {
             Self::WriteRecords | Self::QueueTags(_) => Access::Local,
-            Self::WaitUntilAcknowledged => Access::Network,
+            Self::WaitUntilAcknowledged | Self::Pull | Self::MatchImport(_) => Access::Network,
             _ => Access::Query,
         }
     }
@@ -161,6 +169,11 @@ impl Operation for StoreRequest {
             }
             Self::ListImportedRoots => result.git_ids = store.list_imported_roots()?,
             Self::FindByTime(ref query) => result.ids = catalog.find_by_time(query)?,
+            Self::Pull => session.leaf.pull(context, || Ok(()))?,
+            Self::MatchImport(ref query) => {
+                result.last_imports =
+                    fetch_import_matches(query.clone(), session, context)?.last_imports
+            }
             Self::ListBranchRecords => {
                 refresh_tips(session, context)?;
                 for record in weir_sync::list_branch_records(store)? {

@@ -55,6 +55,9 @@ pub(crate) struct ImportArguments {
     /// Import a stream that does not end with `done`, although it may be cut off
     #[arg(long)]
     allow_missing_done: bool,
+    /// Import a protected branch that lacks commits which git had on it before; their changes stay in weir
+    #[arg(long)]
+    allow_divergence: bool,
     /// Wait until the import is acknowledged, and land what it adds to protected branches
     #[arg(long)]
     push: bool,
@@ -68,6 +71,9 @@ pub(crate) struct ExportArguments {
     /// Export only this branch; may be repeated
     #[arg(long = "branch", value_name = "NAME")]
     branches: Vec<String>,
+    /// The hash function of a new repository: sha1 or sha256 [default: that of the first commit of `main`]
+    #[arg(long, value_name = "NAME", requires = "destination")]
+    object_format: Option<weir_git::ObjectFormat>,
 }
 
 #[derive(Serialize)]
@@ -105,8 +111,11 @@ fn run_import(
         allow_lfs_pointers: arguments.allow_lfs_pointers,
         allow_abridged_commits: arguments.allow_abridged_commits,
         allow_missing_done: arguments.allow_missing_done,
-        refuse_credentials: false,
+        allow_divergence: arguments.allow_divergence,
+        ..ImportOptions::default()
     };
+    client.run(&StoreRequest::Pull)?;
+    client.release_leaf();
     let mut report =
         client.use_store(|store| import_history(&arguments.source, &options, store, context))?;
     for request in split_tag_requests(std::mem::take(&mut report.new_tags)) {
@@ -160,10 +169,11 @@ fn run_export(
     let ExportArguments {
         destination,
         branches,
+        object_format,
     } = arguments;
     let result = match &destination {
         Some(path) => client
-            .use_store(|store| export_repository(path, &branches, store, context))?
+            .use_store(|store| export_repository(path, &branches, object_format, store, context))?
             .into(),
         None => client.run(&ExportStreamRequest {
             branches,

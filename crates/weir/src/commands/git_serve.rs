@@ -47,6 +47,9 @@ pub(crate) struct ServeArguments {
     /// A PEM file with the certificate's private key
     #[arg(long, value_name = "FILE", requires = "certificate")]
     private_key: Option<PathBuf>,
+    /// The hash function of a new repository: sha1 or sha256 [default: that of the first commit of `main`]
+    #[arg(long, value_name = "NAME")]
+    object_format: Option<weir_git::ObjectFormat>,
 }
 
 /// Runs `git serve` until SIGTERM or SIGINT.
@@ -69,7 +72,7 @@ pub(crate) fn run_serve(arguments: &ServeArguments, context: &CommandContext) ->
         listener.get_address()?.port()
     );
     start_absent_daemon(&location, context)?;
-    let server = GitServer::open(Box::new(leaf), &directory)?;
+    let server = GitServer::open(Box::new(leaf), &directory, arguments.object_format)?;
     {
         let _context = runtime.enter();
         server.send_old_uploads();

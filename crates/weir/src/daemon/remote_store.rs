@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use weir_format::codec::Reader;
 use weir_format::{Artifact, Id, Record, Reference, encode_records};
-use weir_git::{Catalog, TimeQuery};
+use weir_git::{Catalog, ImportMatches, ImportQuery, TimeQuery};
 use weir_history::{GraphNode, HistoryError, RecordGrouper, RecordSink, Repository};
 use weir_lib::location::Location;
 use weir_lib::operations::imported_tags::decode_tags;
@@ -55,6 +55,17 @@ impl RemoteStore {
     /// Returns the hubs that the daemon knows.
     pub(crate) fn list_hubs(&self) -> ApiResult<Vec<HubAddress>> {
         Ok(self.send_query(&StoreRequest::ListHubs)?.hubs)
+    }
+
+    /// Has the daemon fetch what the hubs have of an import's source. The result has no `ids`.
+    pub(crate) fn match_import(&self, query: ImportQuery) -> Result<ImportMatches, HistoryError> {
+        let last_imports = self
+            .send_query(&StoreRequest::MatchImport(query))?
+            .last_imports;
+        Ok(ImportMatches {
+            last_imports,
+            ..ImportMatches::default()
+        })
     }
 
     /// Returns the result and the output stream of `request`, whose input stream is `input`.

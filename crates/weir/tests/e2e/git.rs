@@ -3,6 +3,7 @@
 pub mod copies;
 mod durability;
 mod legacy_exports;
+mod outdated_leaves;
 mod sha256;
 mod unlanded_imports;
 

@@ -335,7 +335,6 @@ fn task_whose_landed_submodule_was_updated_or_renamed_lands_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the revert searches the history for submodules")]
 fn scoped_leaf_that_added_gitmodules_reverts_a_new_file_offline() {
     let (cluster, agent) = start_repository("");
     agent.run_json(&["checkout", "main"]);
@@ -355,6 +354,6 @@ fn scoped_leaf_that_added_gitmodules_reverts_a_new_file_offline() {
     assert_eq!(
         outcome.exit_status,
         Some(0),
-        "known issue: the revert searches the history for submodules"
+        "the revert searches the history for submodules"
     );
 }

@@ -1,9 +1,17 @@
 //! Merges and landings after two leaves have stored one git commit as two manifests.
 
 use std::fs;
+use std::sync::Arc;
+
+use weir_format::{Record, Reference};
+use weir_git::{Bridge, ImportOptions, ImportReport};
+use weir_history::{History, StoreSink};
+use weir_lib::StoreCatalog;
+use weir_store::disk::MemoryDisk;
+use weir_store::{StoreOptions, StoreWriter};
 
 use crate::git_directory::{GitUser, land_task, start_task};
-use crate::support::{Agent, Cluster, CommandExt, get_string, run_git, wait_until};
+use crate::support::{Agent, Cluster, CommandExt, get_string, run_git};
 
 const BASE_STREAM: &str = "commit refs/heads/main\ncommitter A <a> 1 +0000\ndata 0\n\
     M 644 inline base\ndata 0\n\n";
@@ -21,14 +29,51 @@ pub fn import_base(cluster: &Cluster) -> Agent {
     agent
 }
 
-/// Renames `feature` to `branch` in git, and returns a scoped leaf that has imported its `commit_count` commits again.
-pub fn import_copies(cluster: &Cluster, branch: &str, commit_count: usize) -> Agent {
+/// Renames `feature` to `branch` in git, and returns a scoped leaf that is at a copy of its last commit.
+fn import_copies(cluster: &Cluster, branch: &str) -> Agent {
     let source = cluster.get_root().join("source");
     run_git(&source, &["branch", "-M", "feature", branch], b"");
+    store_concurrent_import(cluster, branch, |bridge, sink| {
+        bridge.import_repository(&source, &ImportOptions::default(), sink)
+    })
+}
+
+/// Gives the hubs the manifests of an import that saw no other commit, as if it had run before they arrived. Returns a
+/// scoped leaf that is at their head on `branch`, which has landed if that is `main`.
+fn store_concurrent_import(
+    cluster: &Cluster,
+    branch: &str,
+    import: impl FnOnce(Bridge<'_>, &StoreSink) -> weir_git::Result<ImportReport>,
+) -> Agent {
+    let (writer, _) =
+        StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf()).unwrap();
+    let store = writer.store().clone();
+    let history = History::new(Arc::new(store.clone()));
+    let bridge = Bridge {
+        store: &StoreCatalog(store.clone()),
+        history: &history,
+        report_progress: &|_| Ok(()),
+    };
+    let report = import(bridge, &StoreSink::new(writer)).unwrap();
+    let mut references = Vec::new();
+    for info in store.list_timeline_after(0, 100).unwrap() {
+        references.extend(history.read_manifest(info.id).unwrap().references());
+        references.push(Reference::manifest(info.id));
+    }
+    let read_record = |&reference: &Reference| {
+        Record::from_artifact(&store.read_artifact(reference).unwrap().unwrap())
+    };
+    cluster.push(
+        "hub-1",
+        &Vec::from_iter(references.iter().map(read_record)),
+        true,
+    );
+    let head = report.branches.iter().find(|head| head.branch == branch);
     let importer = cluster.clone_agent("importer", &["--branch", "main"]);
-    let report = importer.run_json(&["git", "import", "../source", "--push"]);
-    assert_eq!(report["imported_count"], commit_count);
-    importer.run_json(&["checkout", branch]);
+    importer.run_json(&["checkout", &head.unwrap().id.to_string()]);
+    if branch == "main" {
+        importer.run_json(&["land"]);
+    }
     importer
 }
 
@@ -50,7 +95,7 @@ fn start_repository(branch: &str, is_imported: bool) -> (Cluster, Agent, Agent) 
         }
         agent.run_json(&["git", "export", "../source"]);
     }
-    let importer = import_copies(&cluster, branch, 2);
+    let importer = import_copies(&cluster, branch);
     (cluster, agent, importer)
 }
 
@@ -185,7 +230,7 @@ fn start_task_at_empty_branch(branch: &str) -> (Cluster, Agent, Agent) {
         agent.commit_and_push(path);
     }
     agent.run_json(&["git", "export", "../source"]);
-    let importer = import_copies(&cluster, branch, 2);
+    let importer = import_copies(&cluster, branch);
     (cluster, agent, importer)
 }
 
@@ -242,15 +287,7 @@ fn start_task_with_abridged_landing() -> (Cluster, Agent, Agent) {
 
 #[test]
 fn import_of_a_tree_on_a_leaf_that_lacks_its_landing_keeps_a_later_deletion() {
-    let (cluster, _bob, importer) = start_task_with_abridged_landing();
-    cluster.stop();
-    importer
-        .try_json(&["git", "import", "../bob"])
-        .expect_error(1, "history_missing");
-    cluster.restart();
-    wait_until("the tips are confirmed", || {
-        importer.run_json(&["pull"])["tips_confirmed"] == true
-    });
+    let (_cluster, _bob, importer) = start_task_with_abridged_landing();
     let report = importer.run_json(&["git", "import", "../bob", "--push"]);
     assert_eq!(report["imported_count"], 0);
     importer.run_json(&["pull"]);
@@ -355,6 +392,7 @@ fn merges_from_a_stream_are_copies() {
     let cluster = Cluster::start(2);
     let agent = import_base(&cluster);
     let source = cluster.get_root().join("source");
+    run_git(&source, &["clone", "--bare", ".", "../base"], b"");
     agent.run_json(&["checkout", "main", "--new-branch", "side"]);
     agent.write_file("first", "first");
     agent.commit_and_push("First");
@@ -364,17 +402,15 @@ fn merges_from_a_stream_are_copies() {
     agent.run_json(&["merge", "side", "--push"]);
     agent.run_json(&["git", "export", "../source", "--branch", "feature"]);
     run_git(&source, &["branch", "-M", "feature", "main"], b"");
-    let stream = run_git(&source, &["fast-export", "main"], b"");
-    std::fs::write(cluster.get_root().join("stream"), stream + "\n").unwrap();
-    let importer = cluster.clone_agent("importer", &["--branch", "main"]);
-    let report = importer.run_json(&[
-        "git",
-        "import",
-        "../stream",
-        "--allow-missing-done",
-        "--push",
-    ]);
-    assert_eq!(report["imported_count"], 3);
+    let stream = run_git(&source, &["fast-export", "main"], b"") + "\ndone\n";
+    store_concurrent_import(&cluster, "main", |bridge, sink| {
+        let base = bridge.import_repository(
+            &cluster.get_root().join("base"),
+            &ImportOptions::default(),
+            sink,
+        );
+        base.and(bridge.import_stream(&mut stream.as_bytes(), &ImportOptions::default(), sink))
+    });
     push_deletion(&agent, "first");
     agent.run_json(&["pull"]);
     let base = agent.run_json(&["merge-base", "main", "feature"]);

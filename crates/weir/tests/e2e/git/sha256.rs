@@ -238,7 +238,7 @@ fn imported_private_merge_has_the_submodule_that_git_chose() {
         agent.run_git("add private");
         agent.run_git("commit -m Private");
         agent.run_git(&format!("merge --no-edit {options} newest"));
-        agent.run_json(&["git", "import", ".", "--push"]);
+        agent.run_json(&["git", "import", ".", "--allow-divergence", "--push"]);
         let lander = cluster.clone_agent("lander", &[]);
         lander.run_json(&["checkout", "task"]);
         lander.run_json(&["land"]);
@@ -386,7 +386,6 @@ fn imported_fork_leaves_the_git_ids_of_main() {
 }
 
 #[test]
-#[should_panic(expected = "a SHA-256 side branch changes the git ids of main")]
 fn side_branch_from_a_leaf_without_main_leaves_its_git_ids() {
     check_git_id_of_main_after_import(false, "vendor", false);
 }
@@ -402,9 +401,7 @@ fn check_git_id_of_main_after_import(has_importer_main: bool, branch: &str, has_
     run_git(&source, &["fast-import"], stream.as_bytes());
     let importer = cluster.clone_agent("importer", &["--no-daemon"]);
     if !has_importer_main {
-        cluster.stop();
         importer.run_json(&["git", "import", "../source"]);
-        cluster.restart();
     }
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file("file", "");

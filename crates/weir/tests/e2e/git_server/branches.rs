@@ -513,16 +513,14 @@ fn rewound_branch_is_picked_and_lands_with_the_author_of_its_commit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the parent of a rewound git branch is its own commit")]
 fn parent_of_a_rewound_branch_lacks_its_commit() {
     let (_cluster, agent, _server, person) = start_repository(2);
     push_rewound_branch(&person);
     agent.run_json(&["pull"]);
-    assert_ne!(
-        agent.run(&["cat", "task~1", "fix"]).exit_status,
-        Some(0),
-        "known issue: the parent of a rewound git branch is its own commit"
-    );
+    assert_ne!(agent.run(&["cat", "task~1", "fix"]).exit_status, Some(0),);
+    let shown = agent.run_json(&["show", "task"]);
+    assert_eq!(collect_field(&shown["files"], "path"), ["fix"]);
+    assert_eq!(shown["author"], "A <a>");
 }
 
 #[test]

@@ -1,0 +1,185 @@
+//! What the whole repository already has of a source (journal/design/imports-see-the-whole-repository.md).
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use serde::{Deserialize, Serialize};
+use weir_format::{Id, Kind, Manifest};
+use weir_history::History;
+
+use super::manifests::build_time_query;
+use super::{Commit, ImportOptions};
+use crate::commit::{CommitText, REF_EXTENSION, is_imported};
+use crate::{Bridge, Catalog, GitError, Result, TimeQuery, skip_ref_manifests};
+
+/// These keep the JSON of a query under 1 MiB.
+const MAX_QUERY_COMMIT_COUNT: usize = 32_768;
+const MAX_QUERY_BRANCH_COUNT: usize = 2048;
+const MAX_QUERY_ANCESTOR_COUNT: usize = 512;
+
+/// A part of a source, for [`match_import`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ImportQuery {
+    /// Each commit's time in seconds, and a hash of its text. A collision only costs a fetch.
+    pub commits: BTreeSet<(i64, u32)>,
+    /// As in [`TimeQuery`].
+    pub ancestors: BTreeSet<Id>,
+    /// The names of branches.
+    pub branches: BTreeSet<String>,
+}
+
+/// The answer to an [`ImportQuery`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ImportMatches {
+    /// The manifests that the commits may be, and those between them that only stand for a ref.
+    pub ids: BTreeSet<Id>,
+    /// For each protected branch, the git commits that it was last imported or pushed at.
+    pub last_imports: BTreeMap<String, Vec<Id>>,
+}
+
+/// Answers a query for the whole repository, and makes the manifests of the answer visible.
+pub type ImportMatcher<'a> = &'a dyn Fn(ImportQuery) -> weir_history::Result<ImportMatches>;
+
+/// Answers `query` on a node that has the whole repository.
+pub fn match_import(
+    query: &ImportQuery,
+    catalog: &dyn Catalog,
+    history: &History,
+) -> Result<ImportMatches> {
+    let mut matches = ImportMatches::default();
+    let time_query = TimeQuery {
+        seconds: query.commits.iter().map(|&(seconds, _)| seconds).collect(),
+        ancestors: query.ancestors.clone(),
+    };
+    for id in catalog.find_by_time(&time_query)? {
+        let manifest = history.read_manifest(id)?;
+        let key = make_commit_key(&CommitText::from_header(manifest.header()));
+        if !query.commits.contains(&key) {
+            continue;
+        }
+        matches.ids.insert(id);
+        for &(mut parent) in &manifest.header().parents {
+            let commit = skip_ref_manifests(history, parent)?;
+            while parent != commit {
+                matches.ids.insert(parent);
+                parent = history.read_manifest(parent)?.header().parents[0];
+            }
+        }
+    }
+    for record in catalog.list_branch_records()? {
+        if query.branches.contains(&record.branch)
+            && let Some(tip) = record.get_tip()
+            && let Some(id) = find_last_import(history, &record.branch, tip)?
+        {
+            matches.last_imports.insert(record.branch, vec![id]);
+        }
+    }
+    Ok(matches)
+}
+
+/// Returns the newest git commit that came to `branch` from a git branch of that name.
+fn find_last_import(history: &History, branch: &str, tip: Id) -> Result<Option<Id>> {
+    let is_from_git = |manifest: &Manifest| {
+        let header = manifest.header();
+        header.branch == branch
+            && (is_imported(header) || header.extensions.contains_key(REF_EXTENSION))
+    };
+    let mut next_id = Some(tip);
+    while let Some(id) = next_id {
+        let manifest = history.read_manifest(id)?;
+        let header = manifest.header();
+        let source = match header.parents.last() {
+            Some(&source) if header.get_landing_term().is_some() => {
+                history.read_manifest(source)?
+            }
+            _ => manifest.clone(),
+        };
+        if is_from_git(&source) {
+            return skip_ref_manifests(history, source.id()).map(Some);
+        }
+        next_id = history.find_first_parent(header)?;
+    }
+    Ok(None)
+}
+
+fn make_commit_key(text: &CommitText) -> (i64, u32) {
+    let hash = Id::compute(
+        Kind::Blob,
+        &[&text.headers[..], b"\n", &text.message].concat(),
+    );
+    (
+        text.get_time_microseconds() / 1_000_000,
+        hash.get_prefix() as u32,
+    )
+}
+
+/// Makes visible each manifest that one of `commits` may be, and returns [`ImportMatches::last_imports`] of `branches`.
+pub(super) fn fetch_matches<'a>(
+    commits: &[Commit],
+    branches: impl Iterator<Item = &'a String>,
+    options: &ImportOptions<'_>,
+) -> Result<BTreeMap<String, Vec<Id>>> {
+    let mut last_imports = BTreeMap::new();
+    let Some(matcher) = options.matcher else {
+        return Ok(last_imports);
+    };
+    let ancestors = Some(build_time_query(commits).ancestors)
+        .filter(|ancestors| ancestors.len() <= MAX_QUERY_ANCESTOR_COUNT)
+        .unwrap_or_default();
+    for commits in commits.chunks(MAX_QUERY_COMMIT_COUNT) {
+        matcher(ImportQuery {
+            commits: commits
+                .iter()
+                .map(|commit| make_commit_key(&commit.text))
+                .collect(),
+            ancestors: ancestors.clone(),
+            ..ImportQuery::default()
+        })?;
+    }
+    let branches = Vec::from_iter(branches.filter(|_| !options.allow_divergence).cloned());
+    for branches in branches.chunks(MAX_QUERY_BRANCH_COUNT) {
+        let query = ImportQuery {
+            branches: branches.iter().cloned().collect(),
+            ..ImportQuery::default()
+        };
+        last_imports.extend(matcher(query)?.last_imports);
+    }
+    Ok(last_imports)
+}
+
+/// Fails unless `tip` of `branch`, which may be one of `new_manifests`, descends from each of `last_imports`.
+pub(super) fn check_descent(
+    bridge: &Bridge<'_>,
+    branch: &str,
+    tip: Id,
+    new_manifests: &[Manifest],
+    last_imports: &[Id],
+) -> Result<()> {
+    let new_manifests: HashMap<Id, &Manifest> = new_manifests
+        .iter()
+        .map(|manifest| (manifest.id(), manifest))
+        .collect();
+    let (mut stack, mut seen_ids, mut stored_ids) = (vec![tip], HashSet::new(), Vec::new());
+    while let Some(id) = stack.pop() {
+        match new_manifests.get(&id) {
+            _ if !seen_ids.insert(id) => {}
+            Some(manifest) => stack.extend(&manifest.header().parents),
+            None => stored_ids.push(id),
+        }
+    }
+    for &last_import in last_imports {
+        let id = skip_ref_manifests(bridge.history, last_import)?;
+        if !stored_ids.contains(&id)
+            && (bridge
+                .history
+                .find_independent_heads(&[&stored_ids[..], &[id]].concat())?)
+            .contains(&id)
+        {
+            return Err(GitError::DivergedBranch {
+                branch: branch.to_owned(),
+                id,
+            });
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! Gives an import what the hubs have of its source.
+
+use std::time::Duration;
+
+use weir_git::{ImportMatches, ImportQuery, match_import};
+use weir_sync::Request;
+
+use super::hub_queries::ask_hubs;
+use crate::tree_state::unlanded::UnlandedSet;
+use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
+
+/// A hub may read its whole timeline before it answers.
+const MATCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// How many manifests a scoped leaf fetches at a time.
+const FETCH_WINDOW_COUNT: usize = 64;
+
+/// Answers `query` for the whole repository, and makes the manifests of the answer visible. A full leaf must have pulled.
+pub(crate) fn fetch_import_matches(
+    query: ImportQuery,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<ImportMatches> {
+    let leaf = session.leaf;
+    let branches = query.branches.clone();
+    let mut matches = if leaf.node.store().is_scoped() {
+        ask_hubs(session, context, MATCH_TIMEOUT, |hub| {
+            hub.match_import(&query).map_err(explain_absent_route)
+        })?
+    } else {
+        // Every manifest is visible already.
+        let query = ImportQuery {
+            branches: query.branches,
+            ..ImportQuery::default()
+        };
+        match_import(&query, &leaf.catalog, leaf.queries.history())?
+    };
+    let last_imports = matches.last_imports.values().flatten();
+    let ids = Vec::from_iter(matches.ids.iter().chain(last_imports).copied());
+    for ids in ids.chunks(FETCH_WINDOW_COUNT) {
+        let begin_fetch = |&id| leaf.node.begin_request(Request::WaitUntilVisible { id });
+        let _fetches = Vec::from_iter(ids.iter().map(begin_fetch));
+        for &id in ids {
+            leaf.wait_until_visible(id, context)?;
+        }
+    }
+    let unlanded = UnlandedSet::of_imports(session);
+    for commit in unlanded.list()? {
+        if branches.contains(&commit.branch) && !unlanded.is_obsolete(&commit, session)? {
+            matches
+                .last_imports
+                .entry(commit.branch)
+                .or_default()
+                .push(commit.id);
+        }
+    }
+    Ok(matches)
+}
+
+fn explain_absent_route(error: ApiError) -> ApiError {
+    if error.code != ErrorCode::NotFound {
+        return error;
+    }
+    let message = "an import on a scoped leaf needs a hub of release 0.6.0 or later";
+    ApiError::new(ErrorCode::Unavailable, message)
+        .with_hint("upgrade the hubs, or import on a full leaf")
+}

@@ -1,0 +1,157 @@
+//! An import decides from what the hubs have, and not from its leaf's part of that.
+
+use std::path::PathBuf;
+
+use crate::support::{Agent, Cluster, collect_field, get_string, run_git};
+
+const LEAF_OPTIONS: [&[&str]; 4] = [
+    &[],
+    &["--no-daemon"],
+    &["--branch", "main", "--depth", "1"],
+    &["--branch", "main", "--depth", "1", "--no-daemon"],
+];
+
+fn create_source(cluster: &Cluster) -> PathBuf {
+    let source = cluster.get_root().join("source");
+    run_git(&source, &["init", "--bare"], b"");
+    source
+}
+
+/// Moves `main` of the source to a new child of `parent` that adds the file `path`.
+fn commit_in_source(cluster: &Cluster, parent: Option<&str>, path: &str) {
+    let source = cluster.get_root().join("source");
+    let from_line = parent.map_or(String::new(), |parent| {
+        format!(
+            "from {}\n",
+            run_git(&source, &["rev-parse", parent], b"").trim()
+        )
+    });
+    let stream = format!(
+        "commit refs/heads/main\ncommitter A <a> 1 +0000\ndata 0\n{from_line}M 644 inline {path}\ndata 0\n"
+    );
+    run_git(&source, &["fast-import", "--force"], stream.as_bytes());
+}
+
+fn list_main_files(agent: &Agent) -> Vec<String> {
+    agent.run_json(&["pull"]);
+    collect_field(&agent.run_json(&["files", "main"])["files"], "path")
+}
+
+#[test]
+fn import_makes_no_copy_of_a_commit_that_its_leaf_lacks() {
+    for options in LEAF_OPTIONS {
+        let cluster = Cluster::start(2);
+        let source = create_source(&cluster);
+        commit_in_source(&cluster, None, "base");
+        let importer = cluster.clone_agent("importer", options);
+        let agent = cluster.clone_agent("agent", &[]);
+        run_git(&source, &["branch", "task", "main"], b"");
+        agent.run_json(&["git", "import", "../source", "--push"]);
+        // The task starts at a manifest that only stands for the ref.
+        agent.run_json(&["checkout", "task"]);
+        for path in ["first", "second"] {
+            agent.write_file(path, "");
+            agent.commit_and_push(path);
+        }
+        agent.run_json(&["git", "export", "../exported"]);
+        run_git(
+            &cluster.get_root().join("exported"),
+            &["branch", "--move", "task", "renamed"],
+            b"",
+        );
+        let report = importer.run_json(&["git", "import", "../exported", "--push"]);
+        assert_eq!(report["imported_count"], 0, "{options:?}");
+    }
+}
+
+#[test]
+fn import_without_a_hub_stores_nothing() {
+    let cluster = Cluster::start(2);
+    create_source(&cluster);
+    commit_in_source(&cluster, None, "base");
+    let importer = cluster.clone_agent("importer", &["--no-daemon"]);
+    cluster.stop();
+    let outcome = importer.run(&["--timeout", "1", "git", "import", "../source"]);
+    assert_eq!(outcome.exit_status, Some(4), "{}", outcome.stderr);
+    assert_eq!(
+        importer.run_json(&["heads"])["leaves"],
+        serde_json::json!([])
+    );
+}
+
+#[test]
+fn import_of_a_force_pushed_main_is_refused_until_it_is_allowed() {
+    let import_arguments = ["git", "import", "../source", "--push"];
+    for options in LEAF_OPTIONS {
+        let cluster = Cluster::start(2);
+        let source = create_source(&cluster);
+        commit_in_source(&cluster, None, "base");
+        commit_in_source(&cluster, Some("main"), "dropped");
+        let agent = cluster.clone_agent("agent", &[]);
+        agent.run_json(&import_arguments);
+        agent.run_json(&["checkout", "main"]);
+        for path in ["first", "second"] {
+            agent.write_file(path, "");
+            agent.commit_and_push(path);
+        }
+        let importer = cluster.clone_agent("importer", options);
+        importer.run_json(&import_arguments);
+
+        run_git(&source, &["branch", "--force", "main", "main~1"], b"");
+        importer
+            .try_json(&import_arguments)
+            .expect_error(1, "invalid_state");
+        commit_in_source(&cluster, Some("main"), "replacement");
+        let outcome = importer.try_json(&import_arguments);
+        outcome.expect_error(1, "invalid_state");
+        assert_eq!(
+            list_main_files(&agent),
+            ["base", "dropped", "first", "second"]
+        );
+
+        importer.run_json(&[&import_arguments[..], &["--allow-divergence"]].concat());
+        agent.run_json(&["pull"]);
+        agent.run_json(&["checkout", "main"]);
+        let dropped_id = get_string(&outcome.parse_json()["error"], "id");
+        agent.run_json(&["revert", &dropped_id, "--push"]);
+        // Later imports continue the accepted one.
+        commit_in_source(&cluster, Some("main"), "third");
+        importer.run_json(&import_arguments);
+        assert_eq!(
+            list_main_files(&agent),
+            ["base", "first", "replacement", "second", "third"]
+        );
+    }
+}
+
+#[test]
+fn force_push_is_refused_also_before_the_earlier_import_has_landed() {
+    let cluster = Cluster::start(2);
+    create_source(&cluster);
+    commit_in_source(&cluster, None, "base");
+    commit_in_source(&cluster, Some("main"), "dropped");
+    let importer = cluster.clone_agent("importer", &[]);
+    importer.run_json(&["git", "import", "../source"]);
+    commit_in_source(&cluster, Some("main~1"), "replacement");
+    importer
+        .try_json(&["git", "import", "../source"])
+        .expect_error(1, "invalid_state");
+}
+
+#[test]
+fn object_format_option_decides_for_a_new_repository_and_must_match_an_existing_one() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "");
+    agent.commit_and_push("Start");
+    let export_as =
+        |format| agent.try_json(&["git", "export", "../exported", "--object-format", format]);
+    export_as("sha256").expect_json();
+    let git_id = run_git(
+        &cluster.get_root().join("exported"),
+        &["rev-parse", "main"],
+        b"",
+    );
+    assert_eq!(git_id.trim().len(), 64);
+    export_as("sha1").expect_error(1, "invalid_input");
+}
