@@ -18,6 +18,9 @@ pub enum Error {
     /// Without the index, it is unknown which files git hides or adds.
     #[error("cannot read git's index: {0}")]
     UnreadableIndex(String),
+    /// git keeps the refs in a format that this crate neither reads nor writes.
+    #[error("git has migrated .git to the reftable format, which weir cannot read")]
+    Reftable,
     /// A sparse index or a reset refers to trees that are missing.
     #[error("cannot tell what git has changed, since a pack in .git/objects/pack is missing")]
     LostPack,

@@ -142,7 +142,7 @@ impl<'a> CommitGraph<'a> {
     }
 
     /// As [`Self::visit_changes`], for submodules too.
-    fn visit_changed_entries(
+    pub(crate) fn visit_changed_entries(
         &self,
         trees: [Option<ObjectId>; 2],
         mut visit: impl FnMut(&[u8], [Option<GitFile>; 2]) -> bool,

@@ -1,6 +1,7 @@
 //! Reads `HEAD` and the refs, and replaces those that weir owns. They are all in `packed-refs`, so one lease covers them.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind::{InvalidFilename, IsADirectory};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -17,6 +18,8 @@ use crate::files::{Files, delete_file};
 
 pub(crate) const BRANCH_PREFIX: &str = "refs/heads/";
 pub(crate) const MERGE_HEAD_FILE: &str = "MERGE_HEAD";
+/// git reads no more refs to resolve one.
+const MAX_SYMBOLIC_REF_DEPTH: usize = 5;
 
 /// What git has checked out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +58,29 @@ pub(crate) fn is_valid_ref_name(name: &str) -> bool {
     gix_validate::reference::name(name.into()).is_ok()
 }
 
+/// Reads a loose ref. With `core.preferSymlinkRefs`, a symbolic one is a symlink to its target's full name.
+fn read_ref_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    if let Ok(target) = fs::read_link(path)
+        && target.starts_with("refs")
+    {
+        let name = target.as_os_str().as_encoded_bytes();
+        return Ok(Some([b"ref: ", name].concat()));
+    }
+    match fs::read(path) {
+        Err(error) if [IsADirectory, InvalidFilename].contains(&error.kind()) => Ok(None),
+        result => allow_absence(result),
+    }
+}
+
+fn parse_symbolic_ref(content: &[u8]) -> Option<String> {
+    let name = content.strip_prefix(b"ref:")?;
+    Some(name.trim_ascii().to_str_lossy().into())
+}
+
+fn parse_id(line: &[u8]) -> io::Result<ObjectId> {
+    ObjectId::from_hex(line.trim_ascii()).map_err(convert_error)
+}
+
 /// The loose refs, over one version of `packed-refs`.
 pub(crate) struct Refs<'a> {
     files: &'a Files,
@@ -74,26 +100,18 @@ impl<'a> Refs<'a> {
 
     pub(crate) fn read_head(&self, head_path: &Path) -> io::Result<GitHead> {
         let mut head = GitHead::default();
-        let Some(content) = allow_absence(fs::read(head_path))? else {
+        let Some(content) = read_ref_file(head_path)? else {
             return Ok(head);
         };
-        let parse_id = |line: &[u8]| ObjectId::from_hex(line.trim_ascii()).map_err(convert_error);
-        if let Some(name) = content.strip_prefix(b"ref:") {
-            let name = name.trim_ascii().as_bstr();
-            if self.is_zeroed_ref(&name.to_str_lossy()) {
+        if let Some(name) = parse_symbolic_ref(&content) {
+            let name = self.resolve_name(name)?;
+            if self.is_zeroed_ref(&name) {
                 return Err(io::Error::other(format!(
                     "git's {name} is empty; keep a copy of your changes, and run `weir checkout main --force`"
                 )));
             }
-            let reference = self
-                .loose
-                .try_find_packed(name, Some(&self.packed))
-                .map_err(convert_error)?;
-            head.commit =
-                reference.and_then(|reference| reference.target.try_id().map(ToOwned::to_owned));
-            head.branch = name
-                .strip_prefix(BRANCH_PREFIX.as_bytes())
-                .map(|branch| branch.to_str_lossy().into());
+            head.commit = self.find_target(&name)?;
+            head.branch = name.strip_prefix(BRANCH_PREFIX).map(str::to_owned);
         } else {
             head.commit = Some(parse_id(&content)?);
         }
@@ -108,6 +126,45 @@ impl<'a> Refs<'a> {
         Ok(head)
     }
 
+    /// Follows symbolic refs from `name` to one that is not symbolic. That need not exist.
+    fn resolve_name(&self, mut name: String) -> io::Result<String> {
+        for _ in 0..MAX_SYMBOLIC_REF_DEPTH {
+            let mut content = None;
+            if is_valid_ref_name(&name) {
+                content = read_ref_file(&self.files.join(&name))?;
+            }
+            match content.as_deref().and_then(parse_symbolic_ref) {
+                Some(target) => name = target,
+                None => return Ok(name),
+            }
+        }
+        Err(io::Error::other(format!(
+            "git's {name} is in a cycle or a long chain of symbolic refs; delete it with `git symbolic-ref --delete`"
+        )))
+    }
+
+    /// Returns the commit of the ref with the full `name`, if that is valid and exists.
+    pub(crate) fn find_target(&self, name: &str) -> io::Result<Option<ObjectId>> {
+        let name = self.resolve_name(name.to_owned())?;
+        if !is_valid_ref_name(&name) || self.is_zeroed_ref(&name) {
+            return Ok(None);
+        }
+        let reference = match self
+            .loose
+            .try_find_packed(name.as_str(), Some(&self.packed))
+        {
+            // git has no loose ref with a name that the file system refuses.
+            Err(_) if !self.files.join(&name).is_file() => {
+                let reference = self.packed.try_find(name.as_str());
+                return Ok(reference
+                    .map_err(convert_error)?
+                    .map(|found| found.target()));
+            }
+            result => result.map_err(convert_error)?,
+        };
+        Ok(reference.and_then(|reference| reference.target.try_id().map(ToOwned::to_owned)))
+    }
+
     /// git does not sync a loose ref, so a power loss can leave one that is empty or zeros, on which it fails.
     fn is_zeroed_ref(&self, name: &str) -> bool {
         name.starts_with(BRANCH_PREFIX)
@@ -117,12 +174,12 @@ impl<'a> Refs<'a> {
 
     /// Deletes the ref that `head_path` names, if it is zeroed. The files must no longer depend on its lost commit.
     pub(crate) fn delete_zeroed_head_ref(&self, head_path: &Path) -> io::Result<()> {
-        let content = allow_absence(fs::read(head_path))?.unwrap_or_default();
-        if let Some(name) = content.strip_prefix(b"ref:")
-            && let name = name.trim_ascii().to_str_lossy()
+        let content = read_ref_file(head_path)?.unwrap_or_default();
+        if let Some(name) = parse_symbolic_ref(&content)
+            && let name = self.resolve_name(name)?
             && self.is_zeroed_ref(&name)
         {
-            fs::remove_file(self.files.join(&*name))?;
+            fs::remove_file(self.files.join(name))?;
         }
         Ok(())
     }

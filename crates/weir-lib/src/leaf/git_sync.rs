@@ -23,8 +23,9 @@ use super::Session;
 use super::git_update::{build_position, convert_git_error, read_ref_version};
 use super::omitted_submodules::add_omitted_changes;
 use super::store_links::protect_unpushed_commits;
-use crate::operations::UnlandedCommit;
 use crate::operations::branch::check_branch_choice;
+use crate::operations::{DEFAULT_BRANCH, UnlandedCommit};
+use crate::text::escape_text;
 use crate::tree_state::rewound_commits::{cancel_rewound_commits, restore_rewound_commits};
 use crate::tree_state::suspended_land::SuspendedLand;
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
@@ -37,6 +38,8 @@ pub(crate) enum TreeAccess {
     /// As `Read`, but it makes the checks of `Write`.
     Preview,
     Write,
+    /// As `Write`, and git's `HEAD` is on the tree's branch afterwards, even if the tree has not moved.
+    Checkout,
     /// It discards all uncommitted work, and so whatever git has checked out.
     Overwrite,
 }
@@ -102,6 +105,10 @@ pub(super) fn run_synchronized<T>(
     (tree, tree_context): (&WorkingTree, weir_worktree::TreeContext<'_>),
     operation: impl FnOnce(weir_worktree::TreeContext<'_>) -> ApiResult<T>,
 ) -> ApiResult<T> {
+    let (access, attaches_head) = match access {
+        TreeAccess::Checkout => (TreeAccess::Write, true),
+        access => (access, false),
+    };
     let entry = session.leaf.git_directories.get_entry(session.tree_root);
     let mut guard = tree_context.measure("lock", || entry.directory.lock());
     let convert_error = |error| convert_git_error(error, session.tree_root);
@@ -172,7 +179,9 @@ pub(super) fn run_synchronized<T>(
             || directory.get_position() != Some(&position)
             // 0.4.0 recorded the same position with and without a pending revert or cherry-pick.
             || had_merge && position.parents.len() == 1
+            || attaches_head && directory.is_detached().unwrap_or(true)
             || directory.has_moved())
+        && let () = report_replaced_branches(directory, &position.branch, context)
         && let Err(error) = directory
             .mark_moved(&position)
             .map_err(convert_error)
@@ -181,6 +190,20 @@ pub(super) fn run_synchronized<T>(
         session.report_git_error(&error, context);
     }
     result
+}
+
+/// Tells the user of the private commits on the branches that the update after a move to `branch` writes.
+fn report_replaced_branches(directory: &GitDirectory, branch: &str, context: &Context) {
+    for name in BTreeSet::from([DEFAULT_BRANCH, branch]) {
+        if !directory.has_moved()
+            && let Ok(Some(changes)) = directory.find_private_branch_changes(name)
+        {
+            context.report_notice(&escape_text(&format!(
+                "git's private commits on {name} move to refs/weir/replaced/{}",
+                changes.git_id
+            )));
+        }
+    }
 }
 
 /// Finds [`GitState::stale_paths`] only for [`TreeAccess::Write`] and its preview, since that reads files.
@@ -334,7 +357,12 @@ fn follow_git(
         session.leaf.wait_until_visible(id, context)?;
     }
     let is_writable = session.leaf.write_access.is_ok();
-    if new.branch != old.branch && is_writable {
+    // git may return to a protected branch that weir wrote, and may have moved it.
+    if new.branch != old.branch
+        && is_writable
+        && !(directory.has_written_branch(&new.branch)
+            && session.leaf.is_protected(&new.branch, context)?)
+    {
         check_branch_choice(&new.branch, new.parents.first().copied(), session, context).map_err(
             |error| {
                 let error = error.with_context("cannot follow git to its branch");

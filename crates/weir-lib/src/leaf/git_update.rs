@@ -238,6 +238,8 @@ pub(crate) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> 
                 "if git cannot read it either, delete .git/index; weir then writes a new one",
             )
         }
+        weir_gitdir::Error::Reftable => ApiError::new(ErrorCode::InvalidState, error.to_string())
+            .with_hint("run `git refs migrate --ref-format=files`"),
         weir_gitdir::Error::LostPack => ApiError::new(ErrorCode::InvalidState, error.to_string())
             .with_hint("copy your edits out of the tree, and run `weir checkout HEAD --force`"),
         weir_gitdir::Error::Io(error) => ApiError::from(error).with_context(context),

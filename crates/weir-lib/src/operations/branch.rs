@@ -109,6 +109,74 @@ pub(super) fn find_start_revision(
     Ok(head.map(|head| head.id))
 }
 
+/// As [`check_branch_choice`], for a `branch` that the caller takes for new.
+pub(super) fn check_new_branch(
+    branch: &str,
+    start_id: Option<Id>,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    validate_branch(branch)?;
+    check_branch_has_no_tip(branch, session, context)?;
+    check_branch_choice(branch, start_id, session, context)
+}
+
+/// Fails if `branch` is protected and has a tip. A push would land the commit there, with all of its history.
+fn check_branch_has_no_tip(branch: &str, session: &Session, context: &Context) -> ApiResult<()> {
+    if find_known_tip(branch, session, context)?.is_none() {
+        return Ok(());
+    }
+    let message = format!("the branch {branch:?} exists, and is protected");
+    Err(ApiError::new(ErrorCode::AlreadyExists, message).with_hint(format!(
+        "choose another name, and land with `weir land --into {branch}`; or continue it with `weir checkout {branch}`"
+    )))
+}
+
+/// Returns the newest tip of `branch` that the leaf has heard of. It need not be visible.
+fn find_known_tip(branch: &str, session: &Session, context: &Context) -> ApiResult<Option<Id>> {
+    let records = session.leaf.list_known_records(Some(branch), context)?;
+    Ok(records.first().and_then(BranchRecord::get_tip))
+}
+
+/// Returns whether the tree made `id` on a new `branch`, whose name has turned out to be that of other, protected work.
+pub(super) fn has_name_collision(
+    id: Id,
+    branch: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
+    if !is_own_branch(branch, session)? {
+        return Ok(false);
+    }
+    let Some(tip) = find_known_tip(branch, session, context)? else {
+        return Ok(false);
+    };
+    session.leaf.wait_until_visible(tip, context)?;
+    Ok(!has_merge_base_on(branch, [id, tip], session, context)?)
+}
+
+/// Older common ancestors do not count: they may be a landed task that had the same name.
+fn has_merge_base_on(
+    branch: &str,
+    heads: [Id; 2],
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
+    let history = session.leaf.queries.history();
+    for base in find_or_fetch_merge_bases(heads, session, context)? {
+        if history.read_manifest(base)?.header().branch == branch {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns whether the tree has chosen `branch` as the name of a new branch. `main` is never new.
+pub(crate) fn is_own_branch(branch: &str, session: &Session) -> ApiResult<bool> {
+    let (_, own_branches) = read_own_branches(session)?;
+    Ok(branch != DEFAULT_BRANCH && own_branches.lines().any(|name| name == branch))
+}
+
 /// Fails unless commits on top of `start_id` may go to `branch`, which the caller has named.
 ///
 /// A new name must not read as another revision. A name in use must not belong to unrelated work, which
@@ -130,7 +198,7 @@ pub(crate) fn check_branch_choice(
     let line = format!("{branch}\n");
     let mut lines: Vec<&str> = content.split_inclusive('\n').collect();
     if lines.contains(&line.as_str()) {
-        return Ok(());
+        return check_branch_has_no_tip(branch, session, context);
     }
     check_branch_is_free(branch, start_id, session, context)?;
     lines.insert(0, &line);
@@ -146,23 +214,15 @@ pub(super) fn check_heads_are_related(
     session: &Session,
     context: &Context,
 ) -> ApiResult<()> {
-    let (_, own_branches) = read_own_branches(session)?;
-    if !own_branches.lines().any(|name| name == branch) {
+    if !is_own_branch(branch, session)? {
         return Ok(());
     }
     let current_id = session.get_current_id(context)?;
-    let history = session.leaf.queries.history();
     let mut unrelated_heads = Vec::new();
     for head in heads {
-        let mut is_related = false;
-        if let Some(id) = current_id {
-            // Older common ancestors do not count: they may be a landed task that had the same name.
-            for base in find_or_fetch_merge_bases([id, head], session, context)? {
-                is_related |= history.read_manifest(base)?.header().branch == branch;
-            }
-        }
-        if !is_related {
-            unrelated_heads.push(head);
+        match current_id {
+            Some(id) if has_merge_base_on(branch, [id, head], session, context)? => {}
+            _ => unrelated_heads.push(head),
         }
     }
     if unrelated_heads.is_empty() {
@@ -227,6 +287,7 @@ fn check_branch_is_free(
         return Err(error);
     }
     check_branch_name(branch, session)?;
+    check_branch_has_no_tip(branch, session, context)?;
     let heads = leaf.queries.list_open_heads(branch)?;
     if heads.is_empty() || leaf.is_protected(branch, context)? {
         return Ok(());
@@ -259,8 +320,7 @@ pub(super) fn is_in_protected_branch(
     {
         return Ok(true);
     }
-    let records = leaf.list_known_records(Some(branch), context)?;
-    let Some(tip) = records.first().and_then(BranchRecord::get_tip) else {
+    let Some(tip) = find_known_tip(branch, session, context)? else {
         return Ok(false);
     };
     leaf.wait_until_visible(tip, context)?;

@@ -5,7 +5,7 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
-use super::branch::check_branch_choice;
+use super::branch::check_new_branch;
 use super::{Access, Operation, build_usage_error};
 use crate::context::Context;
 use crate::history::revision::{CURRENT_REVISION, is_relative_to_current, wait_for_revision};
@@ -69,7 +69,12 @@ impl Operation for CheckoutRequest {
             }
             let branch = new_branch
                 .ok_or_else(|| build_usage_error("`revision` or `new_branch` is required"))?;
-            check_branch_choice(branch, session.get_current_id(context)?, session, context)?;
+            let state = session.get_tree_state(context)?;
+            if branch != state.branch || session.is_detached()? {
+                session.require_no_private_changes(context)?;
+                session.check_replaced_branch(branch)?;
+            }
+            check_new_branch(branch, state.id, session, context)?;
             return set_branch(branch, session, context);
         };
         let start_time = Instant::now();
@@ -79,16 +84,17 @@ impl Operation for CheckoutRequest {
             wait_for_revision(revision_text, session, context)?
         };
         if let Some(branch) = new_branch {
-            check_branch_choice(branch, Some(revision.id), session, context)?;
+            check_new_branch(branch, Some(revision.id), session, context)?;
         }
         if self.force {
             leave_lost_commit(revision.id, session, context)?;
         }
-        let previous_id = session.get_current_id(context)?;
+        let state = session.get_tree_state(context)?;
+        let (previous_id, is_detached) = (state.id, session.is_detached()?);
         let wait_duration = start_time.elapsed();
         let branch = match new_branch {
             Some(branch) => branch.to_owned(),
-            None if revision_text == CURRENT_REVISION => session.get_tree_state(context)?.branch,
+            None if revision_text == CURRENT_REVISION && !is_detached => state.branch.clone(),
             None => session
                 .leaf
                 .queries
@@ -98,6 +104,11 @@ impl Operation for CheckoutRequest {
                 .branch
                 .clone(),
         };
+        let stays = previous_id == Some(revision.id) && branch == state.branch && !is_detached;
+        if !self.force && !stays {
+            session.require_no_private_changes(context)?;
+            session.check_replaced_branch(&branch)?;
+        }
         let update = || update_tree(revision.id, Some(&branch), self.force, session, context);
         let file_count = if self.keeps_record() {
             record.run_attempt(&[revision.id], session, context, |_| update())?
@@ -148,7 +159,8 @@ fn resolve_ancestor(
 }
 
 fn set_branch(branch: &str, session: &Session, context: &Context) -> ApiResult<CheckoutResult> {
-    session.use_tree(context, "Writing files", |tree, tree_context| {
+    let access = TreeAccess::Checkout;
+    session.access_tree(context, "Writing files", access, |tree, tree_context| {
         tree.set_branch(tree_context, branch)
     })?;
     Ok(CheckoutResult {
@@ -172,7 +184,7 @@ pub(super) fn update_tree(
     let access = if force {
         TreeAccess::Overwrite
     } else {
-        TreeAccess::Write
+        TreeAccess::Checkout
     };
     session.access_tree(context, "Writing files", access, |tree, tree_context| {
         tree.checkout(tree_context, request)

@@ -46,6 +46,7 @@ impl Operation for CloseRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
         let record = &OperationRecord::locate(self, session.tree_root, context);
+        session.check_named_revision(&self.revision, context)?;
         let revision = select_head(&self.revision, self.push, record, session, context)?;
         if self.revision == CURRENT_REVISION {
             require_own_commit(revision.id, session, context)?;

@@ -110,15 +110,19 @@ impl Operation for CommitRequest {
         let record = &OperationRecord::locate(self, session.tree_root, context);
         let start_time = Instant::now();
         let state = session.get_tree_state(context)?;
-        if let Some(branch) = &self.branch
-            && *branch != state.branch
-        {
-            check_branch_choice(branch, state.id, session, context)?;
+        match &self.branch {
+            None => session.require_branch(context)?,
+            Some(branch) if *branch == state.branch && !session.is_detached()? => {}
+            Some(branch) => {
+                check_branch_choice(branch, state.id, session, context)?;
+                session.check_replaced_branch(branch)?;
+            }
         }
         if let Some(merge) = &state.merge {
             load_merge_bases(&merge.parents, session, context)?;
         }
         let paths = session.to_tree_paths(&self.paths, context)?;
+        session.check_partial_commit(&paths, context)?;
         // With `--push`, a repeat always has work to do, so it needs no record to be told from a new command.
         let earlier = record.read_attempt()?;
         let is_repeatable = self.push || earlier.is_some();

@@ -79,6 +79,7 @@ impl Operation for LandRequest {
         check_branch_name(branch, session)?;
         check_message(self.message.as_deref())?;
         let start_time = Instant::now();
+        session.require_shared_head(context)?;
         let current_id = require_current_id(session, context)?;
         let state = session.get_tree_state(context)?;
         if let Some(merge) = &state.merge

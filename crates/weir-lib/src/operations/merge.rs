@@ -96,6 +96,7 @@ impl Operation for MergeRequest {
             ));
         }
         check_message(self.message.as_deref())?;
+        session.require_shared_head(context)?;
         if let Some(outcome) = find_pending_outcome(record, true, session, context)? {
             return self.build_result(outcome, None, &[], Instant::now(), session, context);
         }
@@ -220,6 +221,13 @@ impl Operation for AbortMergeRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<UncommittedResult> {
         let record = OperationRecord::locate(self, session.tree_root, context);
         let state = session.get_tree_state(context)?;
+        if state
+            .merge
+            .as_ref()
+            .is_some_and(|merge| !merge.is_made_by_git())
+        {
+            session.check_restored_paths(&[], context)?;
+        }
         // An earlier attempt may have aborted the merge, or may still be running.
         let has_found_merge = state.merge.is_some()
             || record

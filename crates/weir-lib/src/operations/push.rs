@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path};
 use weir_protocol::{LandingKind, LandingOutcome, LandingRequest};
 
+use super::branch::has_name_collision;
 use super::imported_tags::create_queued_tags;
 use super::{Access, Operation};
 use crate::leaf::WithoutMajority;
@@ -79,6 +80,12 @@ impl Operation for PushRequest {
         for record in records {
             record.remove_attempt()?;
         }
+        session
+            .require_no_private_changes(context)
+            .map_err(|error| {
+                let error = error.with_context("weir's commits are pushed, but git's are not");
+                error.with_detail("pushed", &result)
+            })?;
         Ok(result)
     }
 }
@@ -142,13 +149,12 @@ pub(super) fn push_and_land(
         } else if set.is_provisional() && !session.leaf.is_protected(&commit.branch, context)? {
             continue;
         } else if unresolvable_ids.contains(&commit.id) {
-            landings.push(LandingRecord {
-                source: commit.id,
-                branch: commit.branch,
-                landed: Some(false),
-                landing_id: None,
-                reason: Some("the hubs lacked its history when it was pushed".to_owned()),
-            });
+            let reason = "the hubs lacked its history when it was pushed";
+            landings.push(LandingRecord::from_refusal(
+                commit.id,
+                commit.branch,
+                reason,
+            ));
         } else {
             let kind = LandingKind::Delayed;
             landings.extend(land_pushed_commit(commit, kind, set, session, context)?);
@@ -171,6 +177,12 @@ pub(super) fn land_pushed_commit(
     context: &Context,
 ) -> ApiResult<Option<LandingRecord>> {
     let UnlandedCommit { branch, id: source } = commit;
+    if *set != UnlandedSet::of_imports(session)
+        && has_name_collision(source, &branch, session, context)?
+    {
+        let reason = "its new branch has the name of a protected one with other history";
+        return Ok(Some(LandingRecord::from_refusal(source, branch, reason)));
+    }
     let request = LandingRequest {
         source,
         branch: branch.clone(),
@@ -245,6 +257,16 @@ impl LandingRecord {
             landed,
             landing_id: None,
             reason: Some(reason),
+        }
+    }
+
+    fn from_refusal(source: Id, branch: String, reason: &str) -> Self {
+        Self {
+            source,
+            branch,
+            landed: Some(false),
+            landing_id: None,
+            reason: Some(reason.to_owned()),
         }
     }
 

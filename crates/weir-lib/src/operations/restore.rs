@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use super::{Access, Operation, build_usage_error};
-use crate::history::revision::wait_for_revision;
+use crate::history::revision::{CURRENT_REVISION, split_ancestor_suffix, wait_for_revision};
 use crate::{ApiResult, Context, LocalPath, Session};
 
 /// Discards the working tree's changes to paths, or takes them from another revision.
@@ -45,6 +45,13 @@ impl Operation for RestoreRequest {
             Some(text) => Some(wait_for_revision(text, session, context)?.id),
             None => None,
         };
+        if self
+            .revision
+            .as_deref()
+            .is_none_or(|text| split_ancestor_suffix(text).0 == CURRENT_REVISION)
+        {
+            session.check_restored_paths(&paths, context)?;
+        }
         let id = source_id.or(session.get_current_id(context)?);
         let file_count = session.use_tree(context, "Writing files", |tree, tree_context| {
             tree.restore(tree_context, &paths, source_id)

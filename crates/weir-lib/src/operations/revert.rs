@@ -55,6 +55,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
         check_message(self.message.as_deref())?;
+        session.require_shared_head(context)?;
         let record = &OperationRecord::locate(self, session.tree_root, context);
 
         // This comes first, so that if `REV` already means an earlier attempt's commit, that attempt's record exists.

@@ -24,6 +24,9 @@ pub struct StatusResult {
     pub id: Option<Id>,
     /// The branch of the next commit.
     pub branch: String,
+    /// Whether git has detached `HEAD`, so that a commit must name its branch.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub detached: bool,
     /// The uncommitted changes.
     pub changes: Vec<ChangeRecord>,
     /// The parents of the merge in progress, if there is one.
@@ -162,6 +165,7 @@ impl Operation for StatusRequest {
         Ok(StatusResult {
             id: state.id,
             branch: state.branch,
+            detached: session.is_detached().unwrap_or(false),
             changes: changes.iter().map(ChangeRecord::from).collect(),
             conflicts: conflicts.map(ConflictRecord::from).collect(),
             unresolved_conflicts: unresolved.iter().map(ConflictRecord::from).collect(),

@@ -17,7 +17,7 @@ use super::status::require_clean_tree;
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
 use crate::error::PathContext;
-use crate::history::revision::wait_for_revision;
+use crate::history::revision::{CURRENT_REVISION, split_ancestor_suffix, wait_for_revision};
 use crate::leaf::{Leaf, Session, create_git_directory, require_no_private_commits};
 use crate::text::format_count;
 use crate::tree_state::unlanded::{UnlandedSet, list_unlanded_commits};
@@ -206,7 +206,13 @@ fn add_worktree(
         check_mounting_is_permitted()?;
     }
     let id = match &request.revision {
-        Some(text) => Some(wait_for_revision(text, session, context)?.id),
+        Some(text) => {
+            // The tree's branch may be `main`, from which other tasks start.
+            if split_ancestor_suffix(text).0 == CURRENT_REVISION {
+                session.require_no_private_changes(context)?;
+            }
+            Some(wait_for_revision(text, session, context)?.id)
+        }
         None => find_start_revision(DEFAULT_BRANCH, session, context)?,
     };
     context.get_caller().check_new_directory(directory)?;
@@ -322,6 +328,7 @@ fn remove_worktree(
     check_nested_content(&root, &registry, may_discard)?;
     if !may_discard {
         require_no_private_commits(&session, context)?;
+        session.require_no_private_changes(context)?;
         require_clean_tree(
             &session,
             "commit them, or pass `--force` to discard them",

@@ -95,6 +95,7 @@ pub(crate) fn run_with_first_target<T>(
     context: &Context,
     send_request: impl FnOnce(Id) -> ApiResult<T>,
 ) -> ApiResult<T> {
+    session.check_named_revision(revision, context)?;
     let current_id = session.get_current_id(context)?;
     let attempt = record.read_attempt()?;
     let id = match attempt.filter(|attempt| !attempt.target_ids.is_empty()) {

@@ -57,7 +57,7 @@ pub struct PendingMerge {
 
 impl PendingMerge {
     /// Whether git made the merge, so that its result and its conflicts are unknown.
-    pub(crate) fn is_made_by_git(&self) -> bool {
+    pub fn is_made_by_git(&self) -> bool {
         self.files.is_none() && self.paths.is_empty() && self.conflicts.is_empty()
     }
 

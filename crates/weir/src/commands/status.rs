@@ -52,7 +52,11 @@ fn format_tree_status(status: &StatusResult) -> String {
         || "with no commit checked out".to_owned(),
         |id| format!("at {id:.12}"),
     );
-    let mut text = format!("On {}, {position}.\n", escape_text(&status.branch));
+    let mut text = if status.detached {
+        format!("On no branch, {position}: git has detached HEAD.\n")
+    } else {
+        format!("On {}, {position}.\n", escape_text(&status.branch))
+    };
     for commit in &status.unlanded {
         let _ = writeln!(
             text,

@@ -124,6 +124,7 @@ fn ignored_file_is_committed_while_git_tracks_it() {
         notices.contains("weir ignores: staged.private."),
         "{notices}"
     );
+    alice.run_git("reset --soft HEAD~1");
     // Each of these replaces the index.
     alice.run_json(&["checkout", "--new-branch", "renamed"]);
     alice.run_git("status");
