@@ -19,6 +19,7 @@ mod other_repositories;
 mod reads;
 mod settings;
 mod submodules;
+mod twin;
 mod writes;
 
 use std::process::Command;
