@@ -1106,9 +1106,9 @@ components:
         awaited_hubs: { type: array, items: { type: string }, description: The hubs that it needs before it can vote. }
         has_reached_bound: { type: boolean, description: Whether it has caught up since its start. }
         needs_rebuild: { type: boolean, description: Whether too many voters have lost their logs. }
-        lineage: { type: array, items: { type: array, items: { type: integer } }, description: Each epoch of its history with its greatest known log index. }
-        min_epoch: { type: integer, description: The least epoch that the last `weir cluster rebuild` allows. }
-        diverged_hubs: { type: array, items: { type: string }, description: The peers whose group has another history of landings. }
+        needs_bootstrap: { type: boolean, description: "Whether no hub has a tip log, so that the hubs wait for `weir cluster bootstrap`." }
+        lineage: { type: array, items: { type: array, items: { type: integer } }, description: The epoch and log index of its newest stored branch record. It is empty if there is none. }
+        min_epoch: { type: integer, description: The least epoch that the last `weir cluster bootstrap` or `rebuild` allows. }
         flush_error: { type: [string, "null"], description: Why it cannot write its tip log. }
 
     Peer:

@@ -22,9 +22,10 @@ use weir_store::disk::FileDisk;
 use weir_store::{IntactFrames, LogPosition, StoreStatus, VerifyReport, verify_log};
 use weir_sync::{Request, TransferMeter};
 
+use super::backup_epoch::{Baseline, get_hub_epoch};
 use super::backup_pull::{
-    PROGRESS_INTERVAL, find_serving_hubs, pull_while_progressing, retry_while_unavailable,
-    update_backup,
+    PROGRESS_INTERVAL, find_serving_hubs, open_backup, pull_while_progressing,
+    retry_while_unavailable, update_backup,
 };
 use super::directory::{is_present, wait_for_directory_lock};
 use super::hub::HubArguments;
@@ -69,6 +70,9 @@ pub enum BackupCommand {
         /// The backup's directory
         #[arg(value_name = "DIR")]
         backup_directory: PathBuf,
+        /// Update the backup from the later epoch N, which a rebuild or restore has started; saves its tips first
+        #[arg(long, value_name = "N")]
+        accept_epoch: Option<u64>,
     },
     /// Copy a backup into the empty data directory of a stopped hub, and verify it; a repeat continues
     Restore {
@@ -88,9 +92,15 @@ pub(super) fn run_backup_command(
         BackupCommand::Create {
             client_config,
             backup_directory,
+            accept_epoch,
         } => {
             let config = ClientConfig::load(&context.resolve_path(&client_config))?;
-            create_backup(config, &context.resolve_path(&backup_directory), context)
+            create_backup(
+                config,
+                &context.resolve_path(&backup_directory),
+                accept_epoch,
+                context,
+            )
         }
         BackupCommand::Restore {
             backup_directory,
@@ -102,10 +112,11 @@ pub(super) fn run_backup_command(
 fn create_backup(
     mut config: ClientConfig,
     directory: &Path,
+    accepted_epoch: Option<u64>,
     context: &CommandContext,
 ) -> ApiResult<()> {
     config.token = context.environment.token.clone().unwrap_or(config.token);
-    retry_while_unavailable(context, || find_serving_hubs(&config, &config.hubs))?;
+    let statuses = retry_while_unavailable(context, || find_serving_hubs(&config, &config.hubs))?;
     let _lock = wait_for_directory_lock(directory, context)?;
     if is_present(&directory.join(LEAF_CONFIG_FILE))? {
         check_repository(directory, &config.repository)?;
@@ -122,6 +133,12 @@ fn create_backup(
         scope: ScopeConfig::default(),
         ..config
     };
+    if let Some(epoch) = accepted_epoch
+        && let Some(leaf) = open_backup(directory, &config)?
+    {
+        let hub_epoch = statuses.iter().map(get_hub_epoch).max().unwrap_or(0);
+        Baseline::accept_epoch(directory, leaf.store(), epoch, hub_epoch)?;
+    }
     let run_update =
         || retry_while_unavailable(context, || update_backup(directory, &config, context));
     let mut backup = run_update()?;
@@ -137,6 +154,7 @@ fn create_backup(
     let mut document = json!(VisibleSummary::from(&store_status));
     document["log_bytes"] = json!(store_status.log_bytes);
     document["log_position"] = json!(store_status.durable_position);
+    document["epoch"] = json!(backup.epoch);
     document["hubs"] = json!(hub_names);
     document["time"] = json!(format!("{:.0}", jiff::Timestamp::now()));
     write_private_file(
@@ -266,7 +284,6 @@ fn restore_backup(directory: &Path, hub: &HubArguments, context: &CommandContext
         (summary.visible_count, summary.deferred_count) =
             (report.visible_count, report.deferred_count);
     }
-    StoreCopy::mark_restored(destination)?;
     copy.finish()?;
     let document = json!({
         "data_directory": escape_local_path(destination),
@@ -276,7 +293,8 @@ fn restore_backup(directory: &Path, hub: &HubArguments, context: &CommandContext
     context.print_result(&document, || {
         let manifests = format_count(summary.visible_count, "manifest");
         format!(
-            "Restored {manifests} to {}. Start the hub; it gets the rest from its peers.",
+            "Restored {manifests} to {}. Start the hub; it gets the rest from its peers. If every hub was lost, then run \
+             `weir cluster bootstrap`.",
             destination.display()
         )
     })

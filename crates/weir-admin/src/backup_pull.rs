@@ -5,23 +5,19 @@ use std::path::Path;
 use std::time::Duration;
 
 use weir_console::context::CommandContext;
-use weir_format::codec::Reader;
 use weir_format::{Id, Kind, Pusher, Reference, VersionVector};
 use weir_lib::progress::{Progress, ProgressDeadline};
 use weir_lib::secrets::{IGNORE_FILE, exclude_from_commits};
 use weir_lib::{ApiError, ApiResult, ErrorCode, HubClient};
-use weir_node::{
-    ClientConfig, Connectivity, IoContext, LEAF_CONFIG_FILE, LeafHandle, NodeError, WireClient,
-    write_private_file,
-};
-use weir_protocol::{BranchRecord, BranchState};
+use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, LeafHandle, NodeError, WireClient};
+use weir_protocol::BranchState;
 use weir_store::{Store, StoreError, StoreStatus};
 use weir_sync::{
-    AdminChange, HubAddress, NodeState, PeerStatus, Request, Status, continues_records,
-    list_shown_records, list_stored_tags, load_membership, read_hidden_tags_record,
+    AdminChange, HubAddress, NodeState, PeerStatus, Request, Status, list_shown_records,
+    list_stored_tags, load_membership, read_hidden_tags_record,
 };
 
-use super::backup_descent::descends_from_records;
+use super::backup_epoch::{Baseline, get_hub_epoch};
 use super::directory::is_present;
 use super::membership::{call_hub_while_reachable, may_hold_last_copy};
 use super::status::{PROBE_TIMEOUT, map_hubs};
@@ -32,15 +28,11 @@ pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_ROUND_COUNT: usize = 10;
 const MAX_ATTEMPT_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The backup's vector as of the last update from hubs that had given up some of its batches, as a rebuild does.
-const WAIVED_VECTOR_FILE: &str = "waived-vector";
-
-/// The tips, policies and ledgers of a store, and the part of its vector that the hubs must have.
-type History = (Vec<BranchRecord>, VersionVector);
 
 /// A backup that no leaf has open.
 pub(super) struct UpdatedBackup {
     pub status: StoreStatus,
+    pub epoch: u64,
     /// The hubs that answered a pull.
     pub hub_names: Vec<String>,
 }
@@ -70,10 +62,14 @@ pub(super) fn update_backup(
     config: &ClientConfig,
     context: &CommandContext,
 ) -> ApiResult<UpdatedBackup> {
-    let history = read_history(directory, config)?;
+    let baseline = match open_backup(directory, config)? {
+        Some(leaf) => Baseline::update(directory, leaf.store())?,
+        None => Baseline::default(),
+    };
     let mut earlier_targets = BTreeSet::new();
     for _ in 0..MAX_ROUND_COUNT {
-        let (hub_names, known_hubs) = pull_from_serving_hubs(directory, config, &history, context)?;
+        let (hub_names, known_hubs) =
+            pull_from_serving_hubs(directory, config, &baseline, context)?;
         // A read-only store could not discard an index that these reads find damaged.
         let leaf = LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?;
         let round_result = check_absent_hubs(leaf.store(), config, &known_hubs, &hub_names);
@@ -85,12 +81,21 @@ pub(super) fn update_backup(
             leaf.begin_request(Request::ShowHiddenTags)
                 .wait(context.get_timeout())?;
         }
+        let epoch = Baseline::update(directory, leaf.store())?.epoch;
+        // The hubs may have started a group between their status and the pull.
+        for record in list_shown_records(leaf.store())? {
+            baseline.check_epoch(record.position.epoch)?;
+        }
         drop(leaf);
         round_result?;
         if has_targets {
             let leaf = LeafHandle::open_read_only(directory, Some(&config.token))?;
             let status = leaf.store().get_status();
-            return Ok(UpdatedBackup { status, hub_names });
+            return Ok(UpdatedBackup {
+                status,
+                epoch,
+                hub_names,
+            });
         }
         earlier_targets = targets;
     }
@@ -98,37 +103,19 @@ pub(super) fn update_backup(
     Err(ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again"))
 }
 
-/// Reads the backup in `directory`, which may be new.
-fn read_history(directory: &Path, config: &ClientConfig) -> ApiResult<History> {
+/// Opens the backup in `directory`, unless it is new.
+pub(super) fn open_backup(
+    directory: &Path,
+    config: &ClientConfig,
+) -> ApiResult<Option<LeafHandle>> {
     if !is_present(&directory.join(LEAF_CONFIG_FILE))? {
-        return Ok(History::default());
+        return Ok(None);
     }
-    let leaf = LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?;
-    let waived = read_waived_vector(directory)?;
-    let vector = leaf.store().get_vector().get_changes_since(&waived);
-    Ok((list_shown_records(leaf.store())?, vector))
-}
-
-/// A file that is absent or damaged waives nothing.
-fn read_waived_vector(directory: &Path) -> ApiResult<VersionVector> {
-    let path = directory.join(WAIVED_VECTOR_FILE);
-    if !is_present(&path)? {
-        return Ok(VersionVector::default());
-    }
-    let content = std::fs::read(&path).with_operation(|| format!("read {}", path.display()))?;
-    let mut reader = Reader::new(&content);
-    let vector = VersionVector::read_from(&mut reader).ok();
-    Ok(vector.filter(|_| reader.is_empty()).unwrap_or_default())
-}
-
-/// Makes later updates accept hubs that lack batches of `vector`.
-fn waive_batches(directory: &Path, vector: &VersionVector) -> ApiResult<()> {
-    let (mut waived, mut content) = (read_waived_vector(directory)?, Vec::new());
-    if waived.merge(vector) {
-        waived.write_to(&mut content);
-        write_private_file(&directory.join(WAIVED_VECTOR_FILE), &content)?;
-    }
-    Ok(())
+    Ok(Some(LeafHandle::open(
+        directory,
+        Connectivity::Offline,
+        Some(&config.token),
+    )?))
 }
 
 /// An acknowledged push is on two hubs, which need not include any given one, so this pulls from each, including
@@ -136,11 +123,12 @@ fn waive_batches(directory: &Path, vector: &VersionVector) -> ApiResult<()> {
 fn pull_from_serving_hubs(
     directory: &Path,
     config: &ClientConfig,
-    (records, vector): &History,
+    baseline: &Baseline,
     context: &CommandContext,
 ) -> ApiResult<(Vec<String>, Vec<HubAddress>)> {
     let mut pending_hubs = find_serving_hubs(config, &config.hubs)?;
     let mut asked_hubs = config.hubs.clone();
+    let vector = &baseline.vector;
     let (mut pulled_names, mut refused_name) = (Vec::new(), None);
     let (mut serving_count, mut has_pulled) = (0, false);
     // The hubs that lack batches of the backup come last, when `merged_vector` has those of every hub.
@@ -152,14 +140,9 @@ fn pull_from_serving_hubs(
         } else {
             pending_hubs.remove(0)
         };
-        let Status {
-            name,
-            peers,
-            consensus,
-            ..
-        } = status.clone();
+        baseline.check_epoch(get_hub_epoch(&status))?;
+        let Status { name, peers, .. } = status.clone();
         serving_count += usize::from(!is_incomplete);
-        let group = consensus.unwrap_or_default();
         let leaf_config = ClientConfig {
             token: String::new(),
             preferred_hub: Some(name.clone()),
@@ -172,31 +155,23 @@ fn pull_from_serving_hubs(
         let timeout = context.get_timeout();
         // It is `None` if the hub has failed since it reported its status.
         let can_pull = if is_incomplete {
-            if continues_records(&group, &merged_vector, records, vector)
+            if merged_vector.includes(vector)
                 || are_missing_batches_client_pushes(directory, config, &merged_vector, vector)?
             {
                 call_hub_while_reachable(config, hub, timeout, async |client| {
-                    preserves_records(client, &status, records).await
+                    preserves_records(client, &status, baseline).await
                 })?
             } else {
                 Some(false)
             }
-        } else if let Some((is_descendant, hub_vector)) =
-            call_hub_while_reachable(config, hub, timeout, async |client| {
-                let is_descendant = descends_from_records(client, &group, records).await?;
-                Ok((is_descendant, client.fetch_vector().await?))
-            })?
-        {
-            merged_vector.merge(&hub_vector);
-            let is_continued =
-                is_descendant && continues_records(&group, &hub_vector, records, vector);
-            // The pull brings records of the hub's group, after which nothing else shows that a rebuild came between.
-            if is_continued && !hub_vector.includes(vector) {
-                waive_batches(directory, vector)?;
-            }
-            Some(is_continued)
         } else {
-            None
+            call_hub_while_reachable(config, hub, timeout, async |client| {
+                client.fetch_vector().await
+            })?
+            .map(|hub_vector| {
+                merged_vector.merge(&hub_vector);
+                hub_vector.includes(vector)
+            })
         };
         let mut new_hubs = Vec::new();
         if can_pull.is_none() {
@@ -241,7 +216,7 @@ fn pull_from_serving_hubs(
             ));
         }
         return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
-            "if the hubs have lost landings, stop and empty every hub, and restore this backup; to keep them as they are, use a new directory, or first run `weir cluster rebuild --force`",
+            "if the hubs have lost landings, stop and empty every hub, and restore this backup; to keep them as they are, use a new directory, or run `weir cluster rebuild --force` and accept its epoch",
         ));
     }
     Ok((pulled_names, asked_hubs))
@@ -281,30 +256,30 @@ fn are_missing_batches_client_pushes(
     Ok(true)
 }
 
-/// Whether the hub of `client` and `status` is in the group of `records`, and has the tip or page of each or is too far
+/// Whether the hub of `client` and `status` is in the epoch of `baseline`, and has the tip or page of each record or is too far
 /// behind to replace it. In a partition, this tells a hub that only lacks pushes from one that was rolled back.
 async fn preserves_records(
     client: &mut WireClient,
     status: &Status,
-    records: &[BranchRecord],
+    baseline: &Baseline,
 ) -> Result<bool, NodeError> {
     let group = status.consensus.clone().unwrap_or_default();
-    let Some(&(epoch, index)) = group.lineage.last() else {
-        return Ok(false);
-    };
-    if records.iter().map(|record| record.position.epoch).max() != Some(epoch) {
+    if get_hub_epoch(status) != baseline.epoch {
         return Ok(false);
     }
-    for record in records {
+    let stored_index = match group.newest_record.last() {
+        Some(&(epoch, index)) if epoch == baseline.epoch => index,
+        _ => 0,
+    };
+    for record in &baseline.records {
         let reference = match record.state {
             BranchState::Tip(id) => Reference::manifest(id),
             BranchState::Ledger(head) => Reference::ledger_page(head.id),
             BranchState::Unprotected | BranchState::AwaitingFirstTip => continue,
         };
         // With a leader, the hub could pass the record's index during the pull.
-        let is_behind = group.leader.is_none()
-            && record.position.epoch == epoch
-            && index.max(group.commit_index) < record.position.index;
+        let is_behind =
+            group.leader.is_none() && stored_index.max(group.commit_index) < record.position.index;
         if !is_behind && !client.has_artifact(reference).await? {
             return Ok(false);
         }

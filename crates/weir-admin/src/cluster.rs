@@ -13,7 +13,8 @@ use weir_lib::progress::Progress;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_sync::{HubAddress, NodeState};
 
-use super::consensus::{rebuild_group, wait_for_leader, wait_until_stable};
+use super::bootstrap::{bootstrap_group, bootstrap_local_group, rebuild_group};
+use super::consensus::{wait_for_leader, wait_until_stable};
 use super::directory::{ClusterDirectory, DirectoryOption};
 use super::process::{LocalHub, POLL_INTERVAL, find_free_addresses, stop_hub_processes};
 use super::reconfigure::{NewHub, Reconfiguration, parse_new_hub};
@@ -36,6 +37,8 @@ pub enum ClusterCommand {
         #[arg(long = "hubs", value_name = "N", value_parser = parse_hub_count)]
         hub_count: Option<usize>,
     },
+    /// Start a new or restored cluster once all its hubs run; never replaces voters that exist
+    Bootstrap(DirectoryOption),
     /// Show the state of each hub, and the leader that orders landings
     Status(DirectoryOption),
     /// Wait until every hub serves and has caught up with a leader, so that any one may be restarted
@@ -160,6 +163,9 @@ pub(super) fn run_cluster_command(
             &ClusterDirectory::open(&directory.resolve(context))?,
             context,
         )?,
+        ClusterCommand::Bootstrap(directory) => {
+            bootstrap_group(&directory.resolve(context), context)?
+        }
         ClusterCommand::Rebuild { directory, force } => {
             rebuild_group(&directory.resolve(context), force, context)?
         }
@@ -206,10 +212,11 @@ fn run_init(
         &json!({ "hubs": hubs, "client_config": client_config }),
         || {
             format!(
-                "Wrote the cluster's files to {}.\n\
+                "Wrote the cluster's files to {0}.\n\
              NAME.toml    copy to that hub's machine, and run `weir hub --config NAME.toml`\n\
              client.toml  give to agents, for `weir clone`\n\
-             admin.toml   the root keys; keep it secret, and keep a copy",
+             admin.toml   the root keys; keep it secret, and keep a copy\n\
+             Once every hub runs: weir cluster bootstrap --directory {0}",
                 path.display()
             )
         },
@@ -234,7 +241,8 @@ pub(crate) fn start_local_cluster(
             "omit `--hubs`; `weir cluster add-hub` and `remove-hub` change the number",
         ));
     }
-    let local_hubs = spawn_stopped_hubs(&cluster, cluster.get_hubs())?;
+    let mut local_hubs = spawn_stopped_hubs(&cluster, cluster.get_hubs())?;
+    bootstrap_local_group(&cluster, &mut local_hubs, context)?;
     wait_until_serving(&cluster, cluster.get_hubs(), local_hubs, context)?;
     wait_for_leader(&cluster, context)
 }
@@ -264,20 +272,10 @@ fn open_or_create_cluster(
             // A concurrent command created it first.
             Err(error)
                 if error.code == ErrorCode::AlreadyExists && ClusterDirectory::exists(path)? => {}
-            result => return result.and_then(write_first_positions),
+            result => return result,
         }
     }
     ClusterDirectory::open_locked(path, context)?.finish_creation()
-}
-
-/// Gives each hub an empty position file, which spares it the wait for hubs that its configuration lacks.
-fn write_first_positions(cluster: ClusterDirectory) -> ApiResult<ClusterDirectory> {
-    for hub in cluster.get_hubs() {
-        if let Some(config) = cluster.load_hub_config(&hub.name)? {
-            weir_node::write_private_file(&config.position_file, b"")?;
-        }
-    }
-    Ok(cluster)
 }
 
 /// Starts those of `hubs` that have no process. All must be loopback hubs.
@@ -377,9 +375,11 @@ pub(super) fn wait_until_serving(
     }
 }
 
-/// Returns the error of a wait for the hubs. `message` has their reports, which name a rebuild if they wait for one.
+/// Returns the error of a wait for the hubs. `message` has their reports, which name the command that they wait for, if any.
 pub(super) fn create_timeout_error(message: String) -> ApiError {
-    let hint = if message.contains("`weir cluster rebuild") {
+    let hint = if message.contains("`weir cluster rebuild")
+        || message.contains("`weir cluster bootstrap")
+    {
         "waiting may not suffice: start the missing hubs, or take a step that the message names"
     } else {
         CONTINUE_HINT

@@ -1,7 +1,6 @@
-//! Administration of the group that orders landings: waiting for it, asking its leader, and rebuilding it.
+//! Administration of the group that orders landings: waiting for it, asking its leader, and removing a voter.
 
 use std::cell::RefCell;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use weir_consensus::{ConsensusStatus, MIN_VOTER_COUNT, Role};
@@ -9,11 +8,11 @@ use weir_console::context::CommandContext;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::NodeError;
 use weir_protocol::{BranchRequest, BranchResponse};
-use weir_sync::{AdminChange, HubAddress, Membership, NodeState};
+use weir_sync::{HubAddress, Membership, NodeState};
 
 use super::cluster::create_timeout_error;
 use super::directory::ClusterDirectory;
-use super::membership::{ClusterView, call_any_hub, publish_changes};
+use super::membership::call_any_hub;
 use super::sole_copies::SoleCopyTracker;
 use super::status::{ClusterStatus, HubReport, HubState};
 
@@ -32,8 +31,6 @@ pub(super) enum VoterRemoval {
     Commit,
     /// The hub is revoked at once, which waives its report (I12).
     Revoke,
-    /// The hub is revoked and the group is rebuilt, because another hub has lost data too.
-    Rebuild,
 }
 
 /// Calls `collect_status` until `condition` holds or `timeout` has passed, and returns the last status.
@@ -117,7 +114,10 @@ pub(super) fn ask_leader(
     })
 }
 
-fn has_majority(cluster: &ClusterDirectory, context: &CommandContext) -> ApiResult<bool> {
+pub(super) fn has_majority(
+    cluster: &ClusterDirectory,
+    context: &CommandContext,
+) -> ApiResult<bool> {
     match ask_leader(
         cluster,
         cluster.get_hubs(),
@@ -158,7 +158,10 @@ pub(super) fn plan_voter_removal(
     }
     let mut awaited_peers = status.hubs.iter().flat_map(|hub| &hub.awaited_peers);
     if force && awaited_peers.any(|peer| peer == name) {
-        return Ok(VoterRemoval::Rebuild);
+        context.print_notice(
+            "Another hub may have lost data too. If it has, run `weir cluster rebuild --force` once the hubs serve",
+        );
+        return Ok(VoterRemoval::Revoke);
     }
     // Two voters can commit nothing without both, so one that knows itself intact replaces a revoked one alone.
     let is_intact_voter_of_two = |group: &ConsensusStatus| {
@@ -232,60 +235,4 @@ fn is_required_reporter(group: &ConsensusStatus, name: &str) -> bool {
         .required_reporters
         .iter()
         .any(|reporter| reporter == name)
-}
-
-/// Returns the `min_epoch` of a rebuild: a later one than any hub knows.
-pub(super) fn choose_rebuild_epoch(
-    cluster: &ClusterDirectory,
-    membership: &Membership,
-) -> ApiResult<u64> {
-    let status = ClusterStatus::collect(cluster)?;
-    if !status.consensus.diverged_hubs.is_empty() {
-        let message = format!(
-            "a rebuild would drop the earlier of two histories: {}",
-            status.consensus.describe_outage()
-        );
-        return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
-            "stop the hubs of the history to give up, and start them with empty data directories",
-        ));
-    }
-    let known_epochs = status.list_groups().map(|group| group.known_epoch);
-    let known_epoch = known_epochs.fold(membership.get_min_epoch(), u64::max);
-    let unix_milliseconds = jiff::Timestamp::now().as_millisecond().unsigned_abs();
-    Ok(unix_milliseconds.max(known_epoch + 1))
-}
-
-/// `weir cluster rebuild`. Without `force` it leaves a group that has a majority alone, so it can be repeated.
-pub(super) fn rebuild_group(
-    path: &Path,
-    force: bool,
-    context: &CommandContext,
-) -> ApiResult<ClusterStatus> {
-    let cluster = ClusterDirectory::open_locked(path, context)?;
-    let view = ClusterView::fetch(&cluster)?;
-    if !force && has_majority(&cluster, context)? {
-        context.print_notice("The voters have a leader, so nothing was rebuilt");
-        return ClusterStatus::collect(&cluster);
-    }
-    // Hubs that have lost their disks may not know of those that were added later.
-    let mut membership = Membership::new(cluster.get_hubs(), &[]);
-    membership.merge(&view.membership);
-    let mut peers = membership.list_peers();
-    if let Some(absent) = peers.find(|peer| !view.states.contains_key(&peer.name)) {
-        let name = absent.name;
-        let message = format!("{name} does not answer, and may hold landings that the others lack");
-        return Err(
-            ApiError::new(ErrorCode::Unavailable, message).with_hint(format!(
-                "start it; if it is lost permanently, run `weir cluster remove-hub {name} --force`"
-            )),
-        );
-    }
-    let min_epoch = choose_rebuild_epoch(&cluster, &view.membership)?;
-    publish_changes(
-        &cluster,
-        &cluster.list_members(&view.membership),
-        &[AdminChange::RebuildGroup { min_epoch }],
-        context,
-    )?;
-    wait_until_stable(&cluster, context)
 }

@@ -161,10 +161,9 @@ impl ClusterDirectory {
     pub(crate) fn finish_creation(self) -> ApiResult<Self> {
         let marker_path = self.path.join(INCOMPLETE_FILE);
         if is_present(&marker_path)? {
-            let creation_time = jiff::Timestamp::now().as_second().unsigned_abs();
             for hub in self.get_hubs() {
                 if !is_present(&self.get_hub_config_path(&hub.name))? {
-                    self.write_hub_config(&hub.name, self.get_hubs(), Some(creation_time))?;
+                    self.write_hub_config(&hub.name, self.get_hubs())?;
                 }
             }
             remove_file_durably(&marker_path)?;
@@ -200,21 +199,12 @@ impl ClusterDirectory {
     }
 
     /// Issues a key to the hub `name`, one of `members`, and writes its configuration.
-    pub(crate) fn write_hub_config(
-        &self,
-        name: &str,
-        members: &[HubAddress],
-        creation_time: Option<u64>,
-    ) -> ApiResult<()> {
+    pub(crate) fn write_hub_config(&self, name: &str, members: &[HubAddress]) -> ApiResult<()> {
         let path = self.get_hub_config_path(name);
         check_secret_path(&path)?;
         let mut admin = self.admin.clone();
         admin.client.hubs = members.to_vec();
-        let config = HubConfig {
-            creation_time,
-            ..generate_hub_config(&admin, name)?
-        };
-        Ok(config.save(&path)?)
+        Ok(generate_hub_config(&admin, name)?.save(&path)?)
     }
 
     /// Replaces the result of [`ClusterDirectory::get_hubs`].

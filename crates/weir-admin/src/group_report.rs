@@ -19,9 +19,8 @@ pub(crate) struct GroupReport {
     pub awaited_hubs: BTreeSet<String>,
     /// Whether only `weir cluster rebuild` can bring a leader back.
     pub needs_rebuild: bool,
-    /// The hubs that refuse each other, because they have two histories of landings.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub diverged_hubs: BTreeSet<String>,
+    /// Whether no hub has a tip log, so that the hubs wait for `weir cluster bootstrap`.
+    pub needs_bootstrap: bool,
     /// The landings of about the last minute, through all hubs.
     pub landings_per_second: f64,
     /// An upper bound of their p99 latency on the slowest hub.
@@ -45,12 +44,7 @@ impl GroupReport {
         let followers = groups().filter(|group| {
             matches!(group.role, Role::Leader | Role::Follower) && group.leader == newest.leader
         });
-        let diverged_hubs: BTreeSet<_> = groups()
-            .flat_map(|group| group.diverged_hubs.clone())
-            .collect();
-        let has_leader = diverged_hubs.is_empty()
-            && newest.role == Role::Leader
-            && 2 * followers.count() > newest.voters.len();
+        let has_leader = newest.role == Role::Leader && 2 * followers.count() > newest.voters.len();
         let landings = hubs.iter().map(|hub| hub.recent_landings);
         Self {
             leader: if has_leader {
@@ -65,7 +59,7 @@ impl GroupReport {
                 .flat_map(|group| group.awaited_hubs.clone())
                 .collect(),
             needs_rebuild: !has_leader && groups().any(|group| group.needs_rebuild),
-            diverged_hubs,
+            needs_bootstrap: newest.epoch == 0 && groups().any(|group| group.needs_bootstrap),
             landings_per_second: landings.clone().map(|recent| recent.per_second).sum(),
             landing_p99_seconds: landings
                 .filter_map(|recent| recent.p99_seconds)
@@ -75,11 +69,10 @@ impl GroupReport {
 
     /// Says why there is no leader.
     pub(super) fn describe_outage(&self) -> String {
-        let cause = if !self.diverged_hubs.is_empty() {
-            let names = Vec::from_iter(self.diverged_hubs.iter().map(String::as_str));
-            format!("{} have two histories of landings", names.join(", "))
+        let cause = if self.needs_bootstrap {
+            "no hub has a tip log; run `weir cluster bootstrap`, after `weir backup restore` if every hub has lost its disk".to_owned()
         } else if self.needs_rebuild {
-            "too many voters have lost their logs; run `weir cluster rebuild`, or restore a backup if every hub has lost its disk".to_owned()
+            "too many voters have lost their logs; run `weir cluster rebuild`".to_owned()
         } else if !self.awaited_hubs.is_empty() {
             let names = Vec::from_iter(self.awaited_hubs.iter().map(String::as_str));
             format!("the hubs wait for {}", names.join(", "))

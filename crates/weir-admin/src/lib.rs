@@ -3,8 +3,9 @@
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
 mod backup;
-mod backup_descent;
+mod backup_epoch;
 mod backup_pull;
+mod bootstrap;
 mod cluster;
 mod consensus;
 mod directory;

@@ -14,8 +14,7 @@ use weir_sync::{AdminChange, HubAddress, NodeState, Removal};
 
 use super::cluster::{parse_hub, spawn_stopped_hubs, stop_hubs, wait_until_serving};
 use super::consensus::{
-    VoterRemoval, choose_rebuild_epoch, plan_voter_removal, wait_for_leader,
-    wait_until_voter_removed,
+    VoterRemoval, plan_voter_removal, wait_for_leader, wait_until_voter_removed,
 };
 use super::directory::{ClusterDirectory, check_file_name, is_present};
 use super::drain::{publish_removal, wait_until_drained, wait_until_replicated};
@@ -162,7 +161,7 @@ impl Reconfiguration {
         if !is_listed || is_present(&path)? {
             return Ok(None);
         }
-        cluster.write_hub_config(name, cluster.get_hubs(), None)?;
+        cluster.write_hub_config(name, cluster.get_hubs())?;
         Ok(Some(path))
     }
 
@@ -218,11 +217,6 @@ impl Reconfiguration {
         if voter_removal != VoterRemoval::Commit {
             changes.extend(make_removal(Removal::Revoked));
         }
-        if voter_removal == VoterRemoval::Rebuild {
-            context.print_notice("Another hub may have lost data too, so the voters are rebuilt");
-            let min_epoch = choose_rebuild_epoch(cluster, &view.membership)?;
-            changes.push(AdminChange::RebuildAfterRemoval { min_epoch });
-        }
         // A draining hub stays listed, so that `cluster status` shows it and a repeated command finds it.
         let listed_hubs: Vec<_> = draining.iter().chain(&members).cloned().collect();
         let mut other_draining_hubs = cluster.get_hubs().to_vec();
@@ -237,7 +231,7 @@ impl Reconfiguration {
         validate_hubs(&saved_hubs)?;
 
         if let Some(hub) = added.as_ref().filter(|hub| !has_config(cluster, hub)) {
-            cluster.write_hub_config(&hub.name, &members, None)?;
+            cluster.write_hub_config(&hub.name, &members)?;
         }
         if draining.is_none() {
             stop_hubs(cluster, removed.as_slice())?;

@@ -7,14 +7,13 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, lchown};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::SystemTime;
 
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{IoContext, TIP_LOG_DIRECTORY};
-use weir_os::files::create_directory;
 use weir_os::threads::map_on_threads;
 use weir_store::disk::{Disk, FileDisk};
 use weir_store::{END_MARKER_NAME, INCOMPLETE_RESTORE_NAME, IntactFrames};
@@ -151,17 +150,6 @@ impl StoreCopy {
         file.sync_all()?;
         file.set_modified(modification_time)?;
         Ok(frames)
-    }
-
-    /// Lets the hubs rebuild their consensus group from the copy's tips, if none of them has a tip log.
-    pub(super) fn mark_restored(destination: &Path) -> io::Result<()> {
-        let directory = destination.join(TIP_LOG_DIRECTORY);
-        create_directory(&directory, 0o700)?;
-        if rustix::process::geteuid().is_root() {
-            let owner = fs::metadata(destination)?;
-            lchown(&directory, Some(owner.uid()), Some(owner.gid()))?;
-        }
-        weir_consensus::mark_restored(&FileDisk::open(directory)?)
     }
 
     /// Lets a node open the copy.

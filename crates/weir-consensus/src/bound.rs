@@ -21,6 +21,8 @@ pub(crate) enum Blocker {
     AwaitedHubs(BTreeSet<String>),
     /// Committed entries may be lost, so an operator must rebuild the group.
     LostEntries,
+    /// No member knows of any group, and no operator has started one.
+    NoBootstrap,
 }
 
 /// Returns the highest term and last entry of the hub `name`, whose state is `own_report`, and of every other voter.

@@ -60,7 +60,6 @@ impl Consensus {
                 options,
                 membership: Membership::default(),
                 now,
-                unix_time: 0,
                 is_serving: false,
                 has_recovered: false,
                 has_flush_error: false,
@@ -84,7 +83,6 @@ impl Consensus {
         };
         match loaded_log {
             LoadedLog::Absent => {}
-            LoadedLog::Restored => consensus.joiner.is_restored = true,
             LoadedLog::Invalid(error) => consensus.outputs.push(Output::make_warning(format!(
                 "{LOG_FILE_NAME} is unusable, so this hub joins under a new Raft id: {error}"
             ))),
@@ -120,11 +118,6 @@ impl Consensus {
     /// Says since when a flush of the hub's store has been running or failing, if one has. Call it before each poll.
     pub fn set_store_flush_start_time(&mut self, now: Time, start_time: Option<Time>) {
         self.environment.store_flushes.update(now, start_time);
-    }
-
-    /// Sets the wall clock, in seconds since the Unix epoch. It only decides the epoch of a new group.
-    pub fn set_unix_time(&mut self, unix_time: u64) {
-        self.environment.unix_time = unix_time;
     }
 
     /// Applies the `payload` of an [`Output::Send`] of the hub `from`. Call it in every state of the hub.
@@ -173,6 +166,11 @@ impl Consensus {
     pub fn handle_connect(&mut self, peer: &str) {
         self.environment.exit_times.remove(peer);
         self.environment.connected_peers.insert(peer.to_owned());
+        // A hub without a log may need this peer's report before it serves.
+        if self.replica.is_none() {
+            self.probe_time = self.environment.now;
+            self.needs_poll = true;
+        }
     }
 
     /// Applies the result of the job in the last [`Output::Flush`]. A failed flush is retried.
@@ -242,6 +240,23 @@ impl Consensus {
     /// Returns the epoch of the hub's log, if it has one.
     pub fn get_epoch(&self) -> Option<u64> {
         Some(self.replica.as_ref()?.node.get_epoch())
+    }
+
+    /// Whether this hub or a peer has a log, or an operator's command lets the members form a group.
+    pub fn is_group_started(&self, host: &dyn Host) -> bool {
+        let Environment {
+            options,
+            membership,
+            ..
+        } = &self.environment;
+        self.replica.is_some()
+            || find_blocker(
+                &options.name,
+                &self.make_report(host, false),
+                &self.reports,
+                membership,
+            )
+            .is_none()
     }
 
     /// Returns the name of the leader, which may be this hub, if the hub is in contact with one.
@@ -344,6 +359,11 @@ impl Consensus {
                     .is_some_and(|report| report.probe_time > min_probe_time)
         };
         status.needs_rebuild = self.suspects_loss() && membership.list_peers().all(is_confirmed);
+        status.needs_bootstrap = self.replica.is_none()
+            && matches!(
+                self.blocker,
+                Some(Blocker::NoBootstrap | Blocker::LostEntries)
+            );
         status
     }
 
@@ -414,9 +434,8 @@ impl Consensus {
             .take()
             .expect("only a hub with a log abandons it");
         let epoch = replica.node.get_epoch();
-        let is_established = replica.node.summarize_log().is_established;
         self.joiner
-            .abandon_log(replica.node.get_log(), is_established, &mut self.reports);
+            .abandon_log(replica.node.get_log(), &mut self.reports);
         replica.abandon_group(&mut self.outputs);
         self.outputs.push(Output::make_warning(format!(
             "discarding the tip log of epoch {epoch}: {reason}"
@@ -431,6 +450,7 @@ impl Consensus {
     fn can_consent(&self, coordinator: &String) -> bool {
         let min_epoch = self.environment.membership.min_epoch;
         self.replica.is_none()
+            && min_epoch > NO_EPOCH
             && self.environment.is_serving
             && self.get_coordinator() == Some(coordinator)
             && self.reports.list_logs().all(|log| log.epoch < min_epoch)
@@ -594,8 +614,9 @@ impl Consensus {
             }
         }
         if missing_tips.is_empty() {
-            let known_epoch = plan.known_epoch.max(host.get_recorded_epoch());
-            let epoch = self.joiner.generate_epoch(&self.environment, known_epoch);
+            let epoch = self
+                .joiner
+                .generate_epoch(&self.environment, plan.known_epoch);
             self.start_leader(epoch, plan.into_state(epoch));
         } else if *now >= self.probe_time {
             for (tip, from) in missing_tips {

@@ -1,5 +1,7 @@
 //! Forming the first group or a rebuilt one, and abandoning a group.
 //!
+//! Only an operator starts a group, by raising [`Membership::min_epoch`] above every epoch that a member has stored.
+//!
 //! The member with the lowest name is the coordinator. It forms a group once every member has consented, which a hub
 //! does only while it has no log. A hub takes a new Raft id whenever it consents to another coordinator or to another
 //! start of one, so it can be a founding voter only of the last group to which it consented. It keeps its id across its
@@ -11,6 +13,7 @@ use weir_format::Id;
 use weir_protocol::{BranchRecord, BranchState, Policy, TipPosition};
 
 use crate::bound::Blocker;
+use crate::joiner::NO_EPOCH;
 use crate::log::Log;
 use crate::message::{Consent, LogSummary, Report};
 use crate::reports::Reports;
@@ -140,14 +143,15 @@ pub(crate) fn find_blocker(
     if !awaited_hubs.is_empty() {
         return Some(Blocker::AwaitedHubs(awaited_hubs));
     }
-    let knows_epoch = |report: &Report| {
-        let position = report.stored_position;
-        position.epoch >= membership.min_epoch && position.index > FOUNDING_INDEX
-    };
-    let is_lost = knows_epoch(own_report) || reports.iter().any(|(_, report)| knows_epoch(report));
-    let is_restored =
-        own_report.is_restored || reports.iter().any(|(_, report)| report.is_restored);
-    (is_lost && !is_restored).then_some(Blocker::LostEntries)
+    // A group stores its first record once it is established, so that record shows that `min_epoch` has been used.
+    let stored_epochs = reports
+        .iter()
+        .map(|(_, report)| report.stored_position.epoch);
+    match stored_epochs.fold(own_report.stored_position.epoch, u64::max) {
+        epoch if epoch < membership.min_epoch => None,
+        NO_EPOCH => Some(Blocker::NoBootstrap),
+        _ => Some(Blocker::LostEntries),
+    }
 }
 
 impl GroupPlan {

@@ -30,11 +30,6 @@ pub trait Host {
             .max()
             .unwrap_or_default()
     }
-
-    /// Returns the latest epoch that the hub's machine has recorded outside the store, which a restore does not lower.
-    fn get_recorded_epoch(&self) -> u64 {
-        0
-    }
 }
 
 /// The hubs of the cluster, from which the leader derives the voters and learners.
@@ -46,7 +41,7 @@ pub struct Membership {
     pub draining: BTreeSet<String>,
     /// The removed hubs that can never connect again. No hub waits for their reports.
     pub revoked: BTreeSet<String>,
-    /// Hubs abandon a group with a lower epoch, and form a new one. An operator raises it to rebuild the group.
+    /// Hubs abandon a group with a lower epoch. An operator raises it to start a group; at 0 none forms.
     pub min_epoch: u64,
 }
 

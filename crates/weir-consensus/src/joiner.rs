@@ -33,8 +33,6 @@ pub(crate) struct Joiner {
     id_state: IdState,
     /// What the hub keeps of the last group that it abandoned.
     abandoned: Consent,
-    /// Whether the hub's store was restored from a backup, and it has not left an established group since.
-    pub(crate) is_restored: bool,
     /// The newest epoch of a record in the hub's store, as of its last poll without a log.
     pub(crate) stored_epoch: u64,
     /// The nonce of the coordinator for which the hub took `raft_id`. One nonce forms at most one group.
@@ -51,7 +49,6 @@ impl Joiner {
             random,
             id_state: IdState::New,
             abandoned: Consent::default(),
-            is_restored: false,
             stored_epoch: NO_EPOCH,
             coordinator_nonce: None,
             pending_request: None,
@@ -87,10 +84,10 @@ impl Joiner {
         self.random.random()
     }
 
-    /// Returns an epoch above `known_epoch`. Its random milliseconds separate two rebuilds within a second.
+    /// Returns an epoch above `known_epoch`. Its random part separates two groups that one command allowed.
     pub(crate) fn generate_epoch(&mut self, environment: &Environment, known_epoch: u64) -> u64 {
         let min_epoch = environment.membership.min_epoch.max(known_epoch + 1);
-        min_epoch.max(environment.unix_time * 1000) + self.random.random_range(0..1000)
+        min_epoch + self.random.random_range(0..1000)
     }
 
     fn renew_id(&mut self, reports: &mut Reports) {
@@ -101,9 +98,8 @@ impl Joiner {
         *reports = Reports::new(self.generate_nonce());
     }
 
-    pub(crate) fn abandon_log(&mut self, log: &Log, is_established: bool, reports: &mut Reports) {
+    pub(crate) fn abandon_log(&mut self, log: &Log, reports: &mut Reports) {
         self.abandoned = make_consent(log);
-        self.is_restored &= !is_established;
         self.renew_id(reports);
     }
 
@@ -124,8 +120,8 @@ impl Joiner {
             }
             self.renew_id(reports);
             self.coordinator_nonce = Some(nonce);
-            // The file of an abandoned log or of a restore must stay until the group has formed.
-            if self.abandoned.abandoned_epoch == NO_EPOCH && !self.is_restored {
+            // The file of an abandoned log must stay until the group has formed.
+            if self.abandoned.abandoned_epoch == NO_EPOCH {
                 self.id_state = IdState::Unstored;
             }
         }
@@ -162,7 +158,6 @@ impl Joiner {
         let mut report = Report {
             raft_id: self.raft_id,
             stored_position: host.get_stored_position(),
-            is_restored: self.is_restored && log.is_none(),
             log,
             ..Report::default()
         };

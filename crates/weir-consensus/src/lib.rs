@@ -24,7 +24,7 @@ mod status;
 pub use consensus::Consensus;
 pub use flush_timer::STALL_TIMEOUT;
 pub use interface::{BranchChange, Host, Leadership, Membership, NotLeader, Output, Time};
-pub use log::{FlushJob, FlushResult, LOG_FILE_NAME, mark_restored};
+pub use log::{FlushJob, FlushResult, LOG_FILE_NAME};
 pub use message::{MessageKind, get_message_kind};
 pub use options::{MAX_VOTER_COUNT, MIN_VOTER_COUNT, Options, Tuning};
 pub use status::{ConsensusStatus, Role};

@@ -120,8 +120,6 @@ pub(crate) struct Report {
     pub(crate) raft_id: RaftId,
     /// The newest position of a committed record in the hub's store.
     pub(crate) stored_position: TipPosition,
-    /// Whether the hub has joined no group since its store was restored from a backup.
-    pub(crate) is_restored: bool,
     /// `None` while the hub is joining.
     pub(crate) log: Option<LogSummary>,
     /// Present if the hub would be part of a group that the receiver forms.
@@ -260,7 +258,8 @@ impl Report {
         write_varint(output, self.raft_id);
         write_varint(output, self.stored_position.epoch);
         write_varint(output, self.stored_position.index);
-        output.push(u8::from(self.is_restored));
+        // 0.5.0 sets this flag on a restored hub.
+        output.push(0);
         output.push(u8::from(self.log.is_some()));
         if let Some(log) = &self.log {
             write_varint(output, log.epoch);
@@ -289,10 +288,10 @@ impl Report {
                 epoch: read_counter(reader, "stored epoch")?,
                 index: read_counter(reader, "stored index")?,
             },
-            is_restored: read_flag(reader, "is restored")?,
             log: None,
             consent: None,
         };
+        read_flag(reader, "unused flag")?;
         if read_flag(reader, "has log")? {
             report.log = Some(LogSummary {
                 epoch: read_counter(reader, "epoch")?,

@@ -63,15 +63,15 @@ pub struct ConsensusStatus {
     pub has_reached_bound: bool,
     /// Whether too many voters have lost their logs or were revoked for a leader ever to be elected.
     pub needs_rebuild: bool,
-    /// Each epoch of this hub's history, with the greatest index of a known record.
+    /// Whether no hub has a log, and no group forms until an operator starts one.
     #[serde(default)]
-    pub lineage: Vec<(u64, u64)>,
-    /// The epoch below which the last `weir cluster rebuild` has given up every group, or 0.
+    pub needs_bootstrap: bool,
+    /// The epoch and index of the newest branch record in the hub's store. It is a list in JSON, whose last item counts.
+    #[serde(default, rename = "lineage")]
+    pub newest_record: Vec<(u64, u64)>,
+    /// The epoch below which the last `weir cluster bootstrap` or `rebuild` has given up every group, or 0.
     #[serde(default)]
     pub min_epoch: u64,
-    /// The peers that this hub refuses, because the later of their two groups started without a commit of the earlier.
-    #[serde(default)]
-    pub diverged_hubs: Vec<String>,
     /// Why the last flush of the log failed, until one succeeds.
     pub flush_error: Option<String>,
 }

@@ -23,7 +23,7 @@ pub use driver::{
     Action, ConnectionId, DeferredLandingEvent, Endpoint, Input, LogLevel, Request, Response,
     StateMachine, StopCause, Time,
 };
-pub use hub::{Hub, continues_records};
+pub use hub::Hub;
 pub use inbound::{Inbound, ParsedFrame};
 pub use job::{Job, JobKind, JobOutput};
 pub use leaf::{

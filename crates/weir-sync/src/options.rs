@@ -23,8 +23,6 @@ pub struct HubOptions {
     pub admin_public_key: [u8; 32],
     /// The bytes of the last [`crate::Action::RecordPosition`], if there was one.
     pub recorded_position: Option<Bytes>,
-    /// Whether hubs that all have neither data nor a position may start as a new cluster without a rebuild.
-    pub may_form_cluster: bool,
     /// Fresh random bits at every start: the origins are drawn from them (I6).
     pub seed: u64,
     /// The wall clock at the start, as in [`crate::Input::WallClock`].

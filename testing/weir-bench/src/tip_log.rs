@@ -126,6 +126,7 @@ fn open_hub(index: usize, hub_count: usize, directory: &Path) -> Result<Consensu
     consensus.set_serving(true);
     consensus.set_membership(Membership {
         members: (0..hub_count).map(|index| index.to_string()).collect(),
+        min_epoch: 1,
         ..Membership::default()
     });
     Ok(consensus)

@@ -44,10 +44,10 @@ fn open_hub(index: usize, disk: &MemoryDisk, seed: u64) -> std::io::Result<Conse
     let mut hub = Consensus::open(Duration::ZERO, options, Arc::new(disk.clone()))?;
     hub.set_membership(Membership {
         members: HUB_NAMES.map(str::to_owned).into(),
+        min_epoch: 1_800_000_000_000,
         ..Membership::default()
     });
     hub.set_serving(true);
-    hub.set_unix_time(1_800_000_000);
     Ok(hub)
 }
 

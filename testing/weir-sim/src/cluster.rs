@@ -27,6 +27,9 @@ use crate::scenario::choose;
 use crate::scheduler::{Event, ProcessEvent, Scheduler};
 use crate::{Scenario, Statistics};
 
+/// The least difference between the `min_epoch` of two commands.
+pub(crate) const EPOCH_STEP: u64 = 10_000;
+
 const START_UNIX_TIME: u64 = 1_800_000_000;
 /// The longest time between an input and the poll that takes it, with any that follow.
 const MAX_POLL_DELAY: Duration = Duration::from_micros(500);
@@ -82,6 +85,8 @@ pub(crate) struct Cluster {
     pub statistics: Statistics,
     pub trace_hasher: DefaultHasher,
     /// The rebuilds of the consensus group that the operator has requested.
+    /// The `min_epoch` of each command that has started a group, in order.
+    pub min_epochs: Vec<u64>,
     pub rebuild_count: usize,
     pub consensus_filter: Option<ConsensusFilter>,
     is_tracing: bool,
@@ -98,11 +103,7 @@ impl Cluster {
         let leaf_roles =
             leaves.map(|(kind, index)| (format!("leaf-{index}"), Role::Leaf(kind.clone())));
         let make_node = |(index, (name, role))| {
-            let mut node = Node::new(index, name, role, hubs.clone(), scheduler.random.random());
-            // `weir cluster up` writes an empty position file. Without one, the first start waits 5 s, so few seeds have none.
-            let has_position_file = node.is_hub() && scenario.seed % 8 != 7;
-            node.recorded_position = has_position_file.then(Default::default);
-            node
+            Node::new(index, name, role, hubs.clone(), scheduler.random.random())
         };
         Self {
             nodes: hub_roles
@@ -117,6 +118,7 @@ impl Cluster {
             are_faults_ended: false,
             statistics: Statistics::default(),
             trace_hasher: DefaultHasher::new(),
+            min_epochs: Vec::new(),
             rebuild_count: 0,
             consensus_filter: None,
             is_tracing,
@@ -174,6 +176,14 @@ impl Cluster {
             let stores: Vec<_> = self.nodes.iter().filter_map(Node::get_store).collect();
             self.model.import_artifact(&stores, reference)
         }
+    }
+
+    /// Returns the `min_epoch` of the operator's next command. It depends on no clock.
+    pub(crate) fn allocate_epoch(&mut self, known_epoch: u64) -> u64 {
+        let last_epoch = self.min_epochs.last().copied().unwrap_or(0);
+        let min_epoch = (last_epoch + EPOCH_STEP).max(known_epoch + 1);
+        self.min_epochs.push(min_epoch);
+        min_epoch
     }
 
     pub(crate) fn get_consensus_status(&self, node_index: NodeIndex) -> Option<ConsensusStatus> {

@@ -39,7 +39,6 @@ pub(crate) fn start_machine(
                     checks: vec!["unit".into()],
                 }],
                 admin_public_key: ADMIN_KEY.get_public_key(),
-                may_form_cluster: true,
                 recorded_position: node
                     .recorded_position
                     .as_ref()

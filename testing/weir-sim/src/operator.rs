@@ -1,4 +1,4 @@
-//! An operator who adds and removes hubs, one change at a time, and rebuilds a group that asks for it.
+//! An operator who starts the first group, adds and removes hubs one change at a time, and rebuilds a group that asks for it.
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -35,6 +35,25 @@ pub(crate) fn make_hub_address(node_index: NodeIndex) -> HubAddress {
     }
 }
 
+fn schedule_change(
+    cluster: &mut Cluster,
+    clients: &mut Clients,
+    change: &AdminChange,
+    delay: Duration,
+) {
+    let artifact = ADMIN_KEY
+        .sign_change(change)
+        .and_then(|record| record.decode(&[]));
+    let reference = cluster
+        .model
+        .add_artifact(artifact.expect("the admin record is valid"));
+    clients.schedule_push(cluster, vec![reference], delay);
+}
+
+fn publish_change(cluster: &mut Cluster, clients: &mut Clients, change: &AdminChange) {
+    schedule_change(cluster, clients, change, Duration::ZERO);
+}
+
 #[derive(Default)]
 pub(crate) struct Operator {
     membership_change: Option<MembershipChange>,
@@ -43,6 +62,20 @@ pub(crate) struct Operator {
 }
 
 impl Operator {
+    /// Does as `weir cluster bootstrap`. The command is repeated until two hubs have stored it.
+    pub(crate) fn bootstrap_group(&mut self, cluster: &mut Cluster, clients: &mut Clients) {
+        let min_epoch = cluster.allocate_epoch(0);
+        // In some runs the hubs wait for it through the first faults.
+        let is_late = cluster.scenario.seed % 8 == 7;
+        let delay = Duration::from_millis(if is_late { 5000 } else { 5 });
+        schedule_change(
+            cluster,
+            clients,
+            &AdminChange::RebuildGroup { min_epoch },
+            delay,
+        );
+    }
+
     /// Whether no change is in progress.
     pub(crate) fn is_idle(&self) -> bool {
         self.membership_change.is_none()
@@ -99,22 +132,7 @@ impl Operator {
         };
         cluster.trace(format_args!("membership change {change:?}"));
         self.membership_change = Some(change);
-        self.publish_change(cluster, clients, &record);
-    }
-
-    fn publish_change(
-        &mut self,
-        cluster: &mut Cluster,
-        clients: &mut Clients,
-        change: &AdminChange,
-    ) {
-        let artifact = ADMIN_KEY
-            .sign_change(change)
-            .and_then(|record| record.decode(&[]));
-        let reference = cluster
-            .model
-            .add_artifact(artifact.expect("the admin record is valid"));
-        clients.schedule_push(cluster, vec![reference], Duration::ZERO);
+        publish_change(cluster, clients, &record);
     }
 
     /// Rebuilds the consensus group if a hub says that it needs that. One lost disk explains it only among two voters.
@@ -127,21 +145,27 @@ impl Operator {
             let Some(status) = cluster.get_consensus_status(node_index) else {
                 continue;
             };
-            if status.needs_rebuild && status.epoch >= self.min_epoch {
+            if status.needs_rebuild && status.known_epoch >= self.min_epoch {
+                // A hub discards a log that has no committed entry, if that can elect nobody.
+                let voter_count = if status.needs_bootstrap {
+                    cluster.select_nodes(Node::is_hub).len()
+                } else {
+                    status.voters.len()
+                };
                 let has_lost_data = cluster
                     .nodes
                     .iter()
                     .any(|node| node.is_hub() && node.is_degraded);
                 require!(
-                    has_lost_data && status.voters.len() == 2,
+                    has_lost_data && voter_count == 2,
                     Liveness,
                     "{} needs a rebuild: {status:?}",
                     cluster.nodes[node_index].name
                 );
                 cluster.statistics.count("rebuilds of the group");
                 cluster.rebuild_count += 1;
-                self.min_epoch = cluster.get_unix_time(node_index).max(status.epoch + 1);
-                self.publish_change(
+                self.min_epoch = cluster.allocate_epoch(status.known_epoch);
+                publish_change(
                     cluster,
                     clients,
                     &AdminChange::RebuildGroup {
@@ -171,7 +195,7 @@ impl Operator {
                 self.membership_change = None;
                 let name = cluster.nodes[index].name.clone();
                 cluster.retire_node(index);
-                self.publish_change(
+                publish_change(
                     cluster,
                     clients,
                     &AdminChange::RemoveHub {

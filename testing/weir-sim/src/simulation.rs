@@ -90,6 +90,8 @@ impl Simulation {
                 .scheduler
                 .schedule_within(Duration::from_millis(5), Event::Start(node_index));
         }
+        self.operator
+            .bootstrap_group(cluster, &mut self.workload.clients);
         if let Some(script) = cluster.scenario.script {
             script.run(self)?;
         } else {

@@ -19,15 +19,13 @@ use crate::state::{ReplicatedState, read_counter, read_entries, read_raft_id, wr
 pub const LOG_FILE_NAME: &str = "tip-log";
 
 const FORMAT_VERSION: u8 = 1;
-/// The first frame of the file that stands for the log of a hub whose store was restored from a backup.
+/// The only frame of the file that `backup restore` wrote instead of a log, up to 0.5.0.
 const RESTORED_PAYLOAD: &[u8] = &[FORMAT_VERSION];
 /// The payload's length, the payload's checksum, and a checksum of those two and the frame's offset.
 const HEADER_BYTES: usize = 12;
 
 pub(crate) enum LoadedLog {
     Absent,
-    /// The hub has no log, because an operator restored its store from a backup.
-    Restored,
     /// The file cannot be used, for the given reason. The hub must join under a new Raft id.
     Invalid(String),
     Valid(Box<Log>),
@@ -47,7 +45,7 @@ pub(crate) fn load_log(disk: &dyn Disk, name: &str) -> io::Result<LoadedLog> {
     }
     let first_payload = read_frame(&content, 0);
     if first_payload == Some(RESTORED_PAYLOAD) {
-        return Ok(LoadedLog::Restored);
+        return Ok(LoadedLog::Absent);
     }
     if let Some(&[version, ..]) = first_payload
         && version != FORMAT_VERSION
@@ -60,10 +58,6 @@ pub(crate) fn load_log(disk: &dyn Disk, name: &str) -> io::Result<LoadedLog> {
         Ok(log) => LoadedLog::Valid(Box::new(log)),
         Err(error) => LoadedLog::Invalid(error.to_string()),
     })
-}
-
-pub(super) fn encode_restored_frame() -> Vec<u8> {
-    encode_frame(RESTORED_PAYLOAD, 0)
 }
 
 /// Returns the frame that starts a file with all of `log` but its applied entries.

@@ -10,7 +10,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 pub use self::file::LOG_FILE_NAME;
 pub(crate) use self::file::{LoadedLog, load_log};
-pub use self::writer::{FlushJob, FlushResult, mark_restored};
+pub use self::writer::{FlushJob, FlushResult};
 pub(crate) use self::writer::{LogChange, LogWriter};
 use crate::message::make_snapshot;
 use crate::state::{LogPosition, RaftId, ReplicatedState};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use weir_store::disk::{Disk, DiskFile};
 
 use super::Log;
-use super::file::{LOG_FILE_NAME, encode_first_frame, encode_restored_frame, encode_update_frame};
+use super::file::{LOG_FILE_NAME, encode_first_frame, encode_update_frame};
 use crate::{Options, Output, Time};
 
 const TEMPORARY_FILE_NAME: &str = "tip-log.new";
@@ -68,15 +68,6 @@ impl OpenFile {
         self.offset += frame.len();
         Ok(self)
     }
-}
-
-/// Records on `disk`, in place of a log, that an operator has restored the hub's store from a backup.
-///
-/// The hub joins its cluster's group as usual. If no member has a log, they rebuild the group from their stored tips.
-pub fn mark_restored(disk: &dyn Disk) -> io::Result<()> {
-    let frame = encode_restored_frame();
-    replace_file(disk, &frame, frame.len())?;
-    Ok(())
 }
 
 /// The file is filled with zeros, so that appends allocate nothing, and their fsyncs skip the file system's journal.

@@ -46,7 +46,6 @@ pub(crate) struct Environment {
     pub(crate) options: Options,
     pub(crate) membership: Membership,
     pub(crate) now: Time,
-    pub(crate) unix_time: u64,
     pub(crate) is_serving: bool,
     pub(crate) has_recovered: bool,
     /// Whether the last flush of the log failed.

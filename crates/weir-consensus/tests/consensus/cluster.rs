@@ -19,6 +19,8 @@ use weir_protocol::{BranchRecord, BranchState, TipPosition};
 use weir_store::StoreError;
 use weir_store::disk::MemoryDisk;
 
+/// The `min_epoch` of the command that starts each cluster.
+pub const FIRST_MIN_EPOCH: u64 = 1_800_000_000_000;
 pub const TICK: Duration = Duration::from_millis(25);
 const BRANCH: &str = "main";
 
@@ -134,6 +136,7 @@ impl Cluster {
             read_bounds: Vec::new(),
         };
         cluster.membership.members = names.chars().map(String::from).collect();
+        cluster.membership.min_epoch = FIRST_MIN_EPOCH;
         for name in names.chars() {
             cluster.wipe_hub(name);
         }
@@ -217,7 +220,6 @@ impl Cluster {
         consensus.set_membership(self.membership.clone());
         consensus.set_serving(true);
         consensus.set_recovered(true);
-        consensus.set_unix_time(1_800_000_000);
         let hub = Hub {
             consensus,
             store: Store {

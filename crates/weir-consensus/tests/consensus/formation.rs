@@ -1,9 +1,9 @@
 //! The first group, and rebuilt ones.
 
-use weir_consensus::{BranchChange, MessageKind, Role, mark_restored};
+use weir_consensus::{BranchChange, MessageKind, Role};
 use weir_protocol::{BranchState, Policy};
 
-use crate::cluster::{Cluster, Packet, TICK};
+use crate::cluster::{Cluster, FIRST_MIN_EPOCH, Packet, TICK};
 
 /// Runs the coordinator `a` until it has formed a group, of which no other hub knows yet.
 fn collect_consents(cluster: &mut Cluster) {
@@ -163,22 +163,17 @@ fn test_rebuild_after_a_lost_majority_keeps_the_newest_surviving_tip() {
 }
 
 #[test]
-fn test_stored_tips_without_any_log_need_a_rebuild_or_a_restore() {
+fn test_stored_tips_without_any_log_need_a_command() {
     let backup = Cluster::form_group("ab", 0).get_hub('a').store.clone();
     let mut epochs = Vec::new();
-    for (seed, is_restored) in [(1, false), (2, true)] {
+    for seed in [1, 2] {
         let mut cluster = Cluster::start_hubs("ab", seed);
         cluster.get_hub('b').store = backup.clone();
         cluster.assert_no_leader("ab");
         assert!(cluster.get_status('a').needs_rebuild);
         let record = backup.record.as_ref().unwrap();
-        if is_restored {
-            mark_restored(&cluster.get_hub('b').disk).unwrap();
-            cluster.restart_hub('b');
-        } else {
-            cluster
-                .update_membership(|membership| membership.min_epoch = record.position.epoch + 1);
-        }
+        assert!(cluster.get_status('a').needs_bootstrap);
+        cluster.update_membership(|membership| membership.min_epoch = record.position.epoch + 1);
         cluster.wait_for_leader("ab");
         assert_eq!(cluster.get_tip('a'), record.get_tip());
         epochs.push(cluster.get_status('a').epoch);
@@ -326,20 +321,19 @@ fn test_rebuild_keeps_only_the_unfinished_adoptions() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a later restore has a lower epoch")]
 fn test_later_restore_of_one_backup_has_a_higher_epoch_although_the_clock_stands_still() {
     let backup = Cluster::form_group("ab", 0).get_hub('a').store.clone();
     let epochs = Vec::from_iter((1..=8).map(|seed| {
         let mut cluster = Cluster::start_hubs("ab", seed);
         cluster.get_hub('b').store = backup.clone();
-        mark_restored(&cluster.get_hub('b').disk).unwrap();
-        cluster.restart_hub('b');
+        cluster
+            .update_membership(|membership| membership.min_epoch = FIRST_MIN_EPOCH + seed * 10_000);
         cluster.wait_for_leader("ab");
         cluster.get_status('a').epoch
     }));
     assert!(
         epochs.is_sorted(),
-        "known issue: a later restore has a lower epoch: {epochs:?}"
+        "a later restore has a lower epoch: {epochs:?}"
     );
 }
 
@@ -352,12 +346,40 @@ fn test_restore_keeps_an_unfinished_adoption() {
     );
     let mut cluster = Cluster::start_hubs("ab", 1);
     cluster.get_hub('b').store = original.get_hub('b').store.clone();
-    mark_restored(&cluster.get_hub('b').disk).unwrap();
-    cluster.restart_hub('b');
+    cluster.update_membership(|membership| membership.min_epoch += 10_000);
     let leader = cluster.wait_for_leader("ab");
     assert_eq!(
         cluster.get_hub(leader).consensus.list_adopting_branches(),
         ["main"],
         "a restore drops an unfinished adoption"
     );
+}
+
+#[test]
+fn test_new_hubs_form_no_group_without_a_command() {
+    let mut cluster = Cluster::start_hubs("abc", 0);
+    cluster.update_membership(|membership| membership.min_epoch = 0);
+    cluster.assert_no_leader("abc");
+    let status = cluster.get_status('b');
+    assert!(status.needs_bootstrap && !status.needs_rebuild);
+    cluster.update_membership(|membership| membership.min_epoch = 5000);
+    cluster.assert_progress("abc");
+    let status = cluster.get_status('b');
+    assert!((5000..6000).contains(&status.epoch) && !status.needs_bootstrap);
+}
+
+#[test]
+fn test_one_command_starts_no_second_group_although_nothing_has_landed() {
+    let mut cluster = Cluster::start_hubs("ab", 0);
+    cluster.wait_for_leader("ab");
+    let store = cluster.get_hub('b').store.clone();
+    assert_eq!(
+        store.record.as_ref().unwrap().state,
+        BranchState::AwaitingFirstTip
+    );
+    cluster.network.clear();
+    cluster.wipe_hub('a');
+    cluster.wipe_hub('b');
+    cluster.get_hub('b').store = store;
+    cluster.assert_no_leader("ab");
 }

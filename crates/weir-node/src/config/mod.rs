@@ -134,9 +134,9 @@ pub struct HubConfig {
     /// Where the hub records its durable position, to notice a restored or rolled-back data directory (I9).
     /// It must be outside `data_directory`.
     pub position_file: PathBuf,
-    /// When the cluster was created, in Unix seconds. Only the configurations of its first hubs have it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub creation_time: Option<u64>,
+    /// 0.5.0 wrote this key, which has no effect.
+    #[serde(default, skip_serializing, rename = "creation_time")]
+    pub(crate) _creation_time: serde::de::IgnoredAny,
     /// The key that verifies membership and token records.
     #[serde(with = "hex")]
     pub admin_public_key: [u8; 32],
@@ -174,13 +174,6 @@ impl HubConfig {
             "The configuration of a weir hub. The private key is a secret.",
             self,
         )
-    }
-
-    /// Whether a start at `unix_time` may be the cluster's first. Later, `hubs` may lack the hubs that have its data.
-    pub(crate) fn may_form_cluster(&self, unix_time: u64) -> bool {
-        const FORMATION_PERIOD_SECONDS: u64 = 24 * 3600;
-        self.creation_time
-            .is_some_and(|time| time.abs_diff(unix_time) < FORMATION_PERIOD_SECONDS)
     }
 
     /// Returns the certificate and key that prove this hub's identity.

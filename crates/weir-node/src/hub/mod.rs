@@ -190,7 +190,6 @@ fn recover_state_machine(
     // The previous process may have ended between a flush and its record.
     position_file.record_start_position(writer.store().get_durable_position())?;
     let options = HubOptions {
-        may_form_cluster: config.may_form_cluster(get_unix_time()),
         repository: config.repository,
         name: config.name,
         hubs: config.hubs,

@@ -28,8 +28,6 @@ pub struct Membership {
     revoked_tokens: BTreeSet<Id>,
     min_epoch: u64,
     #[serde(default)]
-    explicit_min_epoch: u64,
-    #[serde(default)]
     finalized_release: Release,
     /// The addresses in this node's configuration, which may be those of gateways.
     #[serde(skip)]
@@ -73,11 +71,8 @@ impl Membership {
                     .or_insert_with(|| token.clone());
                 *entry = token.min(entry.clone());
             }
-            AdminChange::RebuildGroup { min_epoch } => {
-                self.min_epoch = self.min_epoch.max(min_epoch);
-                self.explicit_min_epoch = self.explicit_min_epoch.max(min_epoch);
-            }
-            AdminChange::RebuildAfterRemoval { min_epoch } => {
+            AdminChange::RebuildGroup { min_epoch }
+            | AdminChange::RebuildAfterRemoval { min_epoch } => {
                 self.min_epoch = self.min_epoch.max(min_epoch)
             }
             AdminChange::Finalize { release } => {
@@ -105,7 +100,6 @@ impl Membership {
         }
         self.revoked_tokens.extend(&other.revoked_tokens);
         self.min_epoch = self.min_epoch.max(other.min_epoch);
-        self.explicit_min_epoch = self.explicit_min_epoch.max(other.explicit_min_epoch);
         self.finalized_release = self.finalized_release.max(other.finalized_release);
     }
 
@@ -198,14 +192,9 @@ impl Membership {
         additions.chain(removals).collect()
     }
 
-    /// Returns the lowest epoch that a consensus group may have, which each rebuild raises.
+    /// Returns the lowest epoch that a consensus group may have, which `cluster bootstrap` and `rebuild` raise.
     pub fn get_min_epoch(&self) -> u64 {
         self.min_epoch
-    }
-
-    /// Returns the same as [`Self::get_min_epoch`] for only the rebuilds of `weir cluster rebuild`.
-    pub fn get_explicit_min_epoch(&self) -> u64 {
-        self.explicit_min_epoch
     }
 
     /// Returns the greatest removal of `name`, if there is one.

@@ -69,9 +69,10 @@ pub enum AdminChange {
     AddToken(Token),
     /// Revokes the token with `hash` permanently.
     RevokeToken { hash: Id },
-    /// Makes the hubs abandon a consensus group whose epoch is below `min_epoch`, and form one from their stored tips.
+    /// Makes the hubs abandon a consensus group whose epoch is below `min_epoch`, and form one from their stored tips. No
+    /// group forms without it.
     RebuildGroup { min_epoch: u64 },
-    /// The same as part of a forced removal, which gives up no landing that a backup holds.
+    /// Means the same as [`Self::RebuildGroup`]. Only 0.5.0 wrote it.
     RebuildAfterRemoval { min_epoch: u64 },
     /// Enables the formats of `release`, and excludes the hubs of earlier ones. The highest release wins.
     Finalize { release: Release },

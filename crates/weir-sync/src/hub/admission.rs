@@ -397,12 +397,6 @@ impl Hub {
         if membership.get_removal(&self.replica.name) == Some(Removal::Revoked) {
             return "it was removed from the cluster, and no member admits it".to_owned();
         }
-        if let Some(peer) = self.branches.find_omitted_peer() {
-            return format!(
-                "its voters started without landings that {peer} has. To keep this hub's landings instead, stop {peer} and \
-                 empty its data directory. To keep those of {peer}, do that with every hub that reports this"
-            );
-        }
         match self.administration.get_unreadable_id() {
             Some(id) => {
                 format!("the admin record {id} is damaged, and is being fetched from a peer")

@@ -33,7 +33,6 @@ use weir_store::disk::Disk;
 use weir_store::{Published, RecoveryReport, Store, StoreError, StoreWriter};
 
 pub(crate) use self::branches::BranchJobOutput;
-pub use self::branches::continues_records;
 use self::lost_batch_recovery::{LostBatchRecovery, LostBatchRecoveryStep};
 use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
@@ -155,7 +154,6 @@ impl Hub {
         .unwrap_or_default();
         hub.branches.set_recorded_commit(recorded.last_commit);
         hub.recovery.set_last_commit(recorded.last_commit);
-        hub.recovery.may_form_cluster = options.may_form_cluster;
         if let Err(error) = hub.apply_signed_records(&recorded.hub_records) {
             let message = format!("ignoring the hubs in the position file: {error}");
             hub.replica.log_warning(message);
@@ -311,13 +309,7 @@ impl Hub {
             Message::RecoveryTarget { request_id, vector } => {
                 recovery.handle_target(name, request_id, vector)
             }
-            Message::Ordering(body) => {
-                self.branches.handle_ordering_message(replica, id, &body);
-                if self.branches.find_omitted_peer().is_some() {
-                    recovery.record_omitted_landings(replica, peers);
-                    self.update_state();
-                }
-            }
+            Message::Ordering(body) => self.branches.handle_ordering_message(replica, id, &body),
             _ => replica.refuse_message(id),
         }
     }
@@ -467,7 +459,8 @@ impl Hub {
         }
         let has_admin_records = self.administration.get_unreadable_id().is_none();
         let are_ready = has_admin_records && self.branches.has_recovered(replica);
-        recovery.try_finish(replica, peers, are_ready) && has_admin_records
+        let is_group_started = |replica: &Replica| self.branches.is_group_started(replica);
+        recovery.try_finish(replica, peers, are_ready, is_group_started) && has_admin_records
     }
 
     fn update_state(&mut self) {
@@ -527,7 +520,7 @@ impl Hub {
                 .log_warning(self.describe_state().unwrap_or_default());
         }
         let Self { replica, peers, .. } = self;
-        let voters = self.branches.get_status().voters;
+        let voters = self.branches.list_voters();
         self.lag_monitor.check_voters(replica, peers, &voters);
         self.lag_monitor.tick(replica, peers);
         let is_far_behind = self.lag_monitor.is_far_behind();

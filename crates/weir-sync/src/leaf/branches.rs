@@ -251,7 +251,7 @@ impl BranchClient {
             {
                 let message = format!(
                     "the hubs answer in epoch {}, and this leaf has seen epoch {}. If they were restored from a backup, \
-                     set their clocks and run `weir cluster rebuild --force`, or clone again",
+                     set the administrator's clock and run `weir cluster rebuild --force`, or clone again",
                     record.position.epoch, newest.position.epoch
                 );
                 return Err(SyncError::new(ErrorCode::Unavailable, message));

@@ -190,10 +190,11 @@ fn an_operator_removes_the_peer_that_recovering_hubs_wait_for() {
         .unwrap_err();
     assert!(error.message.contains("hub-c"), "{error}");
     let removal = get_admin_key().sign_change(&make_removal("hub-c")).unwrap();
-    // The hubs apply it, and then wait for any hub that their configuration lacks. The operator's command retries.
+    // The hubs apply it, and then wait for the operator's start. That command retries.
+    let start = AdminChange::RebuildGroup { min_epoch: 10_000 };
+    let records = [removal, get_admin_key().sign_change(&start).unwrap()];
     let duration = cluster.wait_until(|cluster| {
-        let records = std::slice::from_ref(&removal);
-        let result = cluster.push_from_client("operator", records, false);
+        let result = cluster.push_from_client("operator", &records, false);
         result
             .inspect_err(|error| assert_eq!(error.code, ErrorCode::Unavailable, "{error}"))
             .is_ok()

@@ -121,6 +121,7 @@ fn a_long_list_of_missing_blobs_is_fetched_without_backoff() {
     for hub in ["hub-a", "hub-b"] {
         cluster.restart_with_empty_disk(hub);
     }
+    cluster.bootstrap_group(10_000);
     cluster.wait_until_recovered("hub-a");
     cluster.run_for(seconds(2.0));
     cluster

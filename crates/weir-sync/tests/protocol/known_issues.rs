@@ -2,7 +2,7 @@
 //! In most, the hubs cannot tell the run from one in which they must act as they do.
 
 use weir_protocol::BranchRequest;
-use weir_sync::{AdminChange, NodeState, Request};
+use weir_sync::{NodeState, Request};
 
 use crate::administration::{apply_change, make_removal};
 use crate::recovery::{resume_memory_snapshot, roll_back_isolated_machine};
@@ -88,31 +88,6 @@ fn a_hub_that_missed_a_revocation_acknowledges_nothing_with_the_revoked_hub() {
     assert!(
         cluster.push_to_hub("hub-a", &[make_blob(1, 10)]).is_err(),
         "known issue: a revoked hub is the second copy of a push"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: the first hubs serve as a new cluster")]
-fn first_hubs_on_new_machines_wait_for_an_added_hub_that_is_down() {
-    let mut cluster = Cluster::start(2);
-    let addition = AdminChange::AddHub {
-        hub: make_address("hub-c"),
-        generation: 1,
-    };
-    cluster.network.add_node("hub-c");
-    apply_change(&mut cluster, "hub-a", &addition);
-    cluster.hubs.push(make_address("hub-c"));
-    cluster.start_hub("hub-c");
-    cluster.wait_for_state("hub-c", NodeState::Serving);
-    cluster.hubs.pop();
-    cluster.network.kill("hub-c");
-    cluster.replace_machine("hub-b");
-    cluster.restart_with_empty_disk("hub-a");
-    cluster.start_hub("hub-b");
-    cluster.run_for(seconds(20.0));
-    assert!(
-        cluster.get_status("hub-a").state == NodeState::Recovering,
-        "known issue: the first hubs serve as a new cluster"
     );
 }
 

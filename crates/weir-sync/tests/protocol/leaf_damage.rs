@@ -65,6 +65,7 @@ fn a_push_after_the_hubs_lost_their_disks_is_answered_once_they_hold_every_write
         for hub in HUBS {
             cluster.start_hub(hub);
         }
+        cluster.bootstrap_group(10_000);
         cluster.push("leaf");
         for hub in HUBS {
             assert!(ids.iter().all(|&id| cluster.is_visible(hub, id)));
@@ -103,6 +104,7 @@ fn a_lost_write_is_pushed_again_although_the_hubs_hold_every_later_one() {
         for hub in HUBS {
             cluster.start_hub(hub);
         }
+        cluster.bootstrap_group(10_000);
         start_scoped_leaf(&mut cluster, "other");
         push_blobs(&mut cluster, "other", later_write_count);
         start_scoped_leaf(&mut cluster, "leaf");
@@ -149,6 +151,7 @@ fn assert_lost_write_waits_for_second_hub(records: &[Record], expected_write_cou
                 .network
                 .give_input(hub, Input::WallClock { unix_time: 100 });
         }
+        cluster.bootstrap_group(10_000);
         cluster.run_for(seconds(10.0));
         cluster.network.get_node("hub-b").hung_job_kind = Some(weir_sync::JobKind::StoreFlush);
         cluster.connect_client("other", "hub-a", WRITE_TOKEN);

@@ -3,6 +3,7 @@
 
 mod administration;
 mod backpressure;
+mod bootstrap;
 mod bulk;
 mod codec;
 mod failover;

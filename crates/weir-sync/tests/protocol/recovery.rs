@@ -366,6 +366,7 @@ fn reconciliation_restores_from_a_leaf_what_every_hub_lost() {
     for hub in ["hub-a", "hub-b"] {
         cluster.restart_with_empty_disk(hub);
     }
+    cluster.bootstrap_group(10_000);
     cluster.wait_until(|cluster| cluster.get_status("writer").digest_alarm);
     cluster.wait_until_visible("hub-b", second);
     cluster.wait_until(|cluster| {
@@ -438,6 +439,7 @@ fn a_push_repeats_a_write_of_which_the_hubs_have_only_the_last_artifact() {
         for hub in ["hub-a", "hub-b"] {
             cluster.restart_with_empty_disk(hub);
         }
+        cluster.bootstrap_group(10_000);
         for hub in ["hub-a", "hub-b"] {
             cluster.wait_for_state(hub, NodeState::Serving);
         }

@@ -27,6 +27,22 @@ pub fn create_backup(cluster: &Cluster) -> Outcome {
     run_backup(cluster, &["create", "cluster/client.toml", "backup"])
 }
 
+/// Updates the backup, and accepts the hubs' epoch.
+pub fn accept_epoch(cluster: &Cluster, directory: &str) -> Outcome {
+    let status = cluster.run_cluster_command(&["status"]).expect_json();
+    let epoch = status["consensus"]["epoch"].to_string();
+    run_backup(
+        cluster,
+        &[
+            "create",
+            "cluster/client.toml",
+            directory,
+            "--accept-epoch",
+            &epoch,
+        ],
+    )
+}
+
 /// Writes `slow.toml`, which reaches only the first of two hubs, through the returned proxy.
 pub fn write_slow_config(cluster: &Cluster, bytes_per_second: u64) -> Proxy {
     let mut config = cluster.load_client_config();
@@ -38,7 +54,7 @@ pub fn write_slow_config(cluster: &Cluster, bytes_per_second: u64) -> Proxy {
     proxy
 }
 
-fn remove_disks(cluster: &Cluster, keeps_position_files: bool) {
+pub fn remove_disks(cluster: &Cluster, keeps_position_files: bool) {
     cluster.stop();
     for name in cluster.list_hub_names() {
         fs::remove_dir_all(cluster.get_hub(&name).data_directory).unwrap();
@@ -49,7 +65,7 @@ fn remove_disks(cluster: &Cluster, keeps_position_files: bool) {
 }
 
 /// Follows the runbook for the loss of every hub, on new machines.
-fn restore_cluster(cluster: &Cluster) {
+pub fn restore_cluster(cluster: &Cluster) {
     remove_disks(cluster, false);
     run_backup(
         cluster,
@@ -306,27 +322,20 @@ fn hubs_that_start_empty_replace_neither_the_backup_nor_its_restored_tips() {
             .expect_success();
         create_backup(&cluster).expect_success();
         remove_disks(&cluster, keeps_position_files);
-        cluster.restart();
-        create_backup(&cluster).expect_error(1, "invalid_state");
+        let _hubs = ["hub-1", "hub-2"].map(|name| cluster.spawn_hub(name));
+        wait_until("the hubs wait for a command", || {
+            cluster.run_cluster_command(&["status"]).expect_json()["consensus"]["needs_bootstrap"]
+                == true
+        });
+        assert_eq!(create_backup(&cluster).exit_status, Some(4));
 
-        let empty_hub = |name: &str| {
-            cluster.kill_hub(name);
-            fs::remove_dir_all(cluster.get_hub(name).data_directory).unwrap();
-        };
-        empty_hub("hub-1");
+        cluster.kill_hub("hub-1");
+        fs::remove_dir_all(cluster.get_hub("hub-1").data_directory).unwrap();
         run_backup(
             &cluster,
             &["restore", "backup", "--config", "cluster/hub-1.toml"],
         )
         .expect_success();
-        let _hub = cluster.spawn_hub("hub-1");
-        if !keeps_position_files {
-            wait_until("the hubs refuse each other", || {
-                let status = cluster.run_cluster_command(&["status"]).expect_json();
-                status["consensus"]["diverged_hubs"] == json!(["hub-1", "hub-2"])
-            });
-            empty_hub("hub-2");
-        }
         cluster.restart();
         cluster.run_cluster_command(&["wait"]).expect_success();
         let reader = cluster.clone_agent("reader", &[]);
@@ -336,7 +345,7 @@ fn hubs_that_start_empty_replace_neither_the_backup_nor_its_restored_tips() {
             (&main["tip"], &main["required_checks"]),
             (&json!(tip), &json!(["unit"]))
         );
-        create_backup(&cluster).expect_success();
+        accept_epoch(&cluster, "backup").expect_success();
     }
 }
 
@@ -364,7 +373,7 @@ fn backup_from_before_two_restores_seeds_a_hub_and_is_updated() {
         ],
     )
     .expect_success();
-    run_backup(&cluster, &["create", "cluster/client.toml", "monthly"]).expect_success();
+    accept_epoch(&cluster, "monthly").expect_success();
     cluster.kill_hub("hub-2");
     let data_directory = cluster.get_hub("hub-2").data_directory;
     fs::remove_dir_all(&data_directory).unwrap();
@@ -392,7 +401,7 @@ fn hubs_that_are_all_rolled_back_replace_no_tip_of_the_backup() {
         cluster.run_cluster_command(&["status"]).expect_json()["consensus"]["needs_rebuild"] == true
     });
     cluster.run_cluster_command(&["rebuild"]).expect_success();
-    create_backup(&cluster).expect_success();
+    accept_epoch(&cluster, "backup").expect_success();
 }
 
 #[test]

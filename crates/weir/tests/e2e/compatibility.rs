@@ -74,6 +74,33 @@ fn unpack_release(version: &str, leaf_names: &[&str]) -> Cluster {
     cluster
 }
 
+/// Starts the hubs. The stored admin records have the archive's key, which cannot sign. So hubs without a tip log first
+/// run with the new key, which `cluster up` needs to start their group.
+fn start_hubs(cluster: &Cluster) {
+    let get_log_path = |name| {
+        cluster
+            .get_directory()
+            .join(format!("{name}.data/consensus/tip-log"))
+    };
+    if !HUB_NAMES.iter().any(|name| get_log_path(name).exists()) {
+        let generated = read_table(&cluster.get_root().join("generated/hub-1.toml"));
+        let configs = HUB_NAMES.map(|name| {
+            let path = cluster.get_hub_config(name);
+            let original = read_table(&path);
+            let mut config = original.clone();
+            config["admin_public_key"] = generated["admin_public_key"].clone();
+            fs::write(&path, config.to_string()).unwrap();
+            (path, original)
+        });
+        cluster.restart();
+        cluster.stop();
+        for (path, original) in configs {
+            fs::write(path, original.to_string()).unwrap();
+        }
+    }
+    cluster.restart();
+}
+
 fn read_expected(cluster: &Cluster, name: &str) -> Value {
     serde_json::from_slice(
         &fs::read(cluster.get_root().join(format!("expected/{name}.json"))).unwrap(),
@@ -245,7 +272,7 @@ fn check_release(version: &str) {
     }
     assert!(leaf.read_file("chunked") == chunked_content);
 
-    cluster.restart();
+    start_hubs(&cluster);
     let mut list_tokens = build_command(["--json", "token", "list", "--directory"]);
     let tokens = list_tokens.arg(cluster.get_directory()).run().expect_json()["tokens"].take();
     assert_eq!(
@@ -376,7 +403,7 @@ fn unfinished_work_on_an_unprotected_main_lands_after_the_upgrade() {
         agent.run_json(&["verify"]);
     }
 
-    cluster.restart();
+    start_hubs(&cluster);
     let reader = cluster.clone_agent("reader", &[]);
     assert_eq!(reader.read_file("contested"), "newer\n");
     let mut expected_files = Vec::new();
@@ -447,7 +474,7 @@ fn restore_backup(version: &str) -> Cluster {
         read_expected(&cluster, "hub-1-verify")["visible_digest"]
     );
 
-    cluster.restart();
+    start_hubs(&cluster);
     cluster
 }
 
@@ -496,7 +523,7 @@ fn unfinished_work_of_version_0_4_0_lands_after_the_upgrade() {
         agent.run_json(&["verify"]);
     }
 
-    cluster.restart();
+    start_hubs(&cluster);
     assert_same_branch_records(&cluster);
     let [full, .., conflicted] = &agents;
     conflicted.write_file("contested", "resolved\n");
@@ -540,7 +567,7 @@ fn unpushed_commit_on_main_lands_after_the_upgrade_however_many_writes_followed_
     }
     // The next command migrates the leaf again, as if the old release had made these commits.
     std::fs::remove_dir_all(agent.directory.join(".weir/unlanded-imports")).unwrap();
-    cluster.restart();
+    start_hubs(&cluster);
     let reader = cluster.clone_agent("reader", &[]);
     assert_heads_are_landed(&cluster, &reader);
     assert_eq!(agent.run_json(&["push"])["landed"], true);

@@ -99,22 +99,23 @@ fn first_hubs_on_new_machines_learn_of_the_added_hubs_before_they_serve() {
 
 #[test]
 fn first_hubs_with_old_configurations_form_no_second_cluster() {
-    // A configuration from before 0.5.0 has no such key.
-    for creation_time in [None, Some(1_000_000_000)] {
+    // 0.5.0 wrote this key, and formed a cluster by itself for a day after it.
+    for creation_time in [None, Some(weir_node::get_unix_time() as i64)] {
         let (cluster, tip) = start_grown_cluster();
         cluster.stop();
         remove_first_disks(&cluster, false);
         set_creation_time(&cluster, creation_time);
         let _hubs = FIRST_HUBS.map(|name| cluster.spawn_hub(name));
-        wait_for_first_hubs(&cluster, "weir cluster rebuild");
-        let error = cluster
-            .run_cluster_command(&["rebuild"])
-            .expect_error(4, "unavailable");
-        assert!(
-            error.to_string().contains("hub-3 does not answer"),
-            "{error}"
-        );
-        // The wait for unknown hubs lasts 5 s.
+        wait_for_first_hubs(&cluster, "weir cluster bootstrap");
+        for command in ["rebuild", "bootstrap"] {
+            let error = cluster
+                .run_cluster_command(&[command, "--timeout", "3"])
+                .expect_error(4, "unavailable");
+            assert!(
+                error.to_string().contains("hub-3 does not answer"),
+                "{error}"
+            );
+        }
         wait_until("hub-1 has been recovering for 7 s", || {
             let admin = weir_node::AdminConfig::load(&cluster.get_directory().join("admin.toml"));
             let hub = HubClient::connect(&admin.unwrap().client, "hub-1", TEST_TIMEOUT);
@@ -134,16 +135,14 @@ fn rebuild_starts_a_new_cluster_from_old_configurations() {
     remove_first_disks(&cluster, false);
     set_creation_time(&cluster, None);
     let _hubs = FIRST_HUBS.map(|name| cluster.spawn_hub(name));
-    wait_for_first_hubs(&cluster, "weir cluster rebuild");
-    for command in ["up", "wait"] {
-        let error = cluster
-            .run_cluster_command(&[command, "--timeout", "3"])
-            .expect_error(4, "timeout");
-        assert!(
-            error.to_string().contains("waiting may not suffice"),
-            "{error}"
-        );
-    }
+    wait_for_first_hubs(&cluster, "weir cluster bootstrap");
+    let error = cluster
+        .run_cluster_command(&["wait", "--timeout", "3"])
+        .expect_error(4, "timeout");
+    assert!(
+        error.to_string().contains("waiting may not suffice"),
+        "{error}"
+    );
     cluster.run_cluster_command(&["rebuild"]).expect_success();
     let tip = land_commit(&cluster, "first");
     assert_eq!(get_confirmed_tip(&cluster), tip);
@@ -156,31 +155,6 @@ fn set_creation_time(cluster: &Cluster, unix_time: Option<i64>) {
         config.extend(unix_time.map(|time| ("creation_time".to_owned(), time.into())));
         fs::write(path, config.to_string()).unwrap();
     }
-}
-
-#[test]
-fn second_cluster_stops_serving_when_it_meets_the_first_and_replaces_no_tip() {
-    let (cluster, tip) = start_grown_cluster();
-    cluster.stop();
-    remove_first_disks(&cluster, false);
-    let _first_hubs = FIRST_HUBS.map(|name| cluster.spawn_hub(name));
-    for name in FIRST_HUBS {
-        cluster.wait_for_state(name, NodeState::Serving);
-    }
-    land_commit(&cluster, "second");
-
-    let _added_hubs = ADDED_HUBS.map(|name| cluster.spawn_hub(name));
-    wait_for_first_hubs(&cluster, "started without landings");
-    cluster
-        .run_cluster_command(&["rebuild", "--force"])
-        .expect_error(1, "invalid_state");
-
-    remove_first_disks(&cluster, true);
-    cluster.restart();
-    cluster
-        .run_cluster_command(&["rebuild", "--force"])
-        .expect_success();
-    assert_eq!(get_confirmed_tip(&cluster), tip);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use weir_lib::HubClient;
 use weir_node::{AdminConfig, ClientConfig, HubConfig};
 
-use crate::backups::{create_backup, run_backup, run_while_stopped};
+use crate::backups::{accept_epoch, create_backup, run_backup, run_while_stopped};
 use crate::support::hubs::ChildProcess;
 use crate::support::{Agent, Cluster, CommandExt, TEST_TIMEOUT, build_command, wait_until};
 
@@ -22,18 +22,25 @@ fn backup_is_updated_after_a_rebuild_until_the_new_group_loses_a_landing() {
     create_backup(&cluster).expect_success();
     run_while_stopped(&cluster, "rm -r cluster/hub-[12].data");
     cluster.run_cluster_command(&["rebuild"]).expect_success();
+    accept_epoch(&cluster, "backup").expect_success();
     for name in ["first", "second"] {
         land_file(name);
         create_backup(&cluster).expect_success();
     }
-    std::fs::write(cluster.get_root().join("backup/waived-vector"), [0; 20]).unwrap();
+    let epoch = create_backup(&cluster).expect_json()["epoch"].take();
+    std::fs::write(
+        cluster
+            .get_root()
+            .join(format!("backup/epoch-{epoch}.json")),
+        [0; 20],
+    )
+    .unwrap();
     create_backup(&cluster).expect_error(1, "invalid_state");
     cluster
         .run_cluster_command(&["rebuild", "--force"])
         .expect_success();
-    for _ in 0..2 {
-        create_backup(&cluster).expect_success();
-    }
+    accept_epoch(&cluster, "backup").expect_success();
+    create_backup(&cluster).expect_success();
 
     run_while_stopped(
         &cluster,
@@ -50,7 +57,7 @@ fn land_file(agent: &Agent, name: &str) {
     agent.commit_and_push(name);
 }
 
-/// Makes a backup, empties hub-2, and removes hub-1 by force. The backup has `lost_change`, and hub-3 lacks it.
+/// Makes a backup, empties hub-2, removes hub-1 by force, and rebuilds the group. The backup has `lost_change`, and hub-3 lacks it.
 fn remove_hub_beside_emptied_one(
     lost_change: Option<fn(&Cluster, &Agent)>,
 ) -> (Cluster, [ChildProcess; 2]) {
@@ -74,7 +81,7 @@ fn remove_hub_beside_emptied_one(
     cluster
         .run_cluster_command(&["remove-hub", "hub-1", "--force"])
         .expect_success();
-    cluster.run_cluster_command(&["wait"]).expect_success();
+    cluster.run_cluster_command(&["rebuild"]).expect_success();
     (cluster, hubs)
 }
 
@@ -107,7 +114,7 @@ fn restore_of_one_hub_after_a_forced_removal_keeps_the_backup() {
     cluster
         .run_cluster_command(&["rebuild", "--force"])
         .expect_success();
-    create_backup(&cluster).expect_success();
+    accept_epoch(&cluster, "backup").expect_success();
 }
 
 #[test]
@@ -123,7 +130,6 @@ fn restore_of_one_hub_after_a_forced_removal_keeps_the_tags_of_the_backup() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the hubs replace the backup's policy")]
 fn restore_of_one_hub_after_a_forced_removal_keeps_the_policy_of_the_backup() {
     let cluster = restore_one_hub_after_losing(|cluster, _| {
         cluster
@@ -134,7 +140,7 @@ fn restore_of_one_hub_after_a_forced_removal_keeps_the_policy_of_the_backup() {
     let has_policy = client.list_branches().unwrap().branches[0].required_checks == ["unit"];
     assert!(
         has_policy || create_backup(&cluster).exit_status != Some(0),
-        "known issue: the hubs replace the backup's policy"
+        "the hubs replace the backup's policy"
     );
 }
 
@@ -147,7 +153,7 @@ fn backup_is_updated_from_a_later_group_whose_tips_and_tags_have_advanced() {
     cluster
         .run_admin_command(&["branch", "unprotect", "main"])
         .expect_success();
-    create_backup(&cluster).expect_success();
+    accept_epoch(&cluster, "backup").expect_success();
 }
 
 #[test]
@@ -156,12 +162,8 @@ fn forced_removal_that_loses_a_landing_does_not_let_the_hubs_replace_the_backup(
         let (cluster, _hubs) = remove_hub_beside_emptied_one(
             has_lost_landing.then_some(|_, agent| land_file(agent, "lost")),
         );
-        if has_lost_landing {
-            create_backup(&cluster).expect_error(1, "invalid_state");
-            cluster
-                .run_cluster_command(&["rebuild", "--force"])
-                .expect_success();
-        }
+        create_backup(&cluster).expect_error(1, "invalid_state");
+        accept_epoch(&cluster, "backup").expect_success();
         for name in ["first", "second"] {
             create_backup(&cluster).expect_success();
             cluster.push_check_in("hub-2", name);
@@ -200,9 +202,12 @@ fn restored_cluster_removes_two_hubs_whose_addresses_were_used_again() {
         &["restore", "backup", "--config", "cluster/hub-1.toml"],
     )
     .expect_success();
-    // These two time out, since the hubs wait for hub-5.
+    // The restored hubs acknowledge nothing before their start, which waits for hub-4 and hub-5.
     cluster.run_cluster_command(&["up", "--timeout", "8"]);
-    cluster.run_cluster_command(&["remove-hub", "hub-4", "--force", "--timeout", "8"]);
+    for name in ["hub-4", "hub-5", "hub-4"] {
+        cluster.run_cluster_command(&["remove-hub", name, "--force", "--timeout", "6"]);
+    }
+    cluster.run_cluster_command(&["bootstrap"]).expect_success();
     for name in ["hub-5", "hub-4"] {
         cluster
             .run_cluster_command(&["remove-hub", name, "--force"])

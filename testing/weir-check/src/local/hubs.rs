@@ -73,6 +73,7 @@ impl LocalCluster {
         )?;
         cluster.interpose_proxies()?;
         cluster.start_hubs()?;
+        run_cluster_command(&cluster.cli, &["bootstrap"])?;
         cluster.wait_until_serving()?;
         Ok(cluster)
     }

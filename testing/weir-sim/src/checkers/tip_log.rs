@@ -8,7 +8,7 @@ use weir_format::Id;
 use weir_protocol::BranchRecord;
 
 use super::accept_read;
-use crate::cluster::{Cluster, Observation};
+use crate::cluster::{Cluster, EPOCH_STEP, Observation};
 use crate::node::{Node, NodeIndex};
 use crate::report::{CheckResult, require};
 
@@ -60,12 +60,22 @@ fn check_entries_follow_manifests(node: &Node, ids: &[Id]) -> CheckResult {
     Ok(())
 }
 
-/// Checks that two hubs have synced an entry for `tip`, or a snapshot with a later tip.
+/// Checks that a command has started the group of `record`, and that two hubs have synced an entry for `tip`, or a snapshot with a later tip.
 pub(super) fn check_tip_is_replicated(
     cluster: &Cluster,
     record: &BranchRecord,
     tip: Id,
 ) -> CheckResult {
+    let epoch = record.position.epoch;
+    require!(
+        cluster
+            .min_epochs
+            .iter()
+            .any(|&min_epoch| (min_epoch..min_epoch + EPOCH_STEP).contains(&epoch)),
+        P6,
+        "{record:?} is of a group that none of the commands {:?} has started",
+        cluster.min_epochs
+    );
     let tips = cluster.model.list_branch_descendants(tip);
     let may_hold = |node: &&Node| {
         let has_lost_data = node.is_degraded || node.repair_time.is_some();

@@ -159,7 +159,9 @@ fn run_snapshot(controller: &mut Controller) -> CheckResult {
 /// `main` has several heads before there is a group, as after an upgrade. The first landing must bring in each head
 /// that does not conflict, although the leader loses power meanwhile.
 fn run_upgrade(controller: &mut Controller) -> CheckResult {
-    controller.drop_messages(|_, _, _| true);
+    // New hubs serve only once they have each other's reports. Without Raft's messages no entry commits.
+    controller
+        .drop_messages(|_, _, kind| !matches!(kind, MessageKind::Probe | MessageKind::Report));
     let root = controller.push_root()?;
     let mut clean_heads = Vec::new();
     for slot in [None, None, Some(1), Some(2), Some(3)] {

@@ -10,20 +10,18 @@ mod forwarder;
 mod job_timer;
 mod landing_host;
 mod leading;
-mod lineage;
 mod mesh;
 mod pages;
 mod records;
 mod replies;
 mod sources;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
 use weir_consensus::{Consensus, ConsensusStatus, FlushResult, Leadership};
-use weir_format::{Id, Reference, VersionVector};
+use weir_format::{Id, Reference};
 use weir_history::History;
 use weir_protocol::{
     BranchMessage, BranchRecord, BranchRequest, BranchResponse, OrderingMessage, TipPosition,
@@ -35,8 +33,6 @@ use self::feed::RecordFeed;
 use self::forwarder::Forwarder;
 use self::job_timer::JobTimer;
 use self::leading::{Leading, Origin};
-pub use self::lineage::continues_records;
-use self::lineage::{LaterGroup, Lineage};
 use self::mesh::Mesh;
 use self::records::StoredBranchRecords;
 use self::replies::{Caller, HeldReplies};
@@ -44,7 +40,7 @@ use self::sources::SourceWatches;
 use crate::job::Output;
 use crate::replica::{Replica, Role};
 use crate::{
-    Action, AdminChange, ConnectionId, DeferredLandingEvent, ErrorCode, Job, JobKind, ListingQuery,
+    Action, AdminChange, ConnectionId, DeferredLandingEvent, Job, JobKind, ListingQuery,
     Membership, NodeState, Removal, SyncError,
 };
 
@@ -59,11 +55,9 @@ pub(crate) enum BranchJobOutput {
 pub(super) struct Branches {
     consensus: Consensus,
     records: StoredBranchRecords,
-    lineage: Lineage,
-    /// The peers whose last connection was refused for its lineage.
-    diverged_peers: BTreeMap<Arc<str>, LaterGroup>,
     min_epoch: u64,
-    explicit_min_epoch: u64,
+    /// The newest position of a record that this process has committed, or heard of from a peer.
+    last_commit: TipPosition,
     /// The last commit in the position file at the start.
     recorded_commit: TipPosition,
     /// The group of the last committed records.
@@ -101,11 +95,9 @@ impl Branches {
                     reason: error.to_string(),
                 }
             })?,
-            lineage: Lineage::load(&replica.store, &records.list_stored())?,
+            last_commit: find_newest_position(&records.list_stored()),
             records,
-            diverged_peers: BTreeMap::new(),
             min_epoch: 0,
-            explicit_min_epoch: 0,
             recorded_commit: TipPosition::default(),
             committed_epoch: 0,
             history: History::new(Arc::new(replica.store.clone())),
@@ -146,9 +138,6 @@ impl Branches {
             };
         }
         self.min_epoch = group.min_epoch;
-        self.explicit_min_epoch = membership.get_explicit_min_epoch();
-        self.diverged_peers
-            .retain(|name, _| group.members.contains(&**name) || group.draining.contains(&**name));
         self.mesh
             .set_members(group.members.iter().cloned().collect());
         self.consensus.set_membership(group);
@@ -161,8 +150,6 @@ impl Branches {
             let peer = connection.name.clone();
             self.mesh.attach_connection(peer.clone(), id);
             self.consensus.handle_connect(&peer);
-            let message = self.lineage.make_message(replica);
-            self.mesh.send(replica, &peer, message);
             let message = OrderingMessage::StoredRecords(self.records.list_stored());
             self.mesh.send(replica, &peer, message);
             self.deferred_landings
@@ -288,7 +275,7 @@ impl Branches {
 
     /// Whether the hub has its peers' tips (I11). It never waits for the consensus group.
     pub(super) fn has_recovered(&mut self, replica: &Replica) -> bool {
-        self.find_omitted_peer().is_none() && self.records.has_recovered(replica)
+        self.records.has_recovered(replica)
     }
 
     pub(super) fn set_recorded_commit(&mut self, position: TipPosition) {
@@ -297,15 +284,20 @@ impl Branches {
 
     /// Returns the newest position of a tip, policy or ledger that this machine has known, on any disk.
     pub(super) fn get_last_commit(&self) -> TipPosition {
-        let position = self.lineage.find_last_commit();
-        position.unwrap_or_default().max(self.recorded_commit)
+        self.last_commit.max(self.recorded_commit)
     }
 
-    /// Returns a peer that has a commit without which this hub's group started.
-    pub(super) fn find_omitted_peer(&self) -> Option<&str> {
-        let mut peers = self.diverged_peers.iter();
-        let (name, _) = peers.find(|(_, group)| **group == LaterGroup::Own)?;
-        Some(name)
+    /// As [`Consensus::is_group_started`].
+    pub(super) fn is_group_started(&self, replica: &Replica) -> bool {
+        self.consensus.is_group_started(&ConsensusHost {
+            closures: &replica.closures,
+            records: &self.records,
+            recorded_commit: self.recorded_commit,
+        })
+    }
+
+    fn update_last_commit(&mut self, records: &[BranchRecord]) {
+        self.last_commit = self.last_commit.max(find_newest_position(records));
     }
 
     /// Does all that is due. A hub that `is_stopping` hands over its leadership.
@@ -324,7 +316,6 @@ impl Branches {
             .set_store_flush_start_time(replica.now, replica.storage.get_flush_start_time());
         self.consensus
             .set_recovered(replica.get_state() != NodeState::Recovering);
-        self.consensus.set_unix_time(replica.unix_time);
         self.watches.remove_expired(replica.now);
         let was_overdue = self.is_commit_overdue;
         self.is_commit_overdue = self.consensus.is_commit_overdue();
@@ -361,49 +352,16 @@ impl Branches {
         self.feed.poll(replica, self.records.shown(), shown_records);
     }
 
+    pub(super) fn list_voters(&self) -> Vec<String> {
+        self.consensus.list_voters()
+    }
+
     pub(super) fn get_status(&self) -> ConsensusStatus {
+        let TipPosition { epoch, index } = find_newest_position(&self.records.list_stored());
         ConsensusStatus {
-            diverged_hubs: self.diverged_peers.keys().map(Arc::to_string).collect(),
-            lineage: self.lineage.list_indexes(),
-            min_epoch: self.explicit_min_epoch,
+            newest_record: Vec::from_iter((epoch > 0).then_some((epoch, index))),
+            min_epoch: self.min_epoch,
             ..self.consensus.get_status()
-        }
-    }
-
-    /// Adopts the lineage of `peer`, or fails if the records of one hub would replace commits of the other.
-    fn merge_lineage(
-        &mut self,
-        replica: &mut Replica,
-        peer: Arc<str>,
-        positions: &[TipPosition],
-        vector: &VersionVector,
-    ) -> Result<(), SyncError> {
-        let vectors = [&replica.storage.durable, vector];
-        let Some(later_group) = self
-            .lineage
-            .find_divergence(positions, vectors, self.min_epoch)
-        else {
-            self.diverged_peers.remove(&peer);
-            self.lineage.add_positions(positions);
-            self.publish_lineage(replica);
-            return Ok(());
-        };
-        let (later, earlier) = match later_group {
-            LaterGroup::Own => (&replica.name, &peer),
-            LaterGroup::Peer => (&peer, &replica.name),
-        };
-        let message = format!("the voters of {later} started without landings that {earlier} has");
-        if self.diverged_peers.insert(peer, later_group).is_none() {
-            replica.log_warning(format!("refusing a peer: {message}"));
-        }
-        Err(SyncError::new(ErrorCode::Unavailable, message))
-    }
-
-    /// Stores and sends any change of the lineage. Call it before a record or message of a new group follows.
-    fn publish_lineage(&mut self, replica: &mut Replica) {
-        if self.lineage.save_changes(replica) {
-            let message = self.lineage.make_message(replica);
-            self.mesh.broadcast(replica, &message);
         }
     }
 
@@ -446,12 +404,10 @@ impl Branches {
                 response,
                 closing_id,
             } => self.handle_answer(replica, request_id, Ok(response), Some(closing_id)),
-            OrderingMessage::Lineage { positions, vector } => {
-                self.merge_lineage(replica, sender, &positions, &vector)?
-            }
+            // 0.5.0 sends it, and waits for none.
+            OrderingMessage::Lineage { .. } => {}
             OrderingMessage::StoredRecords(records) => {
-                self.lineage.add_records(&records);
-                self.publish_lineage(replica);
+                self.update_last_commit(&records);
                 for record in records {
                     self.records.add_copy(&sender, record);
                 }
@@ -521,11 +477,6 @@ impl Branches {
         if let Err(error) = self.consensus.poll(replica.now, &host, &mut events) {
             replica.stop_if_failed(&error);
         }
-        if let Some(epoch) = self.consensus.get_epoch() {
-            self.lineage
-                .add_positions(&[TipPosition { epoch, index: 0 }]);
-            self.publish_lineage(replica);
-        }
         let mut has_work = false;
         for event in events {
             has_work |= !matches!(event, Event::Send { .. } | Event::Flush(_));
@@ -541,7 +492,7 @@ impl Branches {
                     replica.push_action(Action::RunJob(Job::new(JobKind::TipLogFlush, work)));
                 }
                 Event::Committed { term, records } => {
-                    self.lineage.add_records(&records);
+                    self.update_last_commit(&records);
                     self.begin_epoch(replica, &records);
                     for record in records {
                         if let Some(leading) = self.leading.as_mut().or(self.suspended.as_mut()) {
@@ -610,6 +561,14 @@ impl Branches {
     }
 }
 
+fn find_newest_position(records: &[BranchRecord]) -> TipPosition {
+    records
+        .iter()
+        .map(|record| record.position)
+        .max()
+        .unwrap_or_default()
+}
+
 struct ConsensusHost<'a> {
     closures: &'a crate::replica::ClosureLookups,
     records: &'a StoredBranchRecords,
@@ -627,26 +586,14 @@ impl weir_consensus::Host for ConsensusHost<'_> {
         self.records.list_stored()
     }
 
-    fn get_recorded_epoch(&self) -> u64 {
-        self.recorded_commit.epoch
-    }
-
     /// A hub that has lost data reports the commit in its position file, so that no group goes on without that.
     fn get_stored_position(&self) -> TipPosition {
-        let records = self.records.list_stored();
-        match records.into_iter().map(|record| record.position).max() {
-            Some(position) if position.epoch == self.recorded_commit.epoch => {
-                position.max(self.recorded_commit)
-            }
-            Some(position) => position,
-            None => match self.recorded_commit {
-                position @ TipPosition { index: 0, .. } => position,
-                // The founding records are stored only once the next entry has committed.
-                TipPosition { epoch, index } => TipPosition {
-                    epoch,
-                    index: index.max(2),
-                },
-            },
+        let stored_position = find_newest_position(&self.records.list_stored());
+        let mut recorded_commit = self.recorded_commit;
+        if recorded_commit.epoch > stored_position.epoch {
+            // The founding records are stored only once the next entry has committed.
+            recorded_commit.index = recorded_commit.index.max(2);
         }
+        stored_position.max(recorded_commit)
     }
 }

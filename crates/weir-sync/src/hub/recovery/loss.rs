@@ -30,8 +30,6 @@ pub(super) enum Loss {
     BehindAnnouncedPosition,
     #[error("it was rolled back while it ran")]
     ProcessRollback,
-    #[error("its voters started without a peer's landings")]
-    OmittedLandings,
 }
 
 /// Looks for a loss in what the hub's own machine holds at the start.

@@ -21,7 +21,7 @@ pub(super) use self::position::RecordedCluster;
 use self::position::{PositionRecorder, RecordedPosition};
 use self::targets::Targets;
 use super::lost_batch_recovery::LostBatchRecovery;
-use super::peers::{Peer, Peers, STALE_MEMBERSHIP_TIMEOUT};
+use super::peers::{Peer, Peers};
 use crate::replica::Replica;
 use crate::{Action, ConnectionId, Message, NodeState, PeerState, StopCause, Time};
 
@@ -57,12 +57,8 @@ pub(super) struct Recovery {
     rollbacks: RollbackDetector,
     recorder: PositionRecorder,
     cluster: RecordedCluster,
-    /// Whether the position file listed the changes to the configured hubs.
-    has_recorded_members: bool,
-    /// When a repair first had nothing but unknown members to wait for.
-    discovery_start_time: Option<Time>,
-    /// See [`crate::HubOptions::may_form_cluster`].
-    pub may_form_cluster: bool,
+    /// Whether the last attempt to finish lacked only an operator's command.
+    is_waiting_for_bootstrap: bool,
 }
 
 fn send_target(replica: &mut Replica, id: ConnectionId, request_id: u64) {
@@ -85,9 +81,7 @@ impl Recovery {
                 repository: replica.repository.to_string(),
                 ..RecordedCluster::default()
             },
-            has_recorded_members: false,
-            discovery_start_time: None,
-            may_form_cluster: false,
+            is_waiting_for_bootstrap: false,
         }
     }
 
@@ -99,17 +93,11 @@ impl Recovery {
         }
     }
 
-    /// Sets the position for the next write of the position file.
+    /// Sets the position for the next write of the position file. The first position of an epoch is written without
+    /// delay, since it shows that the command which started the group has been used.
     pub(crate) fn set_last_commit(&mut self, position: TipPosition) {
+        self.recorder.is_urgent |= position.epoch != self.cluster.last_commit.epoch;
         self.cluster.last_commit = position;
-    }
-
-    /// Makes this process and the next wait for every peer, because one has landings that this hub's group lacks.
-    pub(crate) fn record_omitted_landings(&mut self, replica: &mut Replica, peers: &Peers) {
-        if self.phase == Phase::Complete {
-            self.recorder.record(replica, peers, &self.cluster);
-        }
-        self.record_loss(replica, Loss::OmittedLandings);
     }
 
     fn get_loss(&self) -> Option<Loss> {
@@ -159,11 +147,11 @@ impl Recovery {
             self.record_loss(replica, loss);
         }
         if let Some(Ok(position)) = position {
-            self.has_recorded_members =
+            let has_recorded_members =
                 RecordedCluster::decode(recorded_position, &replica.repository).is_some();
             // An empty store leaves only the configured tokens, whose revocations are in the position file. A
             // restored backup also counts as a new disk.
-            if self.has_recorded_members
+            if has_recorded_members
                 && self.get_loss() == Some(Loss::EmptyDisk)
                 && replica
                     .store
@@ -328,26 +316,14 @@ impl Recovery {
             && !peers.has_request_timeout_elapsed(replica, self.start_time)
     }
 
-    /// Hubs that have all lost their disks and position files cannot tell a new cluster from one that has grown since
-    /// their configuration was written. So they give the added hubs time to connect.
-    fn is_waiting_for_unknown_members(&mut self, replica: &Replica, peers: &Peers) -> bool {
-        let is_recovering = |peer: &Peer| {
-            peer.state
-                .is_none_or(|state| state == NodeState::Recovering)
-        };
+    /// Whether this hub has lost data, and no peer serves. The hubs may then be new, emptied or restored, and may not know
+    /// of all members, which only an operator can tell.
+    fn has_no_serving_peer_after_loss(&self, peers: &Peers) -> bool {
         matches!(self.phase, Phase::RepairingLoss(_))
-            && !self.has_recorded_members
-            && peers.values().all(is_recovering)
-            && (replica.get_age(*self.discovery_start_time.get_or_insert(replica.now))
-                < STALE_MEMBERSHIP_TIMEOUT
-                || self.needs_rebuild(replica))
-    }
-
-    /// Whether the hub would start a new cluster, although neither its configuration nor an operator has allowed that.
-    fn needs_rebuild(&self, replica: &Replica) -> bool {
-        !self.may_form_cluster
-            && replica.shared.get_membership().get_min_epoch() == 0
-            && replica.store.get_status().visible_count == 0
+            && peers.values().all(|peer| {
+                peer.state
+                    .is_none_or(|state| state == NodeState::Recovering)
+            })
     }
 
     fn has_caught_up_with(&self, replica: &Replica, name: &str) -> bool {
@@ -375,12 +351,13 @@ impl Recovery {
     }
 
     /// Ends the recovery if nothing more is awaited, and the hub's other parts `are_ready`. Returns
-    /// whether the hub has recovered.
+    /// whether the hub has recovered. Without a serving peer, a loss also lasts until `is_group_started`.
     pub(crate) fn try_finish(
         &mut self,
         replica: &mut Replica,
         peers: &Peers,
         are_ready: bool,
+        is_group_started: impl FnOnce(&Replica) -> bool,
     ) -> bool {
         if self.first_catch_up_time.is_none()
             && self
@@ -407,7 +384,10 @@ impl Recovery {
             && replica.storage.is_gate_idle()
             && !replica.storage.has_stalled_promotion()
             && self.list_awaited_peers(replica, peers).is_empty();
-        if !is_caught_up || self.is_waiting_for_unknown_members(replica, peers) {
+        self.is_waiting_for_bootstrap = is_caught_up
+            && self.has_no_serving_peer_after_loss(peers)
+            && !is_group_started(replica);
+        if !is_caught_up || self.is_waiting_for_bootstrap {
             return false;
         }
         match self.phase {
@@ -483,14 +463,9 @@ impl Recovery {
             "it is searching its log for artifacts whose batches are lost".to_owned()
         } else if names.is_empty() && !replica.storage.is_gate_idle() {
             "it is checking the references of large manifests".to_owned()
-        } else if names.is_empty()
-            && self.discovery_start_time.is_some()
-            && self.needs_rebuild(replica)
-        {
-            "no hub in its configuration has any commit, so it is waiting for hubs that were added later. Start those, or \
-             restore a backup. To start as a new cluster, run `weir cluster rebuild`".to_owned()
-        } else if names.is_empty() && self.discovery_start_time.is_some() {
-            "it is waiting a few seconds for any hub that its configuration lacks".to_owned()
+        } else if self.is_waiting_for_bootstrap {
+            "no hub that it knows has a tip log. Start any hubs that were added later. For a new or restored cluster, run \
+             `weir cluster bootstrap`".to_owned()
         } else if names.is_empty() {
             "it is storing the tips that its peers show".to_owned()
         } else if let Some(loss) = self.get_loss() {
@@ -539,7 +514,7 @@ mod tests {
     fn try_finish_twice(hub: &mut Fixture, recovery: &mut Recovery) -> [bool; 2] {
         [0, 60].map(|seconds| {
             advance_clock(&mut hub.replica, Duration::from_secs(seconds));
-            recovery.try_finish(&mut hub.replica, &hub.peers, true)
+            recovery.try_finish(&mut hub.replica, &hub.peers, true, |_| true)
         })
     }
 

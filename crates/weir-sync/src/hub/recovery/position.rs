@@ -208,11 +208,13 @@ impl RecordedPosition {
 pub(super) struct PositionRecorder {
     recorded: Bytes,
     next_time: Time,
+    /// Whether a write is due besides the periodic ones.
+    pub is_urgent: bool,
 }
 
 impl PositionRecorder {
     pub(crate) fn is_due(&self, now: Time) -> bool {
-        now >= self.next_time
+        self.is_urgent || now >= self.next_time
     }
 
     pub(crate) fn record(
@@ -221,7 +223,10 @@ impl PositionRecorder {
         peers: &Peers,
         cluster: &RecordedCluster,
     ) {
-        self.next_time = replica.now + RECORD_INTERVAL;
+        self.is_urgent = false;
+        if replica.now >= self.next_time {
+            self.next_time = replica.now + RECORD_INTERVAL;
+        }
         let position = RecordedPosition::capture(replica, peers, cluster).encode();
         if position != self.recorded {
             self.recorded = position.clone();

@@ -229,13 +229,17 @@ fn assert_restores_raise_epoch(restored_hubs: &[&str]) {
             let mut disk = weir_store::disk::MemoryDisk::new(seed);
             if restored_hubs.contains(&hub) {
                 disk = backup.snapshot(seed);
-                weir_consensus::mark_restored(&disk).unwrap();
+                weir_store::disk::Disk::remove(&disk, weir_consensus::LOG_FILE_NAME).unwrap();
             }
             cluster.network.get_node(hub).disk = disk;
         }
         for hub in HUBS {
             cluster.start_hub(hub);
         }
+        cluster.run_for(seconds(10.0));
+        let group = cluster.get_status("hub-a").consensus.unwrap();
+        assert_eq!((group.epoch, group.needs_bootstrap), (0, true));
+        cluster.bootstrap_group(seed * 10_000);
         cluster.run_for(seconds(10.0));
         cluster.confirm_tip("hub-a").unwrap();
         cluster.get_status("hub-a").consensus.unwrap().epoch

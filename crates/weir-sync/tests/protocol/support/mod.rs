@@ -32,6 +32,24 @@ pub(crate) fn get_admin_key() -> AdminKey {
     AdminKey::from_seed(&[7; 32])
 }
 
+fn sign_bootstrap(min_epoch: u64) -> Record {
+    let change = weir_sync::AdminChange::RebuildGroup { min_epoch };
+    get_admin_key().sign_change(&change).unwrap()
+}
+
+/// Returns a position file with nothing but the command that starts the cluster, which then adds no batch to a test's
+/// counts.
+fn encode_first_position() -> bytes::Bytes {
+    // An empty vector, the log position, the end of the peers, an empty repository id, and the last commit.
+    let mut body = vec![0; 6];
+    let artifact = sign_bootstrap(1).decode(&[]).unwrap();
+    weir_format::codec::write_bytes(&mut body, artifact.content());
+    let header = Hub::encode_position_header(0);
+    [&header, &body, &blake3::hash(&body).as_bytes()[..]]
+        .concat()
+        .into()
+}
+
 /// Returns an incompressible blob of `length` bytes.
 pub(crate) fn make_blob(seed: u64, length: usize) -> Record {
     let mut content = vec![0; length];
@@ -116,13 +134,20 @@ impl Cluster {
             },
         };
         for name in &names {
-            cluster.network.add_node(name).recorded_position = Some(Default::default());
+            cluster.network.add_node(name).recorded_position = Some(encode_first_position());
             cluster.start_hub(name);
         }
         names
             .iter()
             .for_each(|name| cluster.wait_for_state(name, NodeState::Serving));
         cluster
+    }
+
+    /// Does as `weir cluster bootstrap`, and returns once two hubs have stored the command.
+    pub(crate) fn bootstrap_group(&mut self, min_epoch: u64) {
+        let hub = self.hubs[0].name.clone();
+        self.push_to_hub(&hub, &[sign_bootstrap(min_epoch)])
+            .unwrap();
     }
 
     fn open_store(&mut self, name: &str) -> (StoreWriter, weir_store::RecoveryReport) {
@@ -150,7 +175,6 @@ impl Cluster {
             tokens: tokens.to_vec(),
             admin_public_key: get_admin_key().get_public_key(),
             recorded_position: self.network.get_node(name).recorded_position.clone(),
-            may_form_cluster: true,
             seed: self.network.allocate_number(),
             unix_time: 0,
             tuning: self.tuning.clone(),
