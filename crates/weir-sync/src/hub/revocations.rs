@@ -2,8 +2,10 @@
 //!
 //! A revocation covers every token of a name. So the number of its revoked tokens tells an old token from a new one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+
+use weir_format::Id;
 
 use crate::replica::Replica;
 use crate::{ErrorCode, Membership, SyncError};
@@ -11,8 +13,8 @@ use crate::{ErrorCode, Membership, SyncError};
 /// The names that have a revoked token.
 #[derive(Default)]
 pub(super) struct RevokedNames {
-    /// Those that have no valid token.
-    names: BTreeSet<String>,
+    /// The hashes of each one's other tokens. Their expiry depends on the clock, so it is evaluated at each use.
+    unrevoked_hashes: BTreeMap<String, Vec<Id>>,
     revocation_counts: BTreeMap<String, u64>,
     /// The membership from which both were computed.
     membership: Arc<Membership>,
@@ -36,7 +38,12 @@ impl RevokedNames {
     ) -> Result<(), SyncError> {
         let current_count = self.count_revocations(replica, token_name);
         let is_outdated = revocation_count.is_some_and(|count| count < current_count);
-        match token_name.filter(|&name| is_outdated || self.names.contains(name)) {
+        let is_valid = |&hash: &Id| self.membership.check_token(hash, replica.unix_time).is_ok();
+        let has_no_valid_token = |name: &str| {
+            let hashes = self.unrevoked_hashes.get(name);
+            hashes.is_some_and(|hashes| !hashes.iter().any(is_valid))
+        };
+        match token_name.filter(|&name| is_outdated || has_no_valid_token(name)) {
             None => Ok(()),
             Some(name) => {
                 let message = format!(
@@ -62,13 +69,11 @@ impl RevokedNames {
                     .or_default() += 1;
             }
         }
-        self.names = self.revocation_counts.keys().cloned().collect();
-        for (token, _) in membership.list_tokens() {
-            if membership
-                .check_token(token.hash, replica.unix_time)
-                .is_ok()
-            {
-                self.names.remove(&token.name);
+        let names = self.revocation_counts.keys();
+        self.unrevoked_hashes = names.map(|name| (name.clone(), Vec::new())).collect();
+        for (token, is_revoked) in membership.list_tokens() {
+            if !is_revoked && let Some(hashes) = self.unrevoked_hashes.get_mut(&token.name) {
+                hashes.push(token.hash);
             }
         }
         self.membership = membership;
