@@ -26,3 +26,10 @@ that has undone the work too is not refused. We made both changes together. [fix
 
 Seed 70121029 of the `landing` profile looked like another false refusal, but the checker was wrong. The tip had undone every change of the landing, and had also edited other lines of one of its files.
 The checker compared whole files. It now compares the shared text file slot by slot, in the tip and in the source.
+
+## Every landing of the task
+
+The search stopped after a task's last 16 landings, to bound its time. A revert of an earlier one then let the fix land alone, silently. The options were a higher bound, a refusal past a bound, and none.
+The first only moves the case, and the second would stop a long-lived branch that has done nothing wrong. So the bound is gone. The check is linear: a refusal took 0.3 ms after 16 landings of one task,
+1.4 ms after 100 and 13 ms after 1,000 (one run each, in memory, development build). A task with one landing pays nothing. The search also labels the mainline back to the task's first landing,
+which for a branch that is weeks old is the larger cost; a new branch for each task avoids it.

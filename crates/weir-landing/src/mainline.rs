@@ -16,8 +16,6 @@ use crate::job::JobContext;
 const RETAINED_TIP_COUNT: i64 = 16_384;
 /// The manifests that one search may look up on the sequencer's thread: about 10 ms.
 const MAX_INLINE_LOOKUP_COUNT: usize = 4096;
-/// How many landings the search for a source's earlier ones finds before it stops.
-const MAX_CONTINUED_LANDING_COUNT: usize = 16;
 /// How many generations above each commit of a source an exhaustive search keeps as possible copies.
 const MAX_SKIPPED_GENERATION_COUNT: u64 = 16_384;
 
@@ -251,7 +249,7 @@ impl MainlineIndex {
         let mut seen_ids = HashSet::from_iter([source]);
         let mut commits = Vec::new();
         let mut common_ancestors = Vec::new();
-        let mut continued_landings = Vec::new();
+        let (mut continued_landings, mut continued_ids) = (Vec::new(), HashSet::default());
         // The ancestors of common ancestors, which are no merge bases.
         let mut earlier_ids = HashSet::default();
         let (mut min_generation, mut fork_number) = (0, i64::MIN);
@@ -290,15 +288,14 @@ impl MainlineIndex {
                 }
                 _ if id == label.id => &[],
                 parents => {
-                    if !continued_landings.contains(&label.id) {
+                    if continued_ids.insert(label.id) {
                         continued_landings.push(label.id);
                     }
                     if is_own_branch { parents } else { &[] }
                 }
             };
             for &parent in earlier_parents {
-                if continued_landings.len() < MAX_CONTINUED_LANDING_COUNT && seen_ids.insert(parent)
-                {
+                if seen_ids.insert(parent) {
                     let parent_info = context.read_info(parent)?;
                     queue.push((parent_info.generation, parent));
                     queued_infos.insert(parent, parent_info);
@@ -318,7 +315,7 @@ impl MainlineIndex {
         for (id, copy) in self.list_copies(context, &commits)?.into_iter().rev() {
             let label = self.labels[&copy];
             common_ancestors.push((copy, label));
-            if id != source && copy != label.id && !continued_landings.contains(&label.id) {
+            if id != source && copy != label.id && continued_ids.insert(label.id) {
                 continued_landings.insert(0, label.id);
             }
         }

@@ -1,4 +1,4 @@
-# The bases of merge bases can lose a shared change (open)
+# The bases of merge bases can lose a shared change
 
 **Found by** the author of [an earlier fix](virtual-base-revives-reverted-change.md) (a model), by reading. The case was built later, in memory.
 
@@ -10,3 +10,5 @@
 a merge in the last round took 144 ms without it. That storm ended within the 240 s of the run; with it, it did not. One run each, on an overloaded machine. A larger fixed depth only moves the case down.
 
 **Test** (expected to fail). `a_change_is_kept_if_two_levels_of_bases_each_repeat_a_change` in crates/weir-history/tests/history/replay.rs.
+
+**Closed** by [a deeper recursion that ends in a conflict](../../design/uncertain-merge-bases.md).

@@ -316,7 +316,6 @@ fn a_virtual_base_does_not_repeat_a_change_that_a_base_has_merged_and_another_re
 }
 
 #[test]
-#[should_panic(expected = "known issue: the bases of merge bases lose a shared change")]
 fn a_change_is_kept_if_two_levels_of_bases_each_repeat_a_change() {
     let commits: [(&[usize], &str); 16] = [
         (&[], "12a3b4c5d6e7f8"),
@@ -342,7 +341,6 @@ fn a_change_is_kept_if_two_levels_of_bases_each_repeat_a_change() {
     assert_eq!(
         results.each_ref().map(Option::as_deref),
         [Some(commits[15].1); 2],
-        "known issue: the bases of merge bases lose a shared change"
     );
 }
 

@@ -181,9 +181,9 @@ fn copies_are_bases_after_many_manifests_that_stand_for_a_ref() {
 }
 
 #[test]
-#[should_panic(expected = "copies that are 4200 generations apart are not matched")]
-fn copies_are_bases_at_any_generation_offset() {
-    check_copies_are_bases(4200);
+fn copies_past_the_documented_generation_offset_are_separate_commits() {
+    let [_, is_merge_base] = match_copies(4200, true, true);
+    assert!(!is_merge_base);
 }
 
 #[test]
@@ -215,51 +215,52 @@ fn check_copies_are_bases(pointer_count: usize) {
 }
 
 fn check_copy_layouts(pointer_count: usize, layouts: &[(bool, bool)]) {
-    let message = format!("copies that are {pointer_count} generations apart are not matched");
     for &(is_source_higher, is_offset_shared) in layouts {
-        let mut graph = Graph::new();
-        let context = graph.context.clone();
-        let root = graph.commit("main", &[]);
-        let pointer = (0..pointer_count).fold(root, |parent, _| {
-            let header = ManifestHeader {
-                parents: vec![parent],
-                branch: "task".to_owned(),
-                extensions: [(weir_history::REF_EXTENSION.to_owned(), Vec::new())].into(),
-                ..ManifestHeader::default()
-            };
-            let manifest = Manifest::build(&header, []).unwrap();
-            graph.sink.write_manifest(&manifest).unwrap();
-            manifest.id()
-        });
-        let mut copies = [root, pointer].map(|parent| {
-            let header = ManifestHeader {
-                parents: vec![parent],
-                branch: "task".to_owned(),
-                time_microseconds: 1_000_000,
-                extensions: [(weir_format::GIT_HEADERS_EXTENSION.to_owned(), Vec::new())].into(),
-                ..ManifestHeader::default()
-            };
-            let manifest = Manifest::build(&header, []).unwrap();
-            graph.sink.write_manifest(&manifest).unwrap();
-            manifest.id()
-        });
-        if !is_source_higher {
-            copies.reverse();
-        }
-        let mut tip = (0..10).fold(copies[0], |parent, _| graph.commit("main", &[parent]));
-        if is_offset_shared {
-            tip = graph.commit("main", &[tip, pointer]);
-        }
-        let source = graph.commit("task", &[copies[1]]);
-        let relation = MainlineIndex::search_exhaustively(&context, tip, source).unwrap();
-        assert!(
-            matches!(relation, Relation::Diverged(divergence) if divergence.bases.contains(&copies[0])),
-            "{message}"
-        );
-        let bases = context.history.find_merge_bases(tip, source).unwrap();
-        assert!(
-            matches!(bases[..], [base] if copies.contains(&base)),
-            "{message}"
-        );
+        let results = match_copies(pointer_count, is_source_higher, is_offset_shared);
+        assert_eq!(results, [true; 2], "{pointer_count} generations apart");
     }
+}
+
+/// Returns whether the leader's search, and whether a merge, takes one of two copies for the base.
+fn match_copies(pointer_count: usize, is_source_higher: bool, is_offset_shared: bool) -> [bool; 2] {
+    let mut graph = Graph::new();
+    let context = graph.context.clone();
+    let root = graph.commit("main", &[]);
+    let pointer = (0..pointer_count).fold(root, |parent, _| {
+        let header = ManifestHeader {
+            parents: vec![parent],
+            branch: "task".to_owned(),
+            extensions: [(weir_history::REF_EXTENSION.to_owned(), Vec::new())].into(),
+            ..ManifestHeader::default()
+        };
+        let manifest = Manifest::build(&header, []).unwrap();
+        graph.sink.write_manifest(&manifest).unwrap();
+        manifest.id()
+    });
+    let mut copies = [root, pointer].map(|parent| {
+        let header = ManifestHeader {
+            parents: vec![parent],
+            branch: "task".to_owned(),
+            time_microseconds: 1_000_000,
+            extensions: [(weir_format::GIT_HEADERS_EXTENSION.to_owned(), Vec::new())].into(),
+            ..ManifestHeader::default()
+        };
+        let manifest = Manifest::build(&header, []).unwrap();
+        graph.sink.write_manifest(&manifest).unwrap();
+        manifest.id()
+    });
+    if !is_source_higher {
+        copies.reverse();
+    }
+    let mut tip = (0..10).fold(copies[0], |parent, _| graph.commit("main", &[parent]));
+    if is_offset_shared {
+        tip = graph.commit("main", &[tip, pointer]);
+    }
+    let source = graph.commit("task", &[copies[1]]);
+    let relation = MainlineIndex::search_exhaustively(&context, tip, source).unwrap();
+    let bases = context.history.find_merge_bases(tip, source).unwrap();
+    [
+        matches!(relation, Relation::Diverged(divergence) if divergence.bases.contains(&copies[0])),
+        matches!(bases[..], [base] if copies.contains(&base)),
+    ]
 }

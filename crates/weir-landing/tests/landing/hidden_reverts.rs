@@ -122,3 +122,36 @@ fn deleted_line_that_returns_between_two_edits_is_a_revert() {
     assert!(!is_continuation_refused("task", &versions[..3]));
     assert!(!is_continuation_refused("task", &versions));
 }
+
+#[test]
+fn revert_of_the_first_of_many_landings_refuses_the_task() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let (mut task, mut tip) = (root, root);
+    let landing_count =
+        std::env::var("WEIR_LANDING_COUNT").map_or(40, |text| text.parse().unwrap());
+    for index in 0..landing_count {
+        task = fixture.commit(
+            "task",
+            &[task],
+            &[(&format!("part-{index}"), &index.to_string())],
+        );
+        tip = fixture.land_cleanly(task);
+    }
+    let revert = fixture.commit("revert", &[tip], &[("part-0", "")]);
+    fixture.land_cleanly(revert);
+    let fix = fixture.commit("task", &[task], &[("fix", "fix")]);
+    let start_time = std::time::Instant::now();
+    let ticket = fixture.land(fix, "main");
+    let outcome = fixture.get_outcome(ticket);
+    println!("the refusal took {:?}", start_time.elapsed());
+    assert!(
+        matches!(
+            outcome,
+            LandingOutcome::Refused {
+                reason: RefusalReason::RevertedWork,
+                ..
+            }
+        ),
+        "{outcome:?}"
+    );
+}
