@@ -26,6 +26,8 @@ pub struct TreeContext<'a> {
     pub foreign_paths: &'a [Vec<u8>],
     /// The state of the tree's `.git`, if weir made it.
     pub git: Option<&'a GitState<'a>>,
+    /// Returns whether a branch is protected.
+    pub is_protected: &'a (dyn Fn(&str) -> bool + Sync),
     /// Called from any thread with the finished and the total file count of a long step.
     pub progress: Option<&'a (dyn Fn(u64, u64) + Sync)>,
     /// Receives each warning of a command that lists or commits changes. The caller must tell the user.
@@ -54,6 +56,7 @@ impl<'a> TreeContext<'a> {
             caller: None,
             foreign_paths: &[],
             git: None,
+            is_protected: &|_| false,
             progress: None,
             warnings: None,
             timings: None,

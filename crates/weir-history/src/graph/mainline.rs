@@ -26,10 +26,17 @@ impl History {
         Ok(mainline)
     }
 
-    /// Makes `ours` the mainline of a new merge that would have none, since no parent is on its branch.
-    pub fn assign_mainline(&self, header: &mut ManifestHeader, ours: Option<Id>) -> Result<()> {
+    /// Makes `ours` the mainline of a new merge that would have none, since no parent is on its branch. If that branch
+    /// `is_protected`, it also does so where several would be: a tip and a fork are not interchangeable.
+    pub fn assign_mainline(
+        &self,
+        header: &mut ManifestHeader,
+        ours: Option<Id>,
+        is_protected: bool,
+    ) -> Result<()> {
         if let Some(index) = header.parents.iter().position(|&id| Some(id) == ours)
-            && self.list_mainline_parents(header)?.is_empty()
+            && let mainline_count = self.list_mainline_parents(header)?.len()
+            && (mainline_count == 0 || is_protected && mainline_count > 1)
         {
             header.parents[..=index].rotate_right(1);
             header.mark_mainline();

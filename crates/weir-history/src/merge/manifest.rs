@@ -24,6 +24,16 @@ impl History {
     /// Its time is that of the latest parent that is not ahead of the system clock, so that one fast clock does not
     /// date every later merge. If all are ahead, it is the earliest parent's.
     pub fn build_merge_manifest(&self, merge: &Merge, branch: &str) -> Result<Manifest> {
+        self.build_merge_manifest_on(merge, branch, false)
+    }
+
+    /// As [`Self::build_merge_manifest`]. `is_protected` is as for [`Self::assign_mainline`].
+    pub fn build_merge_manifest_on(
+        &self,
+        merge: &Merge,
+        branch: &str,
+        is_protected: bool,
+    ) -> Result<Manifest> {
         let parents = self.read_manifests(&merge.parents)?;
         let headers = parents.iter().map(Manifest::header);
         let mut other_branches: BTreeSet<&str> = headers
@@ -55,7 +65,7 @@ impl History {
             extensions: merge.tree.extensions.clone(),
             ..ManifestHeader::default()
         };
-        self.assign_mainline(&mut header, Some(merge.ours))?;
+        self.assign_mainline(&mut header, Some(merge.ours), is_protected)?;
         self.build_manifest(
             header,
             Some(merge.ours),
@@ -111,7 +121,7 @@ impl History {
                 .extensions
                 .extend([encode_submodules(&merge.submodules)]);
         }
-        self.assign_mainline(&mut header, base)?;
+        self.assign_mainline(&mut header, base, false)?;
         self.build_manifest(header, base, changes)
     }
 }

@@ -122,7 +122,9 @@ impl<'a> Session<'a> {
             }
         };
         let sink = CommitMarker(self);
+        let is_protected = |branch: &str| self.leaf.queries.is_protected(branch).unwrap_or(false);
         let tree_context = weir_worktree::TreeContext {
+            is_protected: &is_protected,
             caller: Some(&context.environment.tree_caller),
             warnings: Some(&record_warning),
             progress: Some(&update_progress),

@@ -7,6 +7,7 @@ use weir_format::Id;
 use weir_format::path::is_within;
 
 use super::branch::{check_branch_choice, check_branch_name};
+use super::commit_and_land::Delivery;
 use super::new_directory::is_incomplete;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::status::ChangeRecord;
@@ -81,6 +82,12 @@ pub struct CommitRequest {
     /// Whether to wait until two hubs have acknowledged the commit.
     #[serde(default)]
     pub push: bool,
+    /// Whether to land the commit, as a [`super::land::LandRequest`] does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub land: bool,
+    /// The target of `land`, or else that of the `land` whose conflicts the commit resolves, or else `main`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub into: Option<String>,
     /// The files or directories to commit. Empty means all.
     #[serde(default)]
     pub paths: Vec<LocalPath>,
@@ -94,7 +101,7 @@ impl Operation for CommitRequest {
     type Output = CommitResult;
 
     fn get_access(&self) -> Access {
-        if self.push || self.branch.is_some() {
+        if self.push || self.land || self.branch.is_some() {
             Access::Network
         } else {
             Access::Local
@@ -108,11 +115,23 @@ impl Operation for CommitRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
         check_message(self.message.as_deref())?;
         let record = &OperationRecord::locate(self, session.tree_root, context);
+        let delivery = Delivery {
+            push: self.push,
+            land: self.land,
+            into: self.into.as_deref(),
+        };
+        if let Some(result) = delivery.resume_landing(record, session, context)? {
+            return Ok(result);
+        }
         let start_time = Instant::now();
         let state = session.get_tree_state(context)?;
         match &self.branch {
             None => session.require_branch(context)?,
             Some(branch) if *branch == state.branch && !session.is_detached()? => {}
+            // The first run has left the branch, whose closing may not have reached this leaf.
+            Some(_)
+                if self.land
+                    && find_repeated_commit(self, Vec::new(), session, context)?.is_some() => {}
             Some(branch) => {
                 check_branch_choice(branch, state.id, session, context)?;
                 session.check_replaced_branch(branch)?;
@@ -123,9 +142,9 @@ impl Operation for CommitRequest {
         }
         let paths = session.to_tree_paths(&self.paths, context)?;
         session.check_partial_commit(&paths, context)?;
-        // With `--push`, a repeat always has work to do, so it needs no record to be told from a new command.
+        // With `--push` or `--land`, a repeat always has work to do, so it needs no record to be told from a new command.
         let earlier = record.read_attempt()?;
-        let is_repeatable = self.push || earlier.is_some();
+        let is_repeatable = self.push || self.land || earlier.is_some();
         let (id, changed_file_count) = record.run_attempt(&[], session, context, |attempt| {
             // The manifest reaches a hub before it is durable here, so its time must survive a power loss.
             record.sync_directory()?;
@@ -148,19 +167,22 @@ impl Operation for CommitRequest {
                     {
                         return Ok((id, load_outcome(earlier, id, session)?.changed_file_count));
                     }
+                    if self.land && error.code == ErrorCode::NothingToCommit {
+                        return Err(error.with_hint("`weir land` lands the checked-out commit"));
+                    }
                     Err(error)
                 }
                 Err(error) => Err(error),
             }
         })?;
         record.record_result(id)?;
-        CommitOutcome {
+        let outcome = CommitOutcome {
             id,
             changed_file_count,
             is_merge_input: false,
             start_time,
-        }
-        .finish(self.push, session, context)
+        };
+        delivery.finish(outcome, session, context)
     }
 }
 
@@ -247,11 +269,19 @@ fn find_repeated_commit(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Option<(Id, usize)>> {
-    let Some(id) = session.get_current_id(context)? else {
+    let Some(mut id) = session.get_current_id(context)? else {
         return Ok(None);
     };
     let history = session.leaf.queries.history();
-    let manifest = history.read_manifest(id)?;
+    let mut manifest = history.read_manifest(id)?;
+    // The first run has checked out its landing.
+    if request.land
+        && manifest.header().get_landing_term().is_some()
+        && let [_, source] = manifest.header().parents[..]
+        && session.leaf.queries.store().is_visible(source)?
+    {
+        (id, manifest) = (source, history.read_manifest(source)?);
+    }
     let header = manifest.header();
     let (author, message) = describe_resolution(request, &header.parents, session, context)?;
     if header.message != message

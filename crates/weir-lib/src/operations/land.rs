@@ -75,12 +75,48 @@ impl Operation for LandRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<LandResult> {
         let record = &OperationRecord::locate(self, session.tree_root, context);
-        let branch = self.into.as_deref().unwrap_or(DEFAULT_BRANCH);
-        check_branch_name(branch, session)?;
+        check_branch_name(self.get_target(), session)?;
         check_message(self.message.as_deref())?;
         let start_time = Instant::now();
-        session.require_shared_head(context)?;
+        let state = self.check_tree(session, context)?;
         let current_id = require_current_id(session, context)?;
+        let source = match record.read_attempt()?.and_then(|attempt| attempt.start_id) {
+            // The tree has moved to a commit whose landing would be another agent's.
+            Some(id) if id != current_id && self.is_in_target(current_id, session, context)? => {
+                self.check_earlier_source(id, record, session, context)?;
+                id
+            }
+            _ => record.run_attempt(&[], session, context, |_| Ok(current_id))?,
+        };
+        OperationRecord::record_later_commit(None, session.tree_root)?;
+        let result = self.land_source(source, &state, start_time, session, context);
+        // The hubs have refused the source, so no later `land` may take it for its own.
+        if let Err(error) = &result
+            && !error.details.contains_key("id")
+            && matches!(
+                error.code,
+                ErrorCode::ChecksPending
+                    | ErrorCode::Forbidden
+                    | ErrorCode::InvalidState
+                    | ErrorCode::NotFound
+            )
+        {
+            record.remove_attempt()?;
+        }
+        result
+    }
+}
+
+impl LandRequest {
+    fn get_target(&self) -> &str {
+        self.into.as_deref().unwrap_or(DEFAULT_BRANCH)
+    }
+
+    /// Fails unless the checked-out commit is all that the working tree has. Returns the tree's state.
+    pub(super) fn check_tree(&self, session: &Session, context: &Context) -> ApiResult<TreeState> {
+        let branch = self.get_target();
+        session.require_shared_head(context)?;
+        require_current_id(session, context)?;
         let state = session.get_tree_state(context)?;
         if let Some(merge) = &state.merge
             && state.landing_branch.as_deref() == Some(branch)
@@ -88,18 +124,61 @@ impl Operation for LandRequest {
             if self.message.is_some() {
                 save_landing_message(&merge.parents, branch, self.message.as_deref(), session)?;
             }
-            return Err(build_conflict_error(&merge.conflicts, true));
+            return Err(build_conflict_error(&merge.conflicts, " --land"));
         }
         require_clean_tree(
             session,
             "run `weir commit -m MESSAGE` first, or discard them with `weir restore`",
             context,
         )?;
-        let source = match find_earlier_source(record, current_id, branch, session, context)? {
-            Some(source) => source,
-            None => record.run_attempt(&[], session, context, |_| Ok(current_id))?,
-        };
-        OperationRecord::record_later_commit(None, session.tree_root)?;
+        Ok(state)
+    }
+
+    /// Returns whether `id` was made on the target branch, whose tip contains it.
+    fn is_in_target(&self, id: Id, session: &Session, context: &Context) -> ApiResult<bool> {
+        let manifest = session.leaf.queries.history().read_manifest(id)?;
+        Ok(manifest.header().branch == self.get_target()
+            && is_in_protected_branch(id, self.get_target(), session, context)?)
+    }
+
+    /// Fails, and deletes `record`, if the `source` of an interrupted run has been closed or continued instead of landing.
+    pub(super) fn check_earlier_source(
+        &self,
+        source: Id,
+        record: &OperationRecord,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<()> {
+        let leaf = session.leaf;
+        // Another agent may have landed or closed the source.
+        leaf.pull(context, || Ok(()))?;
+        leaf.run_request(Request::Branch(BranchRequest::ConfirmTips), context)?;
+        leaf.wait_until_visible(source, context)?;
+        if leaf.queries.store().is_head(source)?
+            || is_in_protected_branch(source, self.get_target(), session, context)?
+        {
+            return Ok(());
+        }
+        record.remove_attempt()?;
+        let message = format!(
+            "an interrupted run of this command chose {source:.12}, which has not landed and has been closed or \
+             continued since, so nothing was done"
+        );
+        Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
+            "to land that commit, run `weir checkout {source:.12}` first; to land the current one, run the same command again"
+        )))
+    }
+
+    /// Pushes and lands `source`, and checks the landing out if the tree is still in `state`.
+    pub(super) fn land_source(
+        &self,
+        source: Id,
+        state: &TreeState,
+        start_time: Instant,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<LandResult> {
+        let branch = self.get_target();
         let scan_time = Instant::now();
         session
             .push_manifest(source, context)
@@ -121,19 +200,7 @@ impl Operation for LandRequest {
             requested_by: None,
             kind: LandingKind::Explicit,
         };
-        let landing = land_or_merge(request, &state.branch, session, context).or_else(|error| {
-            // The hubs have refused the source, so no later `land` may take it for its own.
-            if matches!(
-                error.code,
-                ErrorCode::ChecksPending
-                    | ErrorCode::Forbidden
-                    | ErrorCode::InvalidState
-                    | ErrorCode::NotFound
-            ) {
-                record.remove_attempt()?;
-            }
-            Err(error)
-        })?;
+        let landing = land_or_merge(request, &state.branch, session, context)?;
         let landing = landing.ok_or_else(|| {
             ApiError::new(
                 ErrorCode::Internal,
@@ -142,7 +209,7 @@ impl Operation for LandRequest {
         })?;
         // Until the tree leaves the source and its landing, a retry needs no record.
         if landing.already_landed {
-            record.sync_directory()?;
+            OperationRecord::sync_records(session.tree_root)?;
         }
         // Until the source's closing manifest arrives, the name of its branch means the abandoned commit.
         if was_abandoned {
@@ -158,7 +225,7 @@ impl Operation for LandRequest {
         }
         let landing_time = Instant::now();
         let changed_file_count = self
-            .check_out_landing(&landing, branch, &state, session, context)
+            .check_out_landing(&landing, branch, state, session, context)
             .map_err(|error| {
                 error
                     .with_context(format!(
@@ -188,9 +255,7 @@ impl Operation for LandRequest {
             already_landed: landing.already_landed,
         })
     }
-}
 
-impl LandRequest {
     /// Returns how many files were written or deleted. It leaves the tree alone if another command has moved it from `start`.
     fn check_out_landing(
         &self,
@@ -239,49 +304,8 @@ impl LandRequest {
     }
 }
 
-/// Returns the source of an interrupted `land`, if the tree has moved to a commit that is in `branch` already.
-/// Landing that commit would return another agent's landing. Fails, and deletes the record, if that source has been
-/// closed or continued instead of landing.
-fn find_earlier_source(
-    record: &OperationRecord,
-    current_id: Id,
-    branch: &str,
-    session: &Session,
-    context: &Context,
-) -> ApiResult<Option<Id>> {
-    let queries = &session.leaf.queries;
-    let earlier_source = record.read_attempt()?.and_then(|attempt| attempt.start_id);
-    let Some(source) = earlier_source.filter(|&id| id != current_id) else {
-        return Ok(None);
-    };
-    if queries.history().read_manifest(current_id)?.header().branch != branch {
-        return Ok(None);
-    }
-    if !is_in_protected_branch(current_id, branch, session, context)? {
-        return Ok(None);
-    }
-    // Another agent may have landed or closed the source.
-    session.leaf.pull(context, || Ok(()))?;
-    session
-        .leaf
-        .run_request(Request::Branch(BranchRequest::ConfirmTips), context)?;
-    session.leaf.wait_until_visible(source, context)?;
-    if queries.store().is_head(source)? || is_in_protected_branch(source, branch, session, context)?
-    {
-        return Ok(Some(source));
-    }
-    record.remove_attempt()?;
-    let message = format!(
-        "an interrupted run of this command chose {source:.12}, which has not landed and has been closed or \
-         continued since, so nothing was done"
-    );
-    Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
-        "to land that commit, run `weir checkout {source:.12}` first; to land the current one, run the same command again"
-    )))
-}
-
 /// Lands the checked-out, pushed commit. If it conflicts, the tip is merged into the working tree, and the
-/// error lists the conflicts. `commit --push` then lands the commit that finishes the merge.
+/// error lists the conflicts. `commit --land` or `--push` then lands the commit that finishes the merge.
 /// A conflict is only an error if the tree has left the commit or `tree_branch`.
 /// Returns `None` if the request is an implied one, and needs no landing.
 pub(super) fn land_or_merge(
@@ -351,7 +375,7 @@ pub(super) fn land_or_merge(
         if !outcome.conflicts.is_empty() {
             let message = request.message.as_deref();
             save_landing_message(&[request.source, tip], &request.branch, message, session)?;
-            return Err(build_conflict_error(&outcome.conflicts, true));
+            return Err(build_conflict_error(&outcome.conflicts, " --land"));
         }
         if outcome.id == request.source {
             let message = format!(

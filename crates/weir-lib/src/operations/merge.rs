@@ -8,6 +8,7 @@ use weir_history::Conflict;
 use weir_worktree::{MergeCommit, MergeOutcome};
 
 use super::branch::check_heads_are_related;
+use super::commit_and_land::Delivery;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::status::{ConflictRecord, format_conflicts};
 use super::{Access, Operation, build_usage_error, check_message};
@@ -42,6 +43,12 @@ pub struct MergeRequest {
     /// Whether to wait until two hubs have acknowledged the merge.
     #[serde(default)]
     pub push: bool,
+    /// Whether to land the commit, as a [`super::land::LandRequest`] does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub land: bool,
+    /// The target of `land`, or else that of the `land` whose conflicts the commit resolves, or else `main`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub into: Option<String>,
 }
 
 /// The result of a [`MergeRequest`] without conflicts.
@@ -90,13 +97,20 @@ impl Operation for MergeRequest {
         if self.revisions.is_empty() && !self.all_heads {
             return Err(build_usage_error("`revisions` or `all_heads` is required"));
         }
-        if self.no_commit && (self.push || self.message.is_some()) {
+        if self.no_commit && (self.push || self.land || self.message.is_some()) {
             return Err(build_usage_error(
-                "`no_commit` excludes `push` and `message`",
+                "`no_commit` excludes `push`, `land` and `message`",
             ));
         }
         check_message(self.message.as_deref())?;
         session.require_shared_head(context)?;
+        let delivery = self.get_delivery();
+        if let Some(commit) = delivery.resume_landing(record, session, context)? {
+            return Ok(MergeResult::Committed {
+                commit,
+                already_merged: false,
+            });
+        }
         if let Some(outcome) = find_pending_outcome(record, true, session, context)? {
             return self.build_result(outcome, None, &[], Instant::now(), session, context);
         }
@@ -119,7 +133,7 @@ impl Operation for MergeRequest {
                 let commit = load_outcome(&attempt, id, session)?;
                 return Ok(MergeResult::Committed {
                     already_merged: false,
-                    commit: commit.finish(self.push, session, context)?,
+                    commit: delivery.finish(commit, session, context)?,
                 });
             }
         };
@@ -172,6 +186,14 @@ impl Operation for MergeRequest {
 }
 
 impl MergeRequest {
+    fn get_delivery(&self) -> Delivery<'_> {
+        Delivery {
+            push: self.push,
+            land: self.land,
+            into: self.into.as_deref(),
+        }
+    }
+
     fn build_result(
         &self,
         outcome: MergeOutcome,
@@ -188,14 +210,15 @@ impl MergeRequest {
                 changed_file_count: outcome.changed_file_count,
             }));
         }
+        let delivery = self.get_delivery();
         let already_merged = previous_id == Some(outcome.id);
         let commit = CommitOutcome {
             is_merge_input: input_ids.contains(&outcome.id),
-            ..require_commit(outcome, start_time, self.push)?
+            ..require_commit(outcome, start_time, delivery)?
         };
         Ok(MergeResult::Committed {
             already_merged,
-            commit: commit.finish(self.push, session, context)?,
+            commit: delivery.finish(commit, session, context)?,
         })
     }
 }
@@ -284,7 +307,7 @@ pub(super) fn find_pending_outcome(
 pub(super) fn require_commit(
     outcome: MergeOutcome,
     start_time: Instant,
-    push: bool,
+    delivery: Delivery<'_>,
 ) -> ApiResult<CommitOutcome> {
     let MergeOutcome {
         id,
@@ -293,7 +316,7 @@ pub(super) fn require_commit(
         changed_file_count,
     } = outcome;
     if !conflicts.is_empty() {
-        return Err(build_conflict_error(&conflicts, push));
+        return Err(build_conflict_error(&conflicts, &delivery.format_options()));
     }
     if is_pending {
         return Err(weir_worktree::Error::MergeInProgress("do this").into());
@@ -306,8 +329,8 @@ pub(super) fn require_commit(
     })
 }
 
-/// Returns the error for a merge that is in the working tree with `conflicts`.
-pub(super) fn build_conflict_error(conflicts: &[Conflict], push: bool) -> ApiError {
+/// Returns the error for a merge that is in the working tree with `conflicts`. Its hint passes `options` to `commit`.
+pub(super) fn build_conflict_error(conflicts: &[Conflict], options: &str) -> ApiError {
     let conflicts: Vec<_> = conflicts.iter().map(ConflictRecord::from).collect();
     let listed = format_conflicts(&conflicts[..conflicts.len().min(LISTED_CONFLICT_COUNT)]);
     let message = format!(
@@ -320,10 +343,9 @@ pub(super) fn build_conflict_error(conflicts: &[Conflict], push: bool) -> ApiErr
     } else {
         ", or keep one without markers with `weir resolve PATH`"
     };
-    let option = if push { " --push" } else { "" };
     ApiError::new(ErrorCode::MergeConflict, message)
         .with_hint(format!(
-            "edit the files{alternative}, then run `weir commit{option}`; or run `weir merge --abort`"
+            "edit the files{alternative}, then run `weir commit{options}`; or run `weir merge --abort`"
         ))
         .with_detail("conflicts", conflicts)
 }

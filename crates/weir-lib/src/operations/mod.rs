@@ -9,6 +9,7 @@ pub mod checkout;
 pub mod clone;
 pub mod close;
 pub mod commit;
+mod commit_and_land;
 pub mod deferred;
 pub mod diff;
 pub mod files;

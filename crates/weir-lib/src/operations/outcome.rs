@@ -50,6 +50,20 @@ pub(crate) struct CommitOutcome {
 }
 
 impl CommitOutcome {
+    /// Returns the result of an earlier attempt, which has recorded the commit.
+    pub(super) fn describe(self, session: &Session) -> ApiResult<CommitResult> {
+        let manifest = session.leaf.queries.history().read_manifest(self.id)?;
+        Ok(CommitResult {
+            id: self.id,
+            branch: manifest.header().branch.clone(),
+            changed_file_count: self.changed_file_count,
+            conflicts: Vec::new(),
+            acknowledged_by: None,
+            landing: None,
+            timings: Timings::new(),
+        })
+    }
+
     /// Waits for the acknowledgement if `push` is set, and returns the result.
     pub(crate) fn finish(
         self,

@@ -40,6 +40,9 @@ pub struct LandingReport {
     pub landed: Option<bool>,
     /// The tip that the last successful landing made.
     pub landing_id: Option<Id>,
+    /// For a command with `land`, whether an earlier request made that tip.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub already_landed: Option<bool>,
     /// The outcome for each commit.
     pub landings: Vec<LandingRecord>,
 }
@@ -292,6 +295,7 @@ impl LandingReport {
         Some(Self {
             landed,
             landing_id,
+            already_landed: None,
             landings,
         })
     }

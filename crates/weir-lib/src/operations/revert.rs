@@ -9,6 +9,7 @@ use weir_sync::Request;
 use weir_worktree::Description;
 
 use super::branch::is_ancestor;
+use super::commit_and_land::Delivery;
 use super::log::read_leaf_page;
 use super::merge::{find_pending_outcome, require_commit};
 use super::outcome::CommitResult;
@@ -39,6 +40,12 @@ pub struct PickRequest<const REVERTS: bool> {
     /// Whether to wait until two hubs have acknowledged the commit.
     #[serde(default)]
     pub push: bool,
+    /// Whether to land the commit, as a [`super::land::LandRequest`] does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub land: bool,
+    /// The target of `land`, or else that of the `land` whose conflicts the commit resolves, or else `main`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub into: Option<String>,
 }
 
 impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
@@ -57,6 +64,14 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
         check_message(self.message.as_deref())?;
         session.require_shared_head(context)?;
         let record = &OperationRecord::locate(self, session.tree_root, context);
+        let delivery = Delivery {
+            push: self.push,
+            land: self.land,
+            into: self.into.as_deref(),
+        };
+        if let Some(result) = delivery.resume_landing(record, session, context)? {
+            return Ok(result);
+        }
 
         // This comes first, so that if `REV` already means an earlier attempt's commit, that attempt's record exists.
         let named_id = wait_for_revision(&self.revision, session, context)?.id;
@@ -65,8 +80,11 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
         if let Some(outcome) = find_pending_outcome(record, false, session, context)?
             && !is_other_pick_pending(record, outcome.id, session)?
         {
-            return require_commit(outcome, start_time, self.push)?
-                .finish(self.push, session, context);
+            return delivery.finish(
+                require_commit(outcome, start_time, delivery)?,
+                session,
+                context,
+            );
         }
         let command = ResolvedCommand {
             named_ids: &[named_id],
@@ -78,7 +96,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
             Repeat::Resume(attempt) => attempt.target_ids[0],
             Repeat::Finish(attempt, id) => {
                 record.record_result(id)?;
-                return load_outcome(&attempt, id, session)?.finish(self.push, session, context);
+                return delivery.finish(load_outcome(&attempt, id, session)?, session, context);
             }
         };
         let message = self.format_message(target_id, session)?;
@@ -123,10 +141,10 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
             .with_hint("run `weir log` to see whether they are reverted already"),
             _ => error,
         })?;
-        let commit = require_commit(outcome, start_time, self.push)?;
+        let commit = require_commit(outcome, start_time, delivery)?;
         record.record_result(commit.id)?;
         PickDescription::remove(session)?;
-        commit.finish(self.push, session, context)
+        delivery.finish(commit, session, context)
     }
 }
 

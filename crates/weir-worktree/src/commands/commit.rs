@@ -116,6 +116,11 @@ pub(crate) fn commit(
     })?;
     check_is_not_empty(tree, changes.len() + submodule_changes.len())?;
     let entries = changes.iter().map(Change::to_entry);
+    if header.parents.len() > 1 {
+        let is_protected = (context.is_protected)(&header.branch);
+        let history = context.history;
+        history.assign_mainline(&mut header, tree.state().id, is_protected)?;
+    }
     let manifest = context.measure("manifest", || {
         context
             .history

@@ -91,16 +91,17 @@ pub(crate) fn merge(
         [parent] => history.read_manifest(parent)?.header().branch == branch,
         _ => false,
     };
+    let is_protected = (context.is_protected)(&branch);
     let manifest = match request.commit {
         _ if is_fast_forward => Some(history.read_manifest(merge.parents[0])?),
         _ if !merge.tree.conflicts.is_empty() => None,
-        MergeCommit::Deterministic => {
-            Some(context.measure("manifest", || history.build_merge_manifest(&merge, &branch))?)
-        }
+        MergeCommit::Deterministic => Some(context.measure("manifest", || {
+            history.build_merge_manifest_on(&merge, &branch, is_protected)
+        })?),
         MergeCommit::Described(description) => {
             let mut header = description.to_header(merge.parents.clone(), &branch)?;
             header.extensions.clone_from(&merge.tree.extensions);
-            history.assign_mainline(&mut header, Some(ours))?;
+            history.assign_mainline(&mut header, Some(ours), is_protected)?;
             Some(history.build_manifest(
                 header,
                 Some(ours),

@@ -10,7 +10,7 @@ use weir_lib::operations::commit::{CommitRequest, PreviewCommitRequest};
 use weir_lib::text::{escape_text, format_count};
 
 use super::hooks::run_commit_hooks;
-use super::options::{MessageOption, unescape_arguments};
+use super::options::{LandOptions, MessageOption, unescape_arguments};
 use super::push::{format_acknowledgement, format_landings};
 use super::status::format_changes;
 use crate::client::LeafClient;
@@ -25,8 +25,10 @@ pub(crate) struct CommitArguments {
     /// Wait until two hubs have acknowledged the commit, and land it if its branch is protected or it resolves a `land`
     #[arg(long)]
     push: bool,
+    #[command(flatten)]
+    landing: LandOptions,
     /// List what would be committed, and store nothing
-    #[arg(long, conflicts_with = "push")]
+    #[arg(long, conflicts_with_all = ["push", "land"])]
     dry_run: bool,
     /// Do not run git's pre-commit and commit-msg hooks
     #[arg(long)]
@@ -49,6 +51,8 @@ pub(crate) fn run_commit(
         message: arguments.message.join_paragraphs(),
         branch: arguments.branch,
         push: arguments.push,
+        land: arguments.landing.land,
+        into: arguments.landing.into,
         paths: unescape_arguments(&arguments.paths),
         allowed_paths: unescape_arguments(&arguments.allowed_paths),
     };

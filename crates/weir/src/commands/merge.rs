@@ -7,7 +7,7 @@ use weir_lib::operations::merge::{AbortMergeRequest, MergeRequest, MergeResult};
 use weir_lib::text::format_count;
 
 use super::commit::format_commit;
-use super::options::MessageOption;
+use super::options::{LandOptions, MessageOption};
 use crate::client::LeafClient;
 
 #[derive(Debug, Args)]
@@ -21,13 +21,15 @@ pub(crate) struct MergeArguments {
     #[command(flatten)]
     message: MessageOption,
     /// Leave the result in the working tree for `commit`
-    #[arg(long, conflicts_with = "message")]
+    #[arg(long, conflicts_with_all = ["message", "land"])]
     no_commit: bool,
     /// Wait until two hubs have acknowledged the merge, and land it if its branch is protected
     #[arg(long, conflicts_with = "no_commit")]
     push: bool,
+    #[command(flatten)]
+    landing: LandOptions,
     /// Abandon the merge in progress and restore the files that it changed
-    #[arg(long, conflicts_with_all = ["revisions", "all_heads", "message", "no_commit", "push"])]
+    #[arg(long, conflicts_with_all = ["revisions", "all_heads", "message", "no_commit", "push", "land"])]
     abort: bool,
 }
 
@@ -49,6 +51,8 @@ pub(crate) fn run_merge(
         message: arguments.message.join_paragraphs(),
         no_commit: arguments.no_commit,
         push: arguments.push,
+        land: arguments.landing.land,
+        into: arguments.landing.into,
     };
     context.print_output(&client.run(&request)?, format_merge)
 }

@@ -45,6 +45,17 @@ pub(crate) struct MessageOption {
     paragraphs: Vec<String>,
 }
 
+// Lands a new commit.
+#[derive(Debug, Args)]
+pub(crate) struct LandOptions {
+    /// Then do as `land`: succeed only once the commit is in main, and check the landing out
+    #[arg(long)]
+    pub land: bool,
+    /// Land on this branch instead
+    #[arg(long, value_name = "BRANCH", requires = "land")]
+    pub into: Option<String>,
+}
+
 // Selects one page of a list.
 #[derive(Debug, Args)]
 pub(crate) struct PageOptions {

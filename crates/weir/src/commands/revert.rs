@@ -6,7 +6,7 @@ use weir_lib::ApiResult;
 use weir_lib::operations::revert::PickRequest;
 
 use super::commit::format_commit;
-use super::options::MessageOption;
+use super::options::{LandOptions, MessageOption};
 use crate::client::LeafClient;
 
 #[derive(Debug, Args)]
@@ -19,6 +19,8 @@ pub(crate) struct PickArguments {
     /// Wait until two hubs have acknowledged the commit, and land it if its branch is protected
     #[arg(long)]
     push: bool,
+    #[command(flatten)]
+    landing: LandOptions,
 }
 
 /// Runs `revert` if `REVERTS` is true, and otherwise `cherry-pick`.
@@ -31,6 +33,8 @@ pub(crate) fn run_pick<const REVERTS: bool>(
         revision: arguments.revision,
         message: arguments.message.join_paragraphs(),
         push: arguments.push,
+        land: arguments.landing.land,
+        into: arguments.landing.into,
     };
     let verb = if REVERTS {
         "Reverted with"

@@ -6,6 +6,7 @@ mod alerts;
 mod arguments;
 mod backups;
 mod branch_names;
+mod commit_and_land;
 mod compatibility;
 mod concurrency;
 mod daemon;

@@ -302,3 +302,24 @@ fn reftable_is_refused_with_its_repair() {
     alice.commit_and_push("Edit");
     assert_eq!(alice.run_git("status --porcelain"), "");
 }
+
+#[test]
+fn first_parent_of_a_merge_on_main_is_the_previous_head_in_git() {
+    let (_cluster, alice) = start_project();
+    let [left, right] = ["left", "right"].map(|name| {
+        alice.run_json(&["checkout", "main"]);
+        alice.write_file(name, name);
+        get_string(&alice.run_json(&["commit", "-m", name]), "id")
+    });
+    for (ours, theirs) in [(&left, &right), (&right, &left)] {
+        for options in [&[][..], &["-m", "Merge"], &["--no-commit"]] {
+            alice.run_json(&["checkout", ours]);
+            let expected = alice.run_git("rev-parse HEAD");
+            alice.run_json(&[&["merge", theirs], options].concat());
+            if options == ["--no-commit"] {
+                alice.run_json(&["commit"]);
+            }
+            assert_eq!(alice.run_git("rev-parse HEAD~1"), expected, "{options:?}");
+        }
+    }
+}

@@ -137,28 +137,6 @@ fn git_cherry_pick_of_a_landing_without_its_parent_takes_no_other_landing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the first parent of a merge on main is the other side")]
-fn first_parent_of_a_merge_on_main_is_the_previous_head_in_git() {
-    let (_cluster, alice) = start_project();
-    let [left, right] = ["left", "right"].map(|name| {
-        alice.run_json(&["checkout", "main"]);
-        alice.write_file(name, name);
-        let commit = alice.run_json(&["commit", "-m", name]);
-        crate::support::get_string(&commit, "id")
-    });
-    for (ours, theirs) in [(&left, &right), (&right, &left)] {
-        alice.run_json(&["checkout", ours]);
-        let expected = alice.run_git("rev-parse HEAD");
-        alice.run_json(&["merge", theirs]);
-        assert_eq!(
-            alice.run_git("rev-parse HEAD~1"),
-            expected,
-            "known issue: the first parent of a merge on main is the other side"
-        );
-    }
-}
-
-#[test]
 #[should_panic(expected = "known issue: push lands a dropped commit whose reflog is gone")]
 fn push_lands_no_commit_that_git_has_dropped_and_removed_from_the_reflog() {
     let (_cluster, alice) = start_project();

@@ -1,0 +1,24 @@
+# `--land` is a separate option, and `--push` stays a push
+
+## Problem
+
+The agent guide taught `weir revert ID --push` and `weir commit --push` on `main`. Both exit with 0 once two hubs have the commit, also if it conflicts with the tip and stays a fork.
+Only the field `landed` said so, and agents act on the exit status.
+
+## Options
+
+| Option | Result |
+|---|---|
+| `--push` fails if the commit does not land | A push needs any two hubs, and a landing a majority. Every handoff on `main` would fail in an outage that it survives today |
+| Teach `commit` and then `land` | Correct, and it stays valid. But a repeat of the pair after a lost result reverts a revert, since `HEAD` has moved |
+| **`--land`, as one operation with one record** | Chosen |
+
+## Repeats
+
+`land` moves the tree to the landing, so a repeat no longer finds the first attempt's commit checked out, or even its branch. The operation's record has that commit. If the tree is clean and
+at another commit of the target, the repeat lands the recorded one, which returns the first landing. That test comes before the revisions are resolved. In every other state the
+command's own rules for repeats apply.
+
+The JSON of `commit` and of `land` both have `id`. `--land` keeps the commit's, as `--push` does, and has the landing in `landing_id`, so a program can change one option and read the same fields.
+
+The target is `main`, as for `land`, also on another protected branch. The exception is the resolution of a conflicted `land --into`, whose hint could otherwise land a release fix on `main`.
