@@ -141,14 +141,30 @@ fn demo_passes_its_checks_and_leaves_nothing_behind() {
 
 #[test]
 fn readme_commands_succeed() {
+    run_page_with_own_cluster("README.md", "");
+}
+
+#[test]
+fn fleet_guide_commands_succeed() {
+    run_page_with_own_cluster("docs/guide/fleet.md", "");
+}
+
+#[test]
+fn git_guide_commands_succeed() {
+    let setup = "git init --initial-branch master project\n\
+        git -C project -c user.name=A -c user.email=a@example.com commit --allow-empty -m Start";
+    run_page_with_own_cluster("docs/guide/from-git.md", setup);
+}
+
+fn run_page_with_own_cluster(path: &str, setup: &str) {
     let directory = tempfile::tempdir().unwrap();
-    let script = extract_script(&read_document("README.md"));
+    let script = extract_script(&read_document(path));
     assert!(
         script.contains("weir cluster up --directory cluster"),
         "the cleanup below names this directory"
     );
-    let script = format!("trap 'weir cluster down --directory \"$ROOT/cluster\"' EXIT\n{script}");
-    build_shell(&script, directory.path())
+    let cleanup = "trap 'weir cluster down --directory \"$ROOT/cluster\"' EXIT";
+    build_shell(&[cleanup, setup, &script].join("\n"), directory.path())
         .env("ROOT", directory.path())
         .run()
         .expect_success();
