@@ -15,6 +15,8 @@ mod joiner;
 mod log;
 mod message;
 mod options;
+#[cfg(test)]
+mod pins;
 mod replica;
 mod reports;
 mod sites;

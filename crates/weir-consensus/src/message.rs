@@ -180,7 +180,7 @@ impl Message {
         }
     }
 
-    fn encode(&self) -> Vec<u8> {
+    pub(crate) fn encode(&self) -> Vec<u8> {
         let mut output = Vec::with_capacity(128);
         match self {
             Self::Probe(probe) => {
