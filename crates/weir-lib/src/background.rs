@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{ExitStatus, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 
 use weir_node::LEAF_DIRECTORY;
 use weir_os::process::build_detached_command;
@@ -19,13 +19,24 @@ pub fn start_process(
     log_path: &Path,
     description: &str,
 ) -> ApiResult<()> {
+    let mut command = build_detached_command()?;
+    command.args(arguments);
+    start_command(command, root, log_path, description)
+}
+
+/// As [`start_process`], for a `command` from [`build_detached_command`] that has its arguments.
+pub fn start_command(
+    mut command: Command,
+    root: &Path,
+    log_path: &Path,
+    description: &str,
+) -> ApiResult<()> {
     let log_file = File::options()
         .create(true)
         .append(true)
         .open(log_path)
         .with_path(log_path)?;
-    let mut command = build_detached_command()?;
-    command.args(arguments).args(["--json", "-C"]).arg(root);
+    command.args(["--json", "-C"]).arg(root);
     let mut child = command.stdout(Stdio::piped()).stderr(log_file).spawn()?;
 
     // The process prints one JSON document: that it is running, or why it is not.

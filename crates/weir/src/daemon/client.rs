@@ -3,29 +3,33 @@
 use std::io::{self, BufReader, Write};
 use std::time::{Duration, Instant};
 
-use rustix::process::Pid;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::value::to_raw_value;
 use weir_format::Id;
 use weir_lib::location::{LeafLock, Location, is_trusted_user};
 use weir_lib::operations::Operation;
 use weir_lib::{ApiError, ApiResult, Context, ErrorCode, LocalPath, PathContext};
+use weir_sync::Release;
 
 use super::callbacks::CallbackHandler;
 use super::peer::PeerCredentials;
 use super::protocol::{
-    CallbackResult, HEARTBEAT_INTERVAL, Reply, Request, VERSION, encode_message, hash_token,
-    read_message, read_payload,
+    CallbackResult, DaemonStatus, HEARTBEAT_INTERVAL, Reply, Request, STATUS_OPERATION,
+    STOP_OPERATION, VERSION, encode_message, hash_token, read_message, read_payload,
 };
 use super::transport::{Transport, connect_to_daemon, is_denied};
+use super::upgrade::{is_daemon_being_replaced, replace_daemon};
 
 /// The least silence after which a daemon counts as paused, however small `--timeout` is.
 const MIN_SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(4);
 const MIN_LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
-/// A daemon that drops this many connections in a row, without a reply, has another protocol. One
-/// that is killed drops each client once.
-const INCOMPATIBLE_DROP_COUNT: usize = 3;
+/// How a daemon of 0.5.0, and one of a later release, begins its refusal of a request's fields or version.
+const REFUSAL_PREFIXES: [&str; 3] = [
+    "malformed message on the daemon's socket",
+    "the daemon (version ",
+    "the daemon runs weir ",
+];
 
 /// Who runs a request.
 pub(crate) enum Dispatch<T> {
@@ -41,6 +45,8 @@ pub(crate) struct DaemonClient {
     context: Context,
     connection: Option<BufReader<Box<dyn Transport>>>,
     daemon: Option<PeerCredentials>,
+    /// Whether this process is to be the daemon, so that it stops an older one itself.
+    is_new_daemon: bool,
 }
 
 /// The outcome of one attempt to send a request.
@@ -48,8 +54,8 @@ enum Delivery<T> {
     Finished(T),
     /// No daemon has started the request.
     NotStarted,
-    /// The daemon closed the connection without a reply.
-    Dropped,
+    /// The daemon has refused the request, because it runs this earlier release.
+    Outdated(Release),
     /// This process may not connect to sockets, so a daemon may or may not be running.
     Denied(io::Error),
 }
@@ -69,12 +75,16 @@ impl DaemonClient {
             context: context.clone(),
             connection: None,
             daemon: None,
+            is_new_daemon: false,
         }
     }
 
-    /// Returns the process that accepted the last connection, if it is in this PID namespace.
-    pub(crate) fn get_daemon_pid(&self) -> Option<Pid> {
-        self.daemon?.pid
+    /// Returns the client of a process that is to be the daemon.
+    pub(super) fn for_new_daemon(self) -> Self {
+        DaemonClient {
+            is_new_daemon: true,
+            ..self
+        }
     }
 
     /// Sends `operation` for the context's caller, as [`DaemonClient::send_or_lock`] does.
@@ -106,7 +116,8 @@ impl DaemonClient {
         }
     }
 
-    /// Runs `request` in the daemon, or takes the leaf's lock if there is no daemon.
+    /// Runs `request` in the daemon, or takes the leaf's lock if there is no daemon. A daemon of an
+    /// earlier release is replaced first.
     ///
     /// It polls instead of blocking on the lock, because the holder may be a daemon that is about
     /// to listen.
@@ -117,20 +128,16 @@ impl DaemonClient {
     ) -> ApiResult<Dispatch<T>> {
         let deadline = Instant::now() + self.context.get_timeout();
         let mut retry_interval = MIN_LOCK_RETRY_INTERVAL;
-        let mut drop_count = 0;
         loop {
-            let delivery = self.send_request(request, input_paths)?;
+            let delivery = self.send_checked_request(request, input_paths)?;
             match delivery {
                 Delivery::Finished(output) => return Ok(Dispatch::Finished(output)),
-                Delivery::Dropped => drop_count += 1,
-                Delivery::NotStarted | Delivery::Denied(_) => drop_count = 0,
+                Delivery::Outdated(release) => self.replace_outdated_daemon(release)?,
+                Delivery::NotStarted | Delivery::Denied(_) => {}
             }
-            if drop_count == INCOMPATIBLE_DROP_COUNT {
-                return Err(super::build_version_error(
-                    "the daemon is an older version of weir than this command",
-                ));
-            }
-            if let Some(lock) = LeafLock::try_acquire(&self.location.leaf_directory)? {
+            if (self.is_new_daemon || !is_daemon_being_replaced(&self.location))
+                && let Some(lock) = LeafLock::try_acquire(&self.location.leaf_directory)?
+            {
                 return Ok(Dispatch::Locked(lock));
             }
             let is_overdue = Instant::now() >= deadline;
@@ -139,7 +146,8 @@ impl DaemonClient {
             {
                 return Err(self.build_denied_error(error));
             }
-            if is_overdue && drop_count == 0 {
+            // The first attempt may have reached a daemon that has ended since.
+            if is_overdue && retry_interval > MIN_LOCK_RETRY_INTERVAL {
                 let directory = self.location.leaf_directory.display();
                 let message = format!("another command is still using {directory}");
                 return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(
@@ -169,6 +177,48 @@ impl DaemonClient {
             keep_record: true,
             version: Some(VERSION.to_owned()),
         }
+    }
+
+    /// As [`Self::send_request`], and finds out whether a refusal is that of an earlier release. Such a daemon checks
+    /// a request's fields and version before it has any effect.
+    fn send_checked_request<T: DeserializeOwned>(
+        &mut self,
+        request: &Request,
+        input_paths: &[LocalPath],
+    ) -> ApiResult<Delivery<T>> {
+        let refusal = match self.send_request(request, input_paths) {
+            Err(error) if self.connection.is_some() && precedes_effects(&error) => error,
+            result => return result,
+        };
+        let query = Request {
+            operation: STATUS_OPERATION.to_owned(),
+            ..Request::default()
+        };
+        match self.send_request::<DaemonStatus>(&query, &[]) {
+            Ok(Delivery::Finished(status)) => match status.version.parse() {
+                Ok(release) if release < Release::CURRENT => Ok(Delivery::Outdated(release)),
+                _ => Err(refusal),
+            },
+            // The daemon is stopping, as it does when another command replaces it.
+            Ok(Delivery::NotStarted) => Ok(Delivery::NotStarted),
+            _ => Err(refusal),
+        }
+    }
+
+    fn replace_outdated_daemon(&mut self, release: Release) -> ApiResult<()> {
+        if !self.is_new_daemon {
+            self.connection = None;
+            let daemon = self.daemon.expect("a daemon has answered");
+            return replace_daemon(&self.location, &self.context, daemon, release);
+        }
+        // It goes on the connection that gave `release`, so it cannot stop a daemon that has replaced that one.
+        let request = Request {
+            operation: STOP_OPERATION.to_owned(),
+            ..Request::default()
+        };
+        let result = self.send_request::<IgnoredAny>(&request, &[]);
+        self.connection = None;
+        result.map(drop)
     }
 
     fn send_request<T: DeserializeOwned>(
@@ -201,7 +251,7 @@ impl DaemonClient {
                 return result.map(Delivery::Finished);
             }
             Err(error) if is_daemon_absent(&error) && !state.is_started => {
-                return Ok(Delivery::Dropped);
+                return Ok(Delivery::NotStarted);
             }
             Err(error) => self.describe_failure(error),
         };
@@ -299,6 +349,14 @@ impl DaemonClient {
             "let the sandbox connect to that socket or write its directory, or run `weir daemon stop` outside it",
         )
     }
+}
+
+/// Whether `error` is a daemon's refusal of a request's fields or version, so that the request may be sent again.
+fn precedes_effects(error: &ApiError) -> bool {
+    matches!(error.code, ErrorCode::Incompatible | ErrorCode::Usage)
+        && REFUSAL_PREFIXES
+            .iter()
+            .any(|prefix| error.message.starts_with(prefix))
 }
 
 fn is_daemon_absent(error: &io::Error) -> bool {

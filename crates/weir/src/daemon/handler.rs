@@ -162,13 +162,8 @@ impl RequestHandler {
             (&*self.stop_sender).write_all(&[0])?;
             return Ok(encode_status());
         }
-        if let Some(version) = &request.version
-            && version != VERSION
-        {
-            return Err(super::build_version_error(&format!(
-                "the daemon (version {VERSION}) is another build of weir than this command \
-                 (version {version})"
-            )));
+        if let Some(version) = &request.version {
+            super::upgrade::check_client_version(version)?;
         }
         let leaf_guard = self.leaf.read();
         let leaf = leaf_guard.as_ref().map_err(|cause| {

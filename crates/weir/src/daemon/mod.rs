@@ -18,10 +18,10 @@ pub(crate) mod remote_store;
 mod server;
 mod transport;
 mod unread_results;
+mod upgrade;
 
 use std::time::{Duration, Instant};
 
-use rustix::process::{Signal, kill_process};
 use serde::de::IgnoredAny;
 use serde_json::json;
 use weir_console::context::CommandContext;
@@ -44,7 +44,12 @@ pub(crate) fn run_command(command: DaemonCommand, context: &CommandContext) -> A
             "The daemon is stopped.".to_owned()
         });
     }
-    match (command, query_or_lock(&location, context)?) {
+    let client = DaemonClient::new(&location, context);
+    let client = match command {
+        DaemonCommand::Run => client.for_new_daemon(),
+        _ => client,
+    };
+    match (command, query_daemon(client, context)?) {
         (DaemonCommand::Run, Dispatch::Locked(lock)) => {
             server::run_daemon(&location, lock, context)
         }
@@ -72,24 +77,26 @@ pub(crate) fn query_or_lock(
     location: &Location,
     context: &weir_lib::Context,
 ) -> ApiResult<Dispatch<DaemonStatus>> {
+    query_daemon(DaemonClient::new(location, context), context)
+}
+
+fn query_daemon(
+    mut client: DaemonClient,
+    context: &weir_lib::Context,
+) -> ApiResult<Dispatch<DaemonStatus>> {
     let request = Request {
         operation: STATUS_OPERATION.to_owned(),
         token: context.environment.token.clone(),
         version: Some(VERSION.to_owned()),
         ..Request::default()
     };
-    DaemonClient::new(location, context).send_or_lock(&request, &[])
+    client.send_or_lock(&request, &[])
 }
 
 fn print_running(pid: u32, context: &CommandContext) -> ApiResult<()> {
     context.print_result(&json!({ "running": true, "pid": pid }), || {
         format!("The daemon is running (pid {pid}).")
     })
-}
-
-fn build_version_error(message: &str) -> ApiError {
-    ApiError::new(ErrorCode::Incompatible, message)
-        .with_hint("run `weir daemon stop`, then `weir daemon start`")
 }
 
 /// Starts `weir daemon run` in a session of its own, and returns when it or another daemon accepts commands.
@@ -109,14 +116,10 @@ pub(crate) fn stop_daemon(location: &Location, context: &CommandContext) -> ApiR
         operation: STOP_OPERATION.to_owned(),
         ..Request::default()
     };
-    let mut client = DaemonClient::new(location, context);
-    match (client.send_or_lock(&request, &[]), client.get_daemon_pid()) {
-        (Ok(Dispatch::Locked(_)), _) => return Ok(()),
-        (Ok(Dispatch::Finished(IgnoredAny)), _) => {}
-        (Err(error), Some(pid)) if error.code == ErrorCode::Incompatible => {
-            kill_process(pid, Signal::TERM).map_err(std::io::Error::from)?;
-        }
-        (Err(error), _) => return Err(error),
+    let dispatch =
+        DaemonClient::new(location, context).send_or_lock::<IgnoredAny>(&request, &[])?;
+    if let Dispatch::Locked(_) = dispatch {
+        return Ok(());
     }
     let deadline = Instant::now() + context.get_timeout();
     while LeafLock::try_acquire(&location.leaf_directory)?.is_none() {

@@ -15,7 +15,7 @@ use weir_lib::{ApiError, LocalPath};
 
 /// How often the daemon shows a waiting client that it is alive.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// The version of the program, which the command line and its daemon must share.
+/// The version of the program. A command line restarts a daemon of an earlier one.
 pub(crate) const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The most raw bytes after one message, which bounds the memory of `cat` and `git import`.
 pub(crate) const MAX_PAYLOAD_BYTES: usize = 1 << 20;
@@ -53,7 +53,7 @@ pub(crate) struct Request {
     pub keep_record: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub caller: Option<weir_worktree::Caller>,
-    /// The [`VERSION`] that the daemon must have.
+    /// The client's [`VERSION`], which the daemon must serve.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
 }

@@ -22,7 +22,7 @@ use super::pipes::PipeListener;
 use super::protocol::HEARTBEAT_INTERVAL;
 
 /// How long a stopping daemon lets running requests finish. Every operation is safe to interrupt.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The delay between attempts to open a leaf that has failed.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,12 +1,7 @@
 //! The daemon's socket API, as a harness uses it.
 
-use std::io::Read;
-use std::os::unix::net::UnixListener;
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use serde_json::json;
 use weir_format::limits::MAX_COMMAND_FRAME_BYTES;
-use weir_lib::location::LeafLock;
 use weir_lib::operations::OPERATION_NAMES;
 
 use crate::support::socket::SocketClient;
@@ -208,31 +203,6 @@ fn idle_connection_does_not_delay_the_stop_of_the_daemon() {
     client.run_operation(&agent.directory, "status", json!({}));
     agent.run_json(&["daemon", "stop", "--timeout", "8"]);
     assert_eq!(client.read_reply(), json!({ "closed": {} }));
-}
-
-#[test]
-fn daemon_with_another_protocol_is_reported_with_the_remedy() {
-    let cluster = Cluster::start(2);
-    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
-    let _lock = LeafLock::try_acquire(&agent.directory.join(".weir"))
-        .unwrap()
-        .unwrap();
-    let listener = UnixListener::bind(agent.directory.join(".weir/daemon.sock")).unwrap();
-    let is_done = AtomicBool::new(false);
-    let outcome = std::thread::scope(|scope| {
-        // A daemon of 0.3.0 closes the connection after a frame header that it does not know.
-        scope.spawn(|| {
-            while !is_done.load(Ordering::Relaxed) {
-                let _ = listener.accept().unwrap().0.read_exact(&mut [0; 5]);
-            }
-        });
-        let outcome = agent.try_json(&["status"]);
-        is_done.store(true, Ordering::Relaxed);
-        SocketClient::connect(&agent);
-        outcome
-    });
-    let error = outcome.expect_error(1, "incompatible");
-    assert!(get_string(&error, "hint").contains("weir daemon stop"));
 }
 
 #[test]
