@@ -1034,12 +1034,15 @@ components:
       properties:
         name: { type: string }
         state: { $ref: "#/components/schemas/NodeState" }
+        release: { type: string, description: The release that the hub runs., examples: ["0.6.0"] }
+        finalized: { type: boolean, description: Whether the cluster is finalized at that release. }
         state_age_seconds: { type: number }
         detail: { type: [string, "null"], description: Why the hub is not serving. }
         is_stalled: { type: boolean, description: Whether its disk blocks. It then acknowledges nothing. }
         waiting_for: { type: array, items: { type: string }, description: The peers that recovery waits for. }
         peers: { type: array, items: { $ref: "#/components/schemas/Peer" } }
         client_count: { type: integer }
+        clients_by_release: { type: object, additionalProperties: { type: integer } }
         unacknowledged_count: { type: integer }
         backlog_batch_count: { type: integer, description: Batches that a peer has and this hub lacks. }
         sole_copy_batch_count: { type: integer, description: Batches that this hub has and no serving peer has reported. }
@@ -1120,5 +1123,6 @@ components:
         connected: { type: boolean }
         state:
           oneOf: [{ $ref: "#/components/schemas/NodeState" }, { type: "null" }]
+        release: { type: [string, "null"], description: The release of a connected peer. }
         silence_seconds: { type: number }
         lag_batch_count: { type: integer, description: Batches that this hub has and the peer lacks. }

@@ -9,10 +9,11 @@ use weir_console::context::CommandContext;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{IoContext, write_private_file};
 use weir_os::files::allow_absence;
-use weir_sync::{AdminChange, Membership, Release};
+use weir_sync::{AdminChange, Membership};
 
 use super::consensus::{has_majority, wait_until_stable};
 use super::directory::ClusterDirectory;
+use super::finalize::{FINALIZE_CHANGE, check_releases};
 use super::membership::{ClusterView, publish_changes};
 use super::process::{LocalHub, POLL_INTERVAL};
 use super::status::ClusterStatus;
@@ -173,10 +174,8 @@ fn publish_start(
 ) -> ApiResult<()> {
     let mut changes = vec![AdminChange::RebuildGroup { min_epoch }];
     // A new cluster has no earlier release to go back to (I18).
-    if find_known_epoch(status) == 0 {
-        changes.push(AdminChange::Finalize {
-            release: Release::FORMAT,
-        });
+    if find_known_epoch(status) == 0 && check_releases(status).is_ok() {
+        changes.push(FINALIZE_CHANGE);
     }
     let members = cluster.list_members(&view.membership);
     publish_changes(cluster, &members, &changes, context).map(drop)

@@ -16,6 +16,7 @@ use weir_sync::{HubAddress, NodeState};
 use super::bootstrap::{bootstrap_group, bootstrap_local_group, rebuild_group};
 use super::consensus::{wait_for_leader, wait_until_stable};
 use super::directory::{ClusterDirectory, DirectoryOption};
+use super::finalize::finalize_cluster;
 use super::process::{LocalHub, POLL_INTERVAL, find_free_addresses, stop_hub_processes};
 use super::reconfigure::{NewHub, Reconfiguration, parse_new_hub};
 use super::status::{ClusterStatus, HubState, report_hubs};
@@ -51,6 +52,8 @@ pub enum ClusterCommand {
         #[arg(long)]
         force: bool,
     },
+    /// End an upgrade once every hub runs this release: enable its formats, and exclude earlier releases
+    Finalize(DirectoryOption),
     /// Stop the hubs that run on this machine, and keep their data
     Down(DirectoryOption),
     /// Write keys and a configuration for each hub, for real machines
@@ -168,6 +171,9 @@ pub(super) fn run_cluster_command(
         }
         ClusterCommand::Rebuild { directory, force } => {
             rebuild_group(&directory.resolve(context), force, context)?
+        }
+        ClusterCommand::Finalize(directory) => {
+            finalize_cluster(&directory.resolve(context), context)?
         }
         ClusterCommand::Down(directory) => {
             stop_local_cluster(&directory.resolve(context), context)?

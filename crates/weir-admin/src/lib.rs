@@ -10,6 +10,7 @@ mod cluster;
 mod consensus;
 mod directory;
 mod drain;
+mod finalize;
 mod group_report;
 mod hub;
 mod membership;

@@ -1,5 +1,6 @@
 //! `weir cluster status`: what each hub is doing.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::RecentRequests;
 use weir_os::threads::map_on_threads;
-use weir_sync::{HubAddress, NodeState, PeerStatus, TokenActivity, select_busiest_tokens};
+use weir_sync::{HubAddress, NodeState, PeerStatus, Release, TokenActivity, select_busiest_tokens};
 
 use super::directory::ClusterDirectory;
 use super::group_report::GroupReport;
@@ -26,6 +27,10 @@ pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct ClusterStatus {
     pub hubs: Vec<HubReport>,
     pub consensus: GroupReport,
+    /// Whether any hub that answered knows of the finalization. It is `None` if none answered.
+    pub finalized: Option<bool>,
+    /// The leaves and other wire clients of the hubs that answered. A hub of 0.5.0 counts its own as `unknown`.
+    pub leaves_by_release: BTreeMap<String, u64>,
     /// The sums of the hubs' lists.
     pub busiest_tokens: Vec<TokenActivity>,
     /// The file to pass to `weir clone`.
@@ -37,6 +42,12 @@ pub(crate) struct ClusterStatus {
 pub(crate) struct HubReport {
     pub name: String,
     pub state: HubState,
+    /// The release that the hub runs, if it answered.
+    pub release: Option<Release>,
+    #[serde(skip)]
+    pub is_finalized: bool,
+    #[serde(skip)]
+    pub leaves_by_release: BTreeMap<String, u64>,
     /// Why the hub is not serving.
     pub detail: Option<String>,
     /// The batches that a peer has and this hub lacks: the progress of a catch-up.
@@ -101,8 +112,26 @@ impl ClusterStatus {
         Ok(Self::new(cluster, report_hubs(cluster, hubs)?))
     }
 
-    fn new(cluster: &ClusterDirectory, hubs: Vec<HubReport>) -> Self {
+    fn new(cluster: &ClusterDirectory, mut hubs: Vec<HubReport>) -> Self {
+        // Such a hub only knows that no peer admits it.
+        if hubs.iter().any(|hub| hub.is_finalized) {
+            for hub in &mut hubs {
+                if hub.release.is_some_and(|release| release < Release::FORMAT) {
+                    hub.detail = Some(format!(
+                        "the cluster is finalized, so it cannot join: install {} or later there, and restart it",
+                        Release::FORMAT
+                    ));
+                }
+            }
+        }
+        let mut leaves_by_release = BTreeMap::new();
+        for (release, count) in hubs.iter().flat_map(|hub| &hub.leaves_by_release) {
+            *leaves_by_release.entry(release.clone()).or_default() += count;
+        }
+        let answering_hubs = hubs.iter().filter(|hub| hub.release.is_some());
         Self {
+            finalized: answering_hubs.map(|hub| hub.is_finalized).max(),
+            leaves_by_release,
             consensus: GroupReport::new(&hubs),
             busiest_tokens: select_busiest_tokens(
                 hubs.iter().flat_map(|hub| hub.busiest_tokens.clone()),
@@ -186,24 +215,52 @@ impl ClusterStatus {
                 .pid
                 .map(|pid| format!("  pid {pid}"))
                 .unwrap_or_default();
+            let release = hub
+                .release
+                .map(|release| format!("  weir {release}"))
+                .unwrap_or_default();
             let detail = hub
                 .detail
                 .as_deref()
                 .map(|detail| format!("  {}", escape_text(detail)))
                 .unwrap_or_default();
             format!(
-                "{:name_width$}  {:11}  {}{pid}{detail}\n",
+                "{:name_width$}  {:11}  {}{release}{pid}{detail}\n",
                 hub.name,
                 format_variant(hub.state),
                 hub.api_url
             )
         };
         let mut table: String = self.hubs.iter().map(format_line).collect();
+        table += &self.format_upgrade();
         table += &format_busiest_tokens(&self.busiest_tokens);
         if self.list_groups().next().is_some() {
             table += &self.consensus.format_line();
         }
         table
+    }
+
+    /// Formats a line for each step of an upgrade that remains.
+    fn format_upgrade(&self) -> String {
+        let mut text = String::new();
+        if self.finalized == Some(false) {
+            text += &format!(
+                "Not finalized: once every hub runs weir {}, run `weir cluster finalize`\n",
+                Release::FORMAT
+            );
+        }
+        let own_release = Release::CURRENT.to_string();
+        if self
+            .leaves_by_release
+            .keys()
+            .any(|release| *release != own_release)
+        {
+            let counts = self.leaves_by_release.iter();
+            let counts =
+                Vec::from_iter(counts.map(|(release, count)| format!("{count} on {release}")));
+            text += &format!("Leaves by release: {}\n", counts.join(", "));
+        }
+        text
     }
 }
 
@@ -256,6 +313,9 @@ fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubRepo
     match connect_as_admin(cluster, hub).and_then(|client| client.get_status()) {
         Ok(status) => {
             report.state = HubState::Reported(status.node.state);
+            report.release = Some(status.node.release);
+            report.is_finalized = status.node.finalized == Some(true);
+            report.leaves_by_release = count_leaves_by_release(&status.node);
             report.detail = status.node.detail;
             report.backlog_batch_count = Some(status.node.backlog_batch_count);
             report.catch_up = status.node.catch_up;
@@ -285,6 +345,18 @@ fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubRepo
     Ok(report)
 }
 
+fn count_leaves_by_release(status: &weir_sync::Status) -> BTreeMap<String, u64> {
+    let known = &status.clients_by_release;
+    let unknown_count = status.client_count.saturating_sub(known.values().sum());
+    let counts = known
+        .iter()
+        .map(|(release, &count)| (release.to_string(), count));
+    counts
+        .chain([("unknown".to_owned(), unknown_count)])
+        .filter(|&(_, count)| count > 0)
+        .collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -300,6 +372,8 @@ mod tests {
         let status = ClusterStatus {
             hubs: vec![make_report("hub-1", false), make_report("hub-2", true)],
             consensus: GroupReport::default(),
+            finalized: None,
+            leaves_by_release: BTreeMap::new(),
             busiest_tokens: Vec::new(),
             client_config: String::new(),
         };

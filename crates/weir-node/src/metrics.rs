@@ -147,6 +147,7 @@ impl Collector for Snapshot {
         self.encode_counters(&mut encoder)?;
         self.encode_landings(&mut encoder)?;
         self.encode_peers(&mut encoder)?;
+        self.encode_releases(&mut encoder)?;
         self.encode_tokens(&mut encoder)?;
         self.encode_histograms(&mut encoder)
     }
@@ -167,6 +168,11 @@ impl Snapshot {
                 "recovering",
                 "Whether the hub is catching up",
                 (status.state == NodeState::Recovering).into(),
+            ),
+            (
+                "finalized",
+                "Whether the cluster is finalized at this hub's release",
+                (status.finalized == Some(true)).into(),
             ),
             (
                 "disk_full",
@@ -428,6 +434,25 @@ impl Snapshot {
             "Time since the peer was heard",
             |peer| peer.silence_seconds,
         )
+    }
+
+    fn encode_releases(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let hubs = [(self.status.release, 1)].into();
+        for (name, help, counts) in [
+            ("release", "The release that the hub runs", &hubs),
+            (
+                "clients_by_release",
+                "Connected wire clients, by the release that they run",
+                &self.status.clients_by_release,
+            ),
+        ] {
+            let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            for (release, &count) in counts {
+                ConstGauge::new(i64::try_from(count).unwrap_or(i64::MAX))
+                    .encode(family.encode_family(&[("release", release.to_string())])?)?;
+            }
+        }
+        Ok(())
     }
 
     fn encode_tokens(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {

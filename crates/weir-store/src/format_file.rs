@@ -6,6 +6,8 @@ use crate::log::Part;
 
 const PREFIX: &str = "weir-store-format-";
 const VERSION: &str = "1";
+/// The second version of a hub's store in a finalized cluster. 0.5.0 refuses it by name, so it ignores nothing there.
+const FINALIZED_VERSION: &str = "2-finalized-at-0.6.0";
 
 /// The file that exists in a directory while a restore fills it. No store opens there until it is removed.
 pub const INCOMPLETE_RESTORE_NAME: &str = "weir-restore-incomplete";
@@ -29,9 +31,9 @@ pub(crate) fn check_format(disk: &dyn Disk) -> Result<bool, StoreError> {
     let reason = match names
         .iter()
         .filter_map(|name| name.strip_prefix(PREFIX))
-        .max_by_key(|&text| text != VERSION)
+        .max_by_key(|text| ![VERSION, FINALIZED_VERSION].contains(text))
     {
-        Some(VERSION) => return Ok(true),
+        Some(VERSION | FINALIZED_VERSION) => return Ok(true),
         Some(version) => {
             format!(
                 "the store has version {version}, and this release of weir reads version {VERSION}"
@@ -47,10 +49,21 @@ pub(crate) fn check_format(disk: &dyn Disk) -> Result<bool, StoreError> {
 
 /// Durably marks `disk` as a store of the current version.
 pub(crate) fn write_format(disk: &dyn Disk) -> Result<(), StoreError> {
-    let result = disk
-        .create(&format!("{PREFIX}{VERSION}"))
-        .and_then(|_| disk.sync_directory());
-    result.map_err(|error| StoreError::from_io("create the store", &error))
+    create_file(disk, VERSION).map_err(|error| StoreError::from_io("create the store", &error))
+}
+
+/// Durably marks `disk` as a store that no earlier release may open.
+pub(crate) fn write_finalized_format(disk: &dyn Disk) -> Result<(), StoreError> {
+    let result = match disk.get_size(&format!("{PREFIX}{FINALIZED_VERSION}")) {
+        Ok(_) => Ok(()),
+        Err(_) => create_file(disk, FINALIZED_VERSION),
+    };
+    result.map_err(|error| StoreError::from_io("mark the store as finalized", &error))
+}
+
+fn create_file(disk: &dyn Disk, version: &str) -> std::io::Result<()> {
+    disk.create(&format!("{PREFIX}{version}"))?;
+    disk.sync_directory()
 }
 
 /// Fails unless `disk` holds a store of this format.

@@ -1,6 +1,6 @@
 //! What a state machine reports about itself.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::Duration;
@@ -11,13 +11,19 @@ use weir_format::{Origin, Reference};
 use weir_protocol::LandingOutcome;
 
 use crate::token_activity::TokenActivity;
-use crate::{Membership, NodeState, Scope};
+use crate::{Membership, NodeState, Release, Scope};
 
 /// The state of a hub or a leaf. The store reports its own counters.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// The node's name.
     pub name: String,
+    /// The release that the node runs.
+    #[serde(default)]
+    pub release: Release,
+    /// Whether a hub uses the formats of its release (I18).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub finalized: Option<bool>,
     /// What the node can do at present.
     pub state: NodeState,
     /// How long the node has been in `state`.
@@ -39,6 +45,9 @@ pub struct Status {
     pub scope: Option<Scope>,
     /// Connected clients.
     pub client_count: u64,
+    /// Those clients by the release that they run.
+    #[serde(default)]
+    pub clients_by_release: BTreeMap<Release, u64>,
     /// Clients that follow this node's feed.
     pub subscriber_count: u64,
     /// A hub's pending pushes, or the writes in a leaf's outbox.
@@ -81,6 +90,9 @@ pub struct PeerStatus {
     pub connected: bool,
     /// The state that the peer last reported.
     pub state: Option<NodeState>,
+    /// The release that the peer runs, while it is connected.
+    #[serde(default)]
+    pub release: Option<Release>,
     /// The time since the peer was last heard, or since this hub started.
     pub silence_seconds: f64,
     /// Durable batches here that the peer has not reported.

@@ -270,6 +270,11 @@ impl Store {
         Ok(items)
     }
 
+    /// Durably marks a hub's store as one of a finalized cluster, which no earlier release opens (I18).
+    pub fn mark_finalized(&self) -> Result<(), StoreError> {
+        crate::format_file::write_finalized_format(&*self.shared.segments.disk)
+    }
+
     /// Fails the store, so that the next open rebuilds the index from the log. A read that
     /// [`crate::try_without_waiting`] refused is no damage, and only gets a retryable error.
     pub(crate) fn discard_index(&self, damage: impl fmt::Display) -> StoreError {

@@ -176,6 +176,7 @@ impl Hub {
 
     /// Tells everything that depends on the membership that it may have changed.
     fn apply_membership(&mut self, previous_changes: &[AdminChange]) {
+        self.mark_store_finalized();
         let membership = self.administration.membership.clone();
         let previous = self.replica.shared.get_membership();
         let revoked_names = membership

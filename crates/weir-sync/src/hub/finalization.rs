@@ -7,6 +7,14 @@ use crate::replica::Role;
 use crate::{AdminChange, ErrorCode, SyncError};
 
 impl Hub {
+    /// Keeps earlier releases out of the data directory once the cluster is finalized. That takes one fsync in the
+    /// store's life. After a failure, as on a full disk, the next call tries again.
+    pub(super) fn mark_store_finalized(&mut self) {
+        if !self.is_store_finalized && self.administration.membership.is_finalized() {
+            self.is_store_finalized = self.replica.store.mark_finalized().is_ok();
+        }
+    }
+
     /// Fails if a client may not push `change` yet, because a member may not understand it.
     pub(super) fn check_admin_change(&self, change: &AdminChange) -> Result<(), SyncError> {
         match change {

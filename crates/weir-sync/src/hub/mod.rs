@@ -68,6 +68,7 @@ pub struct Hub {
     lost_batches: LostBatchRecovery,
     next_client_check_time: Time,
     has_warned_of_recovery: bool,
+    is_store_finalized: bool,
     /// Whether the driver has asked for its last flush, after which there is no later tick.
     is_stopping: bool,
 }
@@ -142,6 +143,7 @@ impl Hub {
             lost_batches: LostBatchRecovery::load(&replica),
             next_client_check_time: now,
             has_warned_of_recovery: false,
+            is_store_finalized: false,
             is_stopping: false,
             replica,
             replication: Replication::default(),
@@ -509,6 +511,7 @@ impl Hub {
         if self.replica.now >= self.next_client_check_time {
             self.next_client_check_time = self.replica.now + CLIENT_CHECK_INTERVAL;
             self.disconnect_invalid_clients();
+            self.mark_store_finalized();
             self.quotas.begin_count(&mut self.replica);
         }
         if self.replica.get_state() == NodeState::Recovering
@@ -593,6 +596,7 @@ impl StateMachine for Hub {
             .map(|(_, first, last)| last - first + 1);
         let mut status = Status {
             detail: self.describe_state(),
+            finalized: Some(self.administration.membership.is_finalized()),
             peers: peers.list_statuses(replica, now),
             digest_alarm: self.replication.digests.has_alarm(replica),
             unacknowledged_count: self.pushes.count_pending() as u64,

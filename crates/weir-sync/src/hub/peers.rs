@@ -464,6 +464,9 @@ impl Peers {
             address: peer.address.address.clone(),
             connected: peer.is_responsive(replica),
             state: peer.state,
+            release: peer
+                .get_connection(replica, Lane::Small)
+                .map(|id| replica.connections[&id].release),
             silence_seconds: now.saturating_sub(peer.last_heard_time).as_secs_f64(),
             lag_batch_count: replica
                 .storage

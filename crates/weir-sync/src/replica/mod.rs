@@ -403,8 +403,14 @@ impl Replica {
             .connections
             .iter()
             .filter(|(_, connection)| connection.is_small_client());
+        let mut clients_by_release = BTreeMap::new();
+        for (_, connection) in clients.clone() {
+            *clients_by_release.entry(connection.release).or_default() += 1;
+        }
         Status {
             name: self.name.to_string(),
+            release: crate::Release::CURRENT,
+            clients_by_release,
             state: self.state,
             state_age_seconds: now.saturating_sub(self.state_time).as_secs_f64(),
             detail: self.storage.describe_fault(),

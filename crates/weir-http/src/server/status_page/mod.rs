@@ -172,6 +172,7 @@ fn render_figures(status: &HubStatus, recent_pushes: RecentRequests) -> Markup {
             "Landing latency p99",
             format_bound(status.recent_landings.p99_seconds),
         ),
+        ("Release", status.node.release.to_string()),
         ("Clients", status.node.client_count.to_string()),
         (
             "Visible manifests",
