@@ -170,6 +170,8 @@ impl LeafMachine {
                 get_name(index),
                 LEAF_ROLES[index as usize % LEAF_ROLES.len()],
             );
+            let own_binary = Some(get_leaf_binary(&directory, &name)).filter(|path| path.exists());
+            let binary = own_binary.unwrap_or_else(|| binary.clone());
             let cli = Cli::new(&binary, &directory.join(&name), &name);
             let hub =
                 &hubs[(options.machine_index * options.leaf_count + index) as usize % hubs.len()];
@@ -293,8 +295,18 @@ impl LeafMachine {
     }
 }
 
+/// Returns the binary that the leaf `name` in `directory` uses instead of the machine's, if it exists.
+pub(crate) fn get_leaf_binary(directory: &Path, name: &str) -> PathBuf {
+    directory.join(format!("{name}.weir"))
+}
+
 /// Adds a working tree at `revision`. It has plain files unless `should_mount` is set.
-fn add_worktree(cli: &Cli, directory: &Path, revision: &str, should_mount: bool) -> Result<()> {
+pub(crate) fn add_worktree(
+    cli: &Cli,
+    directory: &Path,
+    revision: &str,
+    should_mount: bool,
+) -> Result<()> {
     let directory = directory.display().to_string();
     let mut arguments = vec!["worktree", "add", &directory, revision];
     arguments.extend(should_mount.then_some("--mount"));

@@ -12,7 +12,7 @@ use clap::Parser;
 use weir_check::check::{Report, check_records};
 use weir_check::damage::{Damage, damage_store};
 use weir_check::disk::{record_disk, verify_disk};
-use weir_check::local::{LocalOptions, run_local};
+use weir_check::local::{LocalOptions, UpgradeOptions, run_local, run_upgrade};
 use weir_check::machine::{ApiOptions, LeafMachine, LeafOptions, Phase, Session, run_api_clients};
 use weir_check::record::{Event, Fault, Recorder, read_records};
 
@@ -21,6 +21,8 @@ use weir_check::record::{Event, Fault, Recorder, read_records};
 enum Command {
     /// Run hubs, leaves, load and faults on this machine, and check the history
     Local(LocalOptions),
+    /// Upgrade hubs and leaves on this machine under load, check the history, and time handoffs and landings
+    Upgrade(UpgradeOptions),
     /// Run this machine's leaves and agents; run it again after the machine fails
     Leaves {
         #[command(flatten)]
@@ -125,16 +127,25 @@ impl SessionOptions {
 
 fn print_report(report: &Report) -> Result<ExitCode> {
     println!("{}", serde_json::to_string_pretty(report)?);
-    Ok(if report.violations.is_empty() {
+    Ok(get_exit_code(report))
+}
+
+fn get_exit_code(report: &Report) -> ExitCode {
+    if report.violations.is_empty() {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE
-    })
+    }
 }
 
 fn main() -> Result<ExitCode> {
     match Command::parse() {
         Command::Local(options) => return print_report(&run_local(options)?),
+        Command::Upgrade(options) => {
+            let report = run_upgrade(options)?;
+            println!("{}", serde_json::to_string_pretty(&report)?);
+            return Ok(get_exit_code(&report.history));
+        }
         Command::Check {
             records,
             clock_error_milliseconds,

@@ -200,6 +200,11 @@ fn data_of_version_0_4_0_opens_whole_and_stays_usable() {
     check_release("0.4.0");
 }
 
+#[test]
+fn data_of_version_0_5_0_opens_whole_and_stays_usable() {
+    check_release("0.5.0");
+}
+
 fn check_release(version: &str) {
     let cluster = unpack_release(version, &LEAF_NAMES);
     let agents = LEAF_NAMES.map(|name| Agent::new(cluster.get_root().join(name), name));
@@ -478,7 +483,7 @@ fn restore_backup(version: &str) -> Cluster {
     cluster
 }
 
-/// Asserts that the hubs have the tips, the policy, the check and the tag of the archive `0.4.0-protected`.
+/// Asserts that the hubs have the tips, the policy, the check and the tag of an archive `VERSION-protected`.
 #[track_caller]
 fn assert_same_branch_records(cluster: &Cluster) {
     let reader = cluster.clone_agent("reader", &[]);
@@ -502,12 +507,31 @@ fn backup_of_version_0_4_0_restores_tips_policies_checks_and_tags() {
 }
 
 #[test]
+fn backup_of_version_0_5_0_restores_a_cluster_that_is_not_finalized() {
+    let cluster = restore_backup("0.5.0-protected");
+    assert_same_branch_records(&cluster);
+    assert_eq!(
+        cluster.run_cluster_command(&["status"]).expect_json()["finalized"],
+        false
+    );
+}
+
+#[test]
 fn unfinished_work_of_version_0_4_0_lands_after_the_upgrade() {
+    check_unfinished_work("0.4.0-protected");
+}
+
+#[test]
+fn unfinished_work_of_version_0_5_0_lands_after_the_upgrade() {
+    check_unfinished_work("0.5.0-protected");
+}
+
+fn check_unfinished_work(archive: &str) {
     if !can_mount_trees() {
         return;
     }
     let leaf_names = ["full", "scoped", "mounted", "conflicted"];
-    let cluster = unpack_release("0.4.0-protected", &leaf_names);
+    let cluster = unpack_release(archive, &leaf_names);
     let agents = leaf_names.map(|name| Agent::new(cluster.get_root().join(name), name));
     for (agent, name) in agents.iter().zip(leaf_names) {
         assert_contains(

@@ -51,6 +51,7 @@ mod sync_order;
 mod tags;
 mod tls;
 mod unintended_landings;
+mod upgrades;
 mod usage;
 mod voters;
 mod workflow;

@@ -7,6 +7,7 @@ mod conflict;
 pub(crate) mod duplicate;
 mod edit;
 pub(crate) mod events;
+pub(crate) mod handoff;
 pub(crate) mod landing;
 pub(crate) mod token;
 

@@ -7,6 +7,7 @@ mod leaves;
 mod outage;
 mod probes;
 mod proxy;
+mod upgrade;
 
 use std::fs;
 use std::path::Path;
@@ -19,6 +20,7 @@ use hubs::LocalCluster;
 use leader::LEADER_FAULTS;
 use leaves::LocalLeaves;
 use probes::PROBE_FAULTS;
+pub use upgrade::{TimeSummary, UpgradeOptions, UpgradeReport, run_upgrade};
 
 use crate::check::{CONVERGENCE_LIMIT, Report, check_records};
 use crate::client::Cli;
@@ -115,6 +117,12 @@ pub fn run_local(options: LocalOptions) -> Result<Report> {
             .and(leaves.stop())
             .and(join_threads(vec![api_clients]))
     })?;
+    verify_hubs(session, &cluster)?;
+    Ok(check_records(read_records(&records_directory)?, 0))
+}
+
+/// Records the outcome of `weir verify` on each hub.
+fn verify_hubs(session: &Session, cluster: &LocalCluster) -> Result<()> {
     for (index, hub) in cluster.hubs.iter().enumerate() {
         let data_directory = cluster.get_path(index, "data");
         verify_disk(
@@ -125,5 +133,5 @@ pub fn run_local(options: LocalOptions) -> Result<Report> {
             false,
         )?;
     }
-    Ok(check_records(read_records(&records_directory)?, 0))
+    Ok(())
 }

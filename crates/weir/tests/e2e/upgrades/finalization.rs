@@ -1,0 +1,244 @@
+//! `cluster finalize`, and the hubs that it excludes.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use weir_format::Lane;
+use weir_node::{AdminConfig, NodeError, WireClient};
+use weir_sync::{AdminChange, AdminKey, Release};
+
+use super::{CURRENT_VERSION, PREVIOUS_VERSION, PreviousRelease};
+use crate::support::hubs::{ChildProcess, block_on};
+use crate::support::{
+    Cluster, CommandExt, Signal, build_command, collect_field, get_string, is_process_running,
+    wait_until,
+};
+
+const HUB_NAMES: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
+
+impl PreviousRelease {
+    /// Returns a cluster that this release has created.
+    fn start_cluster(&self) -> Cluster {
+        let cluster = Cluster::start(HUB_NAMES.len());
+        cluster.stop();
+        fs::remove_dir_all(cluster.get_directory()).unwrap();
+        self.convert_command(&build_command(["cluster", "up", "--directory"]))
+            .arg(cluster.get_directory())
+            .run()
+            .expect_success();
+        cluster.run_cluster_command(&["wait"]).expect_success();
+        cluster
+    }
+
+    fn build_hub_command(&self, cluster: &Cluster, name: &str) -> std::process::Command {
+        let mut command = self.convert_command(&build_command(["hub", "--config"]));
+        command.arg(cluster.get_hub_config(name));
+        command
+    }
+}
+
+fn stop_hub(cluster: &Cluster, name: &str) {
+    let pid = cluster.get_hub(name).pid.unwrap();
+    cluster.signal_hub(name, Signal::TERM);
+    wait_until("the hub has exited", || !is_process_running(pid));
+}
+
+fn upgrade_hubs(cluster: &Cluster, names: &[&str]) {
+    for name in names {
+        stop_hub(cluster, name);
+        cluster.restart();
+        cluster.run_cluster_command(&["wait"]).expect_success();
+    }
+}
+
+fn get_status(cluster: &Cluster) -> Value {
+    cluster.run_cluster_command(&["status"]).expect_json()
+}
+
+/// Pushes the record to `hub-1` without the checks of the command, as if they had passed a moment ago.
+fn push_finalization(cluster: &Cluster, release: Release) -> Result<[String; 2], NodeError> {
+    let admin = AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
+    let key = AdminKey::from_seed(&admin.admin_private_key);
+    let record = key.sign_change(&AdminChange::Finalize { release }).unwrap();
+    block_on(async {
+        let (mut client, _) =
+            WireClient::connect(&admin.client, &admin.client.hubs[0], "test", Lane::Small).await?;
+        client.push(&[record], false).await
+    })
+}
+
+#[test]
+fn finalize_needs_every_hub_on_this_release_and_older_leaves_keep_working() {
+    let Some(previous) = PreviousRelease::find() else {
+        return;
+    };
+    let cluster = previous.start_cluster();
+    let old_leaf = previous.clone_agent(&cluster, "old", &["--hub", "hub-1"]);
+    old_leaf.write_file("before", "before");
+    previous.run_json(&old_leaf, &["commit", "-m", "Before", "--push"]);
+    upgrade_hubs(&cluster, &HUB_NAMES[..2]);
+    let status = get_status(&cluster);
+    assert_eq!(
+        collect_field(&status["hubs"], "release"),
+        [CURRENT_VERSION, CURRENT_VERSION, PREVIOUS_VERSION]
+    );
+    let error = cluster
+        .run_cluster_command(&["finalize"])
+        .expect_error(1, "incompatible");
+    assert!(get_string(&error, "message").contains("hub-3 runs 0.5.0"));
+    let error = push_finalization(&cluster, Release::FORMAT).unwrap_err();
+    assert!(error.to_string().contains("hub-3 runs 0.5.0"), "{error}");
+
+    stop_hub(&cluster, "hub-3");
+    let error = cluster
+        .run_cluster_command(&["finalize"])
+        .expect_error(4, "unavailable");
+    assert!(get_string(&error, "message").contains("hub-3 is stopped"));
+    cluster.restart();
+    assert_eq!(get_status(&cluster)["finalized"], false);
+    for _ in 0..2 {
+        assert_eq!(
+            cluster.run_cluster_command(&["finalize"]).expect_json()["finalized"],
+            true
+        );
+    }
+
+    old_leaf.write_file("after", "after");
+    previous.run_json(&old_leaf, &["commit", "-m", "After", "--push"]);
+    let old_scoped = previous.clone_agent(
+        &cluster,
+        "old-scoped",
+        &["--branch", "main", "--depth", "1"],
+    );
+    let old_full = previous.clone_agent(&cluster, "old-full", &[]);
+    let new_leaf = cluster.clone_agent("new", &[]);
+    for leaf in [&old_scoped, &old_full, &new_leaf] {
+        assert_eq!(leaf.read_file("after"), "after");
+    }
+    previous.run_json(&old_full, &["verify"]);
+    let expected = json!({ PREVIOUS_VERSION: 3, CURRENT_VERSION: 1 });
+    wait_until("the hubs count each leaf once", || {
+        get_status(&cluster)["leaves_by_release"] == expected
+    });
+}
+
+#[test]
+fn an_older_hub_that_returns_after_finalization_is_told_why_it_cannot_serve() {
+    let Some(previous) = PreviousRelease::find() else {
+        return;
+    };
+    let cluster = previous.start_cluster();
+    let agent = cluster.clone_agent("agent", &[]);
+    upgrade_hubs(&cluster, &HUB_NAMES[..2]);
+    // This hub is downgraded after the command has checked it.
+    stop_hub(&cluster, "hub-3");
+    push_finalization(&cluster, Release::FORMAT).unwrap();
+    let log_path = cluster.get_root().join("returned.log");
+    let hub = ChildProcess(
+        previous
+            .build_hub_command(&cluster, "hub-3")
+            .stderr(fs::File::create(&log_path).unwrap())
+            .spawn()
+            .unwrap(),
+    );
+    let expected =
+        "the cluster is finalized at weir 0.6.0, and hub-3 runs 0.5.0: install 0.6.0 or later";
+    wait_until("the hub has logged the refusal", || {
+        fs::read_to_string(&log_path).unwrap().contains(expected)
+    });
+    agent.write_file("file", "content");
+    let mut hubs = agent.run_json(&["commit", "-m", "Add", "--push"])["acknowledged_by"].take();
+    hubs.as_array_mut().unwrap().sort_by_key(Value::to_string);
+    assert_eq!(hubs, json!(["hub-1", "hub-2"]));
+    let status = get_status(&cluster);
+    assert_eq!(status["hubs"][2]["state"], "recovering");
+    assert!(
+        get_string(&status["hubs"][2], "detail").contains("install 0.6.0"),
+        "{status}"
+    );
+
+    drop(hub);
+    cluster.restart();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    stop_hub(&cluster, "hub-3");
+    let outcome = previous
+        .build_hub_command(&cluster, "hub-3")
+        .arg("--json")
+        .run();
+    let error = outcome.expect_error(1, "incompatible");
+    assert!(
+        get_string(&error, "message").contains("finalized-at-0.6.0"),
+        "{error}"
+    );
+}
+
+#[test]
+fn a_new_cluster_is_finalized_also_after_a_rebuild_and_a_restore_and_refuses_a_later_release() {
+    let cluster = Cluster::start(2);
+    assert_eq!(get_status(&cluster)["finalized"], true);
+    let error = push_finalization(&cluster, Release([9, 0, 0])).unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("cannot finalize the cluster at weir 9.0.0"),
+        "{error}"
+    );
+    assert_eq!(
+        cluster
+            .run_cluster_command(&["rebuild", "--force"])
+            .expect_json()["finalized"],
+        true
+    );
+    let backup_directory = cluster.get_root().join("backup");
+    build_command(["backup", "create"])
+        .args([&cluster.get_client_config(), &backup_directory])
+        .run()
+        .expect_success();
+
+    cluster.stop();
+    for name in &HUB_NAMES[..2] {
+        fs::remove_dir_all(cluster.get_hub(name).data_directory).unwrap();
+        fs::remove_file(cluster.get_directory().join(format!("{name}.position"))).unwrap();
+    }
+    build_command(["backup", "restore"])
+        .arg(backup_directory)
+        .arg("--config")
+        .arg(cluster.get_hub_config("hub-1"))
+        .run()
+        .expect_success();
+    cluster.restart();
+    for name in &HUB_NAMES[..2] {
+        cluster.wait_for_status(name, "is finalized", |status| {
+            status.node.finalized == Some(true)
+        });
+    }
+}
+
+#[test]
+fn a_rebuild_or_an_added_hub_does_not_finalize_a_cluster() {
+    let Some(previous) = PreviousRelease::find() else {
+        return;
+    };
+    let cluster = previous.start_cluster();
+    upgrade_hubs(&cluster, &HUB_NAMES);
+    for arguments in [
+        &["rebuild", "--force"][..],
+        &["add-hub", "hub-4"],
+        &["bootstrap"],
+    ] {
+        cluster.run_cluster_command(arguments).expect_success();
+        assert_eq!(get_status(&cluster)["finalized"], false, "{arguments:?}");
+    }
+
+    cluster.stop();
+    previous
+        .convert_command(&build_command(["cluster", "up", "--directory"]))
+        .arg(cluster.get_directory())
+        .run()
+        .expect_success();
+    let status = cluster.run_cluster_command(&["wait"]).expect_json();
+    assert_eq!(
+        collect_field(&status["hubs"], "release"),
+        [PREVIOUS_VERSION; 4]
+    );
+}
