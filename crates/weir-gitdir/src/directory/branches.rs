@@ -1,8 +1,10 @@
 //! What git's `HEAD` and branches have that weir did not write.
 
+use std::collections::HashSet;
 use std::io;
 
 use gix_hash::ObjectId;
+use weir_format::Id;
 
 use super::GitDirectory;
 use crate::barrier::GuardedFile;
@@ -21,6 +23,16 @@ pub struct PrivateChanges {
     pub base_git_id: ObjectId,
     /// The sorted paths at which the two differ. There is at least one.
     pub paths: Vec<Vec<u8>>,
+}
+
+/// How git has moved, deleted or renamed a branch since weir wrote it.
+pub struct BranchMove {
+    /// The name that weir wrote.
+    pub branch: String,
+    /// The manifests that the branch contained, and does not contain.
+    pub dropped_ids: HashSet<Id>,
+    /// The nearest manifests that it contains.
+    pub target_ids: Vec<Id>,
 }
 
 impl GitDirectory {
@@ -62,6 +74,54 @@ impl GitDirectory {
     pub fn has_written_branch(&self, branch: &str) -> bool {
         let name = format!("{BRANCH_PREFIX}{branch}");
         self.record.refs.contains_key(&name)
+    }
+
+    /// Compares the branches that the last update wrote with git's refs.
+    pub fn list_branch_moves(&self) -> Result<Vec<BranchMove>> {
+        let mut moves = Vec::new();
+        if self.record.refs.is_empty() {
+            return Ok(moves);
+        }
+        let refs = self.open_refs()?;
+        for (name, &old_id) in &self.record.refs {
+            if let Some(branch) = name.strip_prefix(BRANCH_PREFIX)
+                && let new_id = refs.find_target(name)?
+                && new_id != Some(old_id)
+            {
+                let graph = CommitGraph::open(&self.files, &self.record)?;
+                let list_manifests = |bases: &[_]| -> HashSet<Id> {
+                    let commits = graph.find_reachable_commits(bases).into_values();
+                    commits.map(|commit| commit.manifest_id).collect()
+                };
+                let bases = graph.find_bases(new_id.as_slice())?;
+                moves.push(BranchMove {
+                    branch: branch.to_owned(),
+                    dropped_ids: &list_manifests(&graph.find_bases(&[old_id])?)
+                        - &list_manifests(&bases),
+                    target_ids: bases.iter().map(|base| base.manifest_id).collect(),
+                });
+            }
+        }
+        Ok(moves)
+    }
+
+    /// Returns git's current branch and its manifest, if weir wrote that branch and no merge is pending.
+    pub fn find_checked_out_commit(&self) -> Result<Option<(String, Id)>> {
+        let (Some(position), false) = (&self.record.position, self.is_head_obsolete()?) else {
+            return Ok(None);
+        };
+        let change = match self.find_head_change() {
+            Err(Error::UnrelatedHead(_)) => return Ok(None),
+            result => result?,
+        };
+        let (head, position) = match &change {
+            Some(change) => (&change.head, &change.position),
+            None => (&self.record.head, position),
+        };
+        Ok(match (&head.branch, &position.parents[..]) {
+            (Some(branch), &[id]) if self.has_written_branch(branch) => Some((branch.clone(), id)),
+            _ => None,
+        })
     }
 
     /// Returns what the private commits of `HEAD` change, if they change a file.

@@ -6,7 +6,7 @@ use weir_git::{ImportMatches, ImportQuery, match_import};
 use weir_sync::Request;
 
 use super::hub_queries::ask_hubs;
-use crate::tree_state::unlanded::UnlandedSet;
+use crate::tree_state::unlanded::{CommitStatus, list_imports};
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
 /// A hub may read its whole timeline before it answers.
@@ -43,9 +43,10 @@ pub(crate) fn fetch_import_matches(
             leaf.wait_until_visible(id, context)?;
         }
     }
-    let unlanded = UnlandedSet::of_imports(session);
-    for commit in unlanded.list()? {
-        if branches.contains(&commit.branch) && !unlanded.is_obsolete(&commit, session)? {
+    for commit in list_imports(session)? {
+        if branches.contains(&commit.branch)
+            && !commit.is_obsolete(CommitStatus::Imported, session)?
+        {
             matches
                 .last_imports
                 .entry(commit.branch)

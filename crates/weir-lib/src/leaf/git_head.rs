@@ -11,16 +11,26 @@ use crate::text::format_count;
 use crate::{ApiError, ApiResult, Context, ErrorCode};
 
 impl Session<'_> {
-    /// Returns the result of `read`, or the default if the tree has no `.git` that weir made. It does not open the tree.
-    pub(crate) fn read_git_directory<T: Default>(
+    /// Calls `read` with the tree's `.git`, if weir made one, while no command changes it. It does not open the tree.
+    pub(crate) fn lock_git_directory<T>(
         &self,
-        read: impl FnOnce(&GitDirectory) -> weir_gitdir::Result<T>,
+        read: impl FnOnce(Option<&GitDirectory>) -> ApiResult<T>,
     ) -> ApiResult<T> {
         let entry = self.leaf.git_directories.get_entry(self.tree_root);
         let mut directory = entry.directory.lock();
         entry.refresh_handle(&mut directory)?;
-        let result = directory.as_ref().map_or(Ok(T::default()), read);
-        result.map_err(|error| convert_git_error(error, self.tree_root))
+        read(directory.as_ref())
+    }
+
+    /// Returns the result of `read`, or the default if the tree has no `.git` that weir made.
+    fn read_git_directory<T: Default>(
+        &self,
+        read: impl FnOnce(&GitDirectory) -> weir_gitdir::Result<T>,
+    ) -> ApiResult<T> {
+        self.lock_git_directory(|directory| {
+            let result = directory.map_or(Ok(T::default()), read);
+            result.map_err(|error| convert_git_error(error, self.tree_root))
+        })
     }
 
     /// Returns what the private commits of git's `HEAD` change. It opens the tree only if they change a file.

@@ -23,11 +23,10 @@ use super::Session;
 use super::git_update::{build_position, convert_git_error, read_ref_version};
 use super::omitted_submodules::add_omitted_changes;
 use super::store_links::protect_unpushed_commits;
+use crate::operations::DEFAULT_BRANCH;
 use crate::operations::branch::check_branch_choice;
-use crate::operations::{DEFAULT_BRANCH, UnlandedCommit};
 use crate::text::escape_text;
-use crate::tree_state::rewound_commits::{cancel_rewound_commits, restore_rewound_commits};
-use crate::tree_state::suspended_land::SuspendedLand;
+use crate::tree_state::saved::{Durability, SuspendedLand};
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 
 /// What a command does to a working tree.
@@ -118,11 +117,6 @@ pub(super) fn run_synchronized<T>(
         };
         if access != TreeAccess::Overwrite {
             follow_git(directory, tree, tree_context, session, context)?;
-        }
-        if session.leaf.write_access.is_ok()
-            && let Err(error) = cancel_rewound_commits(directory, tree, session, context)
-        {
-            session.report_git_error(&error, context);
         }
         match directory.read_index(session.leaf.write_access.is_ok()) {
             // A forced checkout also replaces a damaged index.
@@ -374,9 +368,6 @@ fn follow_git(
             },
         )?;
     }
-    if new.parents != old.parents && is_writable {
-        restore_rewound_commits(directory, new, session)?;
-    }
     let find_private_merge = |position| {
         directory
             .find_private_merge(position)
@@ -393,16 +384,24 @@ fn follow_git(
             merge_parents: old.parents.iter().copied().collect(),
             git_ids,
         };
-        land.save(&old.branch, session)?;
+        session.update_saved_state(Durability::Synced, |saved| {
+            Ok(saved.suspended_lands.insert(old.branch.clone(), land))
+        })?;
     }
     if *new != old
-        && let Some(land) = SuspendedLand::find(new, session)?
+        && let Some(land) = session
+            .load_saved_state()?
+            .suspended_lands
+            .remove(&new.branch)
+        && land.merge_parents == new.parents.iter().copied().collect()
         && find_private_merge(new)?.is_some_and(|git_ids| git_ids.is_superset(&land.git_ids))
     {
         let landing_branch = Some(&*land.landing_branch);
         tree.reset_state(tree_context, &new.parents, &new.branch, landing_branch)?;
         if is_writable {
-            SuspendedLand::remove(&new.branch, session)?;
+            session.update_saved_state(Durability::Synced, |saved| {
+                Ok(saved.suspended_lands.remove(&new.branch))
+            })?;
         }
     } else if new.parents != old.parents {
         tree.reset_state(tree_context, &new.parents, &new.branch, None)?;
@@ -414,40 +413,6 @@ fn follow_git(
     directory
         .confirm_head_change(change, is_writable)
         .map_err(convert_error)
-}
-
-/// Returns the checked-out commit, if it is from another branch and git has moved a protected branch to it.
-pub(crate) fn find_git_fast_forward(
-    session: &Session,
-    context: &Context,
-) -> ApiResult<Option<UnlandedCommit>> {
-    // Until git has moved a branch, `push` neither opens the tree nor waits for it.
-    let reflog_paths = [".git/logs/refs/heads", ".weir/git/logs/refs/heads"];
-    if !reflog_paths
-        .iter()
-        .any(|path| session.tree_root.join(path).exists())
-    {
-        return Ok(None);
-    }
-    let leaf = session.leaf;
-    let position = build_position(&session.get_tree_state(context)?);
-    let [id] = position.parents[..] else {
-        return Ok(None);
-    };
-    if leaf.queries.history().read_manifest(id)?.header().branch == position.branch
-        || !leaf.is_protected(&position.branch, context)?
-    {
-        return Ok(None);
-    }
-    let entry = leaf.git_directories.get_entry(session.tree_root);
-    let is_moved = match &*entry.directory.lock() {
-        Some(directory) => directory
-            .has_git_moved_branch(&position)
-            .map_err(|error| convert_git_error(error, session.tree_root))?,
-        None => false,
-    };
-    let branch = position.branch;
-    Ok(is_moved.then_some(UnlandedCommit { branch, id }))
 }
 
 /// Returns [`GitDirectory::list_fork_points`] of a tree that this command has used.

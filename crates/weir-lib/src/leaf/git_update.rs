@@ -16,7 +16,8 @@ use weir_worktree::TreeState;
 use super::{Leaf, OutboxSink, Session};
 use crate::operations::reclone::list_latest_writes;
 use crate::operations::{DEFAULT_BRANCH, build_leaf_query_config, is_awaiting_landing};
-use crate::tree_state::pick_description::PickDescription;
+use crate::tree_state::saved::PickDescription;
+use crate::tree_state::unlanded::save_git_moves;
 use crate::tree_state::verified_tips::VerifiedTips;
 use crate::{ApiError, ApiResult, ErrorCode, HubClient, Queries};
 
@@ -67,6 +68,7 @@ pub(super) fn update_git_directory(
     fetch_timeout: Duration,
 ) -> ApiResult<GitDirectory> {
     let start_time = Instant::now();
+    save_git_moves(&directory, &Session::new(leaf, tree_root))?;
     let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
     let scan_time = wait_for_next_clock_tick();
     let status = leaf

@@ -27,7 +27,7 @@ use weir_sync::{NodeState, Request};
 
 use self::git_directories::GitDirectories;
 pub(crate) use self::git_sync::{
-    TreeAccess, create_git_directory, find_git_fast_forward, finish_command, list_git_fork_points,
+    TreeAccess, create_git_directory, finish_command, list_git_fork_points,
     require_no_private_commits,
 };
 pub(crate) use self::git_update::{FETCH_TIMEOUT, convert_git_error, find_merge_bases};
@@ -38,7 +38,8 @@ use self::trees::TreeCache;
 pub(crate) use self::wait::WithoutMajority;
 use crate::context::Context;
 use crate::location::{LeafLock, is_trusted_user};
-use crate::operations::{DEFAULT_BRANCH, migrate_unlanded_commits};
+use crate::operations::DEFAULT_BRANCH;
+use crate::tree_state::migration::migrate_unlanded_commits;
 use crate::{ApiError, ApiResult, ErrorCode, HubClient, LocalQueries, PathContext, StoreCatalog};
 
 /// The store, network connection and working trees of one leaf.

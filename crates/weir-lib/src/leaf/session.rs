@@ -156,7 +156,7 @@ impl<'a> Session<'a> {
     }
 
     /// Tells the user, once, of an error in `.git` that does not stop the command.
-    pub(super) fn report_git_error(&self, error: &ApiError, context: &Context) {
+    pub(crate) fn report_git_error(&self, error: &ApiError, context: &Context) {
         self.git_error_notice
             .call_once(|| context.report_notice(&error.to_string()));
     }

@@ -28,9 +28,10 @@ pub(super) const LINK_DIRECTORY: &str = "leaf";
 const STAGING_DIRECTORY: &str = "new-root";
 /// Has the working tree's journal. It is linked if git's `HEAD` does not show what is checked out.
 const TREE_STATE_DIRECTORY: &str = "worktree";
-/// The log, and the commits that a `push` lands.
-const LINKED_DIRECTORIES: [&str; 4] = [
+/// The log, and the commits that a `push` lands. A tree of 0.5.0 or earlier has those in the last three.
+const LINKED_DIRECTORIES: [&str; 5] = [
     LEAF_STORE_DIRECTORY,
+    crate::tree_state::saved::STATE_DIRECTORY,
     "unlanded",
     "unlanded-imports",
     "offline-commits",

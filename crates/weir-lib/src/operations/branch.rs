@@ -1,13 +1,9 @@
 //! `branch list`, and the steps that bring a branch up to date before its name is used.
 
-use std::fs;
-use std::path::PathBuf;
-
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MIN_ID_PREFIX_LENGTH;
 use weir_format::{FormatError, Id, validate_branch};
-use weir_node::{Connectivity, LEAF_DIRECTORY};
-use weir_os::files::allow_absence;
+use weir_node::Connectivity;
 use weir_protocol::BranchRecord;
 
 use super::{Access, DEFAULT_BRANCH, Operation};
@@ -15,11 +11,10 @@ use crate::history::fetch::find_or_fetch_merge_bases;
 use crate::history::revision::{CURRENT_REVISION, split_ancestor_suffix};
 use crate::local::{is_qualified_tag, strip_branch_prefix};
 use crate::text::{escape_text, format_count};
-use crate::{ApiError, ApiResult, BranchList, Context, ErrorCode, PathContext, Session};
+use crate::tree_state::saved::{Durability, SavedTreeState};
+use crate::{ApiError, ApiResult, BranchList, Context, ErrorCode, Session};
 
-/// The file, in a tree's `.weir`, with the latest branch names that the tree has chosen, which it may
-/// use again. It is not synced: losing a name only causes a refusal.
-const OWN_BRANCHES_FILE: &str = "own-branches";
+/// How many of the names that a tree has chosen it may use again.
 const OWN_BRANCH_COUNT: usize = 64;
 /// The most heads in an error's message. Its `candidates` field has all of them.
 const LISTED_HEAD_COUNT: usize = 10;
@@ -133,13 +128,17 @@ fn check_branch_has_no_tip(branch: &str, session: &Session, context: &Context) -
 }
 
 /// Returns the newest tip of `branch` that the leaf has heard of. It need not be visible.
-fn find_known_tip(branch: &str, session: &Session, context: &Context) -> ApiResult<Option<Id>> {
+pub(crate) fn find_known_tip(
+    branch: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<Id>> {
     let records = session.leaf.list_known_records(Some(branch), context)?;
     Ok(records.first().and_then(BranchRecord::get_tip))
 }
 
 /// Returns whether the tree made `id` on a new `branch`, whose name has turned out to be that of other, protected work.
-pub(super) fn has_name_collision(
+pub(crate) fn has_name_collision(
     id: Id,
     branch: &str,
     session: &Session,
@@ -172,9 +171,9 @@ fn has_merge_base_on(
 }
 
 /// Returns whether the tree has chosen `branch` as the name of a new branch. `main` is never new.
-pub(crate) fn is_own_branch(branch: &str, session: &Session) -> ApiResult<bool> {
-    let (_, own_branches) = read_own_branches(session)?;
-    Ok(branch != DEFAULT_BRANCH && own_branches.lines().any(|name| name == branch))
+fn is_own_branch(branch: &str, session: &Session) -> ApiResult<bool> {
+    let own_branches = session.load_saved_state()?.own_branches;
+    Ok(branch != DEFAULT_BRANCH && own_branches.iter().any(|name| name == branch))
 }
 
 /// Fails unless commits on top of `start_id` may go to `branch`, which the caller has named.
@@ -194,16 +193,15 @@ pub(crate) fn check_branch_choice(
     {
         return Ok(());
     }
-    let (path, content) = read_own_branches(session)?;
-    let line = format!("{branch}\n");
-    let mut lines: Vec<&str> = content.split_inclusive('\n').collect();
-    if lines.contains(&line.as_str()) {
+    if is_own_branch(branch, session)? {
         return check_branch_has_no_tip(branch, session, context);
     }
     check_branch_is_free(branch, start_id, session, context)?;
-    lines.insert(0, &line);
-    lines.truncate(OWN_BRANCH_COUNT);
-    fs::write(&path, lines.concat()).with_path(&path)
+    session.update_saved_state(Durability::Unsynced, |state| {
+        state.own_branches.insert(0, branch.to_owned());
+        state.own_branches.truncate(OWN_BRANCH_COUNT);
+        Ok(())
+    })
 }
 
 /// Fails if the tree chose the name `branch` itself, and one of `heads` did not fork from the tree's work on that
@@ -240,37 +238,23 @@ pub(super) fn check_heads_are_related(
         .with_detail("candidates", unrelated_heads))
 }
 
-/// Forgets that the tree chose the branch of `head_id`, which it has landed or closed, unless that branch has another
-/// open head. Any agent may choose the name next.
-pub(super) fn release_branch_name(head_id: Id, session: &Session) -> ApiResult<()> {
-    let queries = &session.leaf.queries;
-    let manifest = queries.history().read_manifest(head_id)?;
-    let branch = &manifest.header().branch;
-    let (path, content) = read_own_branches(session)?;
-    let line = format!("{branch}\n");
-    let mut lines: Vec<&str> = content.split_inclusive('\n').collect();
-    if !lines.contains(&line.as_str())
-        || queries
-            .list_open_heads(branch)?
-            .iter()
-            .any(|&id| id != head_id)
-    {
-        return Ok(());
+impl SavedTreeState {
+    /// Forgets that the tree chose the branch of `head_id`, which it has landed or closed, unless that branch has another
+    /// open head. Any agent may choose the name next.
+    pub(super) fn release_branch_name(&mut self, head_id: Id, session: &Session) -> ApiResult<()> {
+        let queries = &session.leaf.queries;
+        let manifest = queries.history().read_manifest(head_id)?;
+        let branch = &manifest.header().branch;
+        if self.own_branches.contains(branch)
+            && queries
+                .list_open_heads(branch)?
+                .iter()
+                .all(|&id| id == head_id)
+        {
+            self.own_branches.retain(|name| name != branch);
+        }
+        Ok(())
     }
-    lines.retain(|other| *other != line);
-    fs::write(&path, lines.concat()).with_path(&path)
-}
-
-/// Returns the path and the content of [`OWN_BRANCHES_FILE`].
-fn read_own_branches(session: &Session) -> ApiResult<(PathBuf, String)> {
-    let path = session
-        .tree_root
-        .join(LEAF_DIRECTORY)
-        .join(OWN_BRANCHES_FILE);
-    let content = allow_absence(fs::read(&path))
-        .with_path(&path)?
-        .unwrap_or_default();
-    Ok((path, String::from_utf8_lossy(&content).into_owned()))
 }
 
 fn check_branch_is_free(

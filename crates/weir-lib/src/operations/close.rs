@@ -7,13 +7,14 @@ use weir_format::{Id, ManifestHeader};
 use weir_history::RecordSink;
 use weir_sync::is_landing_head;
 
-use super::branch::{refresh_branch, release_branch_name};
+use super::branch::refresh_branch;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::{Access, Operation};
 use crate::context::Context;
 use crate::history::revision::{CURRENT_REVISION, wait_for_revision};
 use crate::leaf::Session;
 use crate::tree_state::record::OperationRecord;
+use crate::tree_state::saved::Durability;
 use crate::{ApiError, ApiResult, ErrorCode, Revision};
 
 /// Retires a head. Closing a head again returns the manifest that closed it.
@@ -157,7 +158,9 @@ fn close_head(
     match queries.find_closing_manifest(revision.id)? {
         Some(id) => Ok(id),
         None if queries.store().is_head(revision.id)? => {
-            release_branch_name(revision.id, session)?;
+            session.update_saved_state(Durability::Unsynced, |state| {
+                state.release_branch_name(revision.id, session)
+            })?;
             write_closing_manifest(revision.id, branch, time_microseconds, session, context)
         }
         None => {

@@ -15,9 +15,9 @@ use super::{Access, Operation, check_message};
 use crate::context::Context;
 use crate::history::fetch::{load_merge_bases, use_tree_with_history};
 use crate::leaf::{Session, TreeAccess};
-use crate::tree_state::pick_description::PickDescription;
 use crate::tree_state::record::{Attempt, OperationRecord};
 use crate::tree_state::repeat::{is_result_in_use, load_outcome};
+use crate::tree_state::saved::PickDescription;
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
 
 /// Lists what a [`CommitRequest`] would commit, and stores nothing.

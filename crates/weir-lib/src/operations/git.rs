@@ -12,12 +12,12 @@ use weir_git::{
 use weir_history::{History, HistoryError, RecordSink};
 
 use super::branch::refresh_tips;
-use super::push::{PushResult, push_and_land};
+use super::push::{PushResult, PushScope, push_and_land};
 use super::{Access, Operation};
 use crate::history::import_matches::fetch_import_matches;
 use crate::json_content::JsonContent;
 use crate::progress::Progress;
-use crate::tree_state::unlanded::UnlandedSet;
+use crate::tree_state::unlanded::{UnlandedCommit, record_imports};
 use crate::{ApiError, ApiResult, Context, Encoding, ErrorCode, Session};
 
 const STREAM_BUFFER_BYTES: usize = 256 << 10;
@@ -105,16 +105,16 @@ impl Operation for FinishImportRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<Self::Output> {
-        let unlanded = UnlandedSet::of_imports(session);
+        let mut heads = Vec::new();
         for head in &self.branches {
             if session.leaf.is_protected(&head.branch, context)? {
-                unlanded.insert(head.id, &head.branch)?;
-                unlanded.remove_superseded(&head.branch, head.id, session)?;
-                unlanded.sync()?;
+                let (branch, id) = (head.branch.clone(), head.id);
+                heads.push(UnlandedCommit { branch, id });
             }
         }
+        record_imports(heads, session)?;
         if self.push {
-            return push_and_land(&[unlanded], session, context);
+            return push_and_land(PushScope::Imports, session, context);
         }
         Ok(PushResult {
             acknowledged_by: Vec::new(),

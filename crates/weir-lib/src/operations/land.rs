@@ -10,7 +10,7 @@ use weir_protocol::{
 use weir_sync::{Request, is_abandoned};
 use weir_worktree::{CheckoutRequest, MergeCommit, MergeRequest, TreeState};
 
-use super::branch::{check_branch_name, is_in_protected_branch, release_branch_name};
+use super::branch::{check_branch_name, is_in_protected_branch};
 use super::merge::build_conflict_error;
 use super::outcome::CommitResult;
 use super::push::report_unneeded_landing;
@@ -19,9 +19,8 @@ use super::{Access, DEFAULT_BRANCH, Operation, check_message};
 use crate::history::fetch::merge_with_history;
 use crate::history::revision::require_current_id;
 use crate::leaf::{TreeAccess, WithoutMajority};
-use crate::tree_state::landing_message::{find_landing_message, save_landing_message};
 use crate::tree_state::record::OperationRecord;
-use crate::tree_state::unlanded::UnlandedSet;
+use crate::tree_state::saved::{Durability, LandingMessage};
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
 /// Pushes the checked-out commit, and has the hubs merge it into the tip of a branch, which is
@@ -315,7 +314,7 @@ pub(super) fn land_or_merge(
     context: &Context,
 ) -> ApiResult<Option<Landing>> {
     if request.message.is_none() {
-        request.message = find_landing_message(request.source, &request.branch, session)?;
+        request.message = LandingMessage::find(request.source, &request.branch, session)?;
     }
     loop {
         let outcome = session
@@ -394,13 +393,28 @@ pub(super) fn land_or_merge(
 
 /// Forgets what the working tree remembered about `source`, which has landed on `branch`.
 fn record_landing(source: Id, branch: &str, session: &Session) -> ApiResult<()> {
-    let unlanded = UnlandedSet::of_tree(session);
-    // If the source was committed on another protected branch, `land --into` has replaced that target.
-    unlanded.remove(source)?;
-    unlanded.remove_ancestors(source, branch, session)?;
-    UnlandedSet::of_superseded_commits(session).remove_ancestors(source, branch, session)?;
-    UnlandedSet::of_offline_commits(session).remove(source)?;
-    release_branch_name(source, session)
+    session.update_saved_state(Durability::Unsynced, |state| {
+        state.remove_landed_commits(source, branch, session)?;
+        state.release_branch_name(source, session)
+    })
+}
+
+/// Keeps `message` for landing the merge of `merge_parents` on `branch`. `None` removes an earlier message.
+fn save_landing_message(
+    merge_parents: &[Id],
+    branch: &str,
+    message: Option<&str>,
+    session: &Session,
+) -> ApiResult<()> {
+    let durability = message.map_or(Durability::Unsynced, |_| Durability::Synced);
+    session.update_saved_state(durability, |state| {
+        state.landing_message = message.map(|message| LandingMessage {
+            merge_parents: merge_parents.to_vec(),
+            branch: branch.to_owned(),
+            message: message.to_owned(),
+        });
+        Ok(())
+    })
 }
 
 fn require_tip(record: &BranchRecord) -> ApiResult<Id> {

@@ -15,7 +15,8 @@ use crate::leaf::commit_marker::CommitMarker;
 use crate::records::to_microseconds;
 use crate::text::escape_text;
 use crate::tree_state::record::OperationRecord;
-use crate::tree_state::unlanded::{UnlandedCommit, UnlandedSet};
+use crate::tree_state::saved::Durability;
+use crate::tree_state::unlanded::{CommitStatus, UnlandedCommit, forget_commit};
 use crate::{ApiError, ApiResult, ErrorCode, Timings};
 
 /// The manifest that an operation has committed.
@@ -81,11 +82,10 @@ impl CommitOutcome {
         let flush_duration = session.sink.get_flush_duration();
         context.get_caller().announce_commit(id);
         let manifest = session.leaf.queries.history().read_manifest(id)?;
-        let unlanded = UnlandedSet::of_tree(session);
         let target = if is_merge_input && !push {
             None
         } else {
-            record_unlanded(&manifest, &unlanded, push, session, context)
+            record_unlanded(&manifest, push, session, context)
                 .map_err(|error| describe_push_error(error, id))?
         };
         if !is_merge_input {
@@ -109,12 +109,18 @@ impl CommitOutcome {
             );
             // A leaf that was offline may have learned only now that the branch is protected.
             let target = match target {
-                Some(target) => Some(target),
-                None => record_unlanded(&manifest, &unlanded, push, session, context)
-                    .map_err(|error| describe_push_error(error, id))?,
+                None if session
+                    .leaf
+                    .is_protected(&manifest.header().branch, context)
+                    .map_err(|error| describe_push_error(error, id))? =>
+                {
+                    record_unlanded(&manifest, push, session, context)
+                        .map_err(|error| describe_push_error(error, id))?
+                }
+                target => target,
             };
             if let Some(target) = target {
-                let landing = target.land(id, &unlanded, session, context);
+                let landing = target.land(id, session, context);
                 landings.extend(landing.map_err(|error| describe_push_error(error, id))?);
             }
         }
@@ -162,7 +168,6 @@ impl LandingTarget {
     fn land(
         self,
         id: Id,
-        unlanded: &UnlandedSet,
         session: &Session,
         context: &Context,
     ) -> ApiResult<Option<LandingRecord>> {
@@ -170,7 +175,7 @@ impl LandingTarget {
             Self::OwnBranch(branch) => land_pushed_commit(
                 UnlandedCommit { branch, id },
                 LandingKind::Implied,
-                unlanded,
+                CommitStatus::Pending,
                 session,
                 context,
             ),
@@ -186,7 +191,7 @@ impl LandingTarget {
                     kind: LandingKind::Implied,
                 };
                 let Some(landing) = land_or_merge(request, &tree_branch, session, context)? else {
-                    unlanded.remove(id)?;
+                    forget_commit(id, CommitStatus::Pending, session)?;
                     return Ok(None);
                 };
                 session.leaf.show_landed_tip(&branch, context);
@@ -204,83 +209,86 @@ pub(super) fn record_interrupted_commit(session: &Session, context: &Context) ->
     {
         if session.get_current_id(context)? == Some(id) {
             let manifest = session.leaf.queries.history().read_manifest(id)?;
-            record_unlanded(
-                &manifest,
-                &UnlandedSet::of_tree(session),
-                false,
-                session,
-                context,
-            )?;
+            record_unlanded(&manifest, false, session, context)?;
         }
         marker.remove_marker(id)?;
     }
     Ok(())
 }
 
-/// Lets `manifest` replace its parents in `unlanded`, and returns where pushing it lands it.
+/// Lets `manifest` replace its parents among the tree's recorded commits, and returns where pushing it lands it.
 fn record_unlanded(
     manifest: &Manifest,
-    unlanded: &UnlandedSet,
     push: bool,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Option<LandingTarget>> {
+    let (id, header, queries) = (manifest.id(), manifest.header(), &session.leaf.queries);
     let target = LandingTarget::find(manifest, session, context)?;
-    let superseded = UnlandedSet::of_superseded_commits(session);
-    let mut needs_sync = false;
-    // A merge may fast-forward to the tip.
-    if let Some(LandingTarget::OwnBranch(branch) | LandingTarget::ConflictedLand { branch, .. }) =
-        &target
-        && (push || session.leaf.queries.find_tip(branch)? != Some(manifest.id()))
-    {
-        if unlanded.list()?.is_empty() {
-            crate::tree_state::rewound_commits::prune_superseded_commits(session)?;
+    let target_branch = target.as_ref().map(|target| match target {
+        LandingTarget::OwnBranch(branch) | LandingTarget::ConflictedLand { branch, .. } => branch,
+    });
+    let (status, branch) = match target_branch {
+        // A merge may fast-forward to the tip.
+        Some(branch) if !push && queries.find_tip(branch)? == Some(id) => (None, branch),
+        Some(branch) => (Some(CommitStatus::Pending), branch),
+        None if header.closed => (None, &header.branch),
+        // No leaf can be sure that it has heard of the latest protection.
+        None => (Some(CommitStatus::Provisional), &header.branch),
+    };
+    let mut dropped_targets = Vec::new();
+    let old_state = session.load_saved_state()?;
+    let pending_commits = old_state.list_commits(CommitStatus::Pending);
+    let has_pending_parent = pending_commits
+        .iter()
+        .any(|commit| header.parents.contains(&commit.id));
+    let durability = match status == Some(CommitStatus::Pending) || has_pending_parent {
+        true => Durability::Synced,
+        false => Durability::Unsynced,
+    };
+    session.update_saved_state(durability, |state| {
+        if status == Some(CommitStatus::Pending) {
+            state.prune_commits(session)?;
         }
-        unlanded.insert(manifest.id(), branch)?;
-        needs_sync = true;
-    }
-    let header = manifest.header();
-    let is_ordinary_commit = target.is_none() && !header.closed;
-    let offline_commits = UnlandedSet::of_offline_commits(session);
-    // No leaf can be sure that it has heard of the latest protection.
-    if is_ordinary_commit {
-        offline_commits.insert(manifest.id(), &header.branch)?;
-    } else if push {
-        offline_commits.remove(manifest.id())?;
-    }
-    for &parent in &header.parents {
-        // A child on another branch leaves its parent a head.
-        if !session.leaf.queries.store().is_head(parent)? {
-            offline_commits.remove(parent)?;
-        }
-    }
-    for parent in unlanded.list()? {
-        if !header.parents.contains(&parent.id) {
-            continue;
-        }
-        let lands_parent = matches!(
-            &target,
-            Some(LandingTarget::OwnBranch(branch) | LandingTarget::ConflictedLand { branch, .. }) if *branch == parent.branch
-        );
-        if lands_parent {
-            superseded.insert(parent.id, &parent.branch)?;
-        } else {
-            let parent_manifest = session.leaf.queries.history().read_manifest(parent.id)?;
-            if parent_manifest.header().branch != header.branch {
-                continue;
+        for &parent_id in &header.parents {
+            match state.find_commit(parent_id) {
+                // A child on another branch leaves its parent a head.
+                Some((CommitStatus::Provisional, _)) if !queries.store().is_head(parent_id)? => {
+                    state.remove_commit(parent_id)
+                }
+                Some((CommitStatus::Pending | CommitStatus::Cancelled, parent))
+                    if target_branch == Some(&parent.branch) =>
+                {
+                    state.insert_commit(CommitStatus::Superseded, parent)
+                }
+                Some((CommitStatus::Pending, parent))
+                    if queries.history().read_manifest(parent_id)?.header().branch
+                        == header.branch =>
+                {
+                    state.remove_commit(parent_id);
+                    dropped_targets.push(parent.branch);
+                }
+                _ => {}
             }
         }
-        if is_ordinary_commit {
-            // The parent resolved the conflicts of a `land`, and must not land without this commit.
-            context.report_notice(&escape_text(&format!(
-                "{} has not landed; `weir land --into {}` lands it",
-                header.branch, parent.branch
-            )));
+        // A repeated push of a resolution that the tree has left keeps its target.
+        if let Some(status) = status
+            && (status == CommitStatus::Pending || state.find_commit(id).is_none())
+        {
+            let branch = branch.clone();
+            state.insert_commit(status, UnlandedCommit { branch, id });
         }
-        needs_sync |= unlanded.remove(parent.id)?;
-    }
-    if needs_sync {
-        unlanded.sync()?;
+        Ok(())
+    })?;
+    // The parent resolved the conflicts of a `land`, and must not land without this commit.
+    for branch in dropped_targets
+        .iter()
+        .filter(|_| status == Some(CommitStatus::Provisional))
+    {
+        context.report_notice(&escape_text(&format!(
+            "{} has not landed; `weir land --into {branch}` lands it",
+            header.branch
+        )));
     }
     Ok(target)
 }

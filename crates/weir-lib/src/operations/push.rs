@@ -10,11 +10,12 @@ use super::{Access, Operation};
 use crate::leaf::WithoutMajority;
 use crate::text::{escape_text, format_count};
 use crate::tree_state::landing_log::{log_landing, queue_lost_landings};
-use crate::tree_state::landing_message::find_landing_message;
 use crate::tree_state::lost_commit::check_commit_is_stored;
 use crate::tree_state::record::OperationRecord;
-use crate::tree_state::rewound_commits::follow_git_rewinds;
-use crate::tree_state::unlanded::{UnlandedCommit, UnlandedSet, find_unlanded_fast_forward};
+use crate::tree_state::saved::{Durability, LandingMessage};
+use crate::tree_state::unlanded::{
+    CommitStatus, UnlandedCommit, forget_commit, list_imports, list_landing_candidates,
+};
 use crate::{ApiResult, Context, Session};
 
 /// Waits until every local commit is acknowledged by two hubs. Then lands the commits that this working
@@ -71,10 +72,9 @@ impl Operation for PushRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<PushResult> {
-        let sets = UnlandedSet::list_sets(session);
         let records = OperationRecord::list_awaiting_push(session.tree_root)?;
         let was_dropped = push_dropped_commit(session, context)?;
-        let result = push_and_land(&sets, session, context)?;
+        let result = push_and_land(PushScope::Tree, session, context)?;
         check_commit_is_stored(session, context)?;
         // Another tree's push may have got the report meanwhile.
         if !was_dropped {
@@ -106,50 +106,62 @@ fn push_dropped_commit(session: &Session, context: &Context) -> ApiResult<bool> 
     Ok(false)
 }
 
-/// Pushes everything, lands the commits of `sets`, and creates the tags of imports.
+/// Whose commits a push lands.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum PushScope {
+    Imports,
+    /// Those of the working tree, and the imports.
+    Tree,
+}
+
+/// Pushes everything, lands the commits of `scope`, and creates the tags of imports.
 pub(super) fn push_and_land(
-    sets: &[UnlandedSet],
+    scope: PushScope,
     session: &Session,
     context: &Context,
 ) -> ApiResult<PushResult> {
-    if sets.contains(&UnlandedSet::of_tree(session)) {
-        follow_git_rewinds(session, context)?;
-    }
-    let mut commits = Vec::new();
-    for set in sets {
-        commits.extend(set.list()?.into_iter().map(|commit| (set, commit)));
-    }
+    let commits = match scope {
+        PushScope::Tree => list_landing_candidates(None, session, context),
+        PushScope::Imports => list_imports(session).map(|commits| {
+            Vec::from_iter(
+                commits
+                    .into_iter()
+                    .map(|commit| (CommitStatus::Imported, commit)),
+            )
+        }),
+    };
+    // A damaged `.git` must not keep commits on one disk.
     let acknowledged_by = session.leaf.push(context)?;
+    let mut commits = commits
+        .map_err(|error| error.with_context("weir's commits are pushed, but none is landed"))?;
     // The landing of a lost commit would use the whole timeout.
     for (_, commit) in &commits {
         if !session.leaf.node.store().is_visible(commit.id)? {
             check_commit_is_stored(session, context)?;
         }
     }
-    let mut fast_forward = None;
-    if let Some(set) = sets
-        .iter()
-        .find(|&set| *set == UnlandedSet::of_tree(session))
-    {
-        let mut other_commits = queue_lost_landings(set, session, context)?;
-        fast_forward = find_unlanded_fast_forward(session, context)?;
-        other_commits.extend(fast_forward.clone());
-        commits.retain(|(_, commit)| !other_commits.contains(commit));
-        commits.splice(..0, other_commits.into_iter().map(|commit| (set, commit)));
+    if scope == PushScope::Tree {
+        let lost_commits = queue_lost_landings(session, context)?;
+        commits.retain(|(_, commit)| !lost_commits.contains(commit));
+        let lost_commits = lost_commits.into_iter();
+        commits.splice(
+            ..0,
+            lost_commits.map(|commit| (CommitStatus::Pending, commit)),
+        );
     }
     let unresolvable_ids = session.leaf.list_unresolvable_commits()?;
     let mut landings = Vec::new();
-    for (set, commit) in commits {
-        if set.is_obsolete(&commit, session)? {
-            if set.remove(commit.id)? && !set.is_provisional()
-                || fast_forward.as_ref() == Some(&commit)
-            {
+    for (status, commit) in commits {
+        let is_provisional = status == CommitStatus::Provisional;
+        if commit.is_obsolete(status, session)? {
+            forget_commit(commit.id, status, session)?;
+            if !is_provisional {
                 context.report_notice(&format!(
                     "{:.12} is not landed: it has been closed",
                     commit.id
                 ));
             }
-        } else if set.is_provisional() && !session.leaf.is_protected(&commit.branch, context)? {
+        } else if is_provisional && !session.leaf.is_protected(&commit.branch, context)? {
             continue;
         } else if unresolvable_ids.contains(&commit.id) {
             let reason = "the hubs lacked its history when it was pushed";
@@ -160,7 +172,7 @@ pub(super) fn push_and_land(
             ));
         } else {
             let kind = LandingKind::Delayed;
-            landings.extend(land_pushed_commit(commit, kind, set, session, context)?);
+            landings.extend(land_pushed_commit(commit, kind, status, session, context)?);
         }
     }
     create_queued_tags(session, context)?;
@@ -170,26 +182,24 @@ pub(super) fn push_and_land(
     })
 }
 
-/// Requests the landing of an acknowledged commit, and removes it from `set` if it lands. The push has
+/// Requests the landing of an acknowledged commit, which has `status`, and forgets it if it lands. The push has
 /// succeeded whatever becomes of the request. Returns `None` if the leader finds that it needs no landing.
 pub(super) fn land_pushed_commit(
     commit: UnlandedCommit,
     kind: LandingKind,
-    set: &UnlandedSet,
+    status: CommitStatus,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Option<LandingRecord>> {
     let UnlandedCommit { branch, id: source } = commit;
-    if *set != UnlandedSet::of_imports(session)
-        && has_name_collision(source, &branch, session, context)?
-    {
+    if status != CommitStatus::Imported && has_name_collision(source, &branch, session, context)? {
         let reason = "its new branch has the name of a protected one with other history";
         return Ok(Some(LandingRecord::from_refusal(source, branch, reason)));
     }
     let request = LandingRequest {
         source,
         branch: branch.clone(),
-        message: find_landing_message(source, &branch, session)?,
+        message: LandingMessage::find(source, &branch, session)?,
         requested_by: None,
         kind,
     };
@@ -197,7 +207,7 @@ pub(super) fn land_pushed_commit(
     if let Ok(outcome) = &result
         && report_unneeded_landing(source, outcome, context)
     {
-        set.remove(source)?;
+        forget_commit(source, status, session)?;
         return Ok(None);
     }
     if let Ok(outcome) = &result
@@ -207,15 +217,13 @@ pub(super) fn land_pushed_commit(
     }
     let record = LandingRecord::from_result(source, branch, result);
     if record.landed == Some(true) {
-        UnlandedSet::of_superseded_commits(session).remove_ancestors(
-            source,
-            &record.branch,
-            session,
-        )?;
-        set.remove(source)?;
+        if status == CommitStatus::Imported {
+            forget_commit(source, status, session)?;
+        }
+        session.update_saved_state(Durability::Unsynced, |state| {
+            state.remove_landed_commits(source, &record.branch, session)
+        })?;
         session.leaf.show_landed_tip(&record.branch, context);
-    } else {
-        set.sync()?;
     }
     Ok(Some(record))
 }

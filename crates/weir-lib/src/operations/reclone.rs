@@ -32,7 +32,7 @@ use self::own_commits::OwnCommits;
 use crate::history::fetch::fetch_merge_history;
 use crate::history::hub_queries::{HUB_TIMEOUT, build_leaf_query_config};
 use crate::location::LeafLock;
-use crate::tree_state::unlanded::UnlandedSet;
+use crate::tree_state::unlanded::{CommitStatus, list_imports};
 use crate::{
     ApiError, ApiResult, Context, ErrorCode, HubClient, Leaf, PathContext, Queries, Session,
 };
@@ -421,13 +421,17 @@ impl RetainedSet {
                     .merges
                     .push((root.clone(), state.id, merge.parents));
             }
-            for set in [
-                UnlandedSet::of_tree(&session),
-                UnlandedSet::of_imports(&session),
-            ] {
-                let unlanded_ids = set.list()?.into_iter().map(|commit| commit.id);
-                ids.extend(unlanded_ids.filter(|id| !unresolvable_ids.contains(id)));
-            }
+            let commits = session.load_saved_state()?.commits.into_iter();
+            // git may return to a commit that is not pending.
+            let commits = commits.filter(|(status, _)| *status != CommitStatus::Provisional);
+            let commits = commits
+                .map(|(_, commit)| commit)
+                .chain(list_imports(&session)?);
+            ids.extend(
+                commits
+                    .map(|commit| commit.id)
+                    .filter(|id| !unresolvable_ids.contains(id)),
+            );
         }
         for id in ids {
             if let Some(info) = leaf.node.store().get_manifest_info(id)? {

@@ -18,9 +18,9 @@ use crate::context::Context;
 use crate::history::fetch::{find_or_fetch_merge_bases, run_with_history};
 use crate::history::revision::wait_for_revision;
 use crate::leaf::Session;
-use crate::tree_state::pick_description::PickDescription;
 use crate::tree_state::record::OperationRecord;
 use crate::tree_state::repeat::{Repeat, ResolvedCommand, classify_repeat, load_outcome};
+use crate::tree_state::saved::{Durability, PickDescription};
 use crate::{ApiError, ApiResult, ErrorCode, LogQuery, PageRequest};
 
 /// Commits the inverse of a revision's changes.
@@ -114,7 +114,9 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
                 message: message.clone(),
                 target: Some(target_id),
             };
-            description.save(session)?;
+            session.update_saved_state(Durability::Synced, |saved| {
+                Ok(saved.pick.replace(description))
+            })?;
         }
         let outcome = record.run_attempt(&[target_id], session, context, |attempt| {
             let description = attempt.describe_commit(&message, context);
@@ -143,7 +145,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
         })?;
         let commit = require_commit(outcome, start_time, delivery)?;
         record.record_result(commit.id)?;
-        PickDescription::remove(session)?;
+        session.update_saved_state(Durability::Unsynced, |saved| Ok(saved.pick.take()))?;
         delivery.finish(commit, session, context)
     }
 }

@@ -20,7 +20,7 @@ use crate::error::PathContext;
 use crate::history::revision::{CURRENT_REVISION, split_ancestor_suffix, wait_for_revision};
 use crate::leaf::{Leaf, Session, create_git_directory, require_no_private_commits};
 use crate::text::format_count;
-use crate::tree_state::unlanded::{UnlandedSet, list_unlanded_commits};
+use crate::tree_state::unlanded::{list_imports, list_unlanded_commits};
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
 
 /// Creates another working tree on this leaf's store.
@@ -347,7 +347,7 @@ fn remove_worktree(
 
 /// Fails if the session's tree has a commit that no other tree lists or lands.
 fn require_no_unlanded_commits(session: &Session, context: &Context) -> ApiResult<()> {
-    let imports = UnlandedSet::of_imports(session).list()?;
+    let imports = list_imports(session)?;
     let commits = list_unlanded_commits(None, session, context)?;
     let Some(commit) = commits.iter().find(|commit| !imports.contains(commit)) else {
         return Ok(());

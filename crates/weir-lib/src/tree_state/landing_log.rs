@@ -20,7 +20,8 @@ use weir_sync::{read_branch_record, select_landed_manifests};
 use crate::history::hub_queries::ask_hubs;
 use crate::operations::Operation;
 use crate::operations::pull::PullRequest;
-use crate::tree_state::unlanded::{UnlandedCommit, UnlandedSet, build_hub_context};
+use crate::tree_state::saved::Durability;
+use crate::tree_state::unlanded::{CommitStatus, UnlandedCommit, build_hub_context};
 use crate::{ApiResult, Context, HubClient, LandingStatus, PathContext, Session};
 
 /// The directory of the logs, in a tree's `.weir`.
@@ -180,9 +181,8 @@ pub(crate) fn list_lost_landings(
     Ok(commits)
 }
 
-/// Moves the commits of [`list_lost_landings`] from the logs to `set`, and returns them.
+/// Moves the commits of [`list_lost_landings`] from the logs to the pending ones, and returns them.
 pub(crate) fn queue_lost_landings(
-    set: &UnlandedSet,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Vec<UnlandedCommit>> {
@@ -190,8 +190,10 @@ pub(crate) fn queue_lost_landings(
     let mut commits = Vec::new();
     for log in list_outdated_logs(session, &build_hub_context(context))? {
         for commit in log.list_sources(session)? {
-            set.insert(commit.id, &commit.branch)?;
-            set.sync()?;
+            session.update_saved_state(Durability::Synced, |state| {
+                state.insert_commit(CommitStatus::Pending, commit.clone());
+                Ok(())
+            })?;
             commits.push(commit);
         }
         let lost_ids = HashSet::<Id>::from_iter(log.lost_commits.iter().map(|commit| commit.id));

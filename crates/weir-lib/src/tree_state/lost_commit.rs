@@ -5,7 +5,7 @@ use weir_node::LEAF_DIRECTORY;
 use weir_worktree::{TreeState, WorkingTree};
 
 use crate::leaf::TreeAccess;
-use crate::tree_state::unlanded::UnlandedSet;
+use crate::tree_state::unlanded::{CommitStatus, forget_commit};
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
 /// Fails if neither the leaf nor its hub has the tree's commit.
@@ -28,8 +28,8 @@ pub(crate) fn leave_lost_commit(
     let backup_directory = session
         .tree_root
         .join(format!("{LEAF_DIRECTORY}/lost-{id:.12}"));
-    for set in UnlandedSet::list_sets(session) {
-        set.remove(id)?;
+    for status in [CommitStatus::Imported, CommitStatus::Pending] {
+        forget_commit(id, status, session)?;
     }
     context.report_notice(&format!(
         "commit {id:.12} is lost, so the files that differ from {target_id:.12} go to {}",

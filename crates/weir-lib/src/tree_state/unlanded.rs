@@ -2,30 +2,24 @@
 //!
 //! `push` lands these and no others: a fork that another agent made must stay a fork.
 
-use std::collections::{HashSet, VecDeque};
-use std::fs;
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::symlink;
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_format::{Id, Origin, parse_records};
-use weir_node::{Connectivity, LEAF_DIRECTORY};
-use weir_os::files::{allow_absence, create_directory, sync_directory};
-use weir_store::{HeadQuery, Store};
-use weir_sync::{NodeState, is_abandoned, read_branch_record};
+use weir_format::Id;
+use weir_gitdir::GitDirectory;
+use weir_node::Connectivity;
+use weir_sync::{NodeState, is_abandoned};
 
+use super::landing_log::list_lost_landings;
+use super::saved::{Durability, SavedTreeState};
 use crate::history::hub_queries::ask_hubs;
-use crate::leaf::find_git_fast_forward;
-use crate::operations::DEFAULT_BRANCH;
-use crate::tree_state::landing_log::list_lost_landings;
-use crate::{ApiResult, Context, HubClient, LandingStatus, PathContext, Session};
+use crate::leaf::convert_git_error;
+use crate::operations::branch::{find_known_tip, has_name_collision};
+use crate::{ApiResult, Context, HubClient, LandingStatus, Session};
 
-/// The directory of the commits that a `push` in any of the leaf's trees lands.
-const LEAF_SET_DIRECTORY: &str = "unlanded-imports";
-/// The directory, in a tree's `.weir`, of [`UnlandedSet::of_offline_commits`].
-const OFFLINE_SET_DIRECTORY: &str = "offline-commits";
+/// How many [`CommitStatus::Provisional`] commits a tree keeps. Each commit rewrites the list.
+const MAX_PROVISIONAL_COUNT: usize = 64;
 /// How many of a landed source's nearest ancestors are searched for commits that landed with it.
 const SEARCHED_ANCESTOR_COUNT: usize = 1024;
 /// How long a scoped leaf waits for hubs, in all, before it lists commits without their answer.
@@ -40,7 +34,30 @@ pub struct UnlandedCommit {
     pub id: Id,
 }
 
+/// Why a commit is recorded.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum CommitStatus {
+    /// `push` lands it.
+    Pending,
+    /// It is an imported head, which a `push` in any of the leaf's trees lands.
+    Imported,
+    /// It is a head of a branch that the leaf took for unprotected. `push` lands it if that was wrong.
+    Provisional,
+    /// It lands only as the ancestor of a recorded commit.
+    Superseded,
+    /// git has taken it off its branch.
+    Cancelled,
+}
+
 impl UnlandedCommit {
+    /// Returns whether the commit, which has `status`, is known to need no request for its landing.
+    pub(crate) fn is_obsolete(&self, status: CommitStatus, session: &Session) -> ApiResult<bool> {
+        match status {
+            CommitStatus::Provisional => Ok(!self.is_fork(session)?),
+            _ => self.is_abandoned(session),
+        }
+    }
+
     /// Returns whether the commit is still a head beside the tip. Anyone may have landed or closed it.
     fn is_fork(&self, session: &Session) -> ApiResult<bool> {
         let queries = &session.leaf.queries;
@@ -87,6 +104,249 @@ impl UnlandedCommit {
     }
 }
 
+impl SavedTreeState {
+    pub(crate) fn find_commit(&self, id: Id) -> Option<(CommitStatus, UnlandedCommit)> {
+        self.commits
+            .iter()
+            .find(|(_, commit)| commit.id == id)
+            .cloned()
+    }
+
+    pub(crate) fn list_commits(&self, status: CommitStatus) -> Vec<UnlandedCommit> {
+        let entries = self.commits.iter().filter(|entry| entry.0 == status);
+        entries.map(|(_, commit)| commit.clone()).collect()
+    }
+
+    pub(crate) fn insert_commit(&mut self, status: CommitStatus, commit: UnlandedCommit) {
+        if self.find_commit(commit.id) == Some((status, commit.clone())) {
+            return;
+        }
+        self.remove_commit(commit.id);
+        self.commits.push((status, commit));
+        let provisional_commits = self.list_commits(CommitStatus::Provisional);
+        if provisional_commits.len() > MAX_PROVISIONAL_COUNT {
+            self.remove_commit(provisional_commits[0].id);
+        }
+    }
+
+    pub(crate) fn remove_commit(&mut self, id: Id) {
+        self.commits.retain(|(_, commit)| commit.id != id);
+    }
+
+    /// Removes `source`, which has landed on `branch`, and its recent ancestors that were meant for that branch.
+    pub(crate) fn remove_landed_commits(
+        &mut self,
+        source: Id,
+        branch: &str,
+        session: &Session,
+    ) -> ApiResult<()> {
+        // If the source was committed on another protected branch, `land --into` has replaced that target.
+        self.remove_commit(source);
+        let queries = &session.leaf.queries;
+        let mut visited_ids = HashSet::new();
+        let mut queue = VecDeque::from([source]);
+        while self
+            .commits
+            .iter()
+            .any(|(_, commit)| commit.branch == branch)
+            && visited_ids.len() < SEARCHED_ANCESTOR_COUNT
+            && let Some(id) = queue.pop_front()
+        {
+            self.commits
+                .retain(|(_, commit)| commit.id != id || commit.branch != branch);
+            if visited_ids.insert(id) && queries.store().is_visible(id)? {
+                queue.extend(&queries.history().read_manifest(id)?.header().parents);
+            }
+        }
+        Ok(())
+    }
+
+    /// Once no commit is pending, keeps only the cancelled ones that have not landed and their ancestors, to which git may return.
+    pub(crate) fn prune_commits(&mut self, session: &Session) -> ApiResult<()> {
+        if !self.list_commits(CommitStatus::Pending).is_empty() {
+            return Ok(());
+        }
+        let queries = &session.leaf.queries;
+        for UnlandedCommit { id, branch } in self.list_commits(CommitStatus::Cancelled) {
+            if !queries.store().is_visible(id)?
+                || queries.get_landing_status(id, &branch)? != LandingStatus::Unlanded
+            {
+                self.remove_commit(id);
+            }
+        }
+        let cancelled_commits = self.list_commits(CommitStatus::Cancelled);
+        self.commits.retain(|&(status, UnlandedCommit { id, .. })| {
+            status != CommitStatus::Superseded
+                || cancelled_commits.iter().any(|commit| {
+                    let bases = queries.history().find_nearby_merge_bases(id, commit.id);
+                    bases.is_ok_and(|bases| bases == [id])
+                })
+        });
+        Ok(())
+    }
+
+    /// Compares git's ref of each commit's branch with what weir wrote. A commit that git took off is cancelled, and
+    /// one at which git has put the ref is pending.
+    fn apply_git_moves(
+        &mut self,
+        directory: &GitDirectory,
+        session: &Session,
+    ) -> weir_gitdir::Result<()> {
+        if self.commits.is_empty() {
+            return Ok(());
+        }
+        let history = session.leaf.queries.history();
+        for branch_move in directory.list_branch_moves()? {
+            self.commits.retain_mut(|(status, commit)| {
+                let is_dropped = branch_move.dropped_ids.contains(&commit.id);
+                let is_target = branch_move.target_ids.contains(&commit.id);
+                let is_on_branch = (is_dropped || is_target)
+                    && history
+                        .read_manifest(commit.id)
+                        .is_ok_and(|manifest| manifest.header().branch == branch_move.branch);
+                match *status {
+                    _ if !is_on_branch => {}
+                    CommitStatus::Provisional => return !is_dropped,
+                    CommitStatus::Pending if is_dropped => *status = CommitStatus::Cancelled,
+                    _ if is_target => *status = CommitStatus::Pending,
+                    _ => {}
+                }
+                true
+            });
+        }
+        Ok(())
+    }
+}
+
+/// Saves the effect of git's moves, before an update of `directory` replaces the refs that show them.
+pub(crate) fn save_git_moves(directory: &GitDirectory, session: &Session) -> ApiResult<()> {
+    let apply_moves = |state: &mut SavedTreeState| {
+        // A forced checkout must be able to replace damaged refs.
+        if let Err(error) = state.apply_git_moves(directory, session) {
+            tracing::warn!(%error, "cannot read git's branches");
+        }
+        Ok(())
+    };
+    let old_state = session.load_saved_state()?;
+    let mut state = old_state.clone();
+    apply_moves(&mut state)?;
+    if state == old_state {
+        return Ok(());
+    }
+    session.update_saved_state(Durability::Synced, apply_moves)
+}
+
+/// Lists the commits that an import on the leaf made on protected branches.
+pub(crate) fn list_imports(session: &Session) -> ApiResult<BTreeSet<UnlandedCommit>> {
+    Ok(SavedTreeState::load(&session.leaf.directory)?
+        .imports
+        .unwrap_or_default())
+}
+
+/// Records the imported `heads`. Each replaces the earlier imports of its branch that are not heads any more.
+pub(crate) fn record_imports(heads: Vec<UnlandedCommit>, session: &Session) -> ApiResult<()> {
+    SavedTreeState::update(&session.leaf.directory, Durability::Synced, |state| {
+        let imports = state.imports.get_or_insert_default();
+        for commit in imports.clone() {
+            if heads.iter().any(|head| head.branch == commit.branch)
+                && !session.leaf.queries.store().is_head(commit.id)?
+            {
+                imports.remove(&commit);
+            }
+        }
+        imports.extend(heads);
+        Ok(())
+    })
+}
+
+/// Forgets the commit `id`, which has `status`.
+pub(crate) fn forget_commit(id: Id, status: CommitStatus, session: &Session) -> ApiResult<()> {
+    if status == CommitStatus::Imported {
+        return SavedTreeState::update(&session.leaf.directory, Durability::Unsynced, |state| {
+            state
+                .imports
+                .get_or_insert_default()
+                .retain(|commit| commit.id != id);
+            Ok(())
+        });
+    }
+    session.update_saved_state(Durability::Unsynced, |state| {
+        state.remove_commit(id);
+        Ok(())
+    })
+}
+
+/// Lists the commits whose landing a `push` in the session's tree considers, in that order. It does not open the tree.
+/// The user is told of each commit that git has cancelled since the last update, and of `left_id` if it is cancelled.
+pub(crate) fn list_landing_candidates(
+    left_id: Option<Id>,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Vec<(CommitStatus, UnlandedCommit)>> {
+    let load_state = |directory: Option<&GitDirectory>| {
+        let old_state = session.load_saved_state()?;
+        let (mut state, mut checked_out) = (old_state.clone(), None);
+        if let Some(directory) = directory {
+            let result = state.apply_git_moves(directory, session);
+            let result = result.and_then(|()| directory.find_checked_out_commit());
+            checked_out = result.map_err(|error| convert_git_error(error, session.tree_root))?;
+        }
+        Ok((old_state, state, checked_out))
+    };
+    // An update of `.git` changes the refs and the state under this lock.
+    let (old_state, mut state, checked_out) = session.lock_git_directory(load_state)?;
+    if let Some((branch, id)) = checked_out {
+        select_checked_out_commit(UnlandedCommit { branch, id }, &mut state, session, context)?;
+    }
+    for UnlandedCommit { id, branch } in state.list_commits(CommitStatus::Cancelled) {
+        let is_new = matches!(old_state.find_commit(id), Some((CommitStatus::Pending, _)));
+        if (is_new || left_id == Some(id))
+            && session.leaf.queries.get_landing_status(id, &branch)? == LandingStatus::Unlanded
+        {
+            context.report_notice(&format!(
+                "git has taken {id:.12} off its branch, so `weir push` does not land it"
+            ));
+        }
+    }
+    let imports = list_imports(session)?.into_iter();
+    let mut candidates = Vec::from_iter(imports.map(|commit| (CommitStatus::Imported, commit)));
+    for status in [CommitStatus::Pending, CommitStatus::Provisional] {
+        candidates.extend(
+            state
+                .list_commits(status)
+                .into_iter()
+                .map(|commit| (status, commit)),
+        );
+    }
+    Ok(candidates)
+}
+
+/// Makes `commit`, at which git shows its branch, pending in `state`, if it is cancelled or if git has moved a
+/// protected branch to a task's commit. That is not saved, so it ends when the tree leaves the commit.
+fn select_checked_out_commit(
+    commit: UnlandedCommit,
+    state: &mut SavedTreeState,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    let queries = &session.leaf.queries;
+    let UnlandedCommit { id, branch } = &commit;
+    if !queries.store().is_visible(*id)? {
+        return Ok(());
+    }
+    if queries.history().read_manifest(*id)?.header().branch == *branch {
+        if let Some((CommitStatus::Cancelled, commit)) = state.find_commit(*id) {
+            state.insert_commit(CommitStatus::Pending, commit);
+        }
+    } else if find_known_tip(branch, session, context)?.is_some()
+        && commit.get_landing_status(session, &build_hub_context(context))? != LandingStatus::Landed
+        && !has_name_collision(*id, branch, session, context)?
+    {
+        state.insert_commit(CommitStatus::Pending, commit);
+    }
+    Ok(())
+}
+
 /// Lists the commits that a `push` would land, without those that the leaf knows to be landed or closed.
 /// With `only_id`, it examines no other commit.
 pub(crate) fn list_unlanded_commits(
@@ -95,52 +355,47 @@ pub(crate) fn list_unlanded_commits(
     context: &Context,
 ) -> ApiResult<Vec<UnlandedCommit>> {
     let hub_context = build_hub_context(context);
-    // This follows git, which can change the sets.
-    let fast_forward = find_git_fast_forward(session, context)?;
+    let is_selected = |commit: &UnlandedCommit| only_id.is_none_or(|id| id == commit.id);
     let mut commits = Vec::new();
-    for set in UnlandedSet::list_sets(session) {
-        for commit in set.list()? {
-            if only_id.is_none_or(|id| id == commit.id)
-                && !set.is_obsolete(&commit, session)?
-                && session.leaf.is_protected(&commit.branch, context)?
-                && commit.is_pending(session, &hub_context)?
-            {
-                commits.push(commit);
-            }
+    let candidates = list_landing_candidates(only_id, session, context).or_else(|error| {
+        // `push` lands nothing until that is repaired, and a query must still answer.
+        session.report_git_error(&error, context);
+        let commits = session
+            .load_saved_state()?
+            .list_commits(CommitStatus::Pending);
+        ApiResult::Ok(Vec::from_iter(
+            commits
+                .into_iter()
+                .map(|commit| (CommitStatus::Pending, commit)),
+        ))
+    })?;
+    for (status, commit) in candidates {
+        if is_selected(&commit)
+            && !commit.is_obsolete(status, session)?
+            && session.leaf.is_protected(&commit.branch, context)?
+            && commit.is_pending(session, &hub_context)?
+        {
+            commits.push(commit);
         }
     }
-    let mut other_commits = list_lost_landings(session, &hub_context)?;
-    if let Some(commit) = fast_forward
-        && commit.get_landing_status(session, &hub_context)? == LandingStatus::Unlanded
-    {
-        other_commits.push(commit);
-    }
-    for commit in other_commits {
-        if only_id.is_none_or(|id| id == commit.id) && !commits.contains(&commit) {
+    for commit in list_lost_landings(session, &hub_context)? {
+        if is_selected(&commit) && !commits.contains(&commit) {
             commits.push(commit);
         }
     }
     Ok(commits)
 }
 
-/// Returns the commit of [`find_git_fast_forward`], unless it has landed. No set stores it, so that a reset cancels it.
-pub(crate) fn find_unlanded_fast_forward(
-    session: &Session,
-    context: &Context,
-) -> ApiResult<Option<UnlandedCommit>> {
-    let Some(commit) = find_git_fast_forward(session, context)? else {
-        return Ok(None);
-    };
-    let status = commit.get_landing_status(session, &build_hub_context(context))?;
-    Ok((status != LandingStatus::Landed).then_some(commit))
-}
-
 /// Returns whether the tree has recorded `id` for a landing that it has not seen yet.
 pub(crate) fn is_awaiting_landing(id: Id, session: &Session) -> ApiResult<bool> {
-    let unlanded = UnlandedSet::of_tree(session);
-    Ok(unlanded.contains(id)?
-        || UnlandedSet::of_superseded_commits(session).contains(id)?
-            && !unlanded.list()?.is_empty())
+    let state = session.load_saved_state()?;
+    Ok(match state.find_commit(id) {
+        Some((CommitStatus::Pending, _)) => true,
+        Some((CommitStatus::Superseded, _)) => {
+            !state.list_commits(CommitStatus::Pending).is_empty()
+        }
+        _ => false,
+    })
 }
 
 /// Returns `context` with a timeout of at most [`STATUS_HUB_TIMEOUT`].
@@ -150,205 +405,4 @@ pub(crate) fn build_hub_context(context: &Context) -> Context {
         Some(context.get_timeout().min(STATUS_HUB_TIMEOUT)),
         context.get_caller().clone(),
     )
-}
-
-/// A directory with a symlink for each commit, from its id to the branch name. Creating a symlink is
-/// atomic, so concurrent commands need no lock.
-#[derive(PartialEq)]
-pub(crate) struct UnlandedSet(PathBuf);
-
-impl UnlandedSet {
-    pub(crate) fn of_tree(session: &Session) -> Self {
-        Self(session.tree_root.join(LEAF_DIRECTORY).join("unlanded"))
-    }
-
-    /// The commits that git has taken out of [`Self::of_tree`] by rewinding their branch. No command lands them.
-    pub(crate) fn of_rewound_commits(session: &Session) -> Self {
-        Self(
-            session
-                .tree_root
-                .join(LEAF_DIRECTORY)
-                .join("rewound-commits"),
-        )
-    }
-
-    /// The commits that a child has replaced in [`Self::of_tree`], and that the tree has not landed. No command lands them.
-    pub(crate) fn of_superseded_commits(session: &Session) -> Self {
-        let state_directory = session.tree_root.join(LEAF_DIRECTORY);
-        Self(state_directory.join("superseded-commits"))
-    }
-
-    pub(crate) fn of_imports(session: &Session) -> Self {
-        Self(session.leaf.directory.join(LEAF_SET_DIRECTORY))
-    }
-
-    /// The heads that the tree made on branches that the leaf took for unprotected.
-    pub(crate) fn of_offline_commits(session: &Session) -> Self {
-        let state_directory = session.tree_root.join(LEAF_DIRECTORY);
-        Self(state_directory.join(OFFLINE_SET_DIRECTORY))
-    }
-
-    /// Returns the sets whose commits a `push` in the session's tree lands.
-    pub(crate) fn list_sets(session: &Session) -> [Self; 3] {
-        [
-            Self::of_imports(session),
-            Self::of_tree(session),
-            Self::of_offline_commits(session),
-        ]
-    }
-
-    /// Returns whether the set's commits are meant to land only if their branches turn out to be protected.
-    pub(crate) fn is_provisional(&self) -> bool {
-        self.0.ends_with(OFFLINE_SET_DIRECTORY)
-    }
-
-    /// Returns whether `commit`, which is in this set, is known to need no request for its landing.
-    pub(crate) fn is_obsolete(
-        &self,
-        commit: &UnlandedCommit,
-        session: &Session,
-    ) -> ApiResult<bool> {
-        if self.is_provisional() {
-            return Ok(!commit.is_fork(session)?);
-        }
-        commit.is_abandoned(session)
-    }
-
-    /// Removes the commits for `branch` that a later commit on it has replaced as heads, except `kept_id`.
-    pub(crate) fn remove_superseded(
-        &self,
-        branch: &str,
-        kept_id: Id,
-        session: &Session,
-    ) -> ApiResult<()> {
-        let store = session.leaf.queries.store();
-        for commit in self.list()? {
-            if commit.branch == branch && commit.id != kept_id && !store.is_head(commit.id)? {
-                self.remove(commit.id)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Removes the commits for `branch` that are recent ancestors of `source`, which has landed there.
-    pub(crate) fn remove_ancestors(
-        &self,
-        source: Id,
-        branch: &str,
-        session: &Session,
-    ) -> ApiResult<()> {
-        let mut commits = self.list()?;
-        commits.retain(|commit| commit.branch == branch);
-        let mut remaining_ids: HashSet<Id> = commits.iter().map(|commit| commit.id).collect();
-        let queries = &session.leaf.queries;
-        let mut visited_ids = HashSet::new();
-        let mut queue = VecDeque::from([source]);
-        while !remaining_ids.is_empty()
-            && visited_ids.len() < SEARCHED_ANCESTOR_COUNT
-            && let Some(id) = queue.pop_front()
-        {
-            if remaining_ids.remove(&id) {
-                self.remove(id)?;
-            }
-            if visited_ids.insert(id) && queries.store().is_visible(id)? {
-                queue.extend(&queries.history().read_manifest(id)?.header().parents);
-            }
-        }
-        Ok(())
-    }
-
-    /// Adds a commit. That is durable after [`Self::sync`].
-    pub(crate) fn insert(&self, id: Id, branch: &str) -> ApiResult<()> {
-        create_directory(&self.0, 0o700).with_path(&self.0)?;
-        match symlink(branch, self.0.join(id.to_string())) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-            result => result.with_path(&self.0),
-        }
-    }
-
-    /// Removes a commit, and returns whether the set had it.
-    pub(crate) fn remove(&self, id: Id) -> ApiResult<bool> {
-        let result = allow_absence(fs::remove_file(self.0.join(id.to_string())));
-        Ok(result.with_path(&self.0)?.is_some())
-    }
-
-    pub(crate) fn sync(&self) -> ApiResult<()> {
-        allow_absence(sync_directory(&self.0))
-            .map(drop)
-            .with_path(&self.0)
-    }
-
-    pub(crate) fn contains(&self, id: Id) -> ApiResult<bool> {
-        Ok(self.find_branch(id)?.is_some())
-    }
-
-    /// Returns the branch that `id` is meant for, if the set has it.
-    fn find_branch(&self, id: Id) -> ApiResult<Option<String>> {
-        let target =
-            allow_absence(fs::read_link(self.0.join(id.to_string()))).with_path(&self.0)?;
-        Ok(target.map(|target| target.to_string_lossy().into_owned()))
-    }
-
-    pub(crate) fn list(&self) -> ApiResult<Vec<UnlandedCommit>> {
-        let mut commits = Vec::new();
-        for entry in allow_absence(fs::read_dir(&self.0))
-            .with_path(&self.0)?
-            .into_iter()
-            .flatten()
-        {
-            let entry = entry.with_path(&self.0)?;
-            let id = entry
-                .file_name()
-                .to_string_lossy()
-                .parse()
-                .map_err(io::Error::other)
-                .with_path(&entry.path())?;
-            if let Some(branch) = self.find_branch(id)? {
-                commits.push(UnlandedCommit { branch, id });
-            }
-        }
-        commits.sort_unstable();
-        Ok(commits)
-    }
-}
-
-/// Records the heads of `main` that a leaf of version 0.3.0 wrote, such as an unpushed `land`. Such a leaf
-/// has no branch record yet.
-pub(crate) fn migrate_unlanded_commits(leaf_directory: &Path, store: &Store) -> ApiResult<()> {
-    let set = UnlandedSet(leaf_directory.join(LEAF_SET_DIRECTORY));
-    if read_branch_record(store, DEFAULT_BRANCH)?.is_some()
-        || set.0.try_exists().with_path(&set.0)?
-    {
-        return Ok(());
-    }
-    let query = HeadQuery {
-        branch: Some(DEFAULT_BRANCH),
-        open_only: true,
-        after: None,
-    };
-    let heads: HashSet<Id> = store
-        .list_heads(query, usize::MAX)?
-        .iter()
-        .map(|head| head.id)
-        .collect();
-    let mut own_heads = HashSet::new();
-    let last_sequence = store.get_durable_sequence(Origin::OUTBOX);
-    for sequence in (1..=last_sequence).rev() {
-        if own_heads.len() == heads.len() {
-            break;
-        }
-        if let Some(batch) = store.read_batch(Origin::OUTBOX, sequence)? {
-            own_heads.extend(
-                parse_records(batch.body)?
-                    .iter()
-                    .map(|record| record.id)
-                    .filter(|id| heads.contains(id)),
-            );
-        }
-    }
-    create_directory(&set.0, 0o700).with_path(&set.0)?;
-    for id in own_heads {
-        set.insert(id, DEFAULT_BRANCH)?;
-    }
-    set.sync()
 }

@@ -3,28 +3,21 @@
 
 use std::time::Instant;
 
-use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_history::History;
 
 use crate::leaf::{FETCH_TIMEOUT, find_merge_bases, list_git_fork_points};
-use crate::tree_state::state_file::{read_state_file, write_state_file};
+use crate::tree_state::saved::Durability;
 use crate::{ApiResult, Context, Session};
 
-/// The file, in a tree's `.weir`, with its [`VerifiedTips`].
-const VERIFIED_TIPS_FILE: &str = "verified-tips";
-
 /// Each fork point with a tip that descends from it.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, PartialEq)]
 pub(crate) struct VerifiedTips(Vec<[Id; 2]>);
 
 impl VerifiedTips {
-    /// An unreadable file counts as empty, since a hub can be asked again.
+    /// An unreadable state counts as empty, since a hub can be asked again.
     pub(crate) fn load(session: &Session) -> Self {
-        read_state_file(VERIFIED_TIPS_FILE, session)
-            .ok()
-            .flatten()
-            .unwrap_or_default()
+        Self(session.load_saved_state().unwrap_or_default().verified_tips)
     }
 
     /// Returns the one of `heads` that is known to be an ancestor of the other.
@@ -68,6 +61,9 @@ impl VerifiedTips {
         if new_tips == old_tips {
             return Ok(());
         }
-        write_state_file(VERIFIED_TIPS_FILE, &new_tips, session)
+        session.update_saved_state(Durability::Synced, |state| {
+            state.verified_tips = new_tips.0;
+            Ok(())
+        })
     }
 }

@@ -590,7 +590,7 @@ fn unpushed_commit_on_main_lands_after_the_upgrade_however_many_writes_followed_
         agent.run_json(&["commit", "-m", "Count"]);
     }
     // The next command migrates the leaf again, as if the old release had made these commits.
-    std::fs::remove_dir_all(agent.directory.join(".weir/unlanded-imports")).unwrap();
+    std::fs::remove_dir_all(agent.directory.join(".weir/state")).unwrap();
     start_hubs(&cluster);
     let reader = cluster.clone_agent("reader", &[]);
     assert_heads_are_landed(&cluster, &reader);

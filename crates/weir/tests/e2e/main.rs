@@ -36,6 +36,7 @@ mod replaced_hubs;
 mod retries;
 mod review;
 mod sandboxes;
+mod saved_state;
 mod scope;
 mod scoped_log;
 mod secrets;

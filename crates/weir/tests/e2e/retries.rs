@@ -693,8 +693,8 @@ fn slow_push_of_a_resolution_that_conflicts_merges_nothing_into_the_next_task() 
     let exit_status = std::thread::scope(|scope| {
         let commit = scope.spawn(|| agent.run(&["commit", "--push", "--timeout", "120"]));
         wait_until("the resolution awaits its landing", || {
-            fs::read_dir(agent.directory.join(".weir/unlanded"))
-                .is_ok_and(|mut entries| entries.next().is_some())
+            let status = agent.run_json(&["status"]);
+            status["unlanded"][0]["id"] == status["id"]
         });
         agent.run_json(&["checkout", "--new-branch", "second"]);
         for name in hub_names {

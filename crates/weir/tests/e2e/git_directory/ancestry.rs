@@ -762,7 +762,7 @@ fn pull_past_deletion() -> (Cluster, Agent) {
 /// The tree does not know that the tip descends from its fork point, as if a daemon or another tree had pulled it.
 fn pull_past_deletion_after_delay(delay: std::time::Duration) -> (Cluster, Agent) {
     let (cluster, bob) = pull_verified_tip_past_deletion(delay);
-    let _ = fs::remove_file(bob.directory.join(".weir/verified-tips"));
+    let _ = fs::remove_dir_all(bob.directory.join(".weir/state"));
     (cluster, bob)
 }
 
@@ -929,7 +929,7 @@ fn commit_asks_no_hub_about_a_verified_link() {
     bob.run_git("branch -D private");
     start_task(&bob, "task");
     bob.run_git(&format!("branch private {private_id}"));
-    let _ = fs::remove_file(bob.directory.join(".weir/verified-tips"));
+    let _ = fs::remove_dir_all(bob.directory.join(".weir/state"));
     bob.write_file("work.txt", "work");
     let signal_hubs = |signal| ["hub-1", "hub-2"].map(|name| cluster.signal_hub(name, signal));
     signal_hubs(Signal::STOP);

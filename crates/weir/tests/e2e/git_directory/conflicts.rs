@@ -211,9 +211,8 @@ fn start_revert_of_earlier_release() -> (Cluster, Agent) {
     let bob = cluster.clone_agent("bob", &["--no-daemon"]);
     bob.try_json(&["revert", "main~1"])
         .expect_error(3, "merge_conflict");
-    for path in [".weir/pick-description", ".git/MERGE_HEAD"] {
-        fs::remove_file(bob.directory.join(path)).unwrap();
-    }
+    fs::remove_dir_all(bob.directory.join(".weir/state")).unwrap();
+    fs::remove_file(bob.directory.join(".git/MERGE_HEAD")).unwrap();
     let path = ".git/weir/record.json";
     let mut record: serde_json::Value = serde_json::from_str(&bob.read_file(path)).unwrap();
     record["position"]["parents"].as_array_mut().unwrap().pop();

@@ -213,8 +213,24 @@ fn push_lands_the_commits_that_main_has_after_several_moves() {
         ),
         ("reset --hard HEAD~1; weir checkout", 3),
         ("reset --hard HEAD~1; weir checkout; weir checkout main", 2),
-        ("reset --hard HEAD~1; branch -m task", 2),
-        ("branch -m task; reset --hard HEAD~1", 3),
+        ("reset --hard HEAD~1; branch -m task", 0),
+        ("branch -m task; reset --hard HEAD~1", 0),
+        ("branch -m task; weir pull", 0),
+        ("branch -m task; branch -m main", 3),
+        ("reset --hard HEAD~1; switch -c task; branch -D main", 0),
+        ("switch -c task; branch -f main HEAD~2; weir pull", 1),
+        (
+            "switch -c task; weir pull; reset --hard HEAD~1; weir pull",
+            3,
+        ),
+        (
+            "reset --hard HEAD~1; weir pull; reset --hard ORIG_HEAD; weir checkout main",
+            3,
+        ),
+        (
+            "config core.logAllRefUpdates false; reset --hard HEAD~1; weir checkout main",
+            2,
+        ),
         ("reset --hard HEAD~1; reflog expire --expire=now --all", 2),
     ] {
         let (_cluster, alice) = start_project();
@@ -226,6 +242,7 @@ fn push_lands_the_commits_that_main_has_after_several_moves() {
         for command in commands.split("; ") {
             match command {
                 "weir checkout main" => drop(alice.run_json(&["checkout", "main"])),
+                "weir pull" => drop(alice.run_json(&["pull"])),
                 "weir status" => drop(alice.run_json(&["status"])),
                 "weir checkout" => drop(alice.run_json(&["checkout", &last_id])),
                 _ => drop(alice.run_git(command)),

@@ -135,18 +135,3 @@ fn git_cherry_pick_of_a_landing_without_its_parent_takes_no_other_landing() {
         "known issue: git cherry-pick takes several landings"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: push lands a dropped commit whose reflog is gone")]
-fn push_lands_no_commit_that_git_has_dropped_and_removed_from_the_reflog() {
-    let (_cluster, alice) = start_project();
-    alice.write_file("mistake", "text");
-    alice.run_json(&["commit", "-m", "Mistake"]);
-    alice.run_git("reset --hard HEAD~1");
-    alice.run_git("switch -c task");
-    alice.run_git("branch -D main");
-    assert!(
-        alice.run_json(&["push"]).get("landed").is_none(),
-        "known issue: push lands a dropped commit whose reflog is gone"
-    );
-}

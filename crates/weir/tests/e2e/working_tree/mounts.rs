@@ -529,11 +529,11 @@ fn external_tools_show_that_a_new_git_config_and_a_pushed_commits_entry_are_sync
     let old_length = fs::read_to_string(&trace_path).unwrap().len();
     leaf.commit_and_push("Push");
     let trace = fs::read_to_string(&trace_path).unwrap();
-    let is_synced = ["/git/config>", "/.weir/unlanded>"].map(|path| trace.contains(path));
+    let is_synced = ["/git/config>", "/.weir/state/"].map(|path| trace.contains(path));
     leaf.run_json(&["worktree", "remove", "../new"]);
     assert_eq!(is_synced, [true, true], "{trace}");
     let marker_directory = format!("<{}/.weir>", leaf.directory.display());
-    let (commit_trace, _) = trace[old_length..].split_once("/.weir/unlanded>").unwrap();
+    let (commit_trace, _) = trace[old_length..].split_once("/.weir/state/").unwrap();
     assert!(
         commit_trace
             .split_once(&marker_directory)

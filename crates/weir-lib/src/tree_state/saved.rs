@@ -1,0 +1,160 @@
+//! What a working tree remembers beside its files and their journal. One write replaces all of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+use weir_history::PickDirection;
+use weir_node::LEAF_DIRECTORY;
+
+use super::migration::{delete_separate_files, read_separate_files};
+pub(crate) use super::slots::Durability;
+use super::slots::Slots;
+use super::unlanded::{CommitStatus, UnlandedCommit};
+use crate::{ApiResult, PathContext, Session};
+
+/// The directory of the [`SavedTreeState`], in a tree's `.weir`.
+pub(crate) const STATE_DIRECTORY: &str = "state";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct SavedTreeState {
+    /// The tree's commits that may have to land, oldest first. An id has one entry.
+    pub commits: Vec<(CommitStatus, UnlandedCommit)>,
+    /// In the tree that `clone` made, the imported heads that a `push` in any of the leaf's trees lands.
+    pub imports: Option<BTreeSet<UnlandedCommit>>,
+    /// The latest names that the tree chose for new branches, newest first.
+    pub own_branches: Vec<String>,
+    /// Of the latest `revert` or `cherry-pick`, unless that made its own commit.
+    pub pick: Option<PickDescription>,
+    /// Of the latest `land` that had conflicts.
+    pub landing_message: Option<LandingMessage>,
+    /// By the branch of their source.
+    pub suspended_lands: BTreeMap<String, SuspendedLand>,
+    /// Each fork point in `.git` with a tip that, as a hub has said, descends from it.
+    pub verified_tips: Vec<[Id; 2]>,
+}
+
+/// The author and the message of the commit that resolves the conflicts of a `cherry-pick` or a `revert`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PickDescription {
+    /// The commit that was checked out.
+    pub parent: Id,
+    /// The author of a cherry-picked commit. A revert has the author who commits it.
+    pub author: Option<String>,
+    pub message: String,
+    /// The picked commit, unless 0.4.0 made the pick.
+    pub target: Option<Id>,
+}
+
+/// The message for landing the merge of `merge_parents` on `branch`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LandingMessage {
+    pub merge_parents: Vec<Id>,
+    pub branch: String,
+    pub message: String,
+}
+
+/// The target of a conflicted `land`, while git has left the private commit that resolves it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SuspendedLand {
+    pub landing_branch: String,
+    pub merge_parents: BTreeSet<Id>,
+    /// The private commits of the resolution. A later merge of the same parents has others, and must not land.
+    pub git_ids: BTreeSet<String>,
+}
+
+impl SavedTreeState {
+    /// Reads the state of the tree whose `.weir` is `directory`.
+    pub(crate) fn load(directory: &Path) -> ApiResult<Self> {
+        let path = directory.join(STATE_DIRECTORY);
+        loop {
+            let slots = Slots::<Self>::open_for_reading(&path).with_path(&path)?;
+            if let Some((state, _)) = slots.as_ref().and_then(Slots::get_value) {
+                return Ok(state.clone());
+            }
+            let state = read_separate_files(directory)?;
+            // Without the directory there was no lock, so a migration may have deleted some of the files.
+            if slots.is_some() || !path.try_exists().with_path(&path)? {
+                return Ok(state);
+            }
+        }
+    }
+
+    /// Applies `change` under a lock, and writes the result if that is necessary. `change` must not load the state.
+    pub(crate) fn update<T>(
+        directory: &Path,
+        mut durability: Durability,
+        change: impl FnOnce(&mut Self) -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        let path = directory.join(STATE_DIRECTORY);
+        let slots = Slots::<Self>::open_for_writing(&path).with_path(&path)?;
+        let mut state = match slots.get_value() {
+            Some((state, _)) => state.clone(),
+            None => read_separate_files(directory)?,
+        };
+        let is_migration = slots.get_value().is_none() && state != Self::default();
+        if is_migration {
+            durability = Durability::Synced;
+        }
+        let output = change(&mut state)?;
+        if !slots
+            .get_value()
+            .is_some_and(|(old_state, old_durability)| {
+                *old_state == state && [durability, Durability::Synced].contains(&old_durability)
+            })
+        {
+            slots.write_value(&state, durability).with_path(&path)?;
+        }
+        if is_migration {
+            delete_separate_files(directory)?;
+        }
+        Ok(output)
+    }
+}
+
+impl PickDescription {
+    /// Returns the picked commit, and what the pick does with its changes.
+    pub(crate) fn get_pick(&self) -> Option<(Id, PickDirection)> {
+        let direction = match self.author {
+            Some(_) => PickDirection::Forward,
+            None => PickDirection::Reverse,
+        };
+        Some((self.target?, direction))
+    }
+
+    /// Returns the saved description if it is for a commit with `parents`.
+    pub(crate) fn find(parents: &[Id], session: &Session) -> ApiResult<Option<Self>> {
+        let pick = session.load_saved_state()?.pick;
+        Ok(pick.filter(|pick| parents == [pick.parent]))
+    }
+}
+
+impl LandingMessage {
+    /// Returns the saved message if `source` resolves the conflicts of a `land` on `branch`.
+    pub(crate) fn find(source: Id, branch: &str, session: &Session) -> ApiResult<Option<String>> {
+        let Some(saved) = session.load_saved_state()?.landing_message else {
+            return Ok(None);
+        };
+        let manifest = session.leaf.queries.history().read_manifest(source)?;
+        let parents = &manifest.header().parents;
+        let is_resolution = saved.merge_parents.iter().all(|id| parents.contains(id));
+        Ok((is_resolution && saved.branch == branch).then_some(saved.message))
+    }
+}
+
+impl Session<'_> {
+    pub(crate) fn load_saved_state(&self) -> ApiResult<SavedTreeState> {
+        SavedTreeState::load(&self.tree_root.join(LEAF_DIRECTORY))
+    }
+
+    /// As [`SavedTreeState::update`], for the session's tree.
+    pub(crate) fn update_saved_state<T>(
+        &self,
+        durability: Durability,
+        change: impl FnOnce(&mut SavedTreeState) -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        SavedTreeState::update(&self.tree_root.join(LEAF_DIRECTORY), durability, change)
+    }
+}

@@ -1,0 +1,55 @@
+//! The migration of the state that 0.5.0 kept in separate files of a tree's `.weir`.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use serde_json::json;
+
+use crate::git_directory::{land_task, start_project};
+use crate::support::{Agent, collect_field, get_string};
+
+/// Writes the files that 0.5.0 has for the commit `unlanded_id` on `main`, and a conflicted revert on top of it.
+fn write_separate_files(agent: &Agent, unlanded_id: &str) {
+    let directory = agent.directory.join(".weir/unlanded");
+    fs::create_dir(&directory).unwrap();
+    symlink("main", directory.join(unlanded_id)).unwrap();
+    let pick = json!({ "parent": unlanded_id, "author": null, "message": "Saved", "target": null });
+    agent.write_file(".weir/pick-description", pick.to_string());
+    agent.write_file(".weir/own-branches", "task\n");
+}
+
+#[test]
+fn unlanded_commit_and_pending_revert_survive_an_interrupted_migration() {
+    let (cluster, alice) = start_project();
+    for is_torn in [false, true] {
+        land_task(&alice, &format!("first-{is_torn}"), &["library.txt"]);
+        land_task(&alice, &format!("second-{is_torn}"), &["library.txt"]);
+        let bob = cluster.clone_agent(&format!("bob-{is_torn}"), &["--no-daemon"]);
+        let list_unlanded_ids = || collect_field(&bob.run_json(&["status"])["unlanded"], "id");
+        bob.write_file("work", is_torn.to_string());
+        let id = get_string(&bob.run_json(&["commit", "-m", "Work"]), "id");
+        let outcome = bob.try_json(&["revert", "main~1"]);
+        outcome.expect_error(3, "merge_conflict");
+        fs::remove_dir_all(bob.directory.join(".weir/state")).unwrap();
+        write_separate_files(&bob, &id);
+        if is_torn {
+            bob.write_file(".weir/state/0", "0123\n{\"version");
+        }
+        assert_eq!(list_unlanded_ids(), [&*id]);
+
+        bob.write_file("library.txt", "resolved\n");
+        let resolution_id = get_string(&bob.run_json(&["commit"]), "id");
+        assert_eq!(
+            bob.run_json(&["log", "-n", "1"])["manifests"][0]["message"],
+            "Saved"
+        );
+        for name in ["unlanded", "pick-description", "own-branches"] {
+            assert!(!bob.directory.join(".weir").join(name).exists(), "{name}");
+        }
+        // As if the process had been killed before it deleted them.
+        write_separate_files(&bob, &id);
+        assert_eq!(list_unlanded_ids(), [resolution_id]);
+        assert_eq!(bob.run_json(&["push"])["landed"], true);
+        assert!(list_unlanded_ids().is_empty());
+    }
+}
