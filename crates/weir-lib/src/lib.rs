@@ -38,7 +38,7 @@ pub use leaf::{Leaf, Session};
 pub use local::{
     BlameResult, LandingStatus, LineRecord, LocalQueries, MergeBaseResult, TimelinePosition,
 };
-pub use local_path::LocalPath;
+pub use local_path::{LocalPath, refuse_url};
 pub use queries::{DeferredQuery, HeadsQuery, LogQuery, PageRequest, Queries};
 pub use records::{
     BranchList, DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HeadsPage,

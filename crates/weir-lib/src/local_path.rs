@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use weir_format::{escape_path, unescape_path};
 
+use crate::{ApiError, ApiResult, ErrorCode};
+
 /// A path on the caller's machine. In JSON it has the form of [`escape_path`], which loses no byte.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LocalPath(pub PathBuf);
@@ -37,4 +39,15 @@ impl<'de> Deserialize<'de> for LocalPath {
         let text = String::deserialize(deserializer)?;
         Ok(OsStr::from_bytes(&unescape_path(&text)).into())
     }
+}
+
+/// Fails, with `hint`, if `argument` is a URL or git's short form of one. A command would otherwise use or create a
+/// directory such as `s3:`.
+pub fn refuse_url(argument: &Path, hint: &str) -> ApiResult<()> {
+    let text = argument.to_string_lossy();
+    if text.contains("://") || (text.starts_with("git@") && text.contains(':')) {
+        let message = format!("{text} is a URL, not a local path");
+        return Err(ApiError::new(ErrorCode::InvalidInput, message).with_hint(hint));
+    }
+    Ok(())
 }

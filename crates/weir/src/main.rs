@@ -14,9 +14,10 @@ mod demo;
 mod usage;
 
 use std::ffi::OsString;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser};
+use clap::{ArgMatches, CommandFactory, FromArgMatches};
 use serde_json::json;
 use weir_console::context::{CommandContext, capture_environment};
 use weir_console::output::{ErrorFormat, report_error};
@@ -28,11 +29,17 @@ use crate::arguments::{Arguments, Command};
 fn main() -> ExitCode {
     process::initialize_signals();
     let command_line: Vec<OsString> = std::env::args_os().collect();
-    let Arguments { global, command } = match Arguments::try_parse_from(&command_line) {
-        Ok(arguments) => arguments,
+    let result = Arguments::command()
+        .try_get_matches_from(&command_line)
+        .and_then(|mut matches| {
+            let path_result = check_path_arguments(&matches);
+            Ok((Arguments::from_arg_matches_mut(&mut matches)?, path_result))
+        });
+    let (Arguments { global, command }, path_result) = match result {
+        Ok(parsed) => parsed,
         Err(error) => return usage::report_usage(&error, &command_line).into(),
     };
-    let exit_status = match capture_environment(&global) {
+    let exit_status = match path_result.and_then(|()| capture_environment(&global)) {
         Ok(environment) => {
             let context = CommandContext::new(&global, environment);
             let result = run_command(command, &context);
@@ -43,6 +50,28 @@ fn main() -> ExitCode {
     };
     logging::flush_log();
     exit_status.into()
+}
+
+/// Fails if any argument that names a local path is a URL.
+fn check_path_arguments(matches: &ArgMatches) -> ApiResult<()> {
+    for id in matches.ids() {
+        let hint = match id.as_str() {
+            "client_config" => {
+                "pass the client.toml that `weir cluster up` or `weir cluster init` has written"
+            }
+            _ => "name a local path; weir reads and writes no remote storage",
+        };
+        // The arguments of other types are an error here.
+        let paths = matches.try_get_many::<PathBuf>(id.as_str());
+        for path in paths.into_iter().flatten().flatten() {
+            weir_lib::refuse_url(path, hint)?;
+        }
+    }
+    match matches.subcommand() {
+        // These two refuse it themselves, and name the git command to run.
+        None | Some(("import" | "export", _)) => Ok(()),
+        Some((_, matches)) => check_path_arguments(matches),
+    }
 }
 
 /// Returns the exit status of a command that has printed its outcome, or an error that is yet to be printed.

@@ -16,6 +16,7 @@ use super::push::{PushResult, PushScope, push_and_land};
 use super::{Access, Operation};
 use crate::history::import_matches::fetch_import_matches;
 use crate::json_content::JsonContent;
+use crate::local_path::refuse_url;
 use crate::progress::Progress;
 use crate::tree_state::unlanded::{UnlandedCommit, record_imports};
 use crate::{ApiError, ApiResult, Context, Encoding, ErrorCode, Session};
@@ -223,19 +224,6 @@ fn use_bridge<T>(
         report_progress: &report_progress,
     };
     convert(bridge)
-}
-
-/// An export would otherwise create a directory named after the URL.
-fn refuse_url(argument: &Path, hint: &str) -> ApiResult<()> {
-    let text = argument.to_string_lossy();
-    if text.contains("://") || (text.starts_with("git@") && text.contains(':')) {
-        return Err(ApiError::new(
-            ErrorCode::InvalidInput,
-            format!("{text} is a URL, not a local path"),
-        )
-        .with_hint(hint));
-    }
-    Ok(())
 }
 
 impl From<GitError> for ApiError {

@@ -47,6 +47,7 @@ impl NewDirectory {
         purpose: &[u8],
         caller: &Caller,
     ) -> ApiResult<Self> {
+        crate::refuse_url(directory, "name a new or empty local directory")?;
         let build_error = |state: &str| {
             let message = format!("{} {state}", directory.display());
             ApiError::new(ErrorCode::AlreadyExists, message)
