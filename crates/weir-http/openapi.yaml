@@ -1050,6 +1050,7 @@ components:
           type: array
           description: Each origin of those batches, if there are any, with their first and last sequence number.
           items: { type: array, items: { type: integer } }
+        stored_removals: { type: array, items: { type: string }, description: The hubs whose removal this hub has stored durably. }
         last_copy_batch_count: { type: integer, description: Batches that may have been acknowledged and that no other member has ever reported. }
         vector:
           type: array

@@ -16,6 +16,7 @@ use super::directory::ClusterDirectory;
 use super::finalize::{FINALIZE_CHANGE, check_releases};
 use super::membership::{ClusterView, publish_changes};
 use super::process::{LocalHub, POLL_INTERVAL};
+use super::revocations::list_missing_revocations;
 use super::status::ClusterStatus;
 
 /// The file in the cluster's directory with the last `min_epoch` that a command there has chosen.
@@ -177,6 +178,8 @@ fn publish_start(
     if find_known_epoch(status) == 0 && check_releases(status).is_ok() {
         changes.push(FINALIZE_CHANGE);
     }
+    // The hubs apply one push at once, so they never serve without these.
+    changes.extend(list_missing_revocations(cluster, &view.membership)?);
     let members = cluster.list_members(&view.membership);
     publish_changes(cluster, &members, &changes, context).map(drop)
 }

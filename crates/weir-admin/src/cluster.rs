@@ -93,6 +93,7 @@ pub enum ClusterCommand {
 #[derive(Debug, Args)]
 pub struct RemovalArguments {
     /// The hub to remove
+    #[arg(value_parser = parse_hub_name)]
     name: String,
     #[command(flatten)]
     directory: DirectoryOption,
@@ -100,6 +101,9 @@ pub struct RemovalArguments {
     /// although the voters have no majority, which can lose a landing
     #[arg(long)]
     force: bool,
+    /// For a leaked key: revoke it before every member has stored its removal, and without a drain; implies --force
+    #[arg(long)]
+    revoke_now: bool,
 }
 
 impl RemovalArguments {
@@ -107,7 +111,8 @@ impl RemovalArguments {
         Reconfiguration {
             added,
             removed_name: Some(self.name),
-            force: self.force,
+            force: self.force || self.revoke_now,
+            revokes_at_once: self.revoke_now,
         }
         .apply(&self.directory.resolve(context), context)
     }
@@ -116,6 +121,11 @@ impl RemovalArguments {
 fn parse_certificate_name(text: &str) -> Result<String, weir_node::NodeError> {
     weir_node::validate_certificate_name(text)?;
     Ok(text.to_owned())
+}
+
+fn parse_hub_name(text: &str) -> Result<String, String> {
+    // Any valid address will do.
+    parse_hub(&format!("{text}=localhost:1")).map(|hub| hub.name)
 }
 
 fn parse_hub_count(text: &str) -> Result<usize, String> {

@@ -1,50 +1,90 @@
 //! The waits that keep every acknowledged push on two hubs when one is removed.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use weir_console::context::CommandContext;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
-use weir_sync::{AdminChange, HubAddress, NodeState, PeerStatus, Status};
+use weir_sync::{AdminChange, HubAddress, NodeState, PeerStatus, Removal, Status};
 
 use super::cluster::CONTINUE_HINT;
 use super::directory::ClusterDirectory;
-use super::membership::{connect_as_admin, may_hold_last_copy, publish_changes};
+use super::membership::{connect_as_admin, may_hold_last_copy, offer_changes};
 use super::process::POLL_INTERVAL;
+use super::reconfiguration_plan::Plan;
 use super::sole_copies::SoleCopyTracker;
+use super::status::{PROBE_TIMEOUT, map_hubs};
+
+/// How long the first push of a removal waits for an acknowledgement. Each further one waits twice as long.
+const FIRST_PUSH_TIMEOUT: Duration = Duration::from_millis(250);
 
 fn fetch_status(cluster: &ClusterDirectory, hub: &HubAddress) -> Option<Status> {
     let status = connect_as_admin(cluster, hub).and_then(|client| client.get_status());
     Some(status.ok()?.node)
 }
 
-/// Publishes `changes`, which remove the hub `name`, to `hubs` until either that hub or each of `holders` has applied
-/// them. Two hubs that have both missed them would go on acknowledging pushes together.
+/// Sends `changes`, which remove the hubs `names`, until each of the plan's holders has stored them. One that has not
+/// would count those hubs as copies of a push, after the others have stopped waiting for their data.
+///
+/// It needs no acknowledgement, since a recovering member may wait for the revocation before it gives one.
 pub(super) fn publish_removal(
     cluster: &ClusterDirectory,
-    hubs: &[HubAddress],
+    plan: &Plan,
     changes: &[AdminChange],
-    name: &str,
-    holders: &[HubAddress],
+    names: &[String],
     context: &CommandContext,
 ) -> ApiResult<()> {
     let deadline = Instant::now() + context.get_timeout();
+    let mut pending_hubs = plan.holders.clone();
+    let mut recipients = [plan.draining_hub.as_slice(), &plan.holders].concat();
+    let mut push_timeout = FIRST_PUSH_TIMEOUT;
     loop {
-        let pending_names = publish_changes(cluster, hubs, changes, context)?;
-        let is_pending = |hub: &&HubAddress| pending_names.contains(&hub.name);
-        let has_applied = hubs.iter().any(|hub| hub.name == name && !is_pending(&hub));
-        let Some(holder) = holders.iter().find(is_pending).filter(|_| !has_applied) else {
+        map_hubs(&recipients, |hub| {
+            offer_changes(cluster, hub, changes, push_timeout)
+        });
+        let mut results = map_hubs(&pending_hubs, |hub| {
+            has_stored_removals(cluster, hub, names) == Ok(true)
+        })
+        .into_iter();
+        pending_hubs.retain(|_| results.next() != Some(true));
+        if pending_hubs.is_empty() {
             return Ok(());
-        };
-        if Instant::now() >= deadline {
-            let message = format!(
-                "{} has not applied the removal of {name}, and would count it as a copy of a push",
-                holder.name
-            );
-            return Err(ApiError::new(ErrorCode::Timeout, message)
-                .with_hint("start or reconnect it, and run the same command again"));
         }
+        if Instant::now() >= deadline {
+            let pending_names = Vec::from_iter(pending_hubs.iter().map(|hub| hub.name.as_str()));
+            let message = format!(
+                "{} is not revoked yet, because {} has not stored its removal, and would count it as a copy of a push",
+                names[0],
+                pending_names.join(" or ")
+            );
+            return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(format!(
+                "start or reconnect {}, or remove it too; then run the same command again. If the key of {} has leaked, add `--revoke-now`",
+                pending_names.join(" and "),
+                names[0]
+            )));
+        }
+        recipients.clone_from(&pending_hubs);
+        push_timeout = (push_timeout * 2).min(PROBE_TIMEOUT);
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+fn has_stored_removals(
+    cluster: &ClusterDirectory,
+    hub: &HubAddress,
+    names: &[String],
+) -> ApiResult<bool> {
+    let client = connect_as_admin(cluster, hub)?;
+    let status = client.get_status()?.node;
+    if let Some(stored_names) = &status.stored_removals {
+        return Ok(names.iter().all(|name| stored_names.contains(name)));
+    }
+    // 0.5.0 reports only what it has applied, which a working disk stores next.
+    let membership = client.get_membership()?;
+    Ok(status.state != NodeState::DiskFull
+        && !status.is_stalled
+        && names
+            .iter()
+            .all(|name| membership.get_removal(name) >= Some(Removal::Draining)))
 }
 
 /// Returns once all that each of `holders` may have shared only with the dead hub `name` is on another of `members`.

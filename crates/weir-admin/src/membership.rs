@@ -171,16 +171,26 @@ pub(super) fn has_stored_changes(
     hub: &HubAddress,
     changes: &[AdminChange],
 ) -> bool {
-    sign_changes(cluster, changes).is_ok_and(|records| {
-        let push = async |client: &mut WireClient| client.push(&records, false).await;
-        call_any_hub(
-            &cluster.admin.client,
-            std::slice::from_ref(hub),
-            FLUSH_TIMEOUT,
-            push,
-        )
-        .is_ok_and(|names| names.contains(&hub.name))
-    })
+    offer_changes(cluster, hub, changes, FLUSH_TIMEOUT)
+        .is_some_and(|names| names.contains(&hub.name))
+}
+
+/// Pushes `changes` to `hub`. Returns the two hubs that have acknowledged them, if that takes less than `timeout`.
+pub(super) fn offer_changes(
+    cluster: &ClusterDirectory,
+    hub: &HubAddress,
+    changes: &[AdminChange],
+    timeout: Duration,
+) -> Option<[String; 2]> {
+    let records = sign_changes(cluster, changes).ok()?;
+    let push = async |client: &mut WireClient| client.push(&records, false).await;
+    call_any_hub(
+        &cluster.admin.client,
+        std::slice::from_ref(hub),
+        timeout,
+        push,
+    )
+    .ok()
 }
 
 /// Waits briefly until `is_applied` holds on each of `hubs`. Returns the names of the others.

@@ -7,10 +7,8 @@ use std::path::{Path, PathBuf};
 use std::slice;
 
 use weir_console::context::CommandContext;
-use weir_format::limits::MIN_HUB_COUNT;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
-use weir_node::validate_hubs;
-use weir_sync::{AdminChange, HubAddress, NodeState, Removal};
+use weir_sync::{HubAddress, NodeState, Removal};
 
 use super::cluster::{parse_hub, spawn_stopped_hubs, stop_hubs, wait_until_serving};
 use super::consensus::{
@@ -18,13 +16,12 @@ use super::consensus::{
 };
 use super::directory::{ClusterDirectory, check_file_name, is_present};
 use super::drain::{publish_removal, wait_until_drained, wait_until_replicated};
-use super::membership::{ClusterView, apply_changes, publish_changes};
+use super::membership::{ClusterView, publish_changes};
 use super::process::find_free_addresses;
+use super::reconfiguration_plan::{Plan, Planner, make_removal};
 use super::removal_lock::RemovalLock;
+use super::revocations::{list_lost_hubs, list_missing_revocations, record_lost_hub};
 use super::status::ClusterStatus;
-
-/// Above generation 0, which is that of a configuration file.
-const ADDED_GENERATION: u64 = 1;
 
 /// A hub to add. Without an address it gets a free loopback port, and is started.
 #[derive(Clone, Debug)]
@@ -54,6 +51,17 @@ pub(crate) struct Reconfiguration {
     pub removed_name: Option<String>,
     /// Whether to remove the hub although another one is down or recovering.
     pub force: bool,
+    /// Whether to revoke the hub before the members have stored its removal. It needs `force`.
+    pub revokes_at_once: bool,
+}
+
+/// The removal of the hub `name` by `plan`, which was made from `cluster` and `view`.
+struct HubRemoval<'a> {
+    name: &'a str,
+    voter_removal: VoterRemoval,
+    plan: &'a Plan,
+    cluster: &'a ClusterDirectory,
+    view: &'a ClusterView,
 }
 
 impl Reconfiguration {
@@ -82,7 +90,7 @@ impl Reconfiguration {
         if let Some(added) = self
             .added
             .as_ref()
-            .filter(|_| self.removed_name.as_ref().is_some_and(is_live))
+            .filter(|_| !self.revokes_at_once && self.removed_name.as_ref().is_some_and(is_live))
         {
             let hub = self.resolve_added_hub(added, &cluster, &view)?;
             let addition = Self {
@@ -102,14 +110,11 @@ impl Reconfiguration {
             && !(self.added.is_some() && matches!(state, NodeState::DiskFull | NodeState::Recovering))
             && view.membership.is_member(name)
         {
-            let members = cluster.list_members(&view.membership);
-            let remaining_hubs =
-                Vec::from_iter(members.iter().filter(|hub| hub.name != *name).cloned());
             // A refusal needs no leader.
-            self.check_removal(name, &cluster, &view, &remaining_hubs)?;
+            self.make_plan(&cluster, &view)?;
             lock = Some(RemovalLock::acquire(
                 cluster.admin.client.clone(),
-                members,
+                cluster.list_members(&view.membership),
                 context,
             )?);
             view = ClusterView::fetch(&cluster)?;
@@ -165,6 +170,33 @@ impl Reconfiguration {
         Ok(Some(path))
     }
 
+    fn make_plan(&self, cluster: &ClusterDirectory, view: &ClusterView) -> ApiResult<Plan> {
+        let added = self.added.as_ref();
+        let added = added
+            .map(|hub| self.resolve_added_hub(hub, cluster, view))
+            .transpose()?;
+        let planner = Planner {
+            added: added.as_ref(),
+            removed_name: self.removed_name.as_deref(),
+            force: self.force,
+            listed_hubs: cluster.get_hubs(),
+            view,
+        };
+        if let Some(name) = planner.removed_name
+            && planner.find_hub(name).is_none()
+            && view.membership.get_removal(name) < Some(Removal::Draining)
+        {
+            view.check_complete()?;
+            // A restore can have lost every record of a hub whose certificate is still valid.
+            if !self.force && !matches!(cluster.load_hub_config(name), Ok(Some(_))) {
+                let hint = "to revoke the certificate of a former hub, add `--force`";
+                let result = cluster.admin.client.find_hub(name);
+                result.map_err(|error| ApiError::from(error).with_hint(hint))?;
+            }
+        }
+        planner.make_plan()
+    }
+
     fn apply_step(
         &self,
         cluster: &mut ClusterDirectory,
@@ -172,143 +204,115 @@ impl Reconfiguration {
         lock: Option<RemovalLock>,
         context: &CommandContext,
     ) -> ApiResult<()> {
-        let added = self
-            .added
-            .as_ref()
-            .map(|hub| self.resolve_added_hub(hub, cluster, view))
-            .transpose()?;
-        let mut changes = Vec::new();
-        changes.extend(added.clone().map(|hub| AdminChange::AddHub {
-            hub,
-            generation: ADDED_GENERATION,
-        }));
-        // The name is never used again, because the old certificate still has it.
-        let make_removal = |removal| {
-            self.removed_name
-                .clone()
-                .map(|name| AdminChange::RemoveHub { name, removal })
+        let plan = self.make_plan(cluster, view)?;
+        let voter_removal = match &self.removed_name {
+            Some(_) if self.revokes_at_once => VoterRemoval::Revoke,
+            Some(name) if !view.states.contains_key(name) => {
+                plan_voter_removal(cluster, &view.membership, name, self.force, context)?
+            }
+            _ => VoterRemoval::Commit,
         };
-        let is_live = self
-            .removed_name
-            .as_ref()
-            .is_some_and(|name| view.states.contains_key(name));
-        changes.extend(make_removal(Removal::Draining));
-        let mut members = cluster.list_members(&apply_changes(&view.membership, &changes));
-        // A restore brings back replaced hubs, whose addresses this directory has given to others. No file can list both.
-        let mut known_members = cluster.get_hubs().to_vec();
-        known_members.retain(|hub| members.contains(hub));
-        members.retain(|hub| {
-            Some(hub) == added.as_ref()
-                || known_members
-                    .iter()
-                    .all(|known| known == hub || known.address != hub.address)
-        });
-        let removed = self
-            .removed_name
-            .as_ref()
-            .map(|name| self.check_removal(name, cluster, view, &members));
-        let removed = removed.transpose()?.flatten();
-        let draining = removed.clone().filter(|_| is_live);
-        let mut voter_removal = VoterRemoval::Commit;
-        if let (Some(name), false) = (&self.removed_name, is_live) {
-            voter_removal =
-                plan_voter_removal(cluster, &view.membership, name, self.force, context)?;
+        let added_name = self.added.as_ref().map(|hub| &hub.name);
+        let added = plan
+            .members
+            .iter()
+            .find(|hub| Some(&hub.name) == added_name);
+        if let Some(hub) = added.filter(|hub| !has_config(cluster, hub)) {
+            cluster.write_hub_config(&hub.name, &plan.members)?;
         }
-        if voter_removal != VoterRemoval::Commit {
-            changes.extend(make_removal(Removal::Revoked));
-        }
-        // A draining hub stays listed, so that `cluster status` shows it and a repeated command finds it.
-        let listed_hubs: Vec<_> = draining.iter().chain(&members).cloned().collect();
-        let mut other_draining_hubs = cluster.get_hubs().to_vec();
-        other_draining_hubs.retain(|hub| {
-            view.membership.is_draining(&hub.name)
-                && Some(&hub.name) != self.removed_name.as_ref()
-                && listed_hubs
-                    .iter()
-                    .all(|listed| listed.address != hub.address)
-        });
-        let saved_hubs = [&other_draining_hubs[..], &listed_hubs].concat();
-        validate_hubs(&saved_hubs)?;
-
-        if let Some(hub) = added.as_ref().filter(|hub| !has_config(cluster, hub)) {
-            cluster.write_hub_config(&hub.name, &members)?;
-        }
-        if draining.is_none() {
-            stop_hubs(cluster, removed.as_slice())?;
-        }
-        cluster.save_listed_hubs(saved_hubs)?;
+        stop_hubs(cluster, plan.dead_hub.as_slice())?;
+        cluster.save_listed_hubs(plan.list_interim_hubs())?;
         // The new hub starts first, because it may be the second hub that the acknowledgement needs.
-        let local_hub =
-            added.filter(|_| self.added.as_ref().is_some_and(|hub| hub.address.is_none()));
+        let is_local = self.added.as_ref().is_some_and(|hub| hub.address.is_none());
+        let local_hub = added.filter(|_| is_local).cloned();
         let spawned_hubs = spawn_stopped_hubs(cluster, local_hub.as_slice())?;
-        if let Some(NewHub {
-            name,
-            address: Some(address),
-        }) = &self.added
-            && !view.states.contains_key(name)
-        {
-            let config_path = cluster.get_hub_config_path(name);
+        if let Some(hub) = added.filter(|hub| !is_local && !view.states.contains_key(&hub.name)) {
             context.print_notice(&format!(
-                "Copy {} to {address}, and run `weir hub --config` on it",
-                config_path.display()
+                "Copy {} to {}, and run `weir hub --config` on it",
+                cluster.get_hub_config_path(&hub.name).display(),
+                hub.address
             ));
         }
-        let guarded_name = self.removed_name.as_ref().filter(|name| {
-            !self.force && (view.membership.is_member(name) || view.membership.is_draining(name))
-        });
-        let holders = self.list_holders(&members, view);
-        let mut draining_peers = weir_node::keep_known_addresses(
-            view.membership.list_peers().collect(),
-            cluster.get_hubs(),
-        );
-        draining_peers.retain(|hub| {
-            view.membership.is_draining(&hub.name) && view.states.contains_key(&hub.name)
-        });
-        let live_peers = [&holders[..], &draining_peers].concat();
-        let wait_for_second_copies = || match guarded_name.filter(|_| !is_live) {
-            Some(name) => wait_until_replicated(cluster, name, &live_peers, &members, context),
-            None => Ok(()),
-        };
-        // Until its revocation, backups and other removals count a dead hub as absent. A sole survivor has a peer
-        // only once `changes` have added one.
-        if voter_removal != VoterRemoval::Commit && holders.len() >= MIN_HUB_COUNT {
-            wait_for_second_copies()?;
-        }
-        match guarded_name {
+        match &self.removed_name {
             Some(name) => {
-                publish_removal(cluster, &listed_hubs, &changes, name, &holders, context)?
+                let removal = HubRemoval {
+                    name,
+                    voter_removal,
+                    plan: &plan,
+                    cluster,
+                    view,
+                };
+                self.remove_hub(&removal, lock, context)?
             }
-            None => drop(publish_changes(cluster, &listed_hubs, &changes, context)?),
+            None => {
+                publish_changes(cluster, &plan.members, &plan.changes, context)?;
+                cluster.update_configs(&plan.members)?;
+            }
         }
-        drop(lock);
-        cluster.update_configs(&members)?;
-        wait_for_second_copies()?;
-        if let Some(hub) = &draining {
-            wait_until_drained(cluster, hub, &members, self.force, context)?;
-        }
-        if let (Some(name), VoterRemoval::Commit) = (&self.removed_name, voter_removal) {
-            wait_until_voter_removed(cluster, name, &members, self.force, context)?;
-            publish_changes(
-                cluster,
-                &members,
-                make_removal(Removal::Revoked).as_slice(),
-                context,
-            )?;
-        }
-        stop_hubs(cluster, draining.as_slice())?;
+        stop_hubs(cluster, plan.draining_hub.as_slice())?;
         wait_until_serving(cluster, local_hub.as_slice(), spawned_hubs, context)?;
-        cluster.save_listed_hubs([other_draining_hubs, members].concat())
+        cluster.save_listed_hubs([plan.other_draining_hubs, plan.members].concat())
     }
 
-    /// Returns those of `members` that may have acknowledged a push: all but a replacement that has yet to serve.
-    fn list_holders(&self, members: &[HubAddress], view: &ClusterView) -> Vec<HubAddress> {
-        let mut holders = members.to_vec();
-        if let Some(NewHub { name, .. }) = &self.added
-            && matches!(view.states.get(name), None | Some(NodeState::Recovering))
-        {
-            holders.retain(|hub| hub.name != *name);
+    /// Publishes the plan's changes, waits until nothing depends on the removed hub, and revokes it.
+    fn remove_hub(
+        &self,
+        &HubRemoval {
+            name,
+            voter_removal,
+            plan,
+            cluster,
+            view,
+        }: &HubRemoval,
+        lock: Option<RemovalLock>,
+        context: &CommandContext,
+    ) -> ApiResult<()> {
+        let membership = &view.membership;
+        let is_guarded =
+            !self.revokes_at_once && membership.get_removal(name) != Some(Removal::Revoked);
+        let mut names = vec![name.to_owned()];
+        let mut changes = plan.changes.clone();
+        if self.force {
+            if plan.draining_hub.is_none() {
+                record_lost_hub(cluster, name)?;
+            }
+            // The revocation of such a hub may have waited for this one, and a replacement waits for both.
+            for lost_name in list_lost_hubs(cluster)? {
+                if is_guarded
+                    && lost_name != name
+                    && membership.is_draining(&lost_name)
+                    && !view.states.contains_key(&lost_name)
+                {
+                    changes.push(make_removal(&lost_name, Removal::Draining));
+                    names.push(lost_name);
+                }
+            }
+            changes.extend(list_missing_revocations(cluster, membership)?);
         }
-        holders
+        if is_guarded {
+            publish_removal(cluster, plan, &changes, &names, context)?;
+        }
+        drop(lock);
+        cluster.update_configs(&plan.members)?;
+        match &plan.draining_hub {
+            Some(hub) if !self.revokes_at_once => {
+                wait_until_drained(cluster, hub, &plan.members, self.force, context)?
+            }
+            // Until its revocation, backups and other removals count a dead hub as absent.
+            None if !self.force && (membership.is_member(name) || membership.is_draining(name)) => {
+                wait_until_replicated(cluster, name, &plan.live_peers, &plan.members, context)?
+            }
+            _ => {}
+        }
+        if voter_removal == VoterRemoval::Commit {
+            wait_until_voter_removed(cluster, name, &plan.members, self.force, context)?;
+        }
+        changes.extend(
+            names
+                .iter()
+                .map(|name| make_removal(name, Removal::Revoked)),
+        );
+        publish_changes(cluster, &plan.members, &changes, context).map(drop)
     }
 
     fn resolve_added_hub(
@@ -359,134 +363,6 @@ impl Reconfiguration {
             name: name.clone(),
             address,
         })
-    }
-
-    /// Returns the hub to remove, or `None` if an earlier command has removed it completely.
-    fn check_removal(
-        &self,
-        name: &str,
-        cluster: &ClusterDirectory,
-        view: &ClusterView,
-        remaining_hubs: &[HubAddress],
-    ) -> ApiResult<Option<HubAddress>> {
-        let members = cluster.list_members(&view.membership);
-        let hub = members
-            .iter()
-            .chain(cluster.get_hubs())
-            .find(|hub| hub.name == name)
-            .cloned();
-        let is_draining = view.membership.is_draining(name);
-        if view.membership.get_removal(name) == Some(Removal::Revoked)
-            || (is_draining && view.states.contains_key(name))
-        {
-            return Ok(hub);
-        }
-        if hub.is_none() && !is_draining {
-            view.check_complete()?;
-            // A restore can have lost every record of a hub whose certificate is still valid.
-            if !self.force && !matches!(cluster.load_hub_config(name), Ok(Some(_))) {
-                let hint = "to revoke the certificate of a former hub, add `--force`";
-                cluster
-                    .admin
-                    .client
-                    .find_hub(name)
-                    .map_err(|error| ApiError::from(error).with_hint(hint))?;
-            }
-        }
-        if remaining_hubs.len() < MIN_HUB_COUNT {
-            let message =
-                format!("without {name}, fewer than {MIN_HUB_COUNT} hubs could acknowledge a push");
-            return Err(ApiError::new(ErrorCode::InvalidState, message)
-                .with_hint("run `weir cluster replace-hub`"));
-        }
-        let is_live = view.states.contains_key(name);
-        // The replacement of a dead hub has lost nothing, and waits for this removal.
-        let is_recovering = |hub: &&HubAddress| {
-            view.states.get(&hub.name) == Some(&NodeState::Recovering)
-                && (is_live
-                    || self
-                        .added
-                        .as_ref()
-                        .is_none_or(|added| added.name != hub.name))
-        };
-        if let Some(recovering) = remaining_hubs
-            .iter()
-            .find(is_recovering)
-            .filter(|_| !self.force)
-        {
-            let message = format!(
-                "{} is recovering, and {name} may hold the only copy of what it lost",
-                recovering.name
-            );
-            let hint = if is_live {
-                "retry when it serves".to_owned()
-            } else {
-                format!("start {name}; if it is lost permanently, add `--force`")
-            };
-            return Err(ApiError::new(ErrorCode::Recovering, message).with_hint(hint));
-        }
-        let (running_names, absent_names): (Vec<_>, Vec<_>) = remaining_hubs
-            .iter()
-            .map(|hub| hub.name.as_str())
-            .partition(|name| !matches!(view.states.get(*name), None | Some(NodeState::DiskFull)));
-        if is_live && running_names.len() < MIN_HUB_COUNT && !self.force {
-            let message = format!(
-                "without {name}, fewer than {MIN_HUB_COUNT} running hubs could acknowledge a push"
-            );
-            let hint = format!(
-                "start or replace {} first, or grow a full disk",
-                absent_names.join(" and ")
-            );
-            return Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(hint));
-        }
-        let peers = Vec::from_iter(view.membership.list_peers());
-        let down_names: Vec<_> = peers
-            .iter()
-            .map(|hub| hub.name.as_str())
-            .filter(|name| !view.states.contains_key(*name))
-            .collect();
-        if down_names.contains(&name) && down_names.len() > 1 && !self.force {
-            let message = format!(
-                "{} are down, and may hold the only copies of a push",
-                down_names.join(" and ")
-            );
-            return Err(
-                ApiError::new(ErrorCode::Unavailable, message).with_hint(format!(
-                    "start the others first; if {name} is lost permanently, add `--force`"
-                )),
-            );
-        }
-        // Only a hub that was live at its removal stays listed.
-        if is_draining && !self.force && cluster.get_hubs().iter().any(|hub| hub.name == name) {
-            let message = format!(
-                "{name} stopped while it was draining, and may hold the only copy of a push"
-            );
-            let hint = format!("start {name}; if it is lost permanently, add `--force`");
-            return Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(hint));
-        }
-        let get_state = |hub: &HubAddress| view.states.get(&hub.name).copied();
-        let working_hubs = members.iter().filter(|hub| {
-            matches!(
-                get_state(hub),
-                Some(NodeState::Serving | NodeState::Isolated)
-            )
-        });
-        // A sole survivor is isolated too, and a replacement gets its data.
-        if !is_live
-            && !self.force
-            && working_hubs.count() > 1
-            && let Some(isolated) = members
-                .iter()
-                .find(|hub| get_state(hub) == Some(NodeState::Isolated))
-        {
-            let message = format!(
-                "{name} is down and {} is isolated, and they may hold the only copies of a push",
-                isolated.name
-            );
-            let hint = format!("reconnect {} first, or add `--force`", isolated.name);
-            return Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(hint));
-        }
-        Ok(hub)
     }
 }
 

@@ -23,6 +23,7 @@ use super::directory::{ClusterDirectory, DirectoryOption, is_present, remove_fil
 use super::membership::{
     ClusterView, connect_as_admin, has_stored_changes, list_hubs_without_changes, publish_changes,
 };
+use super::revocations::record_revoked_token;
 use super::status::map_hubs;
 
 // The subcommands of `token`.
@@ -283,15 +284,23 @@ fn revoke_token(name: &str, path: &Path, context: &CommandContext) -> ApiResult<
         .membership
         .list_tokens()
         .filter(|(token, _)| token.name == name);
-    let changes: Vec<_> = tokens
-        .map(|(token, _)| AdminChange::RevokeToken { hash: token.hash })
-        .collect();
+    let hashes = Vec::from_iter(tokens.map(|(token, _)| token.hash));
+    let changes = Vec::from_iter(hashes.iter().map(|&hash| AdminChange::RevokeToken { hash }));
     if changes.is_empty() {
         view.check_complete()?;
         return Err(
             ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}"))
                 .with_hint("run `weir token list`"),
         );
+    }
+    // A leaked token must not wait for a full or read-only directory either.
+    if let Err(error) = hashes
+        .iter()
+        .try_for_each(|&hash| record_revoked_token(&cluster, hash))
+    {
+        context.print_notice(&format!(
+            "Repeat this revocation after a restore or rebuild: {error}"
+        ));
     }
     let hubs = cluster.list_members(&view.membership);
     let unapplied_names = publish_changes(&cluster, &hubs, &changes, context)?;

@@ -66,6 +66,9 @@ pub struct Status {
     /// The last durable batch of each origin, while a hub does not serve and so cannot be pulled from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vector: Option<Vec<(Origin, u64)>>,
+    /// The removed hubs whose removal is durable on this hub. A leaf, or a hub of 0.5.0, has no such list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stored_removals: Option<Vec<String>>,
     /// The progress of a recovering hub that is far behind.
     pub catch_up: Option<crate::TransferProgress>,
     /// Whether another node keeps a different visible set although no batch arrives. A reconciliation is then running.

@@ -5,8 +5,10 @@
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
+mod epochs;
 mod landing;
 mod recovery;
+mod removal;
 mod runner;
 mod tips;
 
@@ -18,5 +20,7 @@ pub fn run_checks(prefixes: &[String], thread_count: usize) -> Summary {
     recovery::run_checks(&mut runner);
     landing::run_checks(&mut runner);
     tips::run_checks(&mut runner);
+    epochs::run_checks(&mut runner);
+    removal::run_checks(&mut runner);
     runner.summary
 }

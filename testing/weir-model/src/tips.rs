@@ -191,7 +191,7 @@ impl Model for TipModel {
             }
             Action::RebuildFromBackup => {
                 state.rebuild_count += 1;
-                // `rebuild_count` stands for the operator's clock, which no backup restores.
+                // `rebuild_count` stands for the counter in the cluster's directory, which no backup restores.
                 let epoch = if *self == TipModel::IncrementEpoch {
                     1
                 } else {

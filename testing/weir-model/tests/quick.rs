@@ -48,3 +48,8 @@ fn test_landing_rules_hold_and_their_variants_fail() {
 fn test_tip_rules_hold_and_their_variants_fail() {
     assert_expected_outcomes(&["tips"], 6);
 }
+
+#[test]
+fn test_rules_for_epochs_and_removals_hold_and_their_variants_fail() {
+    assert_expected_outcomes(&["epochs", "removal"], 8);
+}

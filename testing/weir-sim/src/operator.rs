@@ -232,8 +232,14 @@ impl Operator {
             is_ready.then(|| machine.store().get_vector())
         };
         let others = cluster.select_nodes(|node| node.is_hub() && node.index != node_index);
-        // The change of voters commits before the certificate is revoked.
-        if !are_hubs_settled(cluster, &others) {
+        let has_stored_removal = |&index: &NodeIndex| {
+            let process = cluster.nodes[index].process.as_ref();
+            let names = process
+                .and_then(|process| process.machine.get_status(Duration::ZERO).stored_removals);
+            names.is_some_and(|names| names.contains(&removed.name))
+        };
+        // The change of voters commits, and every member stores the removal, before the certificate is revoked.
+        if !are_hubs_settled(cluster, &others) || !others.iter().all(has_stored_removal) {
             return false;
         }
         let vectors: Vec<_> = others.into_iter().map(get_vector).collect();

@@ -28,6 +28,8 @@ pub(super) struct Administration {
     unstored_revocations: BTreeSet<Bytes>,
     /// For each revoked hub, the record that revokes it.
     hub_revocations: BTreeMap<String, Bytes>,
+    /// The hubs whose removal is durable in the store.
+    pub stored_removals: BTreeSet<String>,
     drain: Drain,
 }
 
@@ -54,6 +56,7 @@ impl Administration {
             unsent_records: Vec::new(),
             unstored_revocations: BTreeSet::new(),
             hub_revocations: BTreeMap::new(),
+            stored_removals: BTreeSet::new(),
             drain: Drain::NotRemoved,
         }
     }
@@ -81,8 +84,20 @@ impl Administration {
                 self.unreadable_ids.push(id);
                 continue;
             };
-            if let Err(error) = self.apply_record(artifact.content()) {
-                replica.log_warning(format!("ignoring the admin record {id}: {error}"));
+            match self.verify_record(artifact.content()) {
+                Ok(change) => {
+                    if let AdminChange::RemoveHub { name, removal } = &change
+                        && *removal >= Removal::Draining
+                    {
+                        self.stored_removals.insert(name.clone());
+                    }
+                    if !self.has_record(artifact.content()) {
+                        self.apply_change(change, artifact.content());
+                    }
+                }
+                Err(error) => {
+                    replica.log_warning(format!("ignoring the admin record {id}: {error}"))
+                }
             }
             self.unstored_revocations.remove(&artifact.content()[..]);
         }
@@ -90,10 +105,18 @@ impl Administration {
 
     /// Applies the signed record `content`, in memory.
     pub(crate) fn apply_record(&mut self, content: &[u8]) -> Result<(), SyncError> {
-        if self.hub_records.contains(content) || self.token_revocations.contains(content) {
-            return Ok(());
+        if !self.has_record(content) {
+            self.apply_change(self.verify_record(content)?, content);
         }
-        let change = self.verify_record(content)?;
+        Ok(())
+    }
+
+    fn has_record(&self, content: &[u8]) -> bool {
+        self.hub_records.contains(content) || self.token_revocations.contains(content)
+    }
+
+    /// Applies `change`, which is that of the verified record `content`.
+    fn apply_change(&mut self, change: AdminChange, content: &[u8]) {
         let content = Bytes::copy_from_slice(content);
         if let AdminChange::RemoveHub {
             name,
@@ -115,7 +138,6 @@ impl Administration {
             self.unsent_records.push(content);
         }
         Arc::make_mut(&mut self.membership).apply_change(change);
-        Ok(())
     }
 
     /// Returns the records that a start cannot take from the configuration, and may not find in the store.

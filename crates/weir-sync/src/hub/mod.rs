@@ -605,6 +605,13 @@ impl StateMachine for Hub {
             sole_copy_batch_count: sole_copy_counts.sum(),
             sole_copy_ranges,
             last_copy_batch_count: peers.count_last_copies(replica),
+            stored_removals: Some(
+                self.administration
+                    .stored_removals
+                    .iter()
+                    .cloned()
+                    .collect(),
+            ),
             catch_up: self.catch_up.get_progress(),
             ..replica.get_status(now)
         };

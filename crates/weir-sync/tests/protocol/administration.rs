@@ -26,7 +26,7 @@ pub(crate) fn make_removal(name: &str) -> AdminChange {
     }
 }
 
-fn make_drain(name: &str) -> AdminChange {
+pub(crate) fn make_drain(name: &str) -> AdminChange {
     AdminChange::RemoveHub {
         name: name.to_owned(),
         removal: Removal::Draining,

@@ -384,7 +384,7 @@ fn result_of_a_removal_omits_the_hub_although_an_isolated_one_still_lists_it() {
     let hub = cluster.connect_http("hub-1").unwrap();
 
     let status = cluster
-        .run_cluster_command(&["remove-hub", "hub-2", "--force"])
+        .run_cluster_command(&["remove-hub", "hub-2", "--revoke-now"])
         .expect_json();
     let peers = hub.get_status().unwrap().node.peers;
     assert!(peers.iter().any(|peer| peer.name == "hub-2"));
@@ -428,6 +428,14 @@ fn dead_hub_is_not_removed_while_another_is_down() {
     cluster
         .run_cluster_command(&["remove-hub", "hub-1"])
         .expect_error(4, "unavailable");
+    let error = cluster
+        .run_cluster_command(&["remove-hub", "hub-1", "--force", "--timeout", "8"])
+        .expect_error(4, "timeout");
+    assert!(
+        error.to_string().contains("hub-2 has not stored"),
+        "{error}"
+    );
+    let _hub = cluster.spawn_hub("hub-2");
     let status = cluster
         .run_cluster_command(&["remove-hub", "hub-1", "--force"])
         .expect_json();

@@ -164,7 +164,10 @@ fn hubs_that_were_removed_while_down_acknowledge_nothing_when_they_return() {
         let cluster = Cluster::start(4);
         let config = cluster.load_client_config();
         removed_hubs.iter().for_each(|name| cluster.kill_hub(name));
-        for name in removed_hubs {
+        cluster
+            .run_cluster_command(&["remove-hub", removed_hubs[0], "--force", "--timeout", "6"])
+            .expect_error(4, "timeout");
+        for name in removed_hubs.into_iter().rev() {
             cluster
                 .run_cluster_command(&["remove-hub", name, "--force"])
                 .expect_success();

@@ -6,6 +6,7 @@ mod alerts;
 mod arguments;
 mod backups;
 mod branch_names;
+mod cluster_commands;
 mod commit_and_land;
 mod compatibility;
 mod concurrency;

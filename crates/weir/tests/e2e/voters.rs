@@ -421,7 +421,10 @@ fn rebuild_needs_the_dead_hubs_to_be_removed() {
         error.to_string().contains("remove-hub hub-1 --force"),
         "{error}"
     );
-    fixture.run_command(&["remove-hub", "hub-1", "--force"]);
+    fixture
+        .cluster
+        .run_cluster_command(&["remove-hub", "hub-1", "--force", "--timeout", "6"])
+        .expect_error(4, "timeout");
     assert_eq!(
         fixture.run_command(&["remove-hub", "hub-2", "--force"])["needs_rebuild"],
         true

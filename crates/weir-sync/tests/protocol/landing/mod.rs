@@ -8,6 +8,7 @@ mod minority;
 mod protection;
 mod requests;
 mod tips;
+mod token_expiry;
 mod unknown_branches;
 
 use weir_format::{Id, Record};
