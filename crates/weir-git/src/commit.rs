@@ -22,6 +22,8 @@ const MESSAGE_EXTENSION: &str = "git-message";
 pub(crate) const ID_EXTENSION: &str = ManifestHeader::GIT_ID_EXTENSION;
 /// The commit header that names the manifest of an abridged commit in a tree's `.git`. `git commit --amend` keeps it.
 pub const MANIFEST_HEADER: &str = "weir-manifest";
+/// The commit header that gives the roots and the abridged commits of a tree's `.git` ids that no other repository has.
+pub const DIRECTORY_HEADER: &str = "weir-directory";
 
 /// A git commit without its tree and parents.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -122,6 +124,18 @@ impl CommitText {
     pub(crate) fn find_abridged_manifest(&self) -> Option<Id> {
         let value = self.find_header(MANIFEST_HEADER)?;
         value.to_str().ok()?.parse().ok()
+    }
+
+    /// Returns the text without its last header, if that is named `name`.
+    pub(crate) fn strip_last_header(&self, name: &str) -> Option<Self> {
+        let last_line = self.headers.lines_with_terminator().next_back()?;
+        last_line
+            .strip_prefix(name.as_bytes())?
+            .strip_prefix(b" ")?;
+        Some(Self {
+            headers: self.headers[..self.headers.len() - last_line.len()].to_vec(),
+            message: self.message.clone(),
+        })
     }
 
     /// Appends a header whose value may have several lines.

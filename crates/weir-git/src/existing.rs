@@ -5,11 +5,10 @@
 
 use std::collections::HashMap;
 
-use bstr::ByteSlice;
 use weir_format::Id;
 
 use crate::catalog::TimeQuery;
-use crate::commit::{CommitText, MANIFEST_HEADER, REF_EXTENSION};
+use crate::commit::{CommitText, DIRECTORY_HEADER, MANIFEST_HEADER, REF_EXTENSION};
 use crate::{Bridge, Result};
 
 pub(crate) struct ExistingCommits {
@@ -39,19 +38,24 @@ impl ExistingCommits {
     /// Returns the manifest that the abridged commit with `text` names, unless that text was amended.
     pub(crate) fn find_abridged(&self, text: &CommitText) -> Option<Id> {
         let id = text.find_abridged_manifest()?;
-        let original_text = CommitText {
-            headers: text
-                .headers
-                .replace(format!("{MANIFEST_HEADER} {id}\n"), ""),
-            message: text.message.clone(),
-        };
+        let local_text = text.strip_last_header(DIRECTORY_HEADER);
+        let original_text = local_text
+            .as_ref()
+            .unwrap_or(text)
+            .strip_last_header(MANIFEST_HEADER)?;
         self.find_by_text(&original_text)
             .contains(&id)
             .then_some(id)
     }
 
-    /// Returns the manifests with the author, committer, other headers and message of `text`.
+    /// Returns the manifests with the author, committer, other headers and message of `text`, which may be that of a root in
+    /// a tree's `.git`.
     pub(crate) fn find_by_text(&self, text: &CommitText) -> &[Id] {
-        self.ids_by_text.get(text).map_or(&[], Vec::as_slice)
+        (self.ids_by_text.get(text))
+            .or_else(|| {
+                self.ids_by_text
+                    .get(&text.strip_last_header(DIRECTORY_HEADER)?)
+            })
+            .map_or(&[], Vec::as_slice)
     }
 }

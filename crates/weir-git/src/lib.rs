@@ -26,7 +26,9 @@ use weir_format::Id;
 use weir_history::History;
 
 pub use self::catalog::{Catalog, TimeQuery};
-pub use self::commit::{MANIFEST_HEADER, encode_commit, list_git_parents, skip_ref_manifests};
+pub use self::commit::{
+    DIRECTORY_HEADER, MANIFEST_HEADER, encode_commit, list_git_parents, skip_ref_manifests,
+};
 pub use self::error::{GitError, Result};
 pub use self::export::{ExportReport, ExportedRef, ObjectFormat};
 pub use self::import::{

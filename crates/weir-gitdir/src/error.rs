@@ -15,6 +15,9 @@ pub enum Error {
     /// No manifest is known to be the base of the files, so committing them could revert any work.
     #[error("git has checked out {0}, which descends from no commit that weir wrote")]
     UnrelatedHead(ObjectId),
+    /// The commit may have landed work, which the next commit would record as its own.
+    #[error("git's HEAD contains {0}, which weir wrote in another tree's .git")]
+    ForeignCommit(ObjectId),
     /// Without the index, it is unknown which files git hides or adds.
     #[error("cannot read git's index: {0}")]
     UnreadableIndex(String),

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use bstr::BStr;
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
 use gix_object::{CommitRef, Find, Kind};
-use weir_git::MANIFEST_HEADER;
+use weir_git::{DIRECTORY_HEADER, MANIFEST_HEADER};
 
 use crate::HASH_KIND;
 use crate::error::convert_error;
@@ -18,6 +19,7 @@ use crate::tree::GitFile;
 pub(crate) struct CommitGraph<'a> {
     database: gix_odb::Handle,
     records: HashMap<ObjectId, &'a CommitRecord>,
+    grafts: HashMap<ObjectId, ObjectId>,
 }
 
 impl<'a> CommitGraph<'a> {
@@ -25,6 +27,7 @@ impl<'a> CommitGraph<'a> {
         Ok(Self {
             database: gix_odb::at(files.join("objects"), HASH_KIND)?,
             records: record.index_commits(),
+            grafts: record.grafts.iter().map(|&ids| ids.into()).collect(),
         })
     }
 
@@ -53,7 +56,7 @@ impl<'a> CommitGraph<'a> {
                 bases.push(record);
             } else if let Some(object) = self
                 .database
-                .try_find(&id, &mut buffer)
+                .try_find(self.grafts.get(&id).unwrap_or(&id), &mut buffer)
                 .map_err(convert_error)?
                 && object.kind == Kind::Commit
             {
@@ -74,13 +77,46 @@ impl<'a> CommitGraph<'a> {
         Ok((bases, seen_ids))
     }
 
-    /// Returns the content of the object `id`, if it is present.
+    /// Returns a private ancestor of `start_ids` that weir wrote in a git directory other than `directory_id`, or in a
+    /// copy of that.
+    pub(crate) fn find_foreign_commit(
+        &self,
+        start_ids: &[ObjectId],
+        directory_id: &str,
+    ) -> io::Result<Option<ObjectId>> {
+        for id in self.walk_private_commits(start_ids)?.1 {
+            let object = self.read_object(id)?.unwrap_or_default();
+            let Ok(commit) = CommitRef::from_bytes(&object, HASH_KIND) else {
+                continue;
+            };
+            let find_header = |name| commit.extra_headers().find_all(name).last();
+            let is_known = |name: &BStr| {
+                (self.records.values()).any(|record| record.manifest_id.to_string() == *name)
+            };
+            if find_header(DIRECTORY_HEADER)
+                .is_some_and(|value| !value.starts_with(directory_id.as_bytes()))
+                || find_header(MANIFEST_HEADER).is_some_and(|name| !is_known(name))
+            {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the content of the object `id`, or of its graft, if it is present.
     pub(crate) fn read_object(&self, id: ObjectId) -> io::Result<Option<Vec<u8>>> {
         let mut buffer = Vec::new();
-        let object = self.database.try_find(&id, &mut buffer);
+        let object = self
+            .database
+            .try_find(self.grafts.get(&id).unwrap_or(&id), &mut buffer);
         Ok(object
             .map_err(convert_error)?
             .map(|object| object.data.to_vec()))
+    }
+
+    /// Whether the object `id` itself is present, or may be.
+    pub(crate) fn contains(&self, id: ObjectId) -> bool {
+        gix_object::Exists::exists(&self.database, &id).unwrap_or(true)
     }
 
     pub(crate) fn require_object(&self, id: ObjectId) -> io::Result<Vec<u8>> {
@@ -279,10 +315,7 @@ impl<'a> CommitGraph<'a> {
                 Kind::Commit => {
                     let mut tokens = gix_object::CommitRefIter::from_bytes(object.data, HASH_KIND);
                     stack.push(tokens.tree_id().map_err(convert_error)?);
-                    match self.records.get(&id) {
-                        Some(record) => stack.extend(&record.parents),
-                        None => stack.extend(tokens.parent_ids()),
-                    }
+                    stack.extend(tokens.parent_ids());
                 }
                 Kind::Tag => {
                     let tokens = gix_object::TagRefIter::from_bytes(object.data, HASH_KIND);

@@ -20,8 +20,7 @@ use crate::record::Record;
 use crate::reflog::Reflog;
 use crate::resets::{ResetFile, hash_file, list_reset_files, list_resets};
 use crate::submodules::{
-    Entries, SubmoduleChange, is_merged_by_git, list_copied_ids, list_merged_submodule_paths,
-    list_submodule_changes,
+    Entries, SubmoduleChange, is_merged_by_git, list_merged_submodule_paths, list_submodule_changes,
 };
 use crate::tree::GitFile;
 use crate::{Error, HASH_KIND, Result};
@@ -78,9 +77,6 @@ pub struct IndexState {
     /// The submodules that differ from those of the manifest, or of another parent of a merge by git. Of a conflict,
     /// this has the side that is merged in.
     pub submodule_changes: BTreeMap<TreePath, SubmoduleChange>,
-    /// If this `.git` omits SHA-256 submodules, the manifests that git has copied into the private commits of `HEAD`,
-    /// parents first.
-    pub copied_ids: Vec<Id>,
     pub(crate) reset_files: Vec<ResetFile>,
     /// The old `HEAD` and the new base of each rebase for which git found no merge base.
     pub(crate) unrelated_rebases: BTreeSet<[ObjectId; 2]>,
@@ -216,7 +212,6 @@ impl IndexState {
         let sides = [&base_submodules, &staged_submodules];
         state.submodule_changes =
             list_submodule_changes(sides, &merged_paths, &staged_files, record, &graph)?;
-        state.copied_ids = list_copied_ids(record, &graph)?;
         base_files.retain(|path, _| !staged_files.contains_key(path));
         state.removed_paths = base_files.into_keys().map(TreePath).collect();
         Ok(state)
@@ -238,7 +233,6 @@ impl IndexState {
         state
             .submodule_changes
             .clone_from(&record.index.submodule_changes);
-        state.copied_ids.clone_from(&record.index.copied_ids);
         state.removed_paths.clone_from(&record.index.removed_paths);
         Ok(state)
     }

@@ -304,25 +304,21 @@ impl KnownAncestry {
     /// Sets the [`CommitRecord::linked_parents`] of `records`.
     ///
     /// One commit stands for each manifest: that of `current_ids`, or else the newest. The others become its children.
-    /// git ignores the replacement of a shallow commit, so that becomes a parent instead.
     pub(crate) fn link_commits(
         &self,
         records: &mut [CommitRecord],
         current_ids: &HashMap<Id, ObjectId>,
     ) {
-        let (mut main_ids, mut shallow_ids) = (HashMap::default(), HashMap::default());
-        for record in &*records {
-            let id = record.manifest_id;
-            if record.ancestry == Ancestry::Shallow {
-                shallow_ids.insert(id, record.git_id);
-            } else if main_ids
-                .get(&id)
-                .is_none_or(|main_id| current_ids.get(&id) != Some(main_id))
-            {
-                main_ids.insert(id, record.git_id);
-            }
-        }
-        let get_git_id = |id: &Id| main_ids.get(id).or(shallow_ids.get(id)).copied();
+        let mut main_ids = HashMap::from_iter(
+            records
+                .iter()
+                .map(|record| (record.manifest_id, record.git_id)),
+        );
+        let current_records = records
+            .iter()
+            .filter(|record| current_ids.get(&record.manifest_id) == Some(&record.git_id));
+        main_ids.extend(current_records.map(|record| (record.manifest_id, record.git_id)));
+        let get_git_id = |id: &Id| main_ids.get(id).copied();
         let manifest_ids = HashMap::from_iter(
             records
                 .iter()
@@ -333,10 +329,9 @@ impl KnownAncestry {
             let compared_ids = self.compared_ids.get(&id).cloned().unwrap_or_default();
             record.compared_ids = self.remove_ancestors(compared_ids);
             let mut parents = match record.ancestry {
-                Ancestry::Shallow => continue,
                 _ if main_ids[&id] != record.git_id => vec![main_ids[&id]],
                 Ancestry::Complete => record.parents.clone(),
-                Ancestry::Abridged { .. } => {
+                Ancestry::Abridged { .. } | Ancestry::Shallow => {
                     // Pruning may have removed the commits of the nearest ancestors.
                     let mut ancestor_ids = self.get_ancestors(id).to_vec();
                     let other_ids = self.find_reachable(&ancestor_ids);
@@ -366,13 +361,7 @@ impl KnownAncestry {
                             .iter()
                             .filter_map(|parent| manifest_ids.get(parent)),
                     );
-                    if record.has_unverified_parents {
-                        let reachable_ids = self.find_reachable(&[id]);
-                        record.has_unverified_parents =
-                            !real_ids.iter().all(|id| reachable_ids.contains(id));
-                    }
-                    if !record.has_unverified_parents
-                        && !real_ids.contains(&&id)
+                    if !real_ids.contains(&&id)
                         && first_id.is_none_or(|id| real_ids.first() == Some(&id))
                         && nearest_ids.iter().all(|id| real_ids.contains(&id))
                     {
@@ -382,16 +371,11 @@ impl KnownAncestry {
                     }
                 }
             };
-            record.assumed_parents.clear();
             record.uncompared_ids = self.uncertain_ids.get(&id).cloned().unwrap_or_default();
             let is_uncertain = !record.uncompared_ids.is_empty()
                 && main_ids[&id] == record.git_id
                 && record.ancestry != Ancestry::Complete;
             record.hidden_parents = is_uncertain.then(|| std::mem::take(&mut parents));
-            let shallow_id = shallow_ids
-                .get(&id)
-                .filter(|_| main_ids[&id] == record.git_id);
-            let parents = Vec::from_iter(parents.into_iter().chain(shallow_id.copied()));
             record.direct_parents.clone_from(&parents);
             record.direct_parents.retain(|parent| {
                 manifest_ids.get(parent).is_some_and(|&parent| {
@@ -411,7 +395,7 @@ impl KnownAncestry {
     }
 }
 
-/// Whether the verified links among `records` lead from the manifest `later_id` to the manifest `id`.
+/// Whether the links among `records` lead from the manifest `later_id` to the manifest `id`.
 pub(crate) fn is_recorded_ancestor(records: &[CommitRecord], id: Id, later_id: Id) -> bool {
     let manifest_ids = HashMap::from_iter(
         records

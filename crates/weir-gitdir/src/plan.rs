@@ -32,6 +32,18 @@ pub(crate) struct UnlandedFork {
     pub contains_landed: bool,
 }
 
+/// What is proven about a plan's newest commit on `main`.
+pub(crate) enum MainState {
+    /// It has landed, or there is none.
+    Landed,
+    /// Only an earlier commit has landed.
+    Unlanded(UnlandedFork),
+    /// No commit of the plan has landed.
+    NoneLanded,
+    /// Neither a landing, a tip of the leaf nor a hub shows which commits have landed.
+    Unknown,
+}
+
 /// Whether `header` is certain to be in the history of a protected branch.
 pub(crate) fn is_landed(header: &ManifestHeader) -> bool {
     header.get_landing_term().is_some()
@@ -102,15 +114,14 @@ impl Plan {
         })
     }
 
-    /// Returns `None` if the plan's newest commit on `main` has landed, or is taken to. `previous_id` is known to have
-    /// landed, and `previous_fork` is the last result.
-    pub(crate) fn find_unlanded_fork(
+    /// `previous_id` is known to have landed, and `previous_fork` is from the last result.
+    pub(crate) fn find_main_state(
         &self,
         target: &Target<'_>,
         previous_id: Option<Id>,
         previous_fork: Option<UnlandedFork>,
-    ) -> Result<Option<UnlandedFork>> {
-        let history = target.history;
+    ) -> Result<MainState> {
+        let (history, mut is_unknown) = (target.history, false);
         let (mut fork_id, mut fork_ancestor_ids) = (None, HashSet::default());
         // The ancestors of the commits whose merge bases with the leaf's tip, and with the current tip, are known.
         let (mut compared_ids, mut resolved_ids) = (HashSet::default(), HashSet::default());
@@ -132,7 +143,9 @@ impl Plan {
                 let is_landed = bases == [id];
                 if is_landed || !(target.is_awaiting_landing)(id) {
                     if resolved_ids.insert(id) && !is_landed {
-                        bases = find_landed_ancestors(target, id, previous_fork);
+                        let landed_ids = find_landed_ancestors(target, id, previous_fork);
+                        is_unknown |= landed_ids.is_none();
+                        bases = landed_ids.unwrap_or_default();
                     }
                 } else {
                     resolved_ids.extend(&bases);
@@ -147,32 +160,34 @@ impl Plan {
                 }
             }
         }
-        let fork = fork_id.zip(sort_by_age(target, landed_commits.keys())?.pop());
-        let fork = fork.map(|(id, landed_id)| UnlandedFork {
-            id,
-            landed_id,
-            contains_landed: landed_commits[&landed_id],
-        });
-        Ok(fork.filter(|fork| fork.id != fork.landed_id))
+        Ok(
+            match (fork_id, sort_by_age(target, landed_commits.keys())?.pop()) {
+                (fork_id, landed_id) if fork_id == landed_id => MainState::Landed,
+                _ if is_unknown => MainState::Unknown,
+                (Some(id), Some(landed_id)) => MainState::Unlanded(UnlandedFork {
+                    id,
+                    landed_id,
+                    contains_landed: landed_commits[&landed_id],
+                }),
+                _ => MainState::NoneLanded,
+            },
+        )
     }
 }
 
-/// Returns the merge bases of `id` and the current tip. If they are unknown, `id` counts as landed, unless it is
-/// `previous_fork`: the leaf's own tip may be outdated.
+/// Returns the merge bases of `id` and the current tip, if they are known. The leaf's own tip may be outdated, so it
+/// proves only that `id` has landed.
 fn find_landed_ancestors(
     target: &Target<'_>,
     id: Id,
     previous_fork: Option<UnlandedFork>,
-) -> Vec<Id> {
-    (target.find_current_main_tip)()
-        .and_then(|tip| (target.find_merge_bases)([id, tip]))
+) -> Option<Vec<Id>> {
+    let find_bases = |tip: Option<Id>| (target.find_merge_bases)([id, tip?]);
+    let fork = previous_fork.filter(|fork| fork.id == id && fork.contains_landed);
+    find_bases((target.find_current_main_tip)())
+        .or_else(|| find_bases(target.main_tip).filter(|bases| *bases == [id]))
+        .or(fork.map(|fork| vec![fork.landed_id]))
         .filter(|bases| bases.iter().all(|&base| (target.fetch_manifest)(base)))
-        .unwrap_or_else(|| {
-            let fork = previous_fork.filter(|fork| {
-                fork.id == id && fork.contains_landed && (target.fetch_manifest)(fork.landed_id)
-            });
-            vec![fork.map_or(id, |fork| fork.landed_id)]
-        })
 }
 
 pub(crate) fn allow_missing_history<T>(result: Result<T, GitError>) -> Result<Option<T>> {

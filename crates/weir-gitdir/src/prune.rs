@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use foldhash::HashSet;
 use gix_hash::ObjectId;
@@ -40,7 +40,7 @@ const COPY_BUFFER_BYTES: usize = 1 << 20;
 pub(crate) fn find_live_ids(
     files: &Files,
     record: &Record,
-    texts: [&[u8]; 3],
+    texts: [&[u8]; 2],
     index: &gix_index::State,
 ) -> io::Result<HashSet<ObjectId>> {
     let mut root_ids: Vec<_> = texts
@@ -48,25 +48,13 @@ pub(crate) fn find_live_ids(
         .flat_map(iterate_hexadecimal_ids)
         .collect();
     let mut staged_ids: Vec<_> = index.entries().iter().map(|entry| entry.id).collect();
-    // Refs, reflogs, linked working trees and the state of a rebase or a bisection all name commits in text.
-    let entries = WalkDir::new(&files.path).into_iter().filter_entry(|entry| {
-        entry.depth() != 1 || !SKIPPED_NAMES.iter().any(|name| entry.file_name() == *name)
-    });
-    for entry in entries {
-        let entry = entry?;
-        let path = entry.path();
-        if !entry.file_type().is_file() {
-            continue;
-        }
-        if entry.depth() == 3
-            && entry.file_name() == "index"
-            && path.starts_with(files.join("worktrees"))
-        {
+    for path in &list_state_files(files)? {
+        if path.ends_with("index") && path.ancestors().nth(2) == Some(&files.join("worktrees")) {
             let index = gix_index::File::at(path, HASH_KIND, true, Default::default())
                 .map_err(convert_error)?;
             staged_ids.extend(index.entries().iter().map(|entry| entry.id));
         } else if let Some(mut text) = allow_absence(fs::read(path))? {
-            if path.starts_with(files.join("logs")) && path != files.join("logs/refs/stash") {
+            if path.starts_with(files.join("logs")) && *path != files.join("logs/refs/stash") {
                 text = truncate_reflog(files, path, text)?;
             }
             root_ids.extend(iterate_hexadecimal_ids(&text));
@@ -77,7 +65,17 @@ pub(crate) fn find_live_ids(
     Ok(live_ids)
 }
 
-fn iterate_hexadecimal_ids(text: &[u8]) -> impl Iterator<Item = ObjectId> {
+/// Returns the files that can name commits: refs, reflogs, linked working trees, and the state of a rebase or a bisection.
+pub(crate) fn list_state_files(files: &Files) -> io::Result<Vec<PathBuf>> {
+    let entries = WalkDir::new(&files.path).into_iter().filter_entry(|entry| {
+        entry.depth() != 1 || !SKIPPED_NAMES.iter().any(|name| entry.file_name() == *name)
+    });
+    let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
+    entries.retain(|entry| entry.file_type().is_file());
+    Ok(entries.into_iter().map(|entry| entry.into_path()).collect())
+}
+
+pub(crate) fn iterate_hexadecimal_ids(text: &[u8]) -> impl Iterator<Item = ObjectId> {
     text.split(|byte| !byte.is_ascii_hexdigit())
         .filter(|word| word.len() == HASH_KIND.len_in_hex())
         .filter_map(|word| ObjectId::from_hex(word).ok())
@@ -94,13 +92,11 @@ fn truncate_reflog(files: &Files, path: &Path, text: Vec<u8>) -> io::Result<Vec<
 }
 
 /// Replaces those of `packs` that are small or mostly unused with one pack of their `live_ids`, and returns all packs.
-/// The rest of `temporary_ids` gets a pack of its own, so that the next pruning can drop it.
 pub(crate) fn prune_packs(
     files: &Files,
     shared_directory: &Path,
     packs: Vec<Pack>,
     live_ids: &HashSet<ObjectId>,
-    temporary_ids: &HashSet<ObjectId>,
 ) -> io::Result<Vec<Pack>> {
     let mut objects = ObjectCache::new(files, shared_directory);
     let mut old_packs = Vec::new();
@@ -122,14 +118,6 @@ pub(crate) fn prune_packs(
     objects.link_shared_pack(missing_rows.iter().map(|(id, _)| *id))?;
     for pack in &old_packs {
         copy_live_entries(pack, live_ids, &mut objects)?;
-    }
-    let packs = objects.finish()?;
-    let mut objects = ObjectCache::new(files, shared_directory);
-    for pack in packs {
-        objects.add_pack(pack);
-    }
-    for pack in &old_packs {
-        copy_live_entries(pack, temporary_ids, &mut objects)?;
     }
     let packs = objects.finish()?;
     // `git gc` lists commits in these caches, and `git fsck` fails if one of them is gone.

@@ -14,14 +14,20 @@ use crate::refs::GitHead;
 use crate::{IndexState, Position, RefVersion, TreePath};
 
 pub(crate) const RECORD_FILE: &str = "weir/record.json";
-/// Releases up to 0.4.0 recorded none, and wrote no replacements.
-pub(crate) const RECORD_VERSION: u32 = 1;
+/// A directory with a lower one is [migrated](crate::migration).
+pub(crate) const RECORD_VERSION: u32 = 2;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Record {
     /// The [`RECORD_VERSION`] of the last update.
     pub version: u32,
+    /// A random value in each commit without its real parents, so that no other repository has one of `commits`.
+    pub directory_id: String,
+    /// Each private commit or tag from before the migration that names an old commit, with its replacement.
+    pub grafts: Vec<[ObjectId; 2]>,
+    /// The old and the new id of each commit, until the migration has rewritten git's files.
+    pub migrated_ids: Vec<(ObjectId, ObjectId)>,
     /// The working tree's position when git had `head`.
     pub position: Option<Position>,
     pub head: GitHead,
@@ -35,8 +41,7 @@ pub(crate) struct Record {
     /// Parents precede children. Every object that one of them reaches is in `pack_names`.
     pub commits: Vec<CommitRecord>,
     pub pack_names: Vec<String>,
-    /// The SHA-256 ids of submodules whose aliases were written. `None` if an earlier release wrote the first commit.
-    /// That left such submodules out, so later commits do too: git would otherwise take them for additions.
+    /// The SHA-256 ids of submodules whose aliases were written. `None` if 0.4.0 left such submodules out.
     pub aliased_submodule_ids: Option<BTreeSet<String>>,
     /// What git's index last showed, or what the pending update keeps of that.
     pub index: IndexState,
@@ -65,18 +70,12 @@ pub(crate) struct CommittedMerge {
 pub(crate) struct CommitRecord {
     pub git_id: ObjectId,
     pub manifest_id: Id,
-    /// The parents in the commit, apart from those that `shallow` hides.
+    /// The parents in the commit.
     pub parents: Vec<ObjectId>,
-    /// Whether 0.4.0 chose `parents` by their times, and the history has not confirmed all of them.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_unverified_parents: bool,
     pub ancestry: Ancestry,
     /// The parents of its replacement, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub linked_parents: Option<Vec<ObjectId>>,
-    /// The linked or hidden parents that an earlier version inferred from the order of landings' headers.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub assumed_parents: Vec<ObjectId>,
     /// Those visible parents of an abridged commit that are parents of its manifest, on its mainline.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub direct_parents: Vec<ObjectId>,
@@ -92,28 +91,26 @@ pub(crate) struct CommitRecord {
     /// Whether it has been one of several roots, so that git may have applied all of its files to another.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_unlinked: bool,
-    /// For a [gap commit](crate::gaps), the manifest of its landing.
+    /// For a [gap commit](crate::gaps), the manifest of its child.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gap_child_id: Option<Id>,
+    /// Whether it was written as a gap commit with the manifest of its child.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_child_files: bool,
 }
 
 impl CommitRecord {
-    /// Returns `parents`, if they are known to be ancestors.
-    pub(crate) fn get_verified_parents(&self) -> &[ObjectId] {
-        if self.has_unverified_parents {
-            &[]
-        } else {
-            &self.parents
-        }
-    }
-
-    /// Returns the real, linked and hidden parents that are known to be ancestors.
+    /// Returns the real, linked and hidden parents.
     pub(crate) fn iterate_known_ancestors(&self) -> impl Iterator<Item = &ObjectId> {
         let links = self.linked_parents.iter().chain(&self.hidden_parents);
-        let links = links
-            .flatten()
-            .filter(|id| !self.assumed_parents.contains(id));
-        self.get_verified_parents().iter().chain(links)
+        self.parents.iter().chain(links.flatten())
+    }
+
+    /// Whether it is a gap commit whose changes are those of several manifests.
+    pub(crate) fn is_summary(&self) -> bool {
+        self.gap_child_id.is_some()
+            && self.ancestry != Ancestry::Complete
+            && self.direct_parents.is_empty()
     }
 
     /// Returns the parents that git sees.
@@ -127,7 +124,7 @@ impl CommitRecord {
 pub(crate) enum Ancestry {
     /// They are the same.
     Complete,
-    /// The commit is the imported original, and `shallow` hides its parents.
+    /// Only before the migration: the commit is the imported original, and `shallow` hides its parents.
     Shallow,
     /// They are more distant ancestors, or none. One is the nearest tagged manifest, if there is one.
     Abridged { tagged_id: Option<Id> },
@@ -146,14 +143,13 @@ impl Record {
         files.replace_file(RECORD_FILE, &serde_json::to_vec(self)?)
     }
 
-    /// Whether the last update may have hidden or assumed a parent only because no hub answered.
+    /// Whether the last update may have hidden a parent only because no hub answered.
     pub(crate) fn awaits_verification(&self) -> bool {
         self.lacks_history
-            && self.commits.iter().any(|commit| {
-                commit.has_unverified_parents
-                    || commit.hidden_parents.is_some()
-                    || !commit.assumed_parents.is_empty()
-            })
+            && self
+                .commits
+                .iter()
+                .any(|commit| commit.hidden_parents.is_some() || commit.has_child_files)
     }
 
     pub(crate) fn index_commits(&self) -> foldhash::HashMap<ObjectId, &CommitRecord> {

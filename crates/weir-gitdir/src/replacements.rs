@@ -11,11 +11,13 @@ use weir_format::Id;
 
 use crate::graph::CommitGraph;
 use crate::objects::ObjectCache;
-use crate::record::{Ancestry, CommitRecord};
+use crate::record::CommitRecord;
 
 pub(crate) const REPLACEMENT_PREFIX: &str = "refs/replace/";
 /// The header that marks a replacement as weir's, and keeps it from being any other commit.
 const REPLACEMENT_HEADER: &str = "weir-replaces";
+/// The author and committer of each commit that stands for no single manifest.
+const IDENTITY: &str = "weir <weir>";
 
 /// Writes the replacement of each commit with linked parents, and returns its ref. `new_commits` are not readable yet.
 ///
@@ -32,7 +34,7 @@ pub(crate) fn write_replacements(
     let is_uncertain = records.iter().any(|record| record.hidden_parents.is_some());
     for record in records {
         let mut parents = record.get_visible_parents().to_vec();
-        if is_uncertain && record.ancestry != Ancestry::Shallow {
+        if is_uncertain {
             if parents.is_empty() {
                 parents.push(write_placeholder_merge(record.git_id, objects)?);
             }
@@ -42,7 +44,7 @@ pub(crate) fn write_replacements(
                 parents.push(parents[0]);
             }
         }
-        if parents == record.parents {
+        if parents == record.parents && !record.is_summary() {
             continue;
         }
         let original = match new_commits.get(&record.git_id) {
@@ -57,10 +59,18 @@ pub(crate) fn write_replacements(
             object.extend(format!("\nparent {parent}").as_bytes());
         }
         for line in lines.skip_while(|line| line.starts_with(b"parent ")) {
-            object.extend([b"\n", line].concat());
+            object.push(b'\n');
+            match (line.split_once_str(" "), line.rsplit_once_str(">")) {
+                (Some((name @ (b"author" | b"committer"), _)), Some((_, time)))
+                    if record.is_summary() =>
+                {
+                    object.extend([name, b" ", IDENTITY.as_bytes(), time].concat());
+                }
+                _ => object.extend(line),
+            }
         }
         object.extend(format!("\n{REPLACEMENT_HEADER} {}", record.git_id).as_bytes());
-        if record.gap_child_id.is_some() {
+        if record.is_summary() {
             let id = record.manifest_id;
             object.extend(
                 format!("\n\nweir: all commits that this .git omits, up to {id:.12}\n").as_bytes(),
@@ -97,7 +107,7 @@ fn write_placeholder_merge(
     let tree_id = objects.write_object(Kind::Tree, b"")?;
     let mut write_commit = |parent_lines: String| {
         let object = format!(
-            "tree {tree_id}\n{parent_lines}author weir <weir> 1 +0000\ncommitter weir <weir> 1 +0000\n\n\
+            "tree {tree_id}\n{parent_lines}author {IDENTITY} 1 +0000\ncommitter {IDENTITY} 1 +0000\n\n\
              weir: some history is unknown until `weir pull`\n\nThis empty commit precedes {root_id}.\n"
         );
         objects.write_object(Kind::Commit, object.as_bytes())

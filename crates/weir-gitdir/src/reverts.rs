@@ -70,8 +70,7 @@ pub(crate) fn list_reverted_paths(
     for commit in &record.commits {
         let is_named = named_ids.contains(&commit.git_id);
         if commit.ancestry == Ancestry::Complete
-            // A gap commit's changes may be those of one small landing, which an ordinary edit can undo.
-|| !is_named && (commit.gap_child_id.is_some() || !contained_commits.contains_key(&commit.git_id))
+            || !is_named && !contained_commits.contains_key(&commit.git_id)
         {
             continue;
         }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use weir_format::Id;
 use weir_format::path::{iterate_ancestors, to_prefix};
 use weir_history::{SHA1_ID_LENGTH, convert_submodule_id};
 
@@ -13,7 +12,6 @@ use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::record::Record;
 use crate::reflog::Reflog;
-use crate::resets::read_identity;
 use crate::tree::GitFile;
 
 pub(crate) type Entries = BTreeMap<Vec<u8>, GitFile>;
@@ -114,28 +112,6 @@ pub(crate) fn list_submodule_changes(
         }
     }
     Ok(changes)
-}
-
-/// Returns [`crate::IndexState::copied_ids`].
-pub(crate) fn list_copied_ids(record: &Record, graph: &CommitGraph<'_>) -> io::Result<Vec<Id>> {
-    let mut copied_ids = Vec::new();
-    if record.aliased_submodule_ids.is_some() {
-        return Ok(copied_ids);
-    }
-    let (bases, private_ids) = graph.walk_private_commits(record.head.commit.as_slice())?;
-    let mut identities = BTreeSet::new();
-    for id in private_ids {
-        identities.extend(read_identity(id, graph)?);
-    }
-    let contained_commits = graph.find_reachable_commits(&bases);
-    for commit in record.commits.iter().filter(|_| !identities.is_empty()) {
-        if !contained_commits.contains_key(&commit.git_id)
-            && read_identity(commit.git_id, graph)?.is_some_and(|key| identities.contains(&key))
-        {
-            copied_ids.push(commit.manifest_id);
-        }
-    }
-    Ok(copied_ids)
 }
 
 /// Returns the id for which `git_id` stands, or `git_id` if it is no alias that `record` knows.

@@ -151,21 +151,18 @@ pub(crate) struct TreeBuilder<'a> {
     history: &'a History,
     manifest_id: Option<Id>,
     submodule_paths: Vec<Vec<u8>>,
-    /// [`crate::record::Record::aliased_submodule_ids`], with those of the trees that were written since.
-    pub aliased_submodule_ids: Option<BTreeSet<String>>,
+    /// The SHA-256 ids of the submodules in the trees that were written.
+    pub aliased_submodule_ids: BTreeSet<String>,
     root: Directory,
 }
 
 impl<'a> TreeBuilder<'a> {
-    pub(crate) fn new(
-        history: &'a History,
-        aliased_submodule_ids: Option<BTreeSet<String>>,
-    ) -> Self {
+    pub(crate) fn new(history: &'a History) -> Self {
         Self {
             history,
             manifest_id: None,
             submodule_paths: Vec::new(),
-            aliased_submodule_ids,
+            aliased_submodule_ids: BTreeSet::new(),
             root: Directory::default(),
         }
     }
@@ -196,10 +193,7 @@ impl<'a> TreeBuilder<'a> {
                 || tree.iterate_directory(&path).next().is_some();
             let sha1_id = convert_submodule_id(&commit, SHA1_ID_LENGTH);
             if sha1_id != commit {
-                let Some(aliased_ids) = &mut self.aliased_submodule_ids else {
-                    continue;
-                };
-                aliased_ids.insert(commit);
+                self.aliased_submodule_ids.insert(commit);
             }
             if let Ok(id) = ObjectId::from_hex(sha1_id.as_bytes())
                 && !is_replaced

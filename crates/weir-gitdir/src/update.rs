@@ -5,25 +5,27 @@ use std::fs;
 
 use foldhash::HashMap;
 use gix_hash::ObjectId;
+use weir_format::Id;
 use weir_format::path::is_within;
 use weir_os::files::allow_absence;
 
 use crate::barrier::{Barrier, GuardedContent, GuardedFile};
-use crate::commits::{CommitWriter, REMOTE_PREFIX};
+use crate::commits::{CommitWriter, REMOTE_PREFIX, WrittenHistory};
 use crate::files::{Files, delete_file};
-use crate::gaps::{insert_gap_commits, remove_gap_commits};
+use crate::gaps::remove_gap_commits;
 use crate::graph::CommitGraph;
 use crate::index::build_index;
 use crate::index_state::{MERGE_AUTOSTASH_FILE, SEQUENCE_DIRECTORIES};
+use crate::links::KnownAncestry;
 use crate::objects::ObjectCache;
 use crate::pack::Pack;
 use crate::prune::{MAX_PACK_COUNT, find_live_ids, prune_packs};
-use crate::record::{Ancestry, RECORD_VERSION, Record};
+use crate::record::{CommitRecord, Record};
 use crate::reflog::read_last_reflog_entry;
 use crate::refs::{
     BRANCH_PREFIX, GitHead, MERGE_HEAD_FILE, Refs, encode_id_lines, is_valid_ref_name,
 };
-use crate::replacements::{is_own_replacement, write_replacements};
+use crate::replacements::{REPLACEMENT_PREFIX, is_own_replacement, write_replacements};
 use crate::tree::TreeBuilder;
 use crate::{MAIN_BRANCH, Result, Target, TreePath};
 
@@ -38,6 +40,29 @@ const CONFLICT_STATE_FILES: [&str; 6] = [
     "CHERRY_PICK_HEAD",
     "REVERT_HEAD",
 ];
+
+/// The new target of each ref, by full name. `None` deletes it.
+type RefChanges = BTreeMap<String, Option<ObjectId>>;
+
+/// What git had before the update.
+struct OldState {
+    head: GitHead,
+    /// The refs that git has made or moved.
+    private_refs: BTreeMap<String, ObjectId>,
+    /// The names of weir's replacement refs.
+    replacement_names: Vec<String>,
+    /// The nearest commits that weir wrote, from `private_refs`.
+    base_ids: Vec<ObjectId>,
+}
+
+/// The commits of an update, and how they are related.
+struct LinkedHistory {
+    written: WrittenHistory,
+    ancestry: KnownAncestry,
+    /// The manifests of the position and of the private refs, with their ancestors.
+    used_ids: Vec<Id>,
+    replacements: BTreeMap<String, ObjectId>,
+}
 
 /// Writes everything but the guarded files, whose content it returns, and makes `record` describe the result.
 ///
@@ -54,58 +79,113 @@ pub(crate) fn prepare_update(
     if has_moved {
         refs.delete_zeroed_head_ref(&old_head_path)?;
     }
-    let old_head = refs.read_head(&old_head_path)?;
+    let old = read_old_state(files, &refs, refs.read_head(&old_head_path)?, record)?;
     let old_index_path = barrier.locate_previous(GuardedFile::Index)?;
-    let old_index_metadata = allow_absence(old_index_path.metadata())?;
-    let has_moved = has_moved || old_index_metadata.is_none();
-    let mut private_refs = refs.list_targets()?;
-    private_refs.retain(|name, id| record.refs.get(name) != Some(id));
-    let graph = CommitGraph::open(files, record)?;
-    let mut changes = BTreeMap::new();
-    for (name, &id) in &private_refs {
-        if is_own_replacement(name, id, &graph)? {
-            changes.insert(name.clone(), None);
-        }
-    }
-    private_refs.retain(|name, _| !changes.contains_key(name));
-    let private_ids = Vec::from_iter(private_refs.values().copied());
-    let used_commits = graph.find_bases(
-        &[
-            &private_ids,
-            old_head.commit.as_slice(),
-            &old_head.merge_commits,
-        ]
-        .concat(),
-    )?;
-    let used_git_ids = Vec::from_iter(used_commits.iter().map(|commit| commit.git_id));
-    drop(graph);
-    let mut gaps = remove_gap_commits(&mut record.commits, |id| used_git_ids.contains(&id));
-    let graph = CommitGraph::open(files, record)?;
-    let mut private_bases = graph.find_bases(&private_ids)?;
-    private_bases.extend(graph.find_ancestors(&private_bases).into_values());
-    let private_bases = Vec::from_iter(
-        private_bases
-            .iter()
-            .map(|base| (base.manifest_id, base.git_id)),
-    );
-    let mut used_ids = Vec::from_iter(private_bases.iter().map(|&(id, _)| id));
-    drop(graph);
-    if record.version == 0 {
-        for commit in &mut record.commits {
-            commit.has_unverified_parents = matches!(commit.ancestry, Ancestry::Abridged { .. });
-        }
-    }
+    let old_index_metadata = allow_absence(old_index_path.metadata())?.filter(|_| !has_moved);
+    let has_moved = old_index_metadata.is_none();
 
     let mut objects = ObjectCache::open(files, target.shared_pack_directory)?;
-    if record.commits.is_empty() && record.head.commit.is_none() {
-        record.aliased_submodule_ids.get_or_insert_default();
+    let mut trees = TreeBuilder::new(target.history);
+    let mut history = write_history(files, record, target, &old, &mut trees, &mut objects)?;
+    let head = choose_head(record, target, &old, &mut history.written, has_moved);
+    let mut changes = list_ref_changes(record, &old, &history.written.refs, has_moved);
+    refs.preserve_linked_heads(&mut changes)?;
+
+    let (new_index, index, index_time);
+    if let Some(metadata) = old_index_metadata {
+        (new_index, index, index_time) = (None, fs::read(old_index_path)?, metadata.modified()?);
+    } else {
+        // If the process dies after it has saved `record`, the next update must not keep the old index.
+        delete_file(&old_index_path)?;
+        let (state, encoding) = build_index(target, &record.index, trees, &mut objects)?;
+        (new_index, index, index_time) = (Some(state), encoding, target.scan_time);
     }
-    let mut trees = TreeBuilder::new(target.history, record.aliased_submodule_ids.clone());
+    let mut packs = objects.finish()?;
+
+    let merge_head = encode_id_lines(head.merge_commits.iter().copied());
+    files.update_optional_file(MERGE_HEAD_FILE, &merge_head)?;
+    if has_moved {
+        reset_command_state(files, record, target)?;
+    }
+    if let Some(state) = new_index.filter(|_| packs.len() > MAX_PACK_COUNT) {
+        // The replacements are no roots, since they link all commits. An amended commit does not reach its base.
+        let base_lines = encode_id_lines(old.base_ids);
+        let texts = [head.encode(), refs.apply_changes(&changes)?, base_lines].concat();
+        packs = prune_history(files, record, target, &mut history, packs, (&texts, &state))?;
+    }
+    changes.extend((history.replacements.into_iter()).map(|(name, id)| (name, Some(id))));
+    let content = GuardedContent {
+        packed_refs: refs.apply_changes(&changes)?,
+        head: head.encode(),
+        index,
+        index_time,
+    };
+    record.position = Some(target.position.clone());
+    record.head = head;
+    record.ref_version = target.ref_version.clone();
+    record.lacks_history = history.written.lacks_history || history.ancestry.lacks_history;
+    record.refs.extend(history.written.refs);
+    record.pack_names = packs.iter().map(Pack::get_name).collect();
+    write_remote_head(files, record)?;
+    exclude_metadata_directory(files)?;
+    Ok(content)
+}
+
+fn read_old_state(
+    files: &Files,
+    refs: &Refs<'_>,
+    head: GitHead,
+    record: &Record,
+) -> Result<OldState> {
+    let graph = CommitGraph::open(files, record)?;
+    let (mut private_refs, mut replacement_names) = (BTreeMap::new(), Vec::new());
+    for (name, id) in refs.list_targets()? {
+        if is_own_replacement(&name, id, &graph)? {
+            replacement_names.push(name);
+        } else if record.refs.get(&name) != Some(&id) {
+            private_refs.insert(name, id);
+        }
+    }
+    let bases = graph.find_bases(&Vec::from_iter(private_refs.values().copied()))?;
+    Ok(OldState {
+        head,
+        private_refs,
+        replacement_names,
+        base_ids: bases.iter().map(|base| base.git_id).collect(),
+    })
+}
+
+/// Writes the commits of the position, the merge bases, the gap commits and the replacements.
+fn write_history<'a>(
+    files: &Files,
+    record: &mut Record,
+    target: &Target<'_>,
+    old: &OldState,
+    trees: &mut TreeBuilder<'a>,
+    objects: &mut ObjectCache<'a>,
+) -> Result<LinkedHistory> {
+    let head_ids = [
+        old.head.commit.as_slice(),
+        &old.head.merge_commits,
+        &old.base_ids,
+    ]
+    .concat();
+    let used_commits = CommitGraph::open(files, record)?.find_bases(&head_ids)?;
+    let used_git_ids = Vec::from_iter(used_commits.iter().map(|commit| commit.git_id));
+    let gaps = remove_gap_commits(&mut record.commits, |id| used_git_ids.contains(&id));
+    let graph = CommitGraph::open(files, record)?;
+    let mut bases = graph.find_bases(&old.base_ids)?;
+    bases.extend(graph.find_ancestors(&bases).into_values());
+    let private_bases = Vec::from_iter(bases.iter().map(|base| (base.manifest_id, base.git_id)));
+    let mut used_ids = Vec::from_iter(private_bases.iter().map(|&(id, _)| id));
+    drop(graph);
+
     let mut new_commits = HashMap::default();
     let mut writer = CommitWriter {
         target,
-        objects: &mut objects,
-        trees: &mut trees,
+        directory_id: &record.directory_id,
+        objects,
+        trees,
         records: &mut record.commits,
         new_commits: &mut new_commits,
     };
@@ -114,33 +194,70 @@ pub(crate) fn prepare_update(
         writer.write_history(private_bases, previous_main.copied(), record.unlanded_fork)?;
     record.unlanded_fork = written.unlanded_fork;
     used_ids.extend(written.git_ids.keys());
-    let ancestry = writer.write_merge_bases(used_ids)?;
+    let ancestry = writer.write_merge_bases(used_ids.clone())?;
     written.advance_main(&ancestry);
-    gaps.extend(writer.write_gap_commits(&ancestry)?);
-    record
-        .aliased_submodule_ids
-        .clone_from(&trees.aliased_submodule_ids);
-    let link_commits = |record: &mut Record, gaps, objects: &mut ObjectCache<'_>| {
-        ancestry.link_commits(&mut record.commits, &written.git_ids);
-        insert_gap_commits(&mut record.commits, gaps);
-        let graph = CommitGraph::open(files, record)?;
-        write_replacements(
-            &record.commits,
-            &ancestry.landed_ids,
-            &new_commits,
-            &graph,
-            objects,
-        )
+    let mut history = LinkedHistory {
+        written,
+        ancestry,
+        used_ids,
+        replacements: BTreeMap::new(),
     };
-    let mut replacements = link_commits(record, gaps, &mut objects)?;
+    history.link_commits(files, record, target, &gaps, new_commits, (trees, objects))?;
+    Ok(history)
+}
 
-    let commits = record.index_commits();
-    let is_private = |id: &ObjectId| !commits.contains_key(id);
+impl LinkedHistory {
+    /// Links the commits of `record`, inserts their gap commits, and writes the replacements.
+    fn link_commits<'a>(
+        &mut self,
+        files: &Files,
+        record: &mut Record,
+        target: &Target<'_>,
+        old_gaps: &[CommitRecord],
+        mut new_commits: HashMap<ObjectId, Vec<u8>>,
+        (trees, objects): (&mut TreeBuilder<'a>, &mut ObjectCache<'a>),
+    ) -> Result<()> {
+        self.ancestry
+            .link_commits(&mut record.commits, &self.written.git_ids);
+        let mut writer = CommitWriter {
+            target,
+            directory_id: &record.directory_id,
+            objects,
+            trees,
+            records: &mut record.commits,
+            new_commits: &mut new_commits,
+        };
+        self.written.lacks_history |= writer.insert_gap_commits(old_gaps, &self.used_ids)?;
+        let aliased_ids = record.aliased_submodule_ids.get_or_insert_default();
+        aliased_ids.append(&mut trees.aliased_submodule_ids);
+        let graph = CommitGraph::open(files, record)?;
+        let landed_ids = &self.ancestry.landed_ids;
+        self.replacements =
+            write_replacements(&record.commits, landed_ids, &new_commits, &graph, objects)?;
+        // A graft ends when `git gc` has deleted its private commit.
+        for &[id, graft_id] in record.grafts.iter().filter(|[id, _]| graph.contains(*id)) {
+            self.written
+                .refs
+                .insert(format!("{REPLACEMENT_PREFIX}{id}"), graft_id);
+        }
+        Ok(())
+    }
+}
+
+/// Returns the new `HEAD`, and makes the refs of `written` agree with it.
+fn choose_head(
+    record: &Record,
+    target: &Target<'_>,
+    old: &OldState,
+    written: &mut WrittenHistory,
+    has_moved: bool,
+) -> GitHead {
+    let is_private = |id: &ObjectId| record.commits.iter().all(|commit| commit.git_id != *id);
     let mut head = build_head(&target.position.branch, &written.head_ids);
-    if !has_moved && old_head != GitHead::default() {
-        head.branch.clone_from(&old_head.branch);
-        if old_head.commit.is_none_or(|id| is_private(&id)) || !old_head.merge_commits.is_empty() {
-            head = old_head.clone();
+    if !has_moved && old.head != GitHead::default() {
+        head.branch.clone_from(&old.head.branch);
+        if old.head.commit.is_none_or(|id| is_private(&id)) || !old.head.merge_commits.is_empty() {
+            head = old.head.clone();
         }
     }
     if let Some(name) = head.get_ref_name() {
@@ -149,24 +266,35 @@ pub(crate) fn prepare_update(
             None => written.refs.remove(&name),
         };
     }
+    head
+}
+
+/// Returns the changes that write `new_refs`, and that keep the private commits whose refs are in their way.
+fn list_ref_changes(
+    record: &Record,
+    old: &OldState,
+    new_refs: &BTreeMap<String, ObjectId>,
+    has_moved: bool,
+) -> RefChanges {
+    let commits = record.index_commits();
     // While the tree has not moved, git may return to the branch that it has left.
-    if has_moved {
-        let unchanged_names = record
-            .refs
-            .keys()
-            .filter(|name| !private_refs.contains_key(*name));
-        changes.extend(unchanged_names.map(|name| (name.clone(), None)));
-    }
-    for (name, &id) in &written.refs {
+    let unchanged_names =
+        (record.refs.keys()).filter(|name| has_moved && !old.private_refs.contains_key(*name));
+    let deleted_names = unchanged_names.chain(&old.replacement_names);
+    let mut changes = RefChanges::from_iter(deleted_names.map(|name| (name.clone(), None)));
+    for (name, &id) in new_refs {
         changes.insert(name.clone(), Some(id));
         // The private commits of the branch that was checked out are in the files, and in the reflog.
-        if let Some(&old_id) = private_refs.get(name).filter(|id| is_private(id))
-            && old_head.get_ref_name().as_ref() != Some(name)
+        if let Some(&old_id) = old
+            .private_refs
+            .get(name)
+            .filter(|id| !commits.contains_key(*id))
+            && old.head.get_ref_name().as_ref() != Some(name)
         {
             changes.insert(format!("{REPLACED_PREFIX}{old_id}"), Some(old_id));
         }
         // git cannot have both `NAME` and `NAME/PART`.
-        for (other_name, &old_id) in &private_refs {
+        for (other_name, &old_id) in &old.private_refs {
             let [name, other] = [name, other_name].map(String::as_bytes);
             if name != other && (is_within(name, other) || is_within(other, name)) {
                 changes.insert(other_name.clone(), None);
@@ -174,110 +302,66 @@ pub(crate) fn prepare_update(
             }
         }
     }
-    refs.preserve_linked_heads(&mut changes)?;
-    let mut content = GuardedContent {
-        packed_refs: Vec::new(),
-        head: head.encode(),
-        index: Vec::new(),
-        index_time: target.scan_time,
-    };
-    let mut new_index = None;
-    match old_index_metadata {
-        Some(metadata) if !has_moved => {
-            (content.index, content.index_time) = (fs::read(old_index_path)?, metadata.modified()?);
-        }
-        _ => {
-            // If the process dies after it has saved `record`, the next update must not keep the old index.
-            delete_file(&old_index_path)?;
-            let (index, encoding) = build_index(target, &record.index, trees, &mut objects)?;
-            (new_index, content.index) = (Some(index), encoding);
-        }
-    }
-    let mut packs = objects.finish()?;
+    changes
+}
 
-    files.update_optional_file(
-        MERGE_HEAD_FILE,
-        &encode_id_lines(head.merge_commits.iter().copied()),
-    )?;
-    if has_moved {
-        record.refs.clear();
-        for name in CONFLICT_STATE_FILES {
-            delete_file(&files.join(name))?;
-        }
-        // Only a forced checkout moves the tree while git is stopped in a sequence.
-        if record.index.unfinished_command.is_none() {
-            delete_file(&files.join(MERGE_AUTOSTASH_FILE))?;
-            for name in SEQUENCE_DIRECTORIES {
-                allow_absence(fs::remove_dir_all(files.join(name)))?;
-            }
-        }
-        let conflicted_paths = target.conflicted_paths.iter();
-        // A move has cleared the earlier paths. They stay if only a lost pack is rebuilt.
-        record
-            .index
-            .conflicted_paths
-            .extend(conflicted_paths.map(|path| TreePath(path.to_vec())));
-        record.picked_paths = target.pick.map(|_| {
-            let paths = target.merged_files.iter().map(|(path, _)| path);
-            let paths = paths.chain(&target.conflicted_paths);
-            paths.map(|path| TreePath(path.to_vec())).collect()
-        });
-        record.has_parents_from_git = false;
-        record.move_time = Some(target.scan_time);
-        record.last_reflog_entry = read_last_reflog_entry(files)?;
+/// Ends the git commands that a move of the tree has made void, and records the move.
+fn reset_command_state(files: &Files, record: &mut Record, target: &Target<'_>) -> Result<()> {
+    record.refs.clear();
+    for name in CONFLICT_STATE_FILES {
+        delete_file(&files.join(name))?;
     }
-    if let Some(index) = new_index.filter(|_| packs.len() > MAX_PACK_COUNT) {
-        // The replacements are no roots, since they link all commits.
-        let packed_refs = refs.apply_changes(&changes)?;
-        let bases = record.commits.iter().filter(|commit| {
-            ancestry.base_ids.contains(&commit.manifest_id) || commit.gap_child_id.is_some()
-        });
-        let base_lines = encode_id_lines(bases.map(|commit| commit.git_id));
-        let live_ids = find_live_ids(
-            files,
-            record,
-            [&content.head, &packed_refs, &base_lines],
-            &index,
-        )?;
-        // Without its real parent, a landing's changes would include earlier ones.
-        let landings = record.commits.iter().filter(|commit| {
-            used_git_ids.contains(&commit.git_id)
-                || written.git_ids.contains_key(&commit.manifest_id)
-        });
-        let parent_ids = landings
-            .flat_map(|commit| commit.direct_parents.clone())
-            .collect();
-        let parent_ids = CommitGraph::open(files, record)?.find_reachable_ids(parent_ids)?;
-        packs = prune_packs(
-            files,
-            target.shared_pack_directory,
-            packs,
-            &live_ids,
-            &parent_ids,
-        )?;
-        let gaps = remove_gap_commits(&mut record.commits, |_| false);
-        record.commits.retain(|commit| {
-            live_ids.contains(&commit.git_id) || parent_ids.contains(&commit.git_id)
-        });
-        let mut objects = ObjectCache::new(files, target.shared_pack_directory);
-        for pack in packs {
-            objects.add_pack(pack);
+    // Only a forced checkout moves the tree while git is stopped in a sequence.
+    if record.index.unfinished_command.is_none() {
+        delete_file(&files.join(MERGE_AUTOSTASH_FILE))?;
+        for name in SEQUENCE_DIRECTORIES {
+            allow_absence(fs::remove_dir_all(files.join(name)))?;
         }
-        replacements = link_commits(record, gaps, &mut objects)?;
-        packs = objects.finish()?;
     }
-    changes.extend(replacements.into_iter().map(|(name, id)| (name, Some(id))));
-    content.packed_refs = refs.apply_changes(&changes)?;
-    record.position = Some(target.position.clone());
-    record.version = RECORD_VERSION;
-    record.head = head;
-    record.ref_version = target.ref_version.clone();
-    record.lacks_history = written.lacks_history || ancestry.lacks_history;
-    record.refs.extend(written.refs);
-    record.pack_names = packs.iter().map(Pack::get_name).collect();
-    write_derived_files(files, record)?;
-    exclude_metadata_directory(files)?;
-    Ok(content)
+    let conflicted_paths = target.conflicted_paths.iter();
+    // A move has cleared the earlier paths. They stay if only a lost pack is rebuilt.
+    record
+        .index
+        .conflicted_paths
+        .extend(conflicted_paths.map(|path| TreePath(path.to_vec())));
+    record.picked_paths = target.pick.map(|_| {
+        let paths = target.merged_files.iter().map(|(path, _)| path);
+        let paths = paths.chain(&target.conflicted_paths);
+        paths.map(|path| TreePath(path.to_vec())).collect()
+    });
+    record.has_parents_from_git = false;
+    record.move_time = Some(target.scan_time);
+    record.last_reflog_entry = read_last_reflog_entry(files)?;
+    Ok(())
+}
+
+/// Drops the commits and objects that neither `root_text`, `index` nor a file of git names, and returns all packs.
+fn prune_history(
+    files: &Files,
+    record: &mut Record,
+    target: &Target<'_>,
+    history: &mut LinkedHistory,
+    packs: Vec<Pack>,
+    (root_text, index): (&[u8], &gix_index::State),
+) -> Result<Vec<Pack>> {
+    let bases = record
+        .commits
+        .iter()
+        .filter(|commit| history.ancestry.base_ids.contains(&commit.manifest_id));
+    let base_lines = encode_id_lines(bases.map(|commit| commit.git_id));
+    let live_ids = find_live_ids(files, record, [root_text, &base_lines], index)?;
+    let mut objects = ObjectCache::new(files, target.shared_pack_directory);
+    for pack in prune_packs(files, target.shared_pack_directory, packs, &live_ids)? {
+        objects.add_pack(pack);
+    }
+    remove_gap_commits(&mut record.commits, |_| false);
+    record
+        .commits
+        .retain(|commit| live_ids.contains(&commit.git_id));
+    // The gap commits are written again, for exactly the commits that remain.
+    let writers = (&mut TreeBuilder::new(target.history), &mut objects);
+    history.link_commits(files, record, target, &[], HashMap::default(), writers)?;
+    Ok(objects.finish()?)
 }
 
 /// A branch whose name git does not allow gets a detached `HEAD`.
@@ -307,16 +391,8 @@ fn exclude_metadata_directory(files: &Files) -> Result<()> {
     Ok(())
 }
 
-/// Writes `shallow`, and `origin/HEAD`, from which tools learn the default branch.
-fn write_derived_files(files: &Files, record: &Record) -> Result<()> {
-    let shallow_commits = record
-        .commits
-        .iter()
-        .filter(|commit| commit.ancestry == Ancestry::Shallow);
-    files.update_optional_file(
-        "shallow",
-        &encode_id_lines(shallow_commits.map(|commit| commit.git_id)),
-    )?;
+/// Writes `origin/HEAD`, from which tools learn the default branch.
+fn write_remote_head(files: &Files, record: &Record) -> Result<()> {
     let main_ref = format!("{REMOTE_PREFIX}{MAIN_BRANCH}");
     let mut remote_head = String::new();
     if record.refs.contains_key(&main_ref) {

@@ -149,12 +149,6 @@ impl From<Error> for ApiError {
                 "mount .git read-only instead, or delete each file with `weir commit --allow PATH`",
             )
             .with_detail("paths", escape_paths(&paths)),
-            Error::PulledByGit(paths) => create_error(
-                ErrorCode::InvalidState,
-                "go back in git to before the pull, and run `weir pull` and `weir merge BRANCH`. \
-                 If they come from another repository, take them with `weir commit --allow PATH`",
-            )
-            .with_detail("paths", escape_paths(&paths)),
             Error::UntrackedByGit(paths) => create_error(
                 ErrorCode::InvalidState,
                 "to commit their deletion, move them out of the tree for that commit; to keep them tracked, run \

@@ -76,9 +76,6 @@ pub enum Error {
     /// git moved `HEAD` without the files, or reverted more than one commit, so these paths lack earlier changes.
     #[error("after a reset, rebase or revert in git, a commit would undo the changes of earlier commits to {}", list_paths(.0))]
     StaleAfterGitReset(Vec<Vec<u8>>),
-    /// `git pull` has brought commits that changed these paths, and that are no parents of the next commit.
-    #[error("git has pulled commits from a server, and a commit would take their changes as this task's own: {}", list_paths(.0))]
-    PulledByGit(Vec<Vec<u8>>),
     /// The manifest has these files, and git ignores them and no longer tracks them.
     #[error("git no longer tracks these ignored files, and a commit would keep them: {}", list_paths(.0))]
     UntrackedByGit(Vec<Vec<u8>>),

@@ -29,8 +29,6 @@ pub struct GitState<'a> {
     /// The files that git left at an older version when it moved `HEAD`, each with whether the newer version is that of
     /// a merged manifest.
     pub stale_paths: Vec<(&'a [u8], bool)>,
-    /// The files that git has changed by pulling from a server.
-    pub pulled_paths: Vec<Vec<u8>>,
     /// The submodules in which git's index differs from the manifest, or from another parent of a merge by git.
     pub submodule_changes: Vec<GitSubmoduleChange>,
     /// Lists the untracked and ignored files in git's stashes.

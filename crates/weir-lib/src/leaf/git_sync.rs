@@ -20,8 +20,9 @@ use weir_worktree::{
 };
 
 use super::Session;
-use super::git_update::{build_position, convert_git_error, read_ref_version};
-use super::omitted_submodules::add_omitted_changes;
+use super::git_update::{
+    build_position, convert_git_error, read_ref_version, require_submodule_aliases,
+};
 use super::store_links::protect_unpushed_commits;
 use crate::operations::DEFAULT_BRANCH;
 use crate::operations::branch::check_branch_choice;
@@ -224,9 +225,7 @@ fn build_git_state<'a>(
         ..GitState::default()
     };
     if matches!(access, TreeAccess::Write | TreeAccess::Preview) {
-        state.pulled_paths = directory
-            .list_pulled_paths(session.tree_root)
-            .map_err(|error| convert_git_error(error, session.tree_root))?;
+        require_submodule_aliases(directory, tree_context.history)?;
         let stale_paths = directory.list_stale_paths(session.tree_root);
         state.stale_paths =
             stale_paths.map_err(|error| convert_git_error(error, session.tree_root))?;
@@ -264,13 +263,6 @@ fn build_git_state<'a>(
             new_commit: change.new_commit.clone(),
             is_committed: change.is_committed,
         });
-    }
-    if matches!(access, TreeAccess::Write | TreeAccess::Preview) {
-        add_omitted_changes(
-            tree_context.history,
-            &index.copied_ids,
-            &mut state.submodule_changes,
-        )?;
     }
     for (path, conflict) in &index.conflicts {
         let kind = if conflict.is_deletion {

@@ -6,8 +6,9 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
-use weir_format::{Id, Kind, Ledger};
+use weir_format::{Id, Kind, Ledger, escape_path};
 use weir_gitdir::{GitDirectory, Position, RefVersion, Target};
+use weir_history::{History, SHA256_ID_LENGTH, find_submodules};
 use weir_node::Connectivity;
 use weir_protocol::Tag;
 use weir_sync::{Request, Response};
@@ -225,6 +226,32 @@ fn wait_for_next_clock_tick() -> SystemTime {
     }
 }
 
+/// Fails if git has moved `HEAD` in a `.git` of 0.4.0 that omits a submodule, since git then drops its changes. The
+/// update after this command migrates that `.git`.
+pub(super) fn require_submodule_aliases(
+    directory: &GitDirectory,
+    history: &History,
+) -> ApiResult<()> {
+    let position = directory
+        .get_position()
+        .filter(|_| directory.has_moved_without_aliases());
+    for &id in position.iter().flat_map(|position| &position.parents) {
+        let submodules = find_submodules(history.read_manifest(id)?.header()).unwrap_or_default();
+        if let Some((path, _)) = submodules
+            .iter()
+            .find(|(_, id)| id.len() == SHA256_ID_LENGTH)
+        {
+            let message = format!(
+                "git has moved HEAD in a .git of weir 0.4.0, and has ignored any change of the SHA-256 submodule {}",
+                escape_path(path)
+            );
+            return Err(ApiError::new(ErrorCode::InvalidState, message)
+                .with_hint("run `weir status`, and then undo and repeat the git command"));
+        }
+    }
+    Ok(())
+}
+
 pub(crate) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> ApiError {
     let context = format!("cannot update {}", tree_root.join(".git").display());
     match error {
@@ -233,8 +260,11 @@ pub(crate) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> 
             error.to_string(),
         )
         .with_hint(
-            "return with `git checkout -`, or discard the files with `weir checkout HEAD --force`",
+            "return with `git checkout -`, or discard the files with `weir checkout HEAD --force`. After `git pull`, \
+             run `git reset --hard ORIG_HEAD`, `weir pull` and `weir merge BRANCH`",
         ),
+        weir_gitdir::Error::ForeignCommit(_) => ApiError::new(ErrorCode::InvalidState, error.to_string())
+            .with_hint("undo the pull with `git reset --hard ORIG_HEAD`, and run `weir pull` and `weir merge BRANCH`"),
         weir_gitdir::Error::UnreadableIndex(_) => {
             ApiError::new(ErrorCode::InvalidState, error.to_string()).with_hint(
                 "if git cannot read it either, delete .git/index; weir then writes a new one",

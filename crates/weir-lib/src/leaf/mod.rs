@@ -7,7 +7,6 @@ mod git_head;
 mod git_sync;
 mod git_update;
 mod link_location;
-mod omitted_submodules;
 mod session;
 mod sink;
 mod store_links;

@@ -54,20 +54,6 @@ pub(crate) fn check_git_state(
     if !stale_paths.is_empty() {
         return Err(Error::StaleAfterGitReset(stale_paths));
     }
-    let mut pulled_paths = Vec::new();
-    for path in git
-        .pulled_paths
-        .iter()
-        .filter(|path| !allowed.contains(path))
-    {
-        let found = hash_path(&mut tree.disk.create_cursor(), path, Timestamp::MIN)?;
-        if found.map(|(file, _)| file) != tree.cache.index().get_file(path) {
-            pulled_paths.push(path.clone());
-        }
-    }
-    if !pulled_paths.is_empty() {
-        return Err(Error::PulledByGit(pulled_paths));
-    }
     let removed_paths = git.removed_paths.iter().copied();
     let removed_paths = removed_paths.filter(|path| !allowed.contains(path));
     let files = list_ignored_files(tree, context, removed_paths, RuleSource::Git)?;

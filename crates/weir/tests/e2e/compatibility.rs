@@ -44,7 +44,7 @@ fn replace_credentials(config: &mut Table, generated: &Table) {
 }
 
 /// Returns a stopped cluster whose directory and leaves are those of `version`, with new credentials and ports.
-fn unpack_release(version: &str, leaf_names: &[&str]) -> Cluster {
+pub(crate) fn unpack_release(version: &str, leaf_names: &[&str]) -> Cluster {
     let cluster = Cluster::start(HUB_NAMES.len());
     cluster.stop();
     let (root, generated) = (cluster.get_root(), cluster.get_root().join("generated"));

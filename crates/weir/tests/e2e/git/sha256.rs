@@ -118,102 +118,10 @@ fn imported_rebase_keeps_its_upgrade() {
     assert_eq!(read_main_submodule(&cluster, &importer), 2);
 }
 
-/// Makes the agent's `.git` omit SHA-256 submodules, as one of 0.4.0 does. The agent must have no daemon.
-fn disable_aliases(agent: &Agent) {
-    let path = agent.directory.join(".git/weir/record.json");
-    let mut record: serde_json::Value =
-        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    for name in ["aliased_submodule_ids", "commits", "position"] {
-        record.as_object_mut().unwrap().remove(name);
-    }
-    std::fs::write(path, record.to_string()).unwrap();
-}
-
-/// Returns an agent on `task`, which upgrades `lib`, in a `.git` without aliases. Its git branch `newest` is a newer `main`.
-fn start_upgrade_without_aliases() -> (Cluster, Agent) {
-    let (cluster, importer) = import_repository();
-    let agent = cluster.clone_agent("rebaser", &["--no-daemon"]);
-    disable_aliases(&agent);
-    import_upgrade(&cluster, &importer, "task");
-    land_task(&agent, "other", &["other"]);
-    agent.run_json(&["pull"]);
-    agent.run_git("branch newest");
-    agent.run_json(&["checkout", "task"]);
-    assert_eq!(agent.run_git("ls-tree HEAD lib"), "");
-    (cluster, agent)
-}
-
-#[test]
-fn task_rebased_in_a_git_directory_without_aliases_keeps_its_upgrade() {
-    for commands in [
-        &["rebase newest"][..],
-        &["switch -c picked newest", "cherry-pick task"],
-    ] {
-        let (cluster, agent) = start_upgrade_without_aliases();
-        for command in commands {
-            agent.run_git(command);
-        }
-        agent
-            .try_json(&["commit", "-m", "Rebased"])
-            .expect_error(1, "invalid_state");
-        agent.run_json(&["commit", "-m", "Rebased", "--allow", "lib"]);
-        agent.run_json(&["land"]);
-        assert_eq!(read_main_submodule(&cluster, &agent), 2);
-    }
-}
-
-#[test]
-fn hint_drops_the_upgrade_of_a_task_rebased_without_aliases() {
-    let (cluster, agent) = start_upgrade_without_aliases();
-    agent.run_git("rebase newest");
-    let outcome = agent.try_json(&["commit", "-m", "Rebased"]);
-    let hint = get_string(&outcome.parse_json()["error"], "hint");
-    let (_, command) = hint.split_once("`git ").unwrap();
-    agent.run_git(&command.replace("PATH`", "lib"));
-    for path in ["first", "second"] {
-        agent.write_file(path, "");
-        agent.commit_and_push(path);
-    }
-    agent.run_json(&["land"]);
-    assert_eq!(read_main_submodule(&cluster, &agent), 1);
-}
-
-#[test]
-fn forced_checkout_discards_the_upgrade_of_a_task_rebased_without_aliases() {
-    let (cluster, agent) = start_upgrade_without_aliases();
-    agent.run_git("rebase newest");
-    agent.run_json(&["status"]);
-    agent.run_json(&["checkout", "main", "--force"]);
-    agent.write_file("file", "");
-    agent.commit_and_push("Add a file");
-    assert_eq!(read_main_submodule(&cluster, &agent), 1);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a squash drops a submodule's upgrade in a .git of 0.4.0")]
-fn task_squashed_in_a_git_directory_without_aliases_keeps_its_upgrade() {
-    let (cluster, agent) = start_upgrade_without_aliases();
-    agent.run_git("switch -c squashed newest");
-    agent.run_git("merge --squash task");
-    if agent.try_json(&["commit", "-m", "Squashed"]).exit_status != Some(0) {
-        agent.run_json(&["commit", "-m", "Squashed", "--allow", "lib"]);
-    }
-    agent.run_json(&["land"]);
-    assert_eq!(
-        read_main_submodule(&cluster, &agent),
-        2,
-        "known issue: a squash drops a submodule's upgrade in a .git of 0.4.0"
-    );
-}
-
 /// Returns an agent on `task`, whose git branch `newest` is a `main` that has upgraded `lib` since the task started.
-/// Unless `has_aliases`, its `.git` lacks the submodule, as one of 0.4.0 does.
-fn start_task_before_upgrade(has_aliases: bool) -> (Cluster, Agent) {
+fn start_task_before_upgrade() -> (Cluster, Agent) {
     let (cluster, importer) = import_repository();
     let agent = cluster.clone_agent("merger", &["--no-daemon"]);
-    if !has_aliases {
-        disable_aliases(&agent);
-    }
     start_task(&agent, "task");
     agent.write_file("work", "");
     agent.commit_and_push("Work");
@@ -222,18 +130,13 @@ fn start_task_before_upgrade(has_aliases: bool) -> (Cluster, Agent) {
     agent.run_json(&["checkout", "main"]);
     agent.run_git("branch newest");
     agent.run_json(&["checkout", "task"]);
-    assert!(has_aliases || agent.run_git("ls-tree newest lib").is_empty());
     (cluster, agent)
 }
 
 #[test]
 fn imported_private_merge_has_the_submodule_that_git_chose() {
-    for (has_aliases, options, expected) in [
-        (true, "--no-ff", 2),
-        (false, "--no-ff", 2),
-        (true, "--strategy=ours", 1),
-    ] {
-        let (cluster, agent) = start_task_before_upgrade(has_aliases);
+    for (options, expected) in [("--no-ff", 2), ("--strategy=ours", 1)] {
+        let (cluster, agent) = start_task_before_upgrade();
         agent.write_file("private", "");
         agent.run_git("add private");
         agent.run_git("commit -m Private");
@@ -248,7 +151,7 @@ fn imported_private_merge_has_the_submodule_that_git_chose() {
 
 #[test]
 fn git_merge_takes_an_upgrade() {
-    let (cluster, agent) = start_task_before_upgrade(true);
+    let (cluster, agent) = start_task_before_upgrade();
     agent.run_git("merge --no-edit newest");
     agent.run_git("add --all");
     agent.run_json(&["commit", "-m", "Merge"]);
@@ -258,7 +161,7 @@ fn git_merge_takes_an_upgrade() {
 
 #[test]
 fn git_merge_leaves_an_upgrade_out() {
-    let (cluster, agent) = start_task_before_upgrade(true);
+    let (cluster, agent) = start_task_before_upgrade();
     agent.run_git("merge --no-edit --strategy=ours newest");
     agent
         .try_json(&["commit", "-m", "Merge"])

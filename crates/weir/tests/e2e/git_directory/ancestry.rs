@@ -8,7 +8,6 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use super::cache::remove_record_version;
-use super::gaps::remove_gap_commits;
 use super::{GitUser, land_task, read_from_main, start_project, start_task};
 use crate::http::{Api, build_manifest};
 use crate::support::{Agent, Cluster, get_string};
@@ -126,15 +125,15 @@ fn git_and_weir_find_the_same_merge_bases_in_any_order_of_checkouts() {
 }
 
 #[test]
-fn revert_of_a_landing_in_git_undoes_no_other_landing() {
+fn revert_of_a_gap_commit_in_git_undoes_no_other_landing() {
     let (cluster, alice) = start_project();
     land_task(&alice, "first", &["library.txt"]);
     alice.run_json(&["tag", "v1"]);
     land_task(&alice, "second", &["other.txt"]);
     land_task(&alice, "third", &["library.txt"]);
+    land_task(&alice, "last", &["last.txt"]);
     let bob = cluster.clone_agent("bob", &[]);
-    remove_gap_commits(&bob);
-    bob.run_git("revert --no-edit HEAD");
+    bob.run_git("revert --no-edit HEAD~1");
     for message in ["Kept", "Amended"] {
         let error = bob
             .try_json(&["commit", "-m", message])
@@ -147,22 +146,27 @@ fn revert_of_a_landing_in_git_undoes_no_other_landing() {
     }
 }
 
-/// Returns alice and bob. In bob's `.git`, the fork point of his task seems to add `other.txt` and to change
+/// Returns alice and bob. In bob's `.git`, the gap commit `main~1` seems to add `other.txt` and to change
 /// `library.txt`. The task has changed `source/main.txt`.
-pub(crate) fn start_task_at_abridged_commit() -> (Cluster, Agent, Agent) {
-    let (cluster, alice, bob) = start_task_after_omitted_landing();
-    remove_gap_commits(&bob);
-    (cluster, alice, bob)
+fn start_task_at_abridged_commit() -> (Cluster, Agent, Agent) {
+    start_task_after_landings(&[("third", "library.txt"), ("last", "last.txt")])
 }
 
 /// Returns alice, and bob, whose `.git` has the landings before and after the one that added `other.txt`.
 pub(super) fn start_task_after_omitted_landing() -> (Cluster, Agent, Agent) {
+    start_task_after_landings(&[("third", "library.txt")])
+}
+
+/// `landings` has the branch and the path of each landing after that of `other.txt`.
+fn start_task_after_landings(landings: &[(&str, &str)]) -> (Cluster, Agent, Agent) {
     let (cluster, alice) = start_project();
     land_task(&alice, "first", &["library.txt"]);
     let bob = cluster.clone_agent("bob", &[]);
     bob.run_git("status");
     land_task(&alice, "second", &["other.txt"]);
-    land_task(&alice, "third", &["library.txt"]);
+    for (branch, path) in landings {
+        land_task(&alice, branch, &[path]);
+    }
     start_task(&bob, "task");
     bob.write_file("source/main.txt", "task\n");
     bob.commit_and_push("Task");
@@ -202,8 +206,7 @@ fn git_revert_with_its_own_message_is_refused_after_a_git_merge() {
     bob.run_json(&["checkout", "main"]);
     bob.run_git("branch newest");
     bob.run_json(&["checkout", "task"]);
-    let fork_point = bob.run_git("rev-parse HEAD~1");
-    bob.run_git(&format!("revert --no-commit {fork_point}"));
+    bob.run_git("revert --no-commit HEAD~2");
     bob.run_git("commit -m Undo");
     bob.run_git("merge --no-edit newest");
     let error = bob.try_json(&["commit"]).expect_error(1, "invalid_state");
@@ -225,13 +228,13 @@ fn git_revert_in_a_merge_commit_or_in_the_index_of_a_merge_is_refused() {
         alice.commit_and_push("Side");
         land_task(&alice, "second", &["other.txt"]);
         land_task(&alice, "third", &["library.txt"]);
+        land_task(&alice, "last", &["last.txt"]);
         bob.run_json(&["pull"]);
         bob.run_json(&["checkout", "side"]);
         let side_id = bob.run_git("rev-parse HEAD");
         bob.run_json(&["checkout", "main"]);
-        remove_gap_commits(&bob);
         bob.run_git(&format!("merge --no-edit {side_id}"));
-        bob.run_git("revert --no-commit HEAD~1");
+        bob.run_git("revert --no-commit HEAD~2");
         bob.run_git(command);
         let error = bob
             .try_json(&["commit", "-m", "Undo"])
@@ -253,13 +256,13 @@ fn git_revert_of_a_merged_landing_is_refused() {
         let (_cluster, alice, bob) = start_task_at_abridged_commit();
         land_task(&alice, "fourth", &["kept.txt"]);
         land_task(&alice, "fifth", &["mistake.txt"]);
+        land_task(&alice, "sixth", &["last.txt"]);
         bob.run_json(&["pull"]);
         bob.run_json(&["checkout", "main"]);
         bob.run_git("branch newest");
         bob.run_json(&["checkout", "task"]);
-        remove_gap_commits(&bob);
         bob.run_git("merge --no-edit newest");
-        bob.run_git("revert --no-commit newest");
+        bob.run_git("revert --no-commit newest~1");
         bob.run_git(command);
         let error = bob
             .try_json(&["commit", "-m", "Undo"])
@@ -281,8 +284,8 @@ fn pending_revert_that_undoes_an_abridged_commit_is_not_taken_for_a_git_revert()
         land_task(&alice, "second", &["library.txt", "other.txt"]);
         let landing_id = get_string(&alice.run_json(&["status"]), "id");
         land_task(&alice, "third", &["library.txt"]);
+        land_task(&alice, "last", &["last.txt"]);
         start_task(&bob, "task");
-        remove_gap_commits(&bob);
         bob.try_json(&["revert", &landing_id])
             .expect_error(3, "merge_conflict");
         bob.write_file("library.txt", "resolved\n");
@@ -307,19 +310,19 @@ fn first_parent_of_a_landing_is_on_main_and_not_the_task() {
     land_task(&alice, "other", &["other.txt"]);
     bob.run_json(&["land"]);
     assert_eq!(bob.run_git("diff --name-only HEAD^1"), "task.txt");
-    remove_gap_commits(&bob);
-    assert_eq!(bob.run_git("rev-parse HEAD^1"), fork_point);
+    assert_eq!(bob.run_git("rev-parse HEAD~2"), fork_point);
     assert_eq!(bob.run_git("log -1 --format=%s HEAD^2"), "Task");
-    for mainline in [1, 2] {
-        bob.run_git(&format!("revert --no-edit -m {mainline} HEAD"));
-        bob.try_json(&["commit", "-m", "Revert"])
-            .expect_error(1, "invalid_state");
-        bob.run_git("reset --hard HEAD~1");
-    }
+    bob.run_git("revert --no-edit -m 2 HEAD");
+    bob.try_json(&["commit", "-m", "Revert"])
+        .expect_error(1, "invalid_state");
+    bob.run_git("reset --hard HEAD~1");
+    bob.run_git("revert --no-edit -m 1 HEAD");
+    assert_eq!(super::list_changed_paths(&bob), ["task.txt"]);
+    bob.run_json(&["commit", "-m", "Revert"]);
 }
 
 #[test]
-fn rebase_onto_a_shallow_imported_commit_brings_no_deleted_file_back() {
+fn rebase_onto_an_imported_commit_brings_no_deleted_file_back() {
     let cluster = Cluster::start(2);
     let project = Agent::new(cluster.get_root().join("project"), "project");
     project.write_file("kept.txt", "");
@@ -344,15 +347,9 @@ fn rebase_onto_a_shallow_imported_commit_brings_no_deleted_file_back() {
     let bob = cluster.clone_agent("bob", &[]);
     bob.run_git("branch newest");
     bob.run_json(&["checkout", "task"]);
-    assert!(bob.try_git("merge newest").stderr.contains("unrelated"));
     bob.run_git("rebase newest");
-    let error = bob
-        .try_json(&["commit", "-m", "Rebased"])
-        .expect_error(1, "invalid_state");
-    assert!(
-        get_string(&error, "message").ends_with("to obsolete.txt"),
-        "{error}"
-    );
+    assert_eq!(bob.run_git("diff --name-only newest"), "task.txt");
+    bob.run_json(&["commit", "--dry-run"]);
 
     // After a merge in weir, `main` is a commit that has the task's fork point as a parent.
     bob.run_json(&["checkout", "task", "--force"]);
@@ -434,7 +431,7 @@ fn staged_edits_that_undo_only_some_of_an_abridged_commit_are_committed() {
 
     let carol = cluster.clone_agent("carol", &[]);
     fs::create_dir(carol.directory.join("package")).unwrap();
-    carol.run_git("mv .gitignore library.txt other.txt source package");
+    carol.run_git("mv .gitignore library.txt last.txt other.txt source package");
     carol.commit_and_push("Move all files");
 }
 
@@ -446,7 +443,7 @@ fn rest_of_a_committed_git_revert_is_refused_after_a_file_is_put_back() {
         "reset HEAD~1",
     ] {
         let (_cluster, _alice, bob) = start_task_at_abridged_commit();
-        bob.run_git("revert --no-commit main");
+        bob.run_git("revert --no-commit main~1");
         bob.run_git("commit -m Undo");
         bob.run_git("checkout main -- library.txt");
         bob.run_git(command);
@@ -468,7 +465,7 @@ fn git_revert_in_the_commit_that_ends_a_cherry_pick_is_refused() {
         .expect_error(3, "merge_conflict");
     bob.write_file("source/main.txt", "resolved\n");
     bob.run_git("commit --all -m Resolved");
-    bob.run_git("revert --no-commit main");
+    bob.run_git("revert --no-commit main~1");
     bob.run_git("commit --amend -m Resolved");
     assert_commit_is_refused(&bob, "other.txt");
 }
@@ -478,11 +475,12 @@ fn git_revert_of_the_third_parent_of_a_merge_is_refused() {
     let (_cluster, alice, bob) = start_task_at_abridged_commit();
     start_task(&bob, "side");
     land_task(&alice, "fourth", &["kept.txt"]);
+    land_task(&alice, "fifth", &["second-kept.txt"]);
     // weir sorts the merged parents by id, and the landing must be the last.
     for index in 0.. {
         let name = format!("attempt-{index}");
         bob.write_file("side.txt", &name);
-        land_task(&alice, &name, &["mistake.txt"]);
+        land_task(&alice, &name, &[&name]);
         if bob.commit_and_push(&name) < get_string(&alice.run_json(&["status"]), "id") {
             break;
         }
@@ -492,9 +490,8 @@ fn git_revert_of_the_third_parent_of_a_merge_is_refused() {
     bob.run_json(&["checkout", "main"]);
     bob.run_git("branch newest");
     bob.run_json(&["checkout", "task"]);
-    remove_gap_commits(&bob);
     bob.run_git("merge --no-edit second-parent newest");
-    bob.run_git("revert --no-commit newest");
+    bob.run_git("revert --no-commit newest~1");
     bob.run_git("commit --amend -m Undo");
     assert_commit_is_refused(&bob, "kept.txt");
 }
@@ -810,8 +807,6 @@ fn starting_daemon_verifies_the_parents_that_an_offline_command_could_not() {
     bob.run_json(&["status"]);
     bob.run_json(&["daemon", "start"]);
     bob.run_git("merge-base --is-ancestor private~1 main");
-    let record = bob.read_file(".git/weir/record.json");
-    assert!(!record.contains("has_unverified_parents") && !record.contains("assumed_parents"));
 }
 
 #[test]

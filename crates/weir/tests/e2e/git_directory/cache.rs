@@ -25,10 +25,14 @@ fn trees_of_a_leaf_share_a_pack_and_deleted_packs_are_rebuilt() {
     alice.run_json(&["worktree", "add", "../bob"]);
     let bob = Agent::new(cluster.get_root().join("bob"), "bob");
     assert_eq!(
-        alice.run_git("rev-parse HEAD"),
-        bob.run_git("rev-parse HEAD")
+        alice.run_git("rev-parse HEAD^{tree}"),
+        bob.run_git("rev-parse HEAD^{tree}")
     );
-    assert_eq!(list_pack_inodes(&alice), list_pack_inodes(&bob));
+    // The second tree has a pack of its own only for its commit.
+    let mut inodes = list_pack_inodes(&bob);
+    assert_eq!(inodes.len(), 2);
+    inodes.retain(|inode| list_pack_inodes(&alice).contains(inode));
+    assert_eq!(inodes, list_pack_inodes(&alice));
 
     alice.run_json(&["daemon", "stop"]);
     for path in [".git/objects/pack", ".weir/git-packs"] {

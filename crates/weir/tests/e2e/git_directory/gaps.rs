@@ -1,26 +1,7 @@
 //! The commit that stands for the omitted history before a landing.
 
-use serde_json::Value;
-
 use super::ancestry::start_task_after_omitted_landing;
 use super::{GitUser, land_task, list_changed_paths, read_from_main, start_task};
-use crate::support::Agent;
-
-/// Leaves `.git` as if the leaf had not been able to fetch the parents of its landings.
-pub(super) fn remove_gap_commits(agent: &Agent) {
-    agent.run_git("status");
-    let path = ".git/weir/record.json";
-    let mut record: Value = serde_json::from_str(&agent.read_file(path)).unwrap();
-    for commit in record["commits"].as_array_mut().unwrap() {
-        if commit.get("gap_child_id").is_some() {
-            commit["gap_child_id"] = commit["manifest_id"].clone();
-        }
-    }
-    record["lacks_history"] = true.into();
-    agent.write_file(path, record.to_string());
-    agent.run_json(&["pull"]);
-    assert!(!agent.run_git("log --all").contains("omits"));
-}
 
 #[test]
 fn rest_of_an_uncommitted_git_revert_undoes_no_other_landing() {

@@ -1,6 +1,6 @@
 //! The `.git` of a working tree, as stock git sees and changes it.
 
-pub(crate) mod ancestry;
+mod ancestry;
 mod cache;
 mod configuration;
 mod conflicts;
@@ -12,9 +12,12 @@ mod heads;
 mod hooks;
 mod ignore_rules;
 mod index;
+mod isolation;
 mod large_histories;
 mod lfs;
+mod migration;
 mod model;
+mod omitted_history;
 mod other_repositories;
 mod reads;
 mod settings;
@@ -112,7 +115,7 @@ fn start_scoped_leaf_with_task(should_land: bool) -> (Cluster, Agent, String) {
     land_task(&alice, "between", &["library.txt"]);
     alice.run_json(&["checkout", &id]);
     let landing_id = should_land.then(|| get_string(&alice.run_json(&["land"]), "id"));
-    // A clone has the tip's chain of baselines, until a random draw collapses that.
+    // A clone has the chains of baselines of the tip and its parent, until a random draw collapses those.
     let paths = Vec::from_iter((0..50).map(|index| format!("many/{index}")));
     let mut clones = (0..200).map(|round| {
         let name = format!("after-{round}");
@@ -125,7 +128,7 @@ fn start_scoped_leaf_with_task(should_land: bool) -> (Cluster, Agent, String) {
     });
     let list_ids =
         |agent: &Agent| collect_field(&agent.run_json(&["log", "--all"])["manifests"], "id");
-    let bob = clones.find(|agent| list_ids(agent).len() == 1).unwrap();
+    let bob = clones.find(|agent| list_ids(agent).len() == 2).unwrap();
     for id in [&base_id, &id] {
         bob.run_json(&["wait", id]);
     }

@@ -164,7 +164,7 @@ fn git_directory_that_weir_did_not_make_is_never_changed() {
 }
 
 #[test]
-fn task_on_imported_history_has_the_ids_of_an_export() {
+fn task_on_imported_history_has_the_trees_of_an_export_and_other_commit_ids() {
     let cluster = Cluster::start(2);
     let project = Agent::new(cluster.get_root().join("project"), "project");
     project.write_file("file", "old");
@@ -187,10 +187,12 @@ fn task_on_imported_history_has_the_ids_of_an_export() {
     alice.commit_and_push("Third");
     alice.run_json(&["git", "export", "../project"]);
     assert_eq!(
-        alice.run_git("rev-parse main task"),
-        project.run_git("rev-parse main task")
+        alice.run_git("rev-parse main^{tree} task^{tree}"),
+        project.run_git("rev-parse main^{tree} task^{tree}")
     );
-    assert_eq!(alice.run_git("log --format=%s"), "Third Second");
+    let exported_ids = project.run_git("rev-list --all");
+    assert!((alice.run_git("rev-list --all").split(' ')).all(|id| !exported_ids.contains(id)));
+    assert_eq!(alice.run_git("log --format=%s"), "Third Second First");
     assert_eq!(alice.run_git("status --short"), "");
     alice.run_git("fsck --strict");
     alice.run_git("reset --hard");

@@ -1,25 +1,7 @@
 //! A tree's `.git`.
 
-use crate::git_directory::ancestry::start_task_at_abridged_commit;
 use crate::git_directory::{GitUser, land_task, start_project, start_task};
-use crate::support::{Cluster, CommandExt, run_git};
-
-#[test]
-#[should_panic(expected = "known issue: a commit with an LFS file has another id in a tree's .git")]
-fn a_commit_with_an_lfs_file_has_its_export_id_in_the_git_directory_of_a_tree() {
-    let cluster = Cluster::start(2);
-    let agent = cluster.clone_agent("agent", &[]);
-    agent.write_file(".gitattributes", "*.bin filter=lfs\n");
-    agent.write_file("model.bin", "content");
-    agent.commit_and_push("Add a model");
-    agent.run_json(&["git", "export", "../exported"]);
-    let read_id = |name: &str| run_git(&cluster.get_root().join(name), &["rev-parse", "main"], b"");
-    assert_eq!(
-        read_id("agent"),
-        read_id("exported"),
-        "known issue: a commit with an LFS file has another id in a tree's .git"
-    );
-}
+use crate::support::{Cluster, CommandExt};
 
 #[test]
 #[should_panic(expected = "known issue: tar cannot read a .git in which git has never run")]
@@ -86,23 +68,6 @@ fn git_adds_all_files_under_an_allowlist() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: the rest of an uncommitted git revert undoes another landing"
-)]
-fn rest_of_an_uncommitted_git_revert_is_refused_after_a_file_is_put_back() {
-    let (_cluster, _alice, bob) = start_task_at_abridged_commit();
-    bob.run_git("revert --no-commit main");
-    bob.run_git("checkout main -- library.txt");
-    bob.run_git("commit --allow-empty -m Undo");
-    bob.try_json(&["commit", "-m", "Undo"]);
-    assert_eq!(
-        bob.run(&["cat", "HEAD", "other.txt"]).exit_status,
-        Some(0),
-        "known issue: the rest of an uncommitted git revert undoes another landing"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: an edit after a mixed reset replaces landed lines")]
 fn staged_rewrite_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
     let (_cluster, alice) = start_project();
@@ -120,18 +85,5 @@ fn staged_rewrite_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
         alice.try_json(&["commit", "-m", "Squashed"]).exit_status,
         Some(0),
         "known issue: an edit after a mixed reset replaces landed lines"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: git cherry-pick takes several landings")]
-fn git_cherry_pick_of_a_landing_without_its_parent_takes_no_other_landing() {
-    let (_cluster, _alice, bob) = start_task_at_abridged_commit();
-    bob.run_git("checkout --detach main~1");
-    assert!(!bob.directory.join("other.txt").exists());
-    bob.run_git("cherry-pick main");
-    assert!(
-        !bob.directory.join("other.txt").exists(),
-        "known issue: git cherry-pick takes several landings"
     );
 }

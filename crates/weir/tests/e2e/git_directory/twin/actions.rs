@@ -49,7 +49,7 @@ const WEIGHTED_ACTIONS: &[(Action, u32)] = &[
     (Action::LandDeletion, 6),
     (Action::LandEdit, 5),
     (Action::StartTask, 7),
-    (Action::SwitchTask, 0),
+    (Action::SwitchTask, 4),
     (Action::KeepBranch, 10),
     (Action::CommitPrivately, 6),
     (Action::EditPrivately, 5),
@@ -71,6 +71,8 @@ const GIT_COMMANDS: &[&str] = &[
     "checkout -b NEW KEPT",
     "merge KEPT",
     "merge KEPT",
+    "checkout --detach KEPT",
+    "checkout HEAD~1",
     "merge main",
     "merge --squash KEPT",
     "rebase KEPT",
@@ -89,6 +91,12 @@ const GIT_COMMANDS: &[&str] = &[
     "checkout HEAD~1 -- .",
     "checkout BASE -- .",
     "commit --no-verify --amend -m Amended",
+    "pull --no-rebase EXPORT main",
+    "pull --rebase EXPORT main",
+    "pull --no-rebase --squash EXPORT main",
+    "pull --no-rebase SIBLING main",
+    "pull --rebase SIBLING main",
+    "pull --no-rebase --squash SIBLING main",
 ];
 /// A rebase onto an older commit is absent: without a hub it replays no landing, where git replays them all.
 const OFFLINE_GIT_COMMANDS: &[&[&str]] = &[

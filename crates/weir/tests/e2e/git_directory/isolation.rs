@@ -1,0 +1,108 @@
+//! A tree's `.git` shares no commit with another repository, so git cannot bring landings past weir.
+
+use std::process::Command;
+
+use super::{GitUser, land_task, start_project, start_task};
+use crate::support::{Agent, Cluster, CommandExt, get_string};
+
+/// Returns alice, who has landed and exported `faulty.txt`, and bob, whose task lacks it.
+fn land_beside_task() -> (Cluster, Agent, Agent) {
+    let (cluster, alice) = start_project();
+    alice.run_git("branch root");
+    let bob = cluster.clone_agent("bob", &[]);
+    start_task(&bob, "task");
+    land_task(&alice, "feature", &["faulty.txt"]);
+    alice.run_json(&["git", "export", "../export"]);
+    (cluster, alice, bob)
+}
+
+#[test]
+fn git_refuses_to_merge_the_landings_of_an_export_or_another_tree() {
+    let (_cluster, _alice, bob) = land_beside_task();
+    for source in ["../export", "../alice"] {
+        for option in ["--no-ff", "--squash"] {
+            let outcome = bob.try_git(&format!("pull --no-rebase {option} {source} main"));
+            assert!(outcome.stderr.contains("unrelated"), "{outcome:?}");
+        }
+    }
+    assert!(!bob.directory.join("faulty.txt").exists());
+}
+
+#[test]
+fn rebase_onto_an_export_or_another_tree_is_refused_until_it_is_undone() {
+    let (_cluster, _alice, bob) = land_beside_task();
+    for source in ["../export", "../alice"] {
+        bob.run_git(&format!("pull --rebase {source} main"));
+        let outcome = bob.try_json(&["commit", "-m", "Task"]);
+        let hint = get_string(&outcome.expect_error(1, "invalid_state"), "hint");
+        assert!(hint.contains("`git reset --hard ORIG_HEAD`"), "{hint}");
+        bob.run_git("reset --hard ORIG_HEAD");
+        bob.write_file("task.txt", source);
+        assert_eq!(
+            bob.run_json(&["commit", "-m", "Task"])["changed_file_count"],
+            1
+        );
+    }
+}
+
+#[test]
+fn merge_of_a_landing_from_a_copy_of_the_git_directory_is_refused() {
+    let (cluster, _alice, bob) = land_beside_task();
+    bob.run_git("branch root");
+    let carol = cluster.clone_agent("carol", &["--no-git", "--no-daemon"]);
+    let mut copy = Command::new("cp");
+    copy.args(["-a", "../bob/.git", "."])
+        .current_dir(&carol.directory);
+    copy.run().expect_success();
+    carol.run_json(&["checkout", "main", "--force"]);
+    bob.run_git("pull --no-rebase ../carol main");
+    let outcome = bob.try_json(&["commit", "-m", "Task"]);
+    let message = get_string(&outcome.expect_error(1, "invalid_state"), "message");
+    assert!(message.contains("another tree's .git"), "{message}");
+}
+
+#[test]
+fn git_commands_that_need_a_remote_name_the_weir_command() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    for command_line in [
+        "fetch",
+        "fetch --all",
+        "fetch origin",
+        "pull",
+        "pull origin main",
+        "push",
+        "push --set-upstream origin main",
+    ] {
+        let outcome = bob.try_git(command_line);
+        assert_ne!(outcome.exit_status, Some(0), "{outcome:?}");
+        for command in ["`weir pull`", "`weir merge main`", "`weir commit --push`"] {
+            assert!(outcome.stderr.contains(command), "{outcome:?}");
+        }
+    }
+    bob.run_git("init --bare ../own.git");
+    bob.run_git("remote add origin ../own.git");
+    bob.run_git("push origin HEAD:refs/heads/saved");
+    bob.run_git("fetch");
+}
+
+#[test]
+fn commit_with_an_lfs_file_has_the_content_where_an_export_has_a_pointer() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file(".gitattributes", "*.bin filter=lfs\n");
+    agent.write_file("model.bin", "content");
+    let id = agent.commit_and_push("Add a model");
+    agent.run_json(&["git", "export", "../export"]);
+    assert_eq!(agent.run_git("show main:model.bin"), "content");
+    let pointer = agent.run_git("-C ../export show main:model.bin");
+    assert!(pointer.starts_with("version https://git-lfs"), "{pointer}");
+    assert_ne!(
+        agent.run_git("rev-parse main"),
+        agent.run_git("-C ../export rev-parse main")
+    );
+    assert_eq!(
+        agent.run(&["cat", &id, "model.bin"]).expect_success(),
+        "content"
+    );
+}

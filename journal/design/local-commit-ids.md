@@ -1,0 +1,38 @@
+# A tree's `.git` shares no commit id with any other repository
+
+## Problem
+
+A tree's `.git` had the ids of an export as far back as the root or an imported commit. git could therefore merge a pull from a git server, an export or another tree. weir had no record of the
+pulled commits, took them for private ones, and squashed their changes into the task. If one of those landings was reverted later, the task landed it again.
+
+0.5.0 guessed which commits were pulled, from HTTP URLs in `FETCH_HEAD` and the reflog (174 lines). That missed a pull from a path, and a squash that git had committed. It also refused honest edits after a discarded squash, and failed on `--filter=tree:0`.
+
+The twin oracle (`e2e/git_directory/twin`) runs one random sequence in a tree and in plain git with the whole history. On the code of 0.5.0, weir accepted a different result in 6 of its first 48 episodes, each with a pull. In one of them the cause was not the pull: see below.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Recognize more pulls | The state after `pull --squash` and `commit` equals that after an edit. No guess can tell them apart |
+| True ids everywhere, with `shallow` | With two fork points, `git merge` and `git diff main...HEAD` fail, `git rebase` restores a deleted file, and `git revert` of the tip deletes every file. Ids for 10 million old manifests would take an estimated 8 hours |
+| A `git-remote-weir` that fetches | It adds a path and removes none: URLs, paths and `--squash` still work |
+| The header `weir-manifest` on roots and imported commits | Closes servers and exports: 4 accepted differences in 96 episodes of a prototype became 0. But two trees then have the same root, so `git pull --squash ../other main` still lands reverted work. An import into another cluster would also refuse the root as abridged |
+| **A random value of the directory, in a header of each root and abridged commit** | Chosen. git itself refuses every merge as unrelated, squashed or not |
+
+A rebase needs no merge base, so weir refuses its result, which descends from no commit of the record. A copy of `.git` has the same random value. For that, weir refuses a `HEAD` with the header of a manifest
+that the record lacks. An import strips both headers before it compares a commit with the manifests.
+
+## Cost
+
+`git rev-parse HEAD` differs between trees and from every export. A harness must name commits by their weir ids. Packs are still shared, since they are matched by blobs. The handoff does no new work.
+`--allow-unrelated-histories`, and a squash from a copy of the same `.git`, still turn landings into edits, as copying the files would.
+
+## git's own `fetch`, `pull` and `push`
+
+Without a remote, `git fetch` exited 0 and did nothing, and `git push` suggested adding one. A remote named `origin` would break `git remote add origin`, and give tools a false URL. A sole remote of any name is git's
+default, so `.git/config` has the remote `weir`, whose helper is an alias that prints the weir commands. `url.insteadOf` sends the name `origin` there until a remote has it.
+
+## What the oracle leaves out
+
+It skips a git command that applies a gap commit, for which plain git has no counterpart. Without a hub, a scoped leaf's rebase onto an *older* commit replays no landing where git replays them all. That loses nothing,
+since the task then starts before those landings, so outages rebase only onto the tip.
