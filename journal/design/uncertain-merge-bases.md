@@ -22,7 +22,8 @@ In 20,000 histories, with about 334,600 such merges, 0.5.0 was wrong in 53 and g
 | Never replay | 6 | 0 | 20,000 |
 | 8 levels, any repeated change is uncertain, and two versions are always merged like heads | 7 | 0 | 20,000 |
 | The same with 2 levels, and at the last only disagreeing starts are unknown | 7 | 60 | 20,000 |
-| **The same with 3 levels (chosen)** | **7** | **3** | 20,000 |
+| The same with 3 levels | 7 | 3 | 20,000 |
+| **The same, and two versions whose merge conflicts are replayed (chosen)** | **7** | **1** | 20,000 |
 
 An earlier trial that made every change which bases share a conflict left 1 wrong of 25,000, and conflicted in 10%.
 
@@ -33,10 +34,12 @@ An earlier trial that made every change which bases share a conflict left 1 wron
   So the last level asks only for that agreement, and the storm has no conflict.
 - **1,000 and even 6,000 histories were too few.** On 6,000, "never replay" had no error and four starts had one, which looked like the end. On 20,000 they have 6 and 17.
 - We expected the errors among many bases. Nine of the 15 had two, where merging like heads costs a single merge.
+- Merging two versions like heads is not better everywhere. On repetitive text it raised the false conflicts from 3 and 1,209 to 7 and 1,287, in the two sets of 57,600 merges.
+  With the replay as the second try they are 3 and 1,137.
 
 ## Cost
 
-That storm took 8 s with the old rule, and 12 to 19 s with three levels (single runs on a loaded machine, development build). Storms without common changes were within the noise of such runs.
+That storm took 8 s with the old rule, and 12 to 19 s with three levels (single runs on a loaded machine, development build). Without common changes, a merge in the last of 200 rounds of 64 agents took 34 and 35 ms before, and 35 and 36 ms with 8 levels (two topologies, one run each).
 A file with `merge=union` keeps the replay's result at the last level, since a union from an unknown base would repeat lines.
 
 Even "never replay" is wrong at times, as git is: the texts do not say which of two equal changes a revert undid. That part is a limit.
