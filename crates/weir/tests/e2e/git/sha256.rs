@@ -322,6 +322,7 @@ fn check_git_id_of_main_after_import(has_importer_main: bool, branch: &str, has_
         importer.run_json(&["git", "import", "../sha1", "--push"]);
     }
     let expected = export_main("before");
+    assert_eq!(expected.trim().len(), 40, "main began in weir");
     importer.run_json(&["pull"]);
     importer.run_json(&["git", "import", "../source"]);
     importer.run_json(&["push"]);
