@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use gix_index::entry::{Flags, Mode, Stat};
 use gix_index::write::{Extensions, Options};
+use weir_history::{HistoryError, Submodules};
 use weir_os::threads::map_parallel;
 
 use crate::conflicts::add_conflicts;
@@ -18,7 +19,7 @@ use crate::{Error, HASH_KIND, IndexState, Result, Target};
 
 /// Returns the index of the checked-out manifest, and its encoding.
 ///
-/// A pending merge's result is staged, as in git. Otherwise `git clean` and `git restore` would drop the other side's
+/// A pending merge's result is staged with its submodules, as in git. Otherwise `git clean` and `git restore` would drop the other side's
 /// changes, and the merge commit would revert them. The added files and flags of `kept_state` stay.
 pub(crate) fn build_index(
     target: &Target<'_>,
@@ -33,7 +34,26 @@ pub(crate) fn build_index(
     let mut staged_files = target.merged_files.clone();
     staged_files.retain(|(path, _)| !conflicted_paths.contains(path));
     staged_files.extend(conflicted_paths.iter().map(|&path| (path, None)));
+    let merged_submodules = match &target.position.parents[..] {
+        parents @ [ours, other, ..] if ours != other => {
+            match target
+                .history
+                .load_inherited_submodules(parents, Some(*ours))
+            {
+                // The commit fetches that history, and then reports any difference from the index.
+                Err(HistoryError::HistoryMissing { .. }) => None,
+                result => Some(result?),
+            }
+        }
+        _ => None,
+    };
+    if merged_submodules.is_some() {
+        trees.set_submodules(Submodules::new());
+    }
     trees.set_files(&staged_files, objects)?;
+    if let Some(submodules) = merged_submodules {
+        trees.set_submodules(submodules);
+    }
 
     let changed_paths = foldhash::HashSet::from_iter(target.changed_paths.iter().copied());
     let mut staged_paths = foldhash::HashSet::from_iter(staged_files.iter().map(|&(path, _)| path));

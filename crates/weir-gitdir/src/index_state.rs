@@ -1,10 +1,8 @@
 //! What git's index and its unfinished commands mean for the next commit.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::time::SystemTime;
 
@@ -20,7 +18,7 @@ use crate::record::Record;
 use crate::reflog::Reflog;
 use crate::resets::{ResetFile, hash_file, list_reset_files, list_resets};
 use crate::submodules::{
-    Entries, SubmoduleChange, is_merged_by_git, list_merged_submodule_paths, list_submodule_changes,
+    Entries, SubmoduleChange, list_merged_submodule_paths, list_submodule_changes,
 };
 use crate::tree::GitFile;
 use crate::{Error, HASH_KIND, Result};
@@ -74,7 +72,7 @@ pub struct IndexState {
     pub conflicted_paths: BTreeSet<TreePath>,
     /// The git command that has stopped in a sequence of commits, such as `rebase`.
     pub unfinished_command: Option<String>,
-    /// The submodules that differ from those of the manifest, or of another parent of a merge by git. Of a conflict,
+    /// The submodules that differ from those of the manifest, or of another parent of the pending merge. Of a conflict,
     /// this has the side that is merged in.
     pub submodule_changes: BTreeMap<TreePath, SubmoduleChange>,
     pub(crate) reset_files: Vec<ResetFile>,
@@ -187,28 +185,8 @@ impl IndexState {
         let reflog = Reflog::read(files, record)?;
         let resets = list_resets(&reflog, record, &graph, &mut state.unrelated_rebases)?;
         let sides = [&base_files, &staged_files];
-        // git replaces each file that it writes, and records its stat data. `git add` records that too.
-        let is_unwritten = |path: &[u8]| {
-            let full_path = files.path.with_file_name(OsStr::from_bytes(path));
-            let birth_time = full_path.symlink_metadata().and_then(|file| file.created());
-            birth_time.is_ok_and(|time| Some(time) < record.move_time)
-                || index
-                    .entry_by_path(path.into())
-                    .is_some_and(|entry| entry.stat == Default::default())
-        };
-        state.reset_files = list_reset_files(
-            files,
-            record,
-            &graph,
-            (&reflog, &resets),
-            sides,
-            is_unwritten,
-        )?;
-        let merged_paths = if is_merged_by_git(files, record, &reflog, &graph)? {
-            list_merged_submodule_paths(&base_submodules, record, &graph)?
-        } else {
-            BTreeSet::new()
-        };
+        state.reset_files = list_reset_files(files, record, &graph, (&reflog, &resets), sides)?;
+        let merged_paths = list_merged_submodule_paths(&base_submodules, record, &graph)?;
         let sides = [&base_submodules, &staged_submodules];
         state.submodule_changes =
             list_submodule_changes(sides, &merged_paths, &staged_files, record, &graph)?;

@@ -29,7 +29,9 @@ mod refs;
 mod replacements;
 mod resets;
 mod reverts;
+pub mod settings;
 mod shared;
+mod state;
 mod submodules;
 mod tree;
 mod update;
@@ -45,6 +47,7 @@ use weir_protocol::Tag;
 pub use self::directory::{BranchMove, GitDirectory, HeadChange, PrivateChanges};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
+pub use self::state::{GitState, GitSubmoduleChange, HiddenKind, StateUse};
 pub use self::submodules::SubmoduleChange;
 
 /// Most git libraries read no other kind.

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::time::SystemTime;
 
 use gix_hash::ObjectId;
 use serde::{Deserialize, Serialize};
@@ -47,22 +46,11 @@ pub(crate) struct Record {
     pub index: IndexState,
     /// The newest entry in the reflog of `HEAD` when weir last replaced the index.
     pub last_reflog_entry: Option<String>,
-    /// A time of the file system's clock during that update.
-    pub move_time: Option<SystemTime>,
     /// The paths that a pending revert or cherry-pick had changed at that time, or at which it had conflicts.
     pub picked_paths: Option<BTreeSet<TreePath>>,
-    /// Whether git, and not weir, chose the parents of `position`. Only then has the index the submodules of a merge.
+    /// Whether git, and not weir, chose the parents of `position`.
     #[serde(default)]
     pub has_parents_from_git: bool,
-    /// The last merge by weir that git had committed when `position` last followed git.
-    pub committed_merge: Option<CommittedMerge>,
-}
-
-/// A private commit with which git concluded a merge by weir.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct CommittedMerge {
-    pub git_id: ObjectId,
-    pub parents: Vec<Id>,
 }
 
 /// A git commit that stands for a manifest. A manifest has several if its history was cut in different ways.

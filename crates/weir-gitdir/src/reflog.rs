@@ -6,7 +6,7 @@ use bstr::ByteSlice;
 use gix_hash::ObjectId;
 
 use crate::files::Files;
-use crate::record::{CommittedMerge, Record};
+use crate::record::Record;
 
 const REFLOG_FILE: &str = "logs/HEAD";
 
@@ -44,29 +44,9 @@ impl Reflog {
 
     /// Whether git has moved `HEAD` since weir last replaced the index, and first did so without a `MERGE_HEAD`.
     pub(crate) fn has_moved_without_merge(&self) -> bool {
-        self.find_first_move()
-            .is_some_and(|entry| !entry.message.starts_with("commit (merge)"))
-    }
-
-    fn find_first_move(&self) -> Option<&ReflogEntry> {
         let mut entries = self.get_new_entries().iter();
-        entries.find(|entry| entry.old_id != entry.new_id)
-    }
-
-    /// Returns the last merge by weir that git has committed.
-    pub(crate) fn find_committed_merge(&self, record: &Record) -> Option<CommittedMerge> {
-        if !record.has_parents_from_git
-            && let Some(position) = &record.position
-            && position.parents.len() > 1
-            && !self.has_moved_without_merge()
-            && let Some(entry) = self.find_first_move()
-        {
-            return Some(CommittedMerge {
-                git_id: entry.new_id,
-                parents: position.parents.clone(),
-            });
-        }
-        record.committed_merge.clone()
+        let first_move = entries.find(|entry| entry.old_id != entry.new_id);
+        first_move.is_some_and(|entry| !entry.message.starts_with("commit (merge)"))
     }
 }
 

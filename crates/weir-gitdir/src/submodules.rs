@@ -8,10 +8,8 @@ use weir_format::path::{iterate_ancestors, to_prefix};
 use weir_history::{SHA1_ID_LENGTH, convert_submodule_id};
 
 use crate::TreePath;
-use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::record::Record;
-use crate::reflog::Reflog;
 use crate::tree::GitFile;
 
 pub(crate) type Entries = BTreeMap<Vec<u8>, GitFile>;
@@ -25,30 +23,6 @@ pub struct SubmoduleChange {
     pub new_commit: Option<String>,
     /// Whether `HEAD` has the change too.
     pub is_committed: bool,
-}
-
-/// Whether git, and not weir, merged the parents of the position in `record`.
-pub(crate) fn is_merged_by_git(
-    files: &Files,
-    record: &Record,
-    reflog: &Reflog,
-    graph: &CommitGraph<'_>,
-) -> io::Result<bool> {
-    if let Some(merge) = reflog.find_committed_merge(record)
-        && let Some(position) = &record.position
-        && position.parents == merge.parents
-    {
-        let (_, private_ids) = graph.walk_private_commits(record.head.commit.as_slice())?;
-        if private_ids.contains(&merge.git_id) {
-            return Ok(false);
-        }
-    }
-    // git may have aborted weir's merge and then merged the same parents.
-    // Only git writes `MERGE_MODE`, which exists until it commits.
-    let mut entries = reflog.get_new_entries().iter();
-    Ok(record.has_parents_from_git
-        || entries.any(|entry| entry.message.starts_with("merge "))
-        || files.read_file("MERGE_MODE")?.is_some())
 }
 
 /// Returns the paths at which the other parents of the pending merge have other submodules than `base`.

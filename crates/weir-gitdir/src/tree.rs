@@ -9,7 +9,7 @@ use gix_index::entry::Mode;
 use gix_object::Kind;
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};
-use weir_history::{History, SHA1_ID_LENGTH, convert_submodule_id, find_submodules};
+use weir_history::{History, SHA1_ID_LENGTH, Submodules, convert_submodule_id, find_submodules};
 
 use crate::Result;
 use crate::objects::ObjectCache;
@@ -173,9 +173,7 @@ impl<'a> TreeBuilder<'a> {
         id: Id,
         objects: &mut ObjectCache<'_>,
     ) -> Result<ObjectId> {
-        for path in self.submodule_paths.drain(..) {
-            self.root.set_file(&path, None);
-        }
+        self.set_submodules(Submodules::new());
         let tree = self.history.load_tree(id)?;
         let changes = self
             .history
@@ -186,17 +184,22 @@ impl<'a> TreeBuilder<'a> {
             objects,
         )?;
         let submodules = find_submodules(self.history.read_manifest(id)?.header());
-        for (path, commit) in submodules.unwrap_or_default() {
-            let is_replaced = weir_format::path::iterate_ancestors(&path)
-                .chain([&path[..]])
-                .any(|path| tree.find_file(path).is_some())
-                || tree.iterate_directory(&path).next().is_some();
+        self.set_submodules(submodules.unwrap_or_default());
+        Ok(self.root.write_trees(objects)?)
+    }
+
+    /// Replaces all submodules. Files take precedence.
+    pub(crate) fn set_submodules(&mut self, submodules: Submodules) {
+        for path in self.submodule_paths.drain(..) {
+            self.root.set_file(&path, None);
+        }
+        for (path, commit) in submodules {
             let sha1_id = convert_submodule_id(&commit, SHA1_ID_LENGTH);
             if sha1_id != commit {
                 self.aliased_submodule_ids.insert(commit);
             }
             if let Ok(id) = ObjectId::from_hex(sha1_id.as_bytes())
-                && !is_replaced
+                && self.root.is_path_free(&path)
             {
                 self.root.set_file(
                     &path,
@@ -208,7 +211,6 @@ impl<'a> TreeBuilder<'a> {
                 self.submodule_paths.push(path);
             }
         }
-        Ok(self.root.write_trees(objects)?)
     }
 
     /// Sets or removes `files`, and writes their blobs.

@@ -330,7 +330,6 @@ fn reset_command_state(files: &Files, record: &mut Record, target: &Target<'_>) 
         paths.map(|path| TreePath(path.to_vec())).collect()
     });
     record.has_parents_from_git = false;
-    record.move_time = Some(target.scan_time);
     record.last_reflog_entry = read_last_reflog_entry(files)?;
     Ok(())
 }

@@ -5,9 +5,10 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use weir_gitdir::settings::is_linked_git_worktree;
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, unshare_files};
-use weir_worktree::{find_linked_leaf, is_linked_git_worktree};
+use weir_worktree::find_linked_leaf;
 
 use crate::error::PathContext;
 use crate::leaf::restore_deleted_leaf;

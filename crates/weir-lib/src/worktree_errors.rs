@@ -38,8 +38,8 @@ impl From<Error> for ApiError {
             ),
             Error::UncommittedChanges(paths) => create_error(
                 ErrorCode::UncommittedChanges,
-                "keep it with `weir commit -m MESSAGE`, or discard it with `weir restore PATH` \
-                 (delete a new file)",
+                "keep an edit with `weir commit -m MESSAGE`, or discard it with `weir restore PATH`. \
+                 Delete or move a file that is new or ignored",
             )
             .with_detail("paths", escape_paths(&paths)),
             Error::ConcurrentModification(_) => create_error(
@@ -111,6 +111,12 @@ impl From<Error> for ApiError {
                  Or run `weir restore PATH`, or `weir commit --allow PATH` if undoing them is intended",
             )
             .with_detail("paths", escape_paths(&paths)),
+            Error::RequiredFilter(_, paths) => create_error(
+                ErrorCode::InvalidState,
+                "a commit would replicate their unfiltered content permanently. Name the other paths to `weir commit`, or \
+                 replace each file with the output of the filter's `clean` command, and pass `--allow PATH`",
+            )
+            .with_detail("paths", escape_paths(&paths)),
             Error::ModeDiffersFromGit(paths) => create_error(
                 ErrorCode::InvalidState,
                 "give each file git's mode with `chmod`, or commit its own with `weir commit --allow PATH`",
@@ -141,7 +147,8 @@ impl From<Error> for ApiError {
             Error::MaskedDirectory(_) => create_error(ErrorCode::InvalidState, "run the command outside the sandbox, or unmount that directory; if it is a volume whose files you deleted, name it to `weir restore`"),
             Error::UnreadableIgnoreRules(paths) => create_error(
                 ErrorCode::InvalidState,
-                "make the rules readable, or take each new file with `weir commit --allow PATH`",
+                "make the rules readable, or take each new file with `weir commit --allow PATH`. For core.excludesFile, `HOME` \
+                 must be searchable, and an `includeIf` needs git and the command line, or `caller.global_excludes`",
             )
             .with_detail("paths", escape_paths(&paths)),
             Error::DeletionsWithMaskedGit(paths) => create_error(

@@ -6,10 +6,12 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use weir_gitdir::settings::{GitConfig, RequiredFilters};
 use weir_os::process::get_umask;
 
 use crate::Result;
-use crate::git::{ignores_file_modes, read_global_excludes};
+use crate::error::IoContext;
+use crate::git::read_global_excludes;
 
 /// The process that asked for a command. A field that is `None` stands for that of the process that runs it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,22 +23,35 @@ pub struct Caller {
     pub current_directory: Option<(u64, u64)>,
     /// The text of git's global excludes file.
     pub global_excludes: Option<String>,
-    /// Whether that file exists and the caller cannot read it. It applies only together with `global_excludes`.
+    /// Whether the caller cannot tell that file's content. It applies only together with `global_excludes`.
     pub has_unreadable_excludes: bool,
     /// Whether git's `core.fileMode` is false.
     pub ignores_file_modes: Option<bool>,
+    /// Whether git's `core.ignoreCase` is true.
+    pub ignores_case: Option<bool>,
+    /// git's required clean filters.
+    pub required_filters: Option<RequiredFilters>,
+    /// Whether the caller runs git's hooks before a commit, as the command line does.
+    pub runs_hooks: bool,
 }
 
 impl Caller {
-    /// Describes this process, for a command in the working tree at `tree_root`. It starts no process.
+    /// Describes this process, for a command in the working tree at `tree_root`. It may run git.
     pub fn read(tree_root: &Path) -> Result<Self> {
-        let global_excludes = read_global_excludes(tree_root)?;
-        Ok(Self {
-            has_unreadable_excludes: global_excludes.is_none(),
-            global_excludes: Some(global_excludes.unwrap_or_default()),
-            ignores_file_modes: ignores_file_modes(tree_root).ok(),
-            ..Self::read_without_excludes()
-        })
+        let read_settings = || -> io::Result<Self> {
+            let config = GitConfig::resolve(tree_root)?;
+            let global_excludes = read_global_excludes(&config)?;
+            Ok(Self {
+                has_unreadable_excludes: global_excludes.is_none(),
+                global_excludes: Some(global_excludes.unwrap_or_default()),
+                ignores_file_modes: config.ignores_file_modes().ok(),
+                ignores_case: config.ignores_case().ok(),
+                required_filters: config.find_required_filters().ok(),
+                runs_hooks: true,
+                ..Self::read_without_excludes()
+            })
+        };
+        read_settings().at_path("read git's configuration for", tree_root)
     }
 
     /// Describes this process, for a command that lists no untracked files.
@@ -46,9 +61,7 @@ impl Caller {
         Self {
             umask: Some(get_umask()),
             current_directory: directory.map(|metadata| (metadata.dev(), metadata.ino())),
-            global_excludes: None,
-            has_unreadable_excludes: false,
-            ignores_file_modes: None,
+            ..Self::default()
         }
     }
 

@@ -79,6 +79,9 @@ pub enum Error {
     /// The manifest has these files, and git ignores them and no longer tracks them.
     #[error("git no longer tracks these ignored files, and a commit would keep them: {}", list_paths(.0))]
     UntrackedByGit(Vec<Vec<u8>>),
+    /// `git add` would pass these files through the required clean filter with this name.
+    #[error("git requires the filter {name:?} for these files, and weir runs no filter: {}", list_paths(.1), name = .0)]
+    RequiredFilter(String, Vec<Vec<u8>>),
     /// `core.fileMode` is false, and these files have another executable bit than git would commit.
     #[error("core.fileMode is false, and git would commit another executable bit than these files have: {}", list_paths(.0))]
     ModeDiffersFromGit(Vec<Vec<u8>>),
@@ -95,7 +98,7 @@ pub enum Error {
     #[error("this would change files in {}, which a mount hides", escape_path(.0))]
     MaskedDirectory(Vec<u8>),
     /// The commit has new files, which these masked or forbidden ignore files may match.
-    #[error("cannot tell whether the new files are ignored, since a mask or a permission hides {}", list_paths(.0))]
+    #[error("cannot tell whether the new files are ignored, since a mask, a permission or a condition that only git can evaluate hides {}", list_paths(.0))]
     UnreadableIgnoreRules(Vec<Vec<u8>>),
     /// These tracked files are absent, and a mount hides the `.git` whose sparse checkout may have removed them.
     #[error("a mount hides .git, so a sparse checkout cannot be told from the deletion of {}", list_paths(.0))]

@@ -29,9 +29,7 @@ mod error;
 mod flush;
 mod frame;
 mod git;
-mod git_environment;
 mod git_presence;
-mod git_state;
 mod index;
 mod journal;
 mod links;
@@ -52,19 +50,16 @@ mod working_tree;
 pub use caller::Caller;
 pub use commands::{
     ChangeKind, CheckoutRequest, Commit, CommitRequest, Description, MergeCommit, MergeOutcome,
-    MergeRequest, PathChange, Status,
+    MergeRequest, MergedFile, PathChange, Status,
 };
 pub use context::{StageTimings, TreeContext};
 pub use error::{Error, Result, list_paths};
-pub use git::{
-    find_git_directory, find_hooks_directory, find_submodule_repository, is_linked_git_worktree,
-    protect_metadata_directory,
-};
-pub use git_state::{GitState, GitSubmoduleChange, HiddenKind};
+pub use git::{find_git_directory, protect_metadata_directory};
 pub use journal::{PendingMerge, TreeState};
 pub use links::{TreeRegistry, find_linked_leaf};
 pub use removal::{NestedContent, is_partly_removed, remove_tree};
 pub use update::REPAIR_REPORT_PATH;
 pub use update::StagedCheckout;
 pub use warning::{Warning, WarningKind};
+use weir_gitdir::{GitState, GitSubmoduleChange, HiddenKind};
 pub use working_tree::{Options, WorkingTree};

@@ -8,11 +8,13 @@ use weir_history::{Change, History};
 
 use crate::disk::{Disk, FileSystem, Fingerprint};
 use crate::flush::UnsyncedFiles;
-use crate::git::{protect_metadata_directory, read_global_excludes};
+use crate::git::{protect_metadata_directory, query_config, read_global_excludes};
 use crate::index::StatCache;
 use crate::journal::{Journal, Phase, Readiness, TreeState};
 use crate::mount::{MountedFiles, is_mounted_tree};
-use crate::scan::{ChangeDetector, IgnoreExceptions, Scanner, create_change_detector};
+use crate::scan::{
+    ChangeDetector, GlobalExcludes, IgnoreExceptions, Scanner, create_change_detector,
+};
 use crate::state_directory::StateDirectory;
 use crate::system::System;
 use crate::tree_kind::{PlainFiles, TreeKind};
@@ -29,7 +31,7 @@ pub(crate) struct OpenTree {
     pub(crate) detector: Box<dyn ChangeDetector>,
     pub exceptions: IgnoreExceptions,
     /// Those of the last caller, which background scans also use.
-    global_excludes: String,
+    global_excludes: GlobalExcludes,
     /// Whether the last recovery finished an abort, whose command failed and is likely to be repeated.
     pub(crate) has_recovered_abort: bool,
     pub(crate) unsynced_files: UnsyncedFiles,
@@ -91,7 +93,7 @@ impl OpenTree {
             cache: StatCache::load(&state_directory.path),
             detector,
             exceptions,
-            global_excludes: String::new(),
+            global_excludes: GlobalExcludes::default(),
             has_recovered_abort: false,
             unsynced_files: UnsyncedFiles::default(),
             state_directory,
@@ -144,15 +146,25 @@ impl OpenTree {
 
     /// Makes scans apply the global excludes of the caller of `context`.
     pub(crate) fn load_global_excludes(&mut self, context: TreeContext<'_>) -> Result<()> {
-        let text = match context
+        let text = context
             .caller
-            .and_then(|caller| caller.global_excludes.clone())
-        {
-            Some(text) => text,
-            None => read_global_excludes(&self.disk.root_path)?.unwrap_or_default(),
+            .and_then(|caller| caller.global_excludes.clone());
+        let ignores_case = context.caller.and_then(|caller| caller.ignores_case);
+        let excludes = match (text, ignores_case) {
+            (Some(text), Some(ignores_case)) => GlobalExcludes { text, ignores_case },
+            (text, ignores_case) => query_config(&self.disk.root_path, |config| {
+                Ok(GlobalExcludes {
+                    text: match text {
+                        Some(text) => text,
+                        None => read_global_excludes(config)?.unwrap_or_default(),
+                    },
+                    // An unknown setting fails the commit of a new file.
+                    ignores_case: ignores_case.or(config.ignores_case().ok()) == Some(true),
+                })
+            })?,
         };
-        if text != self.global_excludes {
-            self.global_excludes = text;
+        if excludes != self.global_excludes {
+            self.global_excludes = excludes;
             self.detector.mark_dirty(b"");
         }
         Ok(())

@@ -190,6 +190,14 @@ impl WorkingTree {
         })
     }
 
+    /// Returns what the pending merge left at the paths that it changed, unless git made it.
+    pub fn list_merged_files(
+        &self,
+        context: TreeContext<'_>,
+    ) -> Result<Option<Vec<crate::MergedFile>>> {
+        self.run_command(context, |tree| commands::list_merged_files(tree, context))
+    }
+
     /// Moves to another manifest, and returns how many files were written or deleted. Uncommitted changes to other
     /// files stay.
     pub fn checkout(

@@ -1,23 +1,18 @@
 //! Keeps a working tree and its `.git` in agreement around each command.
 
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use weir_format::{Id, escape_path};
-use weir_gitdir::{GitDirectory, IndexState};
-use weir_history::{Conflict, ConflictKind};
+use weir_gitdir::settings::find_submodule_repository;
+use weir_gitdir::{GitDirectory, GitState, IndexState, StateUse};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, sync_directory};
 use weir_worktree::mount::is_mounted_tree;
-use weir_worktree::{
-    ChangeKind, GitState, GitSubmoduleChange, HiddenKind, WorkingTree, find_submodule_repository,
-    protect_metadata_directory,
-};
+use weir_worktree::{ChangeKind, WorkingTree, protect_metadata_directory};
 
 use super::Session;
 use super::git_update::{
@@ -201,81 +196,25 @@ fn report_replaced_branches(directory: &GitDirectory, branch: &str, context: &Co
     }
 }
 
-/// Finds [`GitState::stale_paths`] only for [`TreeAccess::Write`] and its preview, since that reads files.
 fn build_git_state<'a>(
     directory: &'a GitDirectory,
     access: TreeAccess,
     (tree, tree_context): (&WorkingTree, weir_worktree::TreeContext<'_>),
     session: &Session,
 ) -> ApiResult<GitState<'a>> {
-    let index = directory.get_index_state();
-    let mut state = GitState {
-        added_paths: index.added_files.keys().map(|path| &*path.0).collect(),
-        removed_paths: index.removed_paths.iter().map(|path| &*path.0).collect(),
-        mode_changes: index.mode_changes.iter().map(|path| &*path.0).collect(),
-        conflicted_paths: index.conflicted_paths.iter().map(|path| &*path.0).collect(),
-        unfinished_command: index.unfinished_command.as_deref(),
-        // A damaged stash must not block every checkout.
-        list_stashed_paths: Some(Box::new(|| {
-            directory
-                .list_stashed_paths()
-                .inspect_err(|error| tracing::warn!(%error, "cannot read git's stashes"))
-                .unwrap_or_default()
-        })),
-        ..GitState::default()
+    let state_use = match access {
+        TreeAccess::Read => StateUse::Read,
+        TreeAccess::Overwrite => StateUse::Discard,
+        TreeAccess::Preview | TreeAccess::Write | TreeAccess::Checkout => {
+            require_submodule_aliases(directory, tree_context.history)?;
+            StateUse::Check
+        }
     };
-    if matches!(access, TreeAccess::Write | TreeAccess::Preview) {
-        require_submodule_aliases(directory, tree_context.history)?;
-        let stale_paths = directory.list_stale_paths(session.tree_root);
-        state.stale_paths =
-            stale_paths.map_err(|error| convert_git_error(error, session.tree_root))?;
-    }
-    if access == TreeAccess::Overwrite {
-        // A forced checkout also replaces a damaged `.git`.
-        state.committed_additions = directory
-            .list_committed_additions()
-            .inspect_err(|error| tracing::warn!(%error, "cannot read git's HEAD"))
-            .unwrap_or_default();
-    }
-    for (path, file) in &index.hidden_files {
-        if file.is_changed() {
-            let full_path = session.tree_root.join(OsStr::from_bytes(&path.0));
-            if access == TreeAccess::Overwrite
-                || file.is_change_present(&full_path).with_path(&full_path)?
-            {
-                continue;
-            }
-            state.hidden_changes.push(&path.0);
-        }
-        if !file.is_suspended || tree.get_state(tree_context)?.merge.is_none() {
-            let kind = if file.is_assumed_unchanged {
-                HiddenKind::AssumeUnchanged
-            } else {
-                HiddenKind::SkipWorktree
-            };
-            state.hidden_paths.insert(&path.0, kind);
-        }
-    }
-    for (path, change) in &index.submodule_changes {
-        state.submodule_changes.push(GitSubmoduleChange {
-            path: path.0.clone(),
-            old_commit: change.old_commit.clone(),
-            new_commit: change.new_commit.clone(),
-            is_committed: change.is_committed,
-        });
-    }
-    for (path, conflict) in &index.conflicts {
-        let kind = if conflict.is_deletion {
-            ConflictKind::EditDelete
-        } else {
-            ConflictKind::Content
-        };
-        let path = path.0.clone();
-        state
-            .conflicts
-            .push((Conflict { path, kind }, conflict.kept_content));
-    }
-    Ok(state)
+    let mut hidden_files = directory.get_index_state().hidden_files.values();
+    let is_merging =
+        hidden_files.any(|file| file.is_suspended) && tree.get_state(tree_context)?.merge.is_some();
+    let state = directory.build_state(session.tree_root, state_use, is_merging);
+    state.map_err(|error| convert_git_error(error, session.tree_root))
 }
 
 /// Forgets what git's index said about the previous position. Its flags stay, and so do its uncommitted ignored files.

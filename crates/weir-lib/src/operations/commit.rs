@@ -5,6 +5,7 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_format::path::is_within;
+use weir_gitdir::settings::{COMMIT_HOOK_NAMES, GitConfig};
 
 use super::branch::{check_branch_choice, check_branch_name};
 use super::commit_and_land::Delivery;
@@ -94,6 +95,9 @@ pub struct CommitRequest {
     /// Files to take even if they are ignored or seem to hold credentials.
     #[serde(default)]
     pub allowed_paths: Vec<LocalPath>,
+    /// Whether to commit although git has hooks, which only the caller's process can run.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_verify: bool,
 }
 
 impl Operation for CommitRequest {
@@ -194,6 +198,9 @@ fn commit_tree(
     context: &Context,
 ) -> ApiResult<weir_worktree::Commit> {
     let (author, message) = select_description(request, session, context)?;
+    if !request.no_verify && !context.environment.tree_caller.runs_hooks {
+        require_no_hooks(session)?;
+    }
     // The commit would be a new root with none of the repository's files, and the newest head of its branch.
     if session.get_current_id(context)?.is_none() && is_incomplete(session.tree_root)? {
         return Err(ApiError::new(
@@ -214,6 +221,21 @@ fn commit_tree(
     use_tree_with_history(session, context, "Reading files", |tree, tree_context| {
         tree.commit(tree_context, request)
     })
+}
+
+/// Fails if `git commit` may run a hook. The daemon never runs one.
+fn require_no_hooks(session: &Session) -> ApiResult<()> {
+    let config = GitConfig::read(session.tree_root)?;
+    for name in COMMIT_HOOK_NAMES {
+        let message = match config.list_hooks(name) {
+            Ok(hooks) if hooks.is_empty() => continue,
+            Ok(_) => format!("git has a {name} hook, and the daemon runs none"),
+            Err(error) => format!("git may have a {name} hook: {error}"),
+        };
+        return Err(ApiError::new(ErrorCode::HookFailed, message)
+            .with_hint("run `weir commit`, which runs the hooks, or pass `no_verify`"));
+    }
+    Ok(())
 }
 
 /// Returns the author and the message of the next commit.

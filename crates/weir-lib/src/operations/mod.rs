@@ -20,6 +20,7 @@ pub mod land;
 pub mod log;
 pub mod merge;
 pub mod merge_base;
+pub mod merged_files;
 mod new_directory;
 pub(crate) mod outcome;
 pub mod pull;

@@ -54,6 +54,7 @@ register_operations! {
     merge::MergeRequest,
     merge::AbortMergeRequest,
     merge_base::MergeBaseRequest,
+    merged_files::MergedFilesRequest,
     pull::PullRequest,
     push::PushRequest,
     resolve::ResolveRequest,

@@ -226,6 +226,7 @@ fn add_worktree(
         populate_worktree(&directory, request, id, leaf, context).and_then(|file_count| {
             if !request.no_git {
                 create_git_directory(&Session::new(leaf, &root), context)?;
+                weir_gitdir::settings::inherit_from_tree(session.tree_root, &root)?;
             }
             Ok(file_count)
         });

@@ -7,11 +7,12 @@ use std::os::unix::ffi::OsStrExt;
 
 use weir_format::path::{is_reserved, iterate_ancestors, split_path, to_prefix};
 use weir_format::validate_path;
+use weir_gitdir::settings::{has_stash, has_submodule_path};
 
 use super::git_checks::{list_forced_files, remove_hidden_files};
 use super::hidden_rules::apply_masked_rules;
 use crate::disk::list_subtree;
-use crate::git::{find_git_directory, has_stash, has_submodule_path, read_optional_file};
+use crate::git::{find_git_directory, read_submodule_declarations};
 use crate::open_tree::OpenTree;
 use crate::scan::{
     Candidate, Exception, IgnoredMoves, Scanner, Scope, find_ignored_moves, list_masked_paths,
@@ -140,8 +141,7 @@ fn remove_submodule_files(
         {
             return Ok(true);
         }
-        let text = read_optional_file(&root.join(GITMODULES_NAME))?;
-        Ok(has_declarations && text.is_some_and(|text| has_submodule_path(&text, directory)))
+        Ok(has_declarations && has_submodule_path(&read_submodule_declarations(root)?, directory))
     };
     let mut cursor = scanner.disk.create_cursor();
     let mut submodules = Scope::default();

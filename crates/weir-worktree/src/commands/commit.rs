@@ -12,6 +12,7 @@ use super::candidates::find_candidates;
 use super::conflicts::{check_git_merge_markers, check_moved_conflicts, list_unresolved_conflicts};
 use super::content_check::{ContentChecker, list_ambiguous_paths};
 use super::git_checks::{check_file_modes, check_git_state, check_sparse_deletions};
+use super::git_filters::check_required_filters;
 use super::git_submodules::{
     apply_submodule_changes, check_submodules_are_kept, select_submodule_changes,
 };
@@ -217,6 +218,7 @@ fn select_candidates<'a>(
     check_moved_conflicts(tree, context.history, added_paths)?;
     check_sparse_deletions(tree, context, &candidates, allowed)?;
     check_file_modes(tree, context, &candidates, &scope, allowed)?;
+    check_required_filters(tree, context, &candidates, allowed)?;
     check_git_merge_markers(tree, context.history, &candidates, allowed)?;
     let allowed_paths = allowed
         .iterate_paths()

@@ -2,11 +2,13 @@
 
 use weir_format::Mode;
 use weir_format::path::is_reserved;
+use weir_gitdir::settings::{GitConfig, read_sparse_patterns};
 
 use super::conflicts::{check_new_markers, list_git_conflicts};
 use super::git_submodules::select_submodule_changes;
 use crate::disk::{Timestamp, hash_path};
-use crate::git::{ignores_file_modes, is_sparse_checkout, read_sparse_patterns};
+use crate::error::IoContext;
+use crate::git::query_config;
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Exception, RuleSource, Scope, build_sparse_matcher};
 use crate::{Error, HiddenKind, Result, TreeContext, WarningKind};
@@ -150,7 +152,7 @@ pub(super) fn remove_hidden_files(
     else {
         return Ok(());
     };
-    let is_sparse = is_sparse_checkout(&tree.disk.root_path)?;
+    let is_sparse = query_config(&tree.disk.root_path, GitConfig::is_sparse_checkout)?;
     // `git read-tree` drops the flags, and `git add` still skips the absent files outside the patterns.
     if is_sparse
         && has_deletions
@@ -199,8 +201,9 @@ fn list_unflagged_sparse_paths(
     let mut paths = Vec::new();
     if let Some(git) = context.git
         && candidates.iter().any(|file| file.stat.is_none())
-        && let Some(text) = read_sparse_patterns(&tree.disk.root_path)?
-        && is_sparse_checkout(&tree.disk.root_path)?
+        && let Some(text) =
+            read_sparse_patterns(&tree.disk.root_path).in_operation("read", b".git")?
+        && query_config(&tree.disk.root_path, GitConfig::is_sparse_checkout)?
     {
         let is_included = build_sparse_matcher(&text);
         let present_files = candidates.iter().filter(|file| file.stat.is_some());
@@ -269,7 +272,12 @@ pub(super) fn check_file_modes(
         }
     }
     let setting = context.caller.and_then(|caller| caller.ignores_file_modes);
-    if paths.is_empty() || !setting.map_or_else(|| ignores_file_modes(&tree.disk.root_path), Ok)? {
+    if paths.is_empty()
+        || !setting.map_or_else(
+            || query_config(&tree.disk.root_path, GitConfig::ignores_file_modes),
+            Ok,
+        )?
+    {
         return Ok(());
     }
     paths.sort_unstable();

@@ -7,12 +7,13 @@ use std::os::unix::ffi::OsStrExt;
 
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::{Manifest, ManifestHeader};
+use weir_gitdir::settings::{GitConfig, has_submodule_path};
 use weir_history::{
     SHA1_ID_LENGTH, SHA256_ID_LENGTH, Submodules, convert_submodule_id, encode_submodules,
     find_submodules, is_submodule_alias,
 };
 
-use crate::git::{has_submodule_path, read_optional_file, uses_sha256};
+use crate::git::{query_config, read_submodule_declarations};
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
 use crate::{Error, GitSubmoduleChange, Result, TreeContext};
@@ -30,7 +31,7 @@ pub(super) fn select_submodule_changes<'a>(
     };
     let inherited = load_inherited_submodules(tree, context)?;
     let root_path = &tree.disk.root_path;
-    let new_text = read_optional_file(&root_path.join(GITMODULES_NAME))?.unwrap_or_default();
+    let new_text = read_submodule_declarations(root_path)?;
     let base_tree = context.history.load_tree(tree.state().id)?;
     let old_text = match base_tree.find_file(GITMODULES_NAME.as_bytes()) {
         Some(file) => context
@@ -78,7 +79,11 @@ pub(super) fn select_submodule_changes<'a>(
     for change in &changes {
         if change.new_commit.as_ref().map(String::len) == Some(SHA1_ID_LENGTH)
             && (inherited.get(&change.path).map(String::len) == Some(SHA256_ID_LENGTH)
-                || uses_sha256(&root_path.join(OsStr::from_bytes(&change.path))).unwrap_or(false))
+                || query_config(
+                    &root_path.join(OsStr::from_bytes(&change.path)),
+                    GitConfig::uses_sha256,
+                )
+                .unwrap_or(false))
         {
             return Err(Error::SubmoduleIdTruncated(change.path.clone()));
         }

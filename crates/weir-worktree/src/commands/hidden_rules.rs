@@ -8,7 +8,7 @@ use weir_format::Kind;
 use weir_format::path::{IGNORE_FILE_NAMES, iterate_ancestors, to_prefix};
 use weir_history::History;
 
-use crate::git::{has_inaccessible_excludes, read_global_excludes};
+use crate::git::{has_inaccessible_excludes, query_config, read_global_excludes};
 use crate::git_presence::{had_git_directory, had_own_git_directory, has_git_mask};
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scanner, Scope, is_mask};
@@ -69,7 +69,7 @@ pub(super) fn check_rules_are_known(
         .any(|file| scanner.index.get(&file.path).is_none())
         && match context.caller {
             Some(caller) if caller.global_excludes.is_some() => caller.has_unreadable_excludes,
-            _ => read_global_excludes(root)?.is_none(),
+            _ => query_config(root, read_global_excludes)?.is_none(),
         }
     {
         paths.push(b"core.excludesFile".to_vec());

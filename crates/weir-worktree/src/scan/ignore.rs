@@ -11,10 +11,11 @@ use gix_ignore::glob::{Pattern, wildmatch};
 use weir_format::limits::MAX_IGNORE_FILE_BYTES;
 use weir_format::path::{IGNORE_FILE_NAMES, iterate_ancestors, split_path, to_path};
 use weir_format::{Mode, normalize_encoding};
+use weir_gitdir::settings::is_linked_git_worktree;
 
 use crate::disk::{DirectoryCursor, Disk, open_file};
 use crate::error::IoContext;
-use crate::git::{is_linked_git_worktree, read_local_excludes};
+use crate::git::read_local_excludes;
 use crate::{Error, Result};
 
 /// A directory below the root that holds this name is another working tree.
@@ -59,17 +60,16 @@ fn parse_patterns(text: &[u8]) -> Vec<Pattern> {
 }
 
 /// Returns whether the last of `patterns` that matches `path` is a positive one.
-fn match_patterns(patterns: &[Pattern], path: &[u8], is_directory: bool) -> Option<bool> {
+fn match_patterns(
+    patterns: &[Pattern],
+    path: &[u8],
+    is_directory: bool,
+    case: Case,
+) -> Option<bool> {
     let name_offset = Some(split_path(path).0.len()).filter(|&offset| offset > 0);
     let pattern = patterns.iter().rfind(|pattern| {
         let mode = wildmatch::Mode::NO_MATCH_SLASH_LITERAL;
-        pattern.matches_repo_relative_path(
-            path.into(),
-            name_offset,
-            Some(is_directory),
-            Case::Sensitive,
-            mode,
-        )
+        pattern.matches_repo_relative_path(path.into(), name_offset, Some(is_directory), case, mode)
     })?;
     Some(!pattern.is_negative())
 }
@@ -79,7 +79,8 @@ pub(crate) fn build_sparse_matcher(text: &[u8]) -> impl Fn(&[u8]) -> bool + use<
     let patterns = parse_patterns(text);
     move |path| {
         let mut paths = iterate_ancestors(path).chain([path]).rev();
-        paths.find_map(|other| match_patterns(&patterns, other, other != path)) == Some(true)
+        paths.find_map(|other| match_patterns(&patterns, other, other != path, Case::Sensitive))
+            == Some(true)
     }
 }
 
@@ -127,6 +128,7 @@ struct Rules {
     parent: Option<Rc<Rules>>,
     prefix_length: usize,
     patterns: Vec<Pattern>,
+    case: Case,
     /// Whether the directory itself is ignored, and with it everything below.
     is_excluded: bool,
 }
@@ -134,11 +136,24 @@ struct Rules {
 impl Rules {
     fn is_ignored(&self, path: &[u8], is_directory: bool) -> bool {
         let find_match = |rules: &Rules| {
-            match_patterns(&rules.patterns, &path[rules.prefix_length..], is_directory)
+            match_patterns(
+                &rules.patterns,
+                &path[rules.prefix_length..],
+                is_directory,
+                self.case,
+            )
         };
         let mut chain = std::iter::successors(Some(self), |rules| rules.parent.as_deref());
         self.is_excluded || chain.find_map(find_match).unwrap_or(false)
     }
+}
+
+/// What git's configuration adds to the ignore files.
+#[derive(Default, PartialEq, Eq)]
+pub(crate) struct GlobalExcludes {
+    pub text: String,
+    /// `core.ignoreCase`, which applies to all rules.
+    pub ignores_case: bool,
 }
 
 /// Which rules a matcher applies.
@@ -154,7 +169,7 @@ pub(crate) enum RuleSource {
 /// One thread's cache of rules, for one scan.
 pub(crate) struct IgnoreMatcher<'a> {
     cursor: DirectoryCursor<'a>,
-    global_excludes: &'a str,
+    global_excludes: &'a GlobalExcludes,
     source: RuleSource,
     replaced_files: HashMap<Vec<u8>, Vec<u8>>,
     rules_by_prefix: HashMap<Vec<u8>, Rc<Rules>>,
@@ -163,7 +178,7 @@ pub(crate) struct IgnoreMatcher<'a> {
 }
 
 impl<'a> IgnoreMatcher<'a> {
-    pub(crate) fn new(disk: &'a Disk, global_excludes: &'a str) -> Self {
+    pub(crate) fn new(disk: &'a Disk, global_excludes: &'a GlobalExcludes) -> Self {
         Self {
             cursor: disk.create_cursor(),
             global_excludes,
@@ -227,7 +242,7 @@ impl<'a> IgnoreMatcher<'a> {
             let is_git_root = self.cursor.stat(&git_path)?.is_some();
             let uses_git_rules = self.source != RuleSource::Weir;
             if uses_git_rules && (is_git_root || parent.is_none()) {
-                patterns = parse_patterns(self.global_excludes.as_bytes());
+                patterns = parse_patterns(self.global_excludes.text.as_bytes());
             }
             if uses_git_rules && is_git_root {
                 patterns.extend(self.read_patterns(&git_path)?);
@@ -245,6 +260,10 @@ impl<'a> IgnoreMatcher<'a> {
             parent,
             prefix_length: prefix.len(),
             patterns,
+            case: match self.global_excludes.ignores_case {
+                true => Case::Fold,
+                false => Case::Sensitive,
+            },
             is_excluded,
         });
         self.rules_by_prefix
@@ -262,7 +281,8 @@ impl<'a> IgnoreMatcher<'a> {
             return Ok(true);
         }
         Ok(self.cursor.stat(&[prefix, GIT_NAME].concat())?.is_some()
-            && is_linked_git_worktree(&self.cursor.disk.root_path.join(OsStr::from_bytes(prefix)))?)
+            && is_linked_git_worktree(&self.cursor.disk.root_path.join(OsStr::from_bytes(prefix)))
+                .in_operation("read", prefix)?)
     }
 
     fn read_patterns(&mut self, path: &[u8]) -> Result<Vec<Pattern>> {

@@ -25,10 +25,11 @@ use weir_os::threads::map_parallel;
 pub(crate) use self::detector::{Backlog, ChangeDetector, create_change_detector};
 use self::directory::DirectoryScan;
 pub(crate) use self::exceptions::{Exception, IgnoreExceptions};
-use self::ignore::{IgnoreFileVersion, IgnoreMatcher};
 pub(crate) use self::ignore::{
-    RuleSource, build_sparse_matcher, is_ignore_file_name, may_unignore_paths, read_ignore_file,
+    GlobalExcludes, RuleSource, build_sparse_matcher, is_ignore_file_name, may_unignore_paths,
+    read_ignore_file,
 };
+use self::ignore::{IgnoreFileVersion, IgnoreMatcher};
 pub(crate) use self::masks::{check_is_unmasked, is_mask, list_emptied_volumes, list_masked_paths};
 pub(crate) use self::moves::{IgnoredMoves, find_ignored_moves};
 pub(crate) use self::scope::Scope;
@@ -93,7 +94,7 @@ pub(crate) struct Scanner<'a> {
     pub disk: &'a Disk,
     pub index: &'a Index,
     /// The text of git's global excludes file.
-    pub global_excludes: &'a str,
+    pub global_excludes: &'a GlobalExcludes,
     /// Makes this a background scan: it uses one thread, and fails with [`Error::Interrupted`] once this is true.
     pub should_stop: Option<&'a (dyn Fn() -> bool + Sync)>,
 }

@@ -66,7 +66,11 @@ pub(crate) fn run_clone(arguments: CloneArguments, context: &CommandContext) -> 
         if !arguments.no_daemon {
             daemon::start_daemon(location, context)?;
         }
-        LeafClient::new(location, context)?.run(&request)
+        let result = LeafClient::new(location, context)?.run(&request)?;
+        if !arguments.no_git {
+            weir_gitdir::settings::inherit_from_template(&location.tree_root)?;
+        }
+        ApiResult::Ok(result)
     };
     let result = clone_leaf(&options, context, |location| {
         let result = populate(location);

@@ -30,7 +30,7 @@ pub(crate) struct CommitArguments {
     /// List what would be committed, and store nothing
     #[arg(long, conflicts_with_all = ["push", "land"])]
     dry_run: bool,
-    /// Do not run git's pre-commit and commit-msg hooks
+    /// Do not run git's hooks
     #[arg(long)]
     no_verify: bool,
     /// Take this file even if it is ignored or seems to hold credentials. May be repeated
@@ -55,6 +55,8 @@ pub(crate) fn run_commit(
         into: arguments.landing.into,
         paths: unescape_arguments(&arguments.paths),
         allowed_paths: unescape_arguments(&arguments.allowed_paths),
+        // `Caller::runs_hooks` says so instead, since a daemon of 0.5.0 refuses this parameter.
+        no_verify: false,
     };
     if arguments.dry_run {
         let preview = client.run(&PreviewCommitRequest(request))?;

@@ -93,10 +93,13 @@ pub(crate) fn run_git(
     match arguments {
         GitCommand::Import(arguments) => run_import(arguments, client, context),
         GitCommand::Export(arguments) => run_export(arguments, client, context),
-        GitCommand::Init => context
-            .print_output(&client.run(&InitializeGitRequest {})?, |result| {
+        GitCommand::Init => {
+            let result = client.run(&InitializeGitRequest {})?;
+            weir_gitdir::settings::inherit_from_template(client.get_tree_root())?;
+            context.print_output(&result, |result| {
                 format!("weir keeps {} current.", result.git_directory.display())
-            }),
+            })
+        }
         GitCommand::Serve(arguments) => run_serve(&arguments, context),
     }
 }

@@ -301,6 +301,10 @@ impl OperationCall<'_> {
             .author
             .as_deref()
             .filter(|author| !author.trim().is_empty());
+        let mut tree_caller = request.caller.clone().unwrap_or_default();
+        // The command line of 0.5.0 runs the hooks, and does not say so.
+        tree_caller.runs_hooks |=
+            request.version.as_deref() == Some("0.5.0") && tree_caller.umask.is_some();
         let environment = Environment {
             working_directory: match &request.directory {
                 Some(directory) => tree_root.join(&**directory),
@@ -308,7 +312,7 @@ impl OperationCall<'_> {
             },
             author: author.unwrap_or("unknown").to_owned(),
             token: request.token.clone(),
-            tree_caller: request.caller.clone().unwrap_or_default(),
+            tree_caller,
             shows_progress: request.progress,
         };
         let connection = self.connection.clone();

@@ -6,11 +6,11 @@ use std::os::unix::fs::PermissionsExt;
 use super::{GitUser, list_changed_paths, start_project};
 use crate::support::{Agent, Cluster, CommandExt};
 
-/// Pops one stash and leaves another. The pause gives the second a later mtime than the pop.
-const TWO_STASH_SCRIPT: &str = "git stash -q -- library.txt; git stash pop -q; sleep 0.1
+/// Pops one stash and leaves another.
+const TWO_STASH_SCRIPT: &str = "git stash -q -- library.txt; git stash pop -q
     git stash -q -- source; echo stamp >>source/main.txt; git add source";
 
-fn write_hook(agent: &Agent, path: &str, script: &str) {
+pub(super) fn write_hook(agent: &Agent, path: &str, script: &str) {
     agent.write_file(path, format!("#!/bin/sh\n{script}\n"));
     fs::set_permissions(agent.directory.join(path), PermissionsExt::from_mode(0o755)).unwrap();
 }
@@ -108,8 +108,17 @@ fn resolution_lands_although_a_hook_stashes() {
 }
 
 #[test]
-fn commit_fails_if_a_hook_aborts_the_merge() {
+fn hook_that_resets_the_files_keeps_the_other_side_of_a_merge() {
     let script = "git reset -q --hard && echo edit >library.txt";
+    let (_cluster, bob) = resolve_conflict_with_hook("pre-commit", script);
+    bob.commit_and_push("Resolve");
+    assert_eq!(super::read_from_main(&bob, "library.txt"), "edit\n");
+    assert_eq!(super::read_from_main(&bob, "other.txt"), "other\n");
+}
+
+#[test]
+fn commit_fails_if_a_hook_aborts_the_merge() {
+    let script = "git reset -q --hard HEAD~1 && echo edit >library.txt";
     let (_cluster, bob) = resolve_conflict_with_hook("pre-commit", script);
     bob.try_json(&["commit", "-m", "Resolve", "--push"])
         .expect_error(1, "hook_failed");
@@ -132,25 +141,82 @@ fn resolution_lands_although_a_hook_stashes_and_formats() {
 }
 
 #[test]
-fn merge_stays_pending_if_a_hook_undoes_its_changes() {
-    for script in [
-        "git stash -q; echo formatted >library.txt; git stash pop -q; true",
-        "git stash -q --keep-index && git stash pop -q && echo task >library.txt",
-        "git stash -q; echo formatted >library.txt; git stash pop -q --index; true",
-        "git stash -q; git stash apply -q; git stash -q; echo formatted >library.txt",
-        "git stash -q; echo formatted >library.txt; git add -u; git stash pop -q; true",
-        "git reset -q --hard",
+fn merge_stays_pending_if_a_hook_undoes_its_resolution() {
+    for (name, script) in [
+        ("pre-commit", "git stash -q"),
+        (
+            "pre-commit",
+            "git stash -q; git stash apply -q; git stash -q",
+        ),
+        ("pre-commit", "git reset -q --hard"),
+        ("commit-msg", "git stash -q"),
     ] {
-        let (_cluster, bob) =
-            resolve_conflict_with_hook("pre-commit", &format!("set +e; {script}"));
+        let (_cluster, bob) = resolve_conflict_with_hook(name, script);
         for _ in 0..2 {
             bob.try_json(&["commit", "--push"])
-                .expect_error(1, "hook_failed");
+                .expect_error(3, "merge_conflict");
         }
+        bob.write_file("library.txt", "resolved\n");
         bob.run_json(&["commit", "--push", "--no-verify"]);
         assert_eq!(super::read_from_main(&bob, "library.txt"), "resolved\n");
         assert_eq!(super::read_from_main(&bob, "other.txt"), "other\n");
     }
+}
+
+#[test]
+fn hook_that_replaces_the_resolution_keeps_the_other_side_of_a_merge() {
+    for script in [
+        "git stash -q; echo new >library.txt; git stash pop -q; true",
+        "git stash -q --keep-index && git stash pop -q && echo new >library.txt",
+        "git stash -q; echo new >library.txt; git stash pop -q --index; true",
+        "git stash -q; git stash apply -q; git stash -q; echo new >library.txt",
+    ] {
+        let (_cluster, bob) = resolve_conflict_with_hook("pre-commit", script);
+        bob.commit_and_push("Resolve");
+        assert_eq!(super::read_from_main(&bob, "library.txt"), "new\n");
+        assert_eq!(super::read_from_main(&bob, "other.txt"), "other\n");
+    }
+}
+
+#[test]
+fn landing_stays_pending_if_weir_is_killed_in_a_hook() {
+    let script = "git stash -q -- other.txt; kill -KILL $PPID";
+    let (_cluster, bob) = resolve_conflict_with_hook("pre-commit", script);
+    assert_eq!(bob.try_json(&["commit", "--push"]).exit_status, None);
+    write_hook(&bob, ".git/hooks/pre-commit", "git stash -q -- other.txt");
+    assert_eq!(bob.run_json(&["commit", "--push"])["landed"], true);
+    assert_eq!(super::read_from_main(&bob, "library.txt"), "resolved\n");
+    assert_eq!(super::read_from_main(&bob, "other.txt"), "other\n");
+}
+
+#[test]
+fn failing_hook_sees_the_resolution_and_leaves_the_merge_as_it_was() {
+    let (_cluster, agent) = resolve_merge_of_main();
+    // Our own version is a resolution too.
+    agent.write_file("library.txt", "task\n");
+    let old_ids = agent.run_git("rev-parse HEAD MERGE_HEAD");
+    let weir = env!("CARGO_BIN_EXE_weir");
+    let script = format!("{weir} status; git diff --cached --name-only >../staged; exit 1");
+    write_hook(&agent, ".git/hooks/pre-commit", &script);
+    agent.try_json(&["commit"]).expect_error(1, "hook_failed");
+    assert_eq!(agent.read_file("../staged"), "library.txt\n");
+    assert_eq!(agent.run_git("rev-parse HEAD MERGE_HEAD"), old_ids);
+    agent.run_json(&["merge", "--abort"]);
+    assert_eq!(agent.read_file("source/main.txt"), "old\n");
+}
+
+#[test]
+fn stashing_hook_does_not_undo_a_revert() {
+    let (_cluster, agent) = start_project();
+    super::land_task(&agent, "first", &["library.txt", "source/main.txt"]);
+    super::land_task(&agent, "second", &["library.txt"]);
+    agent
+        .try_json(&["revert", "HEAD~1"])
+        .expect_error(3, "merge_conflict");
+    agent.write_file("library.txt", "resolved\n");
+    write_hook(&agent, ".git/hooks/pre-commit", "git stash -q -- source");
+    agent.run_json(&["commit", "--push"]);
+    assert_eq!(super::read_from_main(&agent, "source/main.txt"), "old\n");
 }
 
 #[test]
@@ -236,111 +302,37 @@ fn resolve_merge_of_main() -> (crate::support::Cluster, Agent) {
 }
 
 #[test]
-fn hook_that_stashes_some_paths_does_not_undo_a_merge() {
-    let (_cluster, agent) = resolve_merge_of_main();
-    write_hook(&agent, ".git/hooks/pre-commit", "git stash -- source");
-    for _ in 0..2 {
-        agent
-            .try_json(&["commit", "-m", "Merge"])
-            .expect_error(1, "hook_failed");
-        assert_eq!(agent.read_file("source/main.txt"), "landed\n");
-    }
-    let script = "git stash -q -- source/main.txt; echo stamp >>source/main.txt";
-    write_hook(&agent, ".git/hooks/pre-commit", script);
-    agent
-        .try_json(&["commit", "-m", "Merge"])
-        .expect_error(1, "hook_failed");
-    assert_eq!(agent.read_file("source/main.txt"), "landed\n");
-    // git would not log a backup that equals the last stash.
-    agent.run_git("stash clear");
-    let script =
-        "git stash store $(git stash create); echo formatted >library.txt; git add library.txt";
-    write_hook(&agent, ".git/hooks/pre-commit", script);
-    agent.run_json(&["commit", "-m", "Merge"]);
-}
-
-#[test]
-fn hook_that_pops_one_stash_and_leaves_another_does_not_undo_a_merge() {
-    let (_cluster, agent) = resolve_merge_of_main();
-    write_hook(&agent, ".git/hooks/pre-commit", TWO_STASH_SCRIPT);
-    for _ in 0..3 {
-        agent
-            .try_json(&["commit", "-m", "Merge"])
-            .expect_error(1, "hook_failed");
-        assert_eq!(agent.read_file("source/main.txt"), "landed\n");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a repeat with fixed dates commits an undone merge")]
-fn hook_that_leaves_a_second_stash_with_fixed_dates_does_not_undo_a_merge() {
-    let (_cluster, agent) = resolve_merge_of_main();
-    write_hook(&agent, ".git/hooks/pre-commit", TWO_STASH_SCRIPT);
-    let run_commit = || {
-        agent
-            .build_command(&["--json", "commit", "-m", "Merge"])
-            .env("GIT_AUTHOR_DATE", "2020-01-01T00:00:00Z")
-            .env("GIT_COMMITTER_DATE", "2020-01-01T00:00:00Z")
-            .run()
-    };
-    run_commit().expect_error(1, "hook_failed");
-    run_commit();
-    assert!(
-        agent.read_file("source/main.txt").starts_with("landed\n"),
-        "known issue: a repeat with fixed dates commits an undone merge"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a merge is refused after a dropped second stash")]
-fn hook_that_applies_one_stash_and_drops_another_may_format_a_merged_file() {
-    let (_cluster, agent) = resolve_merge_of_main();
-    // The pause gives the drop a later mtime than the apply.
-    let script = "git stash -q -- source; git stash apply -q; echo stamp >>source/main.txt
-        git add source; sleep 0.1; git stash store -m backup $(git stash create); git stash drop -q";
-    write_hook(&agent, ".git/hooks/pre-commit", script);
-    let outcome = agent.try_json(&["commit", "-m", "Merge"]);
-    if outcome.exit_status != Some(0) {
-        outcome.expect_error(1, "hook_failed");
-        panic!("known issue: a merge is refused after a dropped second stash");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a merge is refused after a stash that kept the index")]
-fn hook_that_leaves_a_stash_with_keep_index_may_format_a_merged_file() {
-    let (_cluster, agent) = resolve_merge_of_main();
-    let script =
-        "git stash -q --keep-index -- source; echo stamp >>source/main.txt; git add source";
-    write_hook(&agent, ".git/hooks/pre-commit", script);
-    assert_eq!(
-        agent.try_json(&["commit", "-m", "Merge"]).exit_status,
-        Some(0),
-        "known issue: a merge is refused after a stash that kept the index"
-    );
-}
-
-#[test]
-fn hook_that_stages_its_edit_of_a_stashed_path_does_not_undo_a_merge() {
-    for is_merged_by_git in [false, true] {
-        let (_cluster, agent) = resolve_merge_of_main();
-        if is_merged_by_git {
-            agent.run_git("branch landed MERGE_HEAD");
-            agent.run_json(&["merge", "--abort"]);
-            agent.run_git("merge --no-commit --strategy-option=ours landed");
-        }
-        for stash in ["stash -q", "stash -q", "stash push -q -m Saved"] {
-            let script =
-                format!("git {stash} -- source; echo stamp >>source/main.txt; git add source");
+fn merge_keeps_the_other_side_whatever_a_hook_stashes() {
+    let stamp = "echo stamp >>source/main.txt; git add source";
+    for script in [
+        TWO_STASH_SCRIPT.to_owned(),
+        format!("git stash -q -- source; {stamp}"),
+        format!("git stash push -q -m Saved -- source; {stamp}"),
+        format!("git stash -q --keep-index -- source; {stamp}"),
+        format!("git stash store $(git stash create); {stamp}"),
+        format!(
+            "git stash -q -- source; git stash apply -q; {stamp}
+            git stash store -m backup $(git stash create); git stash drop -q"
+        ),
+    ] {
+        for is_merged_by_git in [false, true] {
+            let (_cluster, agent) = resolve_merge_of_main();
+            if is_merged_by_git {
+                agent.run_git("branch landed MERGE_HEAD");
+                agent.run_json(&["merge", "--abort"]);
+                agent.try_git("merge landed");
+                agent.write_file("library.txt", "both\n");
+            }
             write_hook(&agent, ".git/hooks/pre-commit", &script);
             agent
-                .try_json(&["commit", "-m", "Merge"])
-                .expect_error(1, "hook_failed");
-            assert_eq!(agent.read_file("source/main.txt"), "landed\n");
+                .build_command(&["commit", "-m", "Merge"])
+                .env("GIT_AUTHOR_DATE", "2020-01-01T00:00:00Z")
+                .env("GIT_COMMITTER_DATE", "2020-01-01T00:00:00Z")
+                .run()
+                .expect_success();
+            assert_eq!(agent.run_git("show HEAD:source/main.txt"), "landed stamp");
+            assert_eq!(agent.run_git("show HEAD:library.txt"), "both");
+            assert_eq!(agent.run_git("log -1 --format=%P").split(' ').count(), 2);
         }
-        let script = "git stash -q -- source; git stash apply -q; echo stamp >>source/main.txt; git add source";
-        write_hook(&agent, ".git/hooks/pre-commit", script);
-        agent.run_json(&["commit", "-m", "Merge"]);
-        assert_eq!(agent.read_file("source/main.txt"), "landed\nstamp\n");
     }
 }

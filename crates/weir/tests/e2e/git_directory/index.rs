@@ -291,7 +291,7 @@ fn reset_to_a_newer_commit_without_its_files_is_not_committed() {
 fn edit_after_a_hard_reset_to_a_newer_commit_is_committed() {
     let (_cluster, alice) = start_diverged_task("task.txt");
     alice.run_git("reset --hard newest");
-    alice.write_file("library.txt", "changed again\n");
+    alice.write_file("library.txt", alice.read_file("library.txt") + "appended\n");
     alice.run_json(&["commit", "-m", "Edit"]);
     alice.write_file("library.txt", "old\n");
     alice.run_json(&["commit", "-m", "Undo the fix"]);
@@ -473,18 +473,36 @@ fn edit_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stashed edit after a hard reset is refused")]
-fn edit_after_a_hard_reset_is_committed_after_a_stash() {
-    let (_cluster, alice) = start_diverged_task("task.txt");
-    alice.run_git("reset --hard newest");
-    alice.write_file("library.txt", "changed again\n");
-    alice.run_git("stash");
-    alice.run_git("stash pop");
-    assert_eq!(
-        alice.try_json(&["commit", "-m", "Edit"]).exit_status,
-        Some(0),
-        "known issue: a stashed edit after a hard reset is refused"
-    );
+fn staged_rewrite_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "");
+    alice.commit_and_push("Task");
+    land_task(&alice, "landed", &["library.txt"]);
+    alice.run_git("branch newest");
+    alice.run_json(&["checkout", "task"]);
+    alice.run_git("reset newest");
+    std::fs::remove_file(alice.directory.join("library.txt")).unwrap();
+    alice.write_file("library.txt", "edited\n");
+    alice.run_git("add library.txt");
+    expect_refusal(&alice, &["commit", "-m", "Squashed"], "library.txt");
+}
+
+#[test]
+fn edit_after_a_hard_reset_needs_allow_only_if_it_replaces_the_newer_lines() {
+    for is_stashed in [false, true] {
+        let (_cluster, alice) = start_diverged_task("task.txt");
+        alice.run_git("reset --hard newest");
+        alice.write_file("library.txt", alice.read_file("library.txt") + "appended\n");
+        alice.run_json(&["commit", "--dry-run"]);
+        alice.write_file("library.txt", "changed again\n");
+        if is_stashed {
+            alice.run_git("stash");
+            alice.run_git("stash pop");
+        }
+        expect_refusal(&alice, &["commit", "-m", "Edit"], "library.txt");
+        alice.run_json(&["commit", "-m", "Edit", "--allow", "library.txt"]);
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod deletion;
 mod differential;
 mod fast_forwards;
 mod gaps;
+mod guards;
 mod heads;
 mod hooks;
 mod ignore_rules;

@@ -165,8 +165,8 @@ fn upgrade_that_a_git_merge_leaves_out_is_not_committed() {
     agent.run_git("branch upgraded");
     start_task(&agent, "merged");
     agent.run_git("merge --no-edit --strategy=ours upgraded");
-    agent.try_json(&["commit", "-m", "Merge"]);
-    agent.try_json(&["commit", "-m", "Merge", "--allow", "lib"]);
+    expect_refusal(&agent, &["commit", "-m", "Merge"]);
+    agent.run_json(&["commit", "-m", "Merge", "--allow", "lib"]);
     assert_eq!(read_submodule(&agent, "merged"), Some(1));
 }
 
@@ -195,6 +195,12 @@ fn weir_merge_of_an_upgrade_needs_no_confirmation_after_git_has_committed_it() {
     assert_eq!(agent.try_json(&["merge", "task"]).exit_status, Some(3));
     agent.write_file("file", "resolved\n");
     agent.run_git("commit --all -m Merge");
+    // The index equals that of a merge which leaves the upgrade out on purpose.
+    expect_refusal(&agent, &["commit", "-m", "Merge"]);
+    agent.run_git(&format!(
+        "update-index --add --cacheinfo 160000 {:040} lib",
+        2
+    ));
     agent.commit_and_push("Merge");
     assert_eq!(read_submodule(&agent, "merged"), Some(2));
 }
@@ -279,7 +285,6 @@ fn upgrade_that_git_leaves_out_after_aborting_a_weir_merge_is_not_committed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a merge that git repeated takes the upgrade")]
 fn upgrade_that_git_leaves_out_of_a_repeated_merge_and_commits_is_not_committed() {
     let (_cluster, agent) = abort_weir_merge_of_an_upgrade_with_git();
     agent.run_git("merge --no-commit --strategy=ours upgraded");
@@ -294,7 +299,7 @@ fn upgrade_that_git_leaves_out_of_a_repeated_merge_and_commits_is_not_committed(
 }
 
 #[test]
-fn weir_merge_keeps_an_upgrade_after_a_hook_of_git_has_reset_and_restored_it() {
+fn weir_merge_is_refused_after_a_hook_of_git_has_reset_its_upgrade() {
     let commands = format!("M 644 inline file\ndata 7\ntheirs\n{}", format_submodule(2));
     let (_cluster, agent) = start_imported_task(&commands);
     start_task(&agent, "merged");

@@ -1,6 +1,6 @@
 //! A tree's `.git`.
 
-use crate::git_directory::{GitUser, land_task, start_project, start_task};
+use crate::git_directory::{GitUser, start_project};
 use crate::support::{Cluster, CommandExt};
 
 #[test]
@@ -64,26 +64,5 @@ fn git_adds_all_files_under_an_allowlist() {
         alice.try_git("add --all").exit_status,
         Some(0),
         "known issue: a negated rule in .gitignore shows .weir to git"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: an edit after a mixed reset replaces landed lines")]
-fn staged_rewrite_of_the_lines_that_a_mixed_reset_left_behind_is_refused() {
-    let (_cluster, alice) = start_project();
-    start_task(&alice, "task");
-    alice.write_file("task.txt", "");
-    alice.commit_and_push("Task");
-    land_task(&alice, "landed", &["library.txt"]);
-    alice.run_git("branch newest");
-    alice.run_json(&["checkout", "task"]);
-    alice.run_git("reset newest");
-    std::fs::remove_file(alice.directory.join("library.txt")).unwrap();
-    alice.write_file("library.txt", "edited\n");
-    alice.run_git("add library.txt");
-    assert_ne!(
-        alice.try_json(&["commit", "-m", "Squashed"]).exit_status,
-        Some(0),
-        "known issue: an edit after a mixed reset replaces landed lines"
     );
 }

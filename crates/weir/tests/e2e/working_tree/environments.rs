@@ -380,10 +380,9 @@ fn new_file_is_refused_if_the_global_excludes_exist_and_are_unreadable() {
             "mount --bind /dev/null ../config/git/ignore",
         ),
         preview_commit(&NO_CAPABILITIES, "chmod 0 ../config/git/ignore"),
+        preview_commit(&NO_CAPABILITIES, "chmod 0 ../config"),
     ] {
         let error = outcome.expect_error(1, "invalid_state");
         assert_eq!(error["paths"], json!(["core.excludesFile"]));
     }
-    // A process that has changed its user may keep another's `HOME`.
-    preview_commit(&NO_CAPABILITIES, "chmod 0 ../config").expect_success();
 }

@@ -1,0 +1,54 @@
+# A guard that git would apply is applied, or the commit fails
+
+## The problem
+
+Field reports, tried on 0.5.0, put a secret on a shared branch with exit status 0 in five ways.
+
+| Guard | Why weir missed it |
+|---|---|
+| A required clean filter, such as git-crypt's | No filter ran, and nothing said so |
+| `hook.NAME.event`, since git 2.54 | weir looked only for files |
+| `includeIf "gitdir:"` through a symlink, `worktree:`, `%(prefix)`, `core.ignoreCase` | gitoxide and git evaluate them differently |
+| The hooks and excludes of the tree that ran `worktree add`, and `init.templateDir` | A new `.git` was empty |
+| Any hook, in a commit through the socket | The daemon runs none |
+
+The common cause is that "weir found no guard" was taken for "there is none".
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep up with git in gitoxide | Each release of git adds a condition, and the failure is silent |
+| Run `git config --list` in every command | Over 1 ms for each command. The answer is needed before the request, so nothing overlaps it. It opens `HEAD`, which makes the daemon write a `.git` that nobody reads, and update it after each later command. The daemon may not run git, so the socket still needs another way |
+| Cache git's answer | The key is every file, variable and condition that git read, so it needs the same parser. The daemon would trust a file of the sandbox |
+| **Read everything that git may read, and let git decide what is not plain** | Chosen |
+
+weir follows every include, whatever its condition, and marks the entries behind a condition as uncertain. So is a path that only git can expand, and a file that weir cannot parse.
+If no setting that a commit uses is uncertain, no condition can change the answer, and no process starts. An `includeIf` that selects an identity is such a case.
+Otherwise the command line asks git. A process that cannot ask, which is the daemon or one without git, gets an error for that setting, and the commit fails if it needs it.
+weir evaluates no condition, so a future one is safe too.
+
+## Decisions
+
+- **A required filter refuses, and does not run.** A tree's files equal its manifest's byte for byte: `status`, checkouts, merges and mounts rely on that. Running the clean filter alone would leave the file modified forever.
+  The check needs no process, so it holds for the socket too. `no_verify` does not skip it, as in git: agents pass that option by habit. `git check-attr` cannot answer, since weir's `info/attributes` turns filters off.
+- **A new tree gets copies.** git shares one directory. A link would dangle once the source is removed, or in a sandbox that sees one tree, and the guard would be silently absent.
+  The first plan copied only the settings that weir reads, but git-secrets keeps its patterns in a section of its own.
+- **The command line says `caller.runs_hooks`, and not `no_verify`.** The parameters identify a repeated command, and a daemon of 0.5.0 refuses unknown ones.
+- **`prepare-commit-msg` runs too,** since it can stop `git commit`. So do the hooks of a `.git` that weir did not make.
+
+## A wrong guess
+
+The system file is not always `/etc/gitconfig`. A git in `/usr/local` or from conda reads its own `etc`, which 0.5.0 never opened. weir reads the one of the first `git` on the `PATH`, and takes `/etc/gitconfig` as uncertain.
+A build with a third location is seen only when git is asked for another reason, or through `GIT_CONFIG_SYSTEM`.
+
+## Caveats that stay
+
+| Caveat | Verdict |
+|---|---|
+| `pre-push` never runs | A choice. A daemon replicates each commit at once, so no later moment exists at which a hook could stop it |
+| `merge`, `land`, `revert` and `cherry-pick` run no hook | git runs no `pre-commit` for a clean one either, and they add no content that is not already replicated. `pre-merge-commit` and `commit-msg` are left out by choice, since a hub makes most merges. A resolution is a `weir commit` |
+| `git checkout OLD -- .` undoes landed work | git's own behaviour: it is an edit, and leaves no record |
+| `text` and `eol` are not applied | A choice, for the reason that filters do not run. Nothing is disclosed |
+| Passwords pass | A limit: no pattern tells one from other text. A scanner in a hook does run |
+| Private keys pass under `tests` or `docs` | A choice: test fixtures have them |
