@@ -24,6 +24,9 @@ files. With `core.preferSymlinkRefs` it read through the symlink, and took every
 The comparison is of commits, not of files: after `git commit` and `git restore --source HEAD~1`, the files equal weir's commit, and a checkout would still drop the work.
 Private commits without a net change stop nothing, so a rebase that only rewrites messages costs no step.
 
+The first version looked for the nearest commit that weir wrote, and reported nothing without one. So `git commit` in an empty repository was still silent. It also compared a
+`git merge --no-ff` with its first parent, and refused a tree in which weir had nothing to commit. The base is the one that the tree follows, or the empty tree.
+
 `push` sends first and fails afterwards. Refusing first would hold back commits that are at risk on one disk.
 
 The states that `weir commit` itself refuses, such as a stopped rebase, are reported first. Otherwise the hint would name a command that fails. For the same reason `restore`

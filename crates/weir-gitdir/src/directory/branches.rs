@@ -10,7 +10,7 @@ use super::GitDirectory;
 use crate::barrier::GuardedFile;
 use crate::graph::CommitGraph;
 use crate::refs::{BRANCH_PREFIX, Refs, is_valid_ref_name};
-use crate::{Error, Result};
+use crate::{Error, MAIN_BRANCH, Result};
 
 /// Exists if git stores the refs in the reftable format.
 const REFTABLE_LIST_FILE: &str = "reftable/tables.list";
@@ -19,8 +19,8 @@ const REFTABLE_LIST_FILE: &str = "reftable/tables.list";
 pub struct PrivateChanges {
     /// The newest private commit.
     pub git_id: ObjectId,
-    /// The nearest commit along its first parents that weir wrote.
-    pub base_git_id: ObjectId,
+    /// The commit that weir wrote, and that is checked out with it. There is none in an empty repository.
+    pub base_git_id: Option<ObjectId>,
     /// The sorted paths at which the two differ. There is at least one.
     pub paths: Vec<Vec<u8>>,
 }
@@ -130,7 +130,8 @@ impl GitDirectory {
             return Ok(None);
         }
         let head_path = self.locate_guarded_file(GuardedFile::Head)?;
-        self.find_private_changes(self.open_refs()?.read_head(&head_path)?.commit)
+        let head = self.open_refs()?.read_head(&head_path)?;
+        self.find_private_changes(head.commit, head.branch.as_deref())
     }
 
     /// As [`Self::find_private_head_changes`], for git's `branch` unless that is checked out.
@@ -139,28 +140,36 @@ impl GitDirectory {
             return Ok(None);
         }
         let name = format!("{BRANCH_PREFIX}{branch}");
-        self.find_private_changes(self.open_refs()?.find_target(&name)?)
+        self.find_private_changes(self.open_refs()?.find_target(&name)?, Some(branch))
     }
 
-    fn find_private_changes(&self, git_id: Option<ObjectId>) -> Result<Option<PrivateChanges>> {
+    fn find_private_changes(
+        &self,
+        git_id: Option<ObjectId>,
+        branch: Option<&str>,
+    ) -> Result<Option<PrivateChanges>> {
         let is_private = |id: &ObjectId| self.record.commits.iter().all(|own| own.git_id != *id);
         let Some(git_id) = git_id.filter(is_private) else {
             return Ok(None);
         };
         let graph = CommitGraph::open(&self.files, &self.record)?;
-        let Some(base) = graph.find_bases(&[git_id])?.first().copied() else {
-            return Ok(None);
-        };
-        let trees = [graph.find_tree(base.git_id)?, graph.find_tree(git_id)?];
+        let mut bases = graph.find_bases(&[git_id])?;
+        // As in `find_head_change`, `git merge --no-ff` is a merge only on `main`.
+        if branch != Some(MAIN_BRANCH) {
+            graph.remove_ancestors(&mut bases);
+        }
+        let base_git_id = bases.first().map(|base| base.git_id);
+        let base_tree = base_git_id.map(|id| graph.find_tree(id)).transpose()?;
+        let trees = [base_tree, Some(graph.find_tree(git_id)?)];
         let mut paths = Vec::new();
-        graph.visit_changed_entries(trees.map(Some), |path, _| {
+        graph.visit_changed_entries(trees, |path, _| {
             paths.push(path.to_vec());
             true
         })?;
         paths.sort_unstable();
         Ok((!paths.is_empty()).then_some(PrivateChanges {
             git_id,
-            base_git_id: base.git_id,
+            base_git_id,
             paths,
         }))
     }

@@ -154,9 +154,12 @@ fn require_no_paths(changes: PrivateChanges) -> ApiResult<()> {
     if changes.paths.is_empty() {
         return Ok(());
     }
+    let command = match changes.base_git_id {
+        Some(id) => format!("git reset {}", id.to_hex_with_len(12)),
+        None => "git update-ref -d HEAD".to_owned(),
+    };
     Err(build_private_changes_error(&changes).with_hint(format!(
-        "share them with `weir commit -m MESSAGE`, or make them uncommitted edits with `git reset {}`",
-        changes.base_git_id.to_hex_with_len(12)
+        "share them with `weir commit -m MESSAGE`, or make them uncommitted edits with `{command}`"
     )))
 }
 

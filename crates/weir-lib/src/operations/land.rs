@@ -208,7 +208,7 @@ impl LandRequest {
         })?;
         // Until the tree leaves the source and its landing, a retry needs no record.
         if landing.already_landed {
-            OperationRecord::sync_records(session.tree_root)?;
+            OperationRecord::locate(self, session.tree_root, context).sync_directory()?;
         }
         // Until the source's closing manifest arrives, the name of its branch means the abandoned commit.
         if was_abandoned {

@@ -221,6 +221,7 @@ pub(super) fn land_pushed_commit(
             forget_commit(source, status, session)?;
         }
         session.update_saved_state(Durability::Unsynced, |state| {
+            state.own_branches.retain(|name| *name != record.branch);
             state.remove_landed_commits(source, &record.branch, session)
         })?;
         session.leaf.show_landed_tip(&record.branch, context);

@@ -254,13 +254,7 @@ impl OperationRecord {
         self.sync_directory()
     }
 
-    /// Makes the records of a working tree durable.
-    pub(crate) fn sync_records(tree_root: &Path) -> ApiResult<()> {
-        let directory = tree_root.join(LEAF_DIRECTORY);
-        weir_os::files::sync_directory(&directory).with_path(&directory)
-    }
-
-    /// Makes the record, or its deletion, durable.
+    /// Makes the tree's records, and their deletions, durable.
     pub(crate) fn sync_directory(&self) -> ApiResult<()> {
         let directory = self.link_path.parent().expect("the record is in `.weir`");
         weir_os::files::sync_directory(directory).with_path(directory)

@@ -45,7 +45,9 @@ fn suffixes_name_ancestors_and_follow_the_branch_of_a_merge() {
     let shallow = cluster.clone_agent("shallow", &["--depth", "1", "--branch", "main"]);
     assert_eq!(shallow.run_json(&["checkout", "HEAD~2"])["id"], root_id);
 
-    agent.run_json(&["checkout", &root_id]);
+    agent.run_json(&["checkout", &root_id, "--new-branch", "forked"]);
+    let [base_id, _] = ["base", "other"].map(commit);
+    agent.run_json(&["checkout", &base_id]);
     agent.write_file("fork", "fork");
     agent.run_json(&["commit", "-m", "fork"]);
     agent.run_json(&["merge", "--all-heads"]);

@@ -247,6 +247,9 @@ fn land_merges_the_tip_of_a_target_outside_the_scope() {
         author.run_json(&["checkout", "main"]);
         author.write_file("latest", name);
         author.commit_and_push("Advance main");
+        if branch == "main" {
+            agent.run_json(&["checkout", &root_id]);
+        }
         agent.write_file(name, "content");
         agent.run_json(&["commit", "-m", "Add a file", "--branch", branch]);
         let id = get_string(&agent.run_json(&["land"]), "id");

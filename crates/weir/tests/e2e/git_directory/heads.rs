@@ -323,3 +323,57 @@ fn first_parent_of_a_merge_on_main_is_the_previous_head_in_git() {
         }
     }
 }
+
+#[test]
+fn push_reports_a_private_commit_in_an_empty_repository() {
+    let cluster = Cluster::start(2);
+    for (name, options) in LEAF_KINDS {
+        let agent = cluster.clone_agent(name, options);
+        agent.write_file("first", "text");
+        agent.run_git("add first");
+        agent.run_git("commit -m First");
+        assert_refused(
+            &agent,
+            "push",
+            "uncommitted_changes",
+            "git update-ref -d HEAD",
+        );
+        agent.run_git("update-ref -d HEAD");
+        agent.run_json(&["push"]);
+        assert_eq!(list_changed_paths(&agent), ["first"]);
+    }
+}
+
+#[test]
+fn private_merge_is_refused_only_if_weir_has_something_to_commit() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "text");
+    alice.commit_and_push("Task");
+    alice.run_git("switch -c other main");
+    alice.run_git("merge --no-ff task");
+    alice.run_json(&["push"]);
+    alice.run_git("switch main");
+    alice.run_git("merge --no-ff task");
+    assert_refused(&alice, "push", "uncommitted_changes", "weir commit");
+    alice.run_json(&["commit", "--land"]);
+    assert_eq!(read_from_main(&alice, "task.txt"), "text");
+}
+
+#[test]
+fn pushed_commit_that_git_has_dropped_is_a_head_until_it_is_closed() {
+    let (_cluster, alice) = start_project();
+    start_task(&alice, "task");
+    alice.write_file("dropped", "text");
+    alice.commit_and_push("First");
+    alice.write_file("dropped", "mistake");
+    let dropped_id = alice.commit_and_push("Mistake");
+    alice.run_git("reset --hard HEAD~1");
+    alice.write_file("other", "text");
+    alice.commit_and_push("Second");
+    let heads = alice.run_json(&["heads", "--branch", "task", "--open"]);
+    assert!(heads.to_string().contains(&dropped_id), "{heads}");
+    alice.run_json(&["close", &dropped_id, "--push"]);
+    alice.run_json(&["merge", "--all-heads"]);
+    assert_eq!(alice.read_file("dropped"), "text");
+}
