@@ -3,11 +3,13 @@
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
 mod catch_up;
+mod cgroup;
 mod cold_disks;
 mod command_line;
 mod connection;
 mod deferred_designs;
 mod deferred_hub;
+mod environment;
 mod feed_replay;
 mod fleet;
 mod following;
@@ -20,6 +22,7 @@ mod process;
 mod small_push;
 mod statistics;
 mod store_scale;
+mod supervisor;
 mod tip_log;
 mod usage;
 mod wire_bytes;

@@ -82,6 +82,42 @@ impl Weir {
     }
 }
 
+/// Returns the standard output of `command`, which must succeed.
+pub(crate) fn read_output(command: &mut Command) -> Result<Vec<u8>> {
+    let output = command
+        .output()
+        .with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(
+        output.status.success(),
+        "{command:?} failed ({}): {}",
+        output.status,
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(output.stdout)
+}
+
+/// Returns a git command for `directory` that ignores the user's and the system's configuration.
+pub(crate) fn build_git_command(directory: &Path) -> Command {
+    let mut command = Command::new("git");
+    command
+        .current_dir(directory)
+        .env("GIT_CONFIG_GLOBAL", "/dev/null")
+        .env("GIT_CONFIG_NOSYSTEM", "1");
+    command
+}
+
+/// Returns a ripgrep command that prints `PATH:NUMBER:LINE`, and that no file outside `directory` configures.
+pub(crate) fn build_ripgrep_command(directory: &Path) -> Command {
+    let mut command = Command::new("rg");
+    command.current_dir(directory).args([
+        "--no-config",
+        "--no-ignore-parent",
+        "--no-ignore-global",
+        "--line-number",
+    ]);
+    command
+}
+
 /// Returns the string at `key` of a command's output.
 pub(crate) fn get_text<'a>(document: &'a Value, key: &str) -> Result<&'a str> {
     document[key]
@@ -90,7 +126,7 @@ pub(crate) fn get_text<'a>(document: &'a Value, key: &str) -> Result<&'a str> {
 }
 
 /// Confines the calling thread, and the threads and processes that it starts from now on.
-pub(crate) fn confine_to_cores(cores: std::ops::Range<usize>) -> Result<()> {
+pub(crate) fn confine_to_cores(cores: impl IntoIterator<Item = usize>) -> Result<()> {
     let mut set = CpuSet::new();
     for core in cores {
         set.set(core);

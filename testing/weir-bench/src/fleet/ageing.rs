@@ -15,6 +15,7 @@ use super::checker::check_records;
 use super::leaves::{LeafOptions, Leaves};
 use super::record::{Clock, MachineRecord, Recorder, group_samples};
 use super::socket::SocketClient;
+use super::stopwatch::Stopwatch;
 use super::{print_json, push_tree};
 use crate::process::{LocalCluster, Weir};
 use crate::statistics::summarize_samples;
@@ -72,7 +73,7 @@ impl Deployment {
             cluster,
             directory,
         };
-        deployment.leaves.create(&config)?;
+        deployment.leaves.create()?;
         Ok(deployment)
     }
 
@@ -88,11 +89,7 @@ impl Deployment {
             has_failed: false,
             task: None,
             resolution_duration: Duration::ZERO,
-            client: SocketClient::new(
-                &self.leaves.get_leaf_root(index),
-                self.leaves.get_root(index),
-                format!("agent-{index}"),
-            ),
+            client: self.leaves.create_client(index),
             tree,
             recorder,
         })
@@ -130,7 +127,7 @@ impl Deployment {
 
 impl Drop for Deployment {
     fn drop(&mut self) {
-        if let Err(error) = self.leaves.control_daemons("stop") {
+        if let Err(error) = self.leaves.stop_processes() {
             eprintln!("cannot stop the leaves: {error:#}");
         }
     }
@@ -184,19 +181,23 @@ pub(super) fn run(arguments: Arguments) -> Result<()> {
 
 /// Hands a task off, lands another, merges that into the first and lands it, and then reads the history.
 fn run_round(agents: &mut [Agent<'_>; HUB_COUNT], random: &mut impl rand::Rng) -> Result<()> {
+    let start_stopwatch = || Stopwatch::new(Instant::now());
     agents.rotate_left(1);
     let [sender, receiver, other] = agents;
     let recorder = sender.recorder;
-    let commit = sender.push(PushKind::Commit, &mut Instant::now(), random)?;
+    let commit = sender.push(PushKind::Commit, &mut start_stopwatch(), random)?;
     let (task, id) = commit.context("a commit was not handed off")?;
     time_command(recorder, "checkout_ms", || {
-        receiver.receive(task, id, random)
+        receiver.check_out_commit(id, &mut start_stopwatch())?;
+        let checkout = receiver.read_task(task, id, random)?;
+        recorder.lock().checkouts.push(checkout);
+        Ok(())
     })?;
-    other.push(PushKind::Land, &mut Instant::now(), random)?;
+    other.push(PushKind::Land, &mut start_stopwatch(), random)?;
     receiver.task = time_command(recorder, "pull_and_merge_ms", || {
-        receiver.push(PushKind::MergeMain, &mut Instant::now(), random)
+        receiver.push(PushKind::MergeMain, &mut start_stopwatch(), random)
     })?;
-    receiver.push(PushKind::Land, &mut Instant::now(), random)?;
+    receiver.push(PushKind::Land, &mut start_stopwatch(), random)?;
 
     let path = sender.tree.get_path(sender.tree.choose_popular_key(random));
     for (name, parameters) in [

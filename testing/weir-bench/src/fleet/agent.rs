@@ -1,6 +1,5 @@
-//! One agent: its pushes, and the handoffs that it receives.
+//! One agent, and its pushes.
 
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -8,15 +7,12 @@ use rand::Rng;
 use serde_json::{Value, json};
 use weir_format::Id;
 
-use super::checker::hash_file;
-use super::record::{Checkout, Recorder};
+use super::record::Recorder;
 use super::socket::{Conflicts, SocketClient};
-use super::task::{Task, WorkingTree};
+use super::stopwatch::Stopwatch;
+use super::task::{Task, TaskPlan, WorkingTree, generate_branch_name};
 use crate::process::get_text;
 use crate::workload::tasks::TaskTree;
-
-/// The files outside the task that a receiver reads.
-const OTHER_FILE_COUNT: usize = 20;
 
 /// What a push does with its task.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,6 +20,8 @@ pub(super) enum PushKind {
     Commit,
     MergeMain,
     Land,
+    /// Drops the task, and lands a new, large one.
+    LandLargeTask,
 }
 
 pub(super) struct Agent<'a> {
@@ -43,36 +41,51 @@ pub(super) struct Agent<'a> {
 }
 
 impl Agent<'_> {
-    /// Makes the push that was scheduled at `time`, and returns the acknowledged commit to hand off, if there is one.
-    /// The start of a task and the resolution of a conflict are no part of the push, so they advance `time`.
+    /// Makes a push, and returns the acknowledged commit to hand off, if there is one. The start of a task and the
+    /// resolution of a conflict are no part of the push, so `stopwatch` skips them.
     pub(super) fn push(
         &mut self,
         kind: PushKind,
-        time: &mut Instant,
+        stopwatch: &mut Stopwatch,
         random: &mut impl Rng,
     ) -> Result<Option<(Task, Id)>> {
-        let (mut task, mut id) = match self.task.take() {
+        stopwatch.finish_stage("sender_queue");
+        let is_large = kind == PushKind::LandLargeTask;
+        let (mut task, mut id) = match self.task.take().filter(|_| !is_large) {
             Some(task) if kind != PushKind::Commit => task,
             Some((mut task, _)) => {
                 self.get_files().continue_task(&mut task, random)?;
-                let id = self.commit(&task, true, *time)?;
+                let id = self.commit(&task, true, stopwatch)?;
                 (task, id)
             }
             None => {
                 let start_time = Instant::now();
-                let base = self.check_out_main(random);
+                let branch = generate_branch_name(random);
+                let base = self.check_out_main(&branch);
                 self.recorder
                     .add_latency("task_start_ms", start_time, &base);
-                *time += start_time.elapsed();
-                let task = self.get_files().begin_task(base?, random)?;
-                let id = self.commit(&task, kind == PushKind::Commit, *time)?;
+                stopwatch.skip_interval();
+                let plan = if is_large {
+                    TaskPlan::generate_large(self.tree, random)
+                } else {
+                    TaskPlan::generate(self.tree, usize::MAX, random)
+                };
+                let task = self.get_files().begin_task(plan, base?, branch, random)?;
+                let id = self.commit(&task, kind == PushKind::Commit, stopwatch)?;
                 (task, id)
             }
         };
         match kind {
             PushKind::Commit => {}
-            PushKind::Land => return self.land(task, id, *time, random).map(|()| None),
-            PushKind::MergeMain => match self.merge_main(&mut task, time, random)? {
+            PushKind::Land | PushKind::LandLargeTask => {
+                let (time, file_count) = (stopwatch.start_time, task.list_keys().len());
+                if self.land(task, id, time, random)? && is_large {
+                    self.recorder
+                        .add_sample("large_landing_file_count", time, file_count as f64);
+                }
+                return Ok(None);
+            }
+            PushKind::MergeMain => match self.merge_main(&mut task, stopwatch, random)? {
                 Some(merge_id) => id = merge_id,
                 None => return Ok(None),
             },
@@ -80,67 +93,16 @@ impl Agent<'_> {
         Ok(Some((task, id)))
     }
 
-    /// Drops the agent's task, checks out the commit `id` of `task`, and reads its files and some others.
-    pub(super) fn receive(&mut self, task: Task, id: Id, random: &mut impl Rng) -> Result<()> {
-        let time = Instant::now();
-        self.task = None;
-        let result = self.client.run(
-            "checkout",
-            json!({"revision": id, "force": self.has_failed}),
-        )?;
-        self.recorder.add_stages("checkout", time, &result);
-        let read_time = Instant::now();
-        let own_keys = task
-            .edits
-            .iter()
-            .map(|edit| edit.key)
-            .chain(task.other_change.iter().map(|(key, _)| *key));
-        let mut files = Vec::new();
-        for key in
-            own_keys.chain((0..OTHER_FILE_COUNT).map(|_| self.tree.choose_popular_key(random)))
-        {
-            files.push((
-                key,
-                self.get_files().read_file(key)?.as_ref().map(hash_file),
-            ));
-        }
-        self.recorder
-            .add_latency("receiver_read_ms", read_time, &Ok(()));
-        self.recorder.lock().checkouts.push(Checkout {
-            task: task.clone(),
-            files,
-        });
-        self.task = Some((task, id));
-        Ok(())
-    }
-
-    pub(super) fn run_shell_command(&self, command: &str) -> Result<()> {
-        let time = Instant::now();
-        let output = Command::new("sh")
-            .args(["-c", command])
-            .current_dir(&self.client.root)
-            .output()?;
-        ensure!(
-            output.status.success(),
-            "command failed: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        self.recorder
-            .add_latency("receiver_command_ms", time, &Ok(()));
-        Ok(())
-    }
-
-    fn get_files(&self) -> WorkingTree<'_> {
+    pub(super) fn get_files(&self) -> WorkingTree<'_> {
         WorkingTree {
             root: &self.client.root,
             tree: self.tree,
         }
     }
 
-    fn check_out_main(&mut self, random: &mut impl Rng) -> Result<Id> {
+    fn check_out_main(&mut self, branch: &str) -> Result<Id> {
         let time = Instant::now();
         self.pull()?;
-        let branch = format!("task-{:016x}", random.random::<u64>());
         let result = self.client.run(
             "checkout",
             json!({"revision": "main", "new_branch": branch, "force": self.has_failed}),
@@ -170,13 +132,16 @@ impl Agent<'_> {
         )
     }
 
-    fn commit(&mut self, task: &Task, push: bool, time: Instant) -> Result<Id> {
+    fn commit(&mut self, task: &Task, push: bool, stopwatch: &mut Stopwatch) -> Result<Id> {
+        stopwatch.finish_stage("edit");
         let result = self.client.run(
             "commit",
             json!({"message": serde_json::to_string(task)?, "push": push}),
         )?;
+        stopwatch.finish_commit(&result);
         if push {
-            self.recorder.add_stages("commit", time, &result);
+            self.recorder
+                .add_stages("commit", stopwatch.start_time, &result);
             check_acknowledgement(&result)?;
         }
         get_id(&result, "id")
@@ -186,11 +151,12 @@ impl Agent<'_> {
     fn merge_main(
         &mut self,
         task: &mut Task,
-        time: &mut Instant,
+        stopwatch: &mut Stopwatch,
         random: &mut impl Rng,
     ) -> Result<Option<Id>> {
         self.pull()?;
         let tip = self.read_main_tip()?;
+        stopwatch.finish_stage("pull");
         let message = serde_json::to_string(&Task {
             base: tip,
             ..task.clone()
@@ -201,28 +167,32 @@ impl Agent<'_> {
         )? {
             Ok(result) => {
                 task.base = tip;
-                self.recorder.add_stages("merge", *time, &result);
+                stopwatch.finish_commit(&result);
+                self.recorder
+                    .add_stages("merge", stopwatch.start_time, &result);
                 check_acknowledgement(&result)?;
                 return get_id(&result, "id").map(Some);
             }
             Err(conflicts) => conflicts,
         };
-        self.recorder.add_sample("merge_conflicts", *time, 1.0);
-        let start_time = Instant::now();
+        stopwatch.finish_stage("conflicting_merge");
+        self.recorder
+            .add_sample("merge_conflicts", stopwatch.start_time, 1.0);
         if !self.resolve(task, tip, &conflicts, random)? {
             return Ok(None);
         }
-        *time += start_time.elapsed();
-        self.commit(task, true, *time).map(Some)
+        stopwatch.skip_interval();
+        self.commit(task, true, stopwatch).map(Some)
     }
 
+    /// Returns false if the agent has abandoned the task.
     fn land(
         &mut self,
         mut task: Task,
         mut source: Id,
         mut time: Instant,
         random: &mut impl Rng,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         loop {
             let outcome = self.client.run_merge("land", json!({}))?;
             self.recorder.add_latency("land_ms", time, &Ok(()));
@@ -233,7 +203,7 @@ impl Agent<'_> {
                         .lock()
                         .landings
                         .push((source, get_id(&result, "id")?));
-                    return Ok(());
+                    return Ok(true);
                 }
                 Err(conflicts) => conflicts,
             };
@@ -244,10 +214,10 @@ impl Agent<'_> {
             let tip = parents.into_iter().find(|&id| id != source);
             let tip = tip.context("the merge has no tip")?;
             if !self.resolve(&mut task, tip, &conflicts, random)? {
-                return Ok(());
+                return Ok(false);
             }
             time = Instant::now();
-            source = self.commit(&task, false, time)?;
+            source = self.commit(&task, false, &mut Stopwatch::new(time))?;
         }
     }
 

@@ -8,7 +8,9 @@ use weir_format::{Artifact, Id, Manifest};
 use weir_history::Tree;
 use weir_node::ClientConfig;
 
-use super::record::MachineRecord;
+use super::git_status::GitStatus;
+use super::record::{Checkout, MachineRecord};
+use super::search::{SearchResult, search_file};
 use super::task::Task;
 use crate::connection::Connection;
 use crate::workload::FileKey;
@@ -40,7 +42,7 @@ impl Landing {
     }
 }
 
-/// Returns every difference between the model and the landings, checkouts and conflicts of `records`.
+/// Returns every difference between the model and the landings, checkouts, searches and conflicts of `records`.
 pub(super) fn check_records(
     config: &ClientConfig,
     tree: &TaskTree,
@@ -59,8 +61,14 @@ pub(super) fn replay_mainline(
 ) -> Result<Vec<String>> {
     let mut checkouts: HashMap<Id, Vec<_>> = HashMap::new();
     let mut conflicts: HashMap<Id, Vec<_>> = HashMap::new();
+    let mut searches: HashMap<Id, Vec<_>> = HashMap::new();
     let mut acknowledged = HashMap::new();
+    let mut violations = Vec::new();
     for record in records {
+        violations.extend(record.violations.iter().cloned());
+        for search @ (task, _) in &record.searches {
+            searches.entry(task.base).or_default().push(search);
+        }
         for checkout in &record.checkouts {
             checkouts
                 .entry(checkout.task.base)
@@ -73,7 +81,6 @@ pub(super) fn replay_mainline(
         acknowledged.extend(record.landings.iter().copied());
     }
 
-    let mut violations = Vec::new();
     let mut model = Model::new(tree, root)?;
     let first_file = &model.files[&0];
     ensure!(
@@ -85,18 +92,14 @@ pub(super) fn replay_mainline(
     let mut tip = root.id();
     loop {
         for checkout in checkouts.remove(&tip).unwrap_or_default() {
-            let changed_files = BTreeMap::from_iter(checkout.task.apply(tree, &model.files));
-            for (key, actual) in &checkout.files {
-                let expected = changed_files
-                    .get(key)
-                    .map_or(model.files.get(key), Option::as_ref);
-                if expected.map(hash_file) != *actual {
-                    violations.push(format!(
-                        "{} is wrong in a checkout of {:?}",
-                        tree.get_path(*key),
-                        checkout.task
-                    ));
-                }
+            violations.extend(model.list_checkout_violations(checkout));
+        }
+        for (task, actual) in searches.remove(&tip).unwrap_or_default() {
+            let expected = model.predict_search(&task.apply(tree, &model.files));
+            if *actual != expected {
+                violations.push(format!(
+                    "a search returned {actual:?}, expected {expected:?}, in a checkout of {task:?}"
+                ));
             }
         }
         for task in conflicts.remove(&tip).unwrap_or_default() {
@@ -132,6 +135,7 @@ pub(super) fn replay_mainline(
         checkouts
             .keys()
             .chain(conflicts.keys())
+            .chain(searches.keys())
             .map(|id| format!("{id} was taken for a tip of main")),
     );
     Ok(violations)
@@ -174,6 +178,8 @@ pub(super) struct Model<'a> {
     task_tree: &'a TaskTree,
     pub(super) files: BTreeMap<FileKey, File>,
     pub(super) tree: Tree,
+    /// The result of a search of `files`.
+    search_result: SearchResult,
     tip_numbers: HashMap<Id, usize>,
     region_numbers: BTreeMap<(FileKey, usize), usize>,
     /// The last deletion or rename of each file.
@@ -182,13 +188,18 @@ pub(super) struct Model<'a> {
 
 impl<'a> Model<'a> {
     pub(super) fn new(task_tree: &'a TaskTree, root: &Manifest) -> Result<Self> {
+        let files: BTreeMap<_, _> = task_tree
+            .list_initial_keys()
+            .into_par_iter()
+            .map(|key| (key, task_tree.generate_file(key)))
+            .collect();
         Ok(Self {
             task_tree,
-            files: task_tree
-                .list_initial_keys()
-                .into_par_iter()
-                .map(|key| (key, task_tree.generate_file(key)))
-                .collect(),
+            search_result: files
+                .par_iter()
+                .map(|(_, file)| search_file(task_tree, Some(file)))
+                .reduce(SearchResult::default, |left, right| left + right),
+            files,
             tree: Tree::default()
                 .derive_tree(root)
                 .context("main does not start with the initial tree")?,
@@ -231,8 +242,9 @@ impl<'a> Model<'a> {
                 .map(|edit| ((edit.key, edit.region_index), number)),
         );
         self.path_numbers
-            .extend(task.other_change.iter().map(|(key, _)| (*key, number)));
+            .extend(task.other_changes.iter().map(|(key, _)| (*key, number)));
         self.tree = tree.unwrap_or_default();
+        self.search_result = self.predict_search(&results);
         for (key, result) in results {
             match result {
                 Some(file) => self.files.insert(key, file),
@@ -240,6 +252,45 @@ impl<'a> Model<'a> {
             };
         }
         fault
+    }
+
+    /// Returns the result of a search of this tip's files after `changes`.
+    fn predict_search(&self, changes: &[(FileKey, Option<File>)]) -> SearchResult {
+        changes.iter().fold(self.search_result, |sum, (key, file)| {
+            sum - search_file(self.task_tree, self.files.get(key))
+                + search_file(self.task_tree, file.as_ref())
+        })
+    }
+
+    /// Compares `checkout`, whose task is based on this tip, with the model.
+    fn list_checkout_violations(&self, checkout: &Checkout) -> Vec<String> {
+        let task = &checkout.task;
+        let changed_files = BTreeMap::from_iter(task.apply(self.task_tree, &self.files));
+        let get_expected_hash = |key: &FileKey| {
+            let file = changed_files.get(key);
+            file.map_or(self.files.get(key), Option::as_ref)
+                .map(hash_file)
+        };
+        let mut subjects = Vec::new();
+        for (key, actual) in &checkout.files {
+            if get_expected_hash(key) != *actual {
+                subjects.push(format!("the file {}", self.task_tree.get_path(*key)));
+            }
+        }
+        if let Some(git) = &checkout.git {
+            let expected = GitStatus {
+                branch: task.branch.clone(),
+                entries: Vec::new(),
+            };
+            if git.status != expected {
+                subjects.push(format!("git status, {:?},", git.status));
+            }
+            if git.head_file_hash != get_expected_hash(&task.edits[0].key) {
+                subjects.push("git's HEAD".to_owned());
+            }
+        }
+        let format_violation = |subject| format!("{subject} is wrong in a checkout of {task:?}");
+        subjects.into_iter().map(format_violation).collect()
     }
 
     fn has_region_conflict(&self, task: &Task) -> bool {
@@ -254,7 +305,7 @@ impl<'a> Model<'a> {
         let base_number = self.tip_numbers.get(&task.base);
         let has_moved = |key| self.path_numbers.get(key) > base_number;
         task.edits.iter().any(|edit| has_moved(&edit.key))
-            || task.other_change.iter().any(|(key, _)| {
+            || task.other_changes.iter().any(|(key, _)| {
                 let mut regions = self.region_numbers.range((*key, 0)..=(*key, usize::MAX));
                 has_moved(key) || regions.any(|(_, number)| Some(number) > base_number)
             })
@@ -266,7 +317,6 @@ mod tests {
     use weir_format::{Entry, ManifestHeader};
 
     use super::*;
-    use crate::fleet::record::Checkout;
     use crate::fleet::task::Edit;
 
     fn build_manifest(baseline: Option<Id>, message: String, files: &[File]) -> Manifest {
@@ -297,7 +347,8 @@ mod tests {
             let task = Task {
                 base: root.id(),
                 edits: vec![edit],
-                other_change: None,
+                branch: "task".to_owned(),
+                other_changes: Vec::new(),
             };
             let source = build_manifest(None, serde_json::to_string(&task).unwrap(), &[]);
             (
@@ -321,6 +372,7 @@ mod tests {
             record.checkouts.push(Checkout {
                 task: task.clone(),
                 files: vec![(0, Some(hash_file(read_file)))],
+                git: None,
             });
             record
         };

@@ -1,15 +1,20 @@
 //! The leaves and working trees of one machine.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use weir_format::Id;
 use weir_node::ClientConfig;
 
 use super::TreeOptions;
+use super::git_status::read_git_status;
+use super::socket::SocketClient;
 use crate::process::Weir;
 use crate::statistics::to_milliseconds;
 
@@ -24,6 +29,10 @@ pub(crate) struct LeafOptions {
     /// The agents on each machine, each with a working tree
     #[arg(long, default_value_t = 13)]
     pub(super) agents: usize,
+    /// The shared configuration: one leaf for each machine, with mounted trees [default: plain, a leaf and plain files
+    /// for each agent]
+    #[arg(long, conflicts_with_all = ["leaves", "mount"])]
+    shared: bool,
     /// The leaves that a machine's agents share [default: one for each]
     #[arg(long)]
     leaves: Option<usize>,
@@ -32,22 +41,43 @@ pub(crate) struct LeafOptions {
     busy_hub: bool,
     /// Mount the working trees
     #[arg(long)]
-    #[serde(default)]
     mount: bool,
-    /// Give the working trees no .git
+    /// Give the working trees no .git, so that a handoff ends without `git status`
     #[arg(long)]
-    #[serde(default)]
     no_git: bool,
     /// The index of this machine among those that run agents
     #[arg(long, default_value_t = 0)]
     pub(super) machine_index: usize,
 }
 
+impl LeafOptions {
+    pub(super) fn count_leaves(self) -> usize {
+        self.leaves
+            .unwrap_or(if self.shared { 1 } else { self.agents })
+    }
+
+    /// Whether the leaves are directories of their own, from which `worktree add` makes the agents' trees.
+    pub(super) fn shares_leaves(self) -> bool {
+        self.shared || self.count_leaves() < self.agents
+    }
+
+    pub(super) fn has_git(self) -> bool {
+        !self.no_git
+    }
+
+    fn has_mounted_trees(self) -> bool {
+        self.shared || self.mount
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Leaves {
     pub(super) options: LeafOptions,
+    client_config: PathBuf,
     directory: PathBuf,
     hubs: Vec<String>,
+    /// For each agent, how often a new sandbox has replaced its tree.
+    generations: Vec<AtomicUsize>,
     pub(super) clone_durations_ms: Vec<f64>,
 }
 
@@ -57,146 +87,188 @@ impl Leaves {
         directory: &Path,
         options: LeafOptions,
     ) -> Result<Self> {
+        ensure!(
+            (1..=options.agents).contains(&options.count_leaves()),
+            "--leaves must be from 1 to --agents"
+        );
         fs::create_dir_all(directory)?;
-        let leaves = Self {
+        Ok(Self {
             options,
-            clone_durations_ms: Vec::new(),
+            client_config: client_config.canonicalize()?,
             directory: directory.canonicalize()?,
             hubs: ClientConfig::load(client_config)?
                 .hubs
                 .into_iter()
                 .map(|hub| hub.name)
                 .collect(),
-        };
-        ensure!(
-            (1..=options.agents).contains(&leaves.count_leaves()),
-            "--leaves must be from 1 to --agents"
-        );
-        Ok(leaves)
+            generations: Vec::from_iter((0..options.agents).map(|_| AtomicUsize::new(0))),
+            clone_durations_ms: Vec::new(),
+        })
     }
 
-    /// Opens what [`Self::create`] made.
+    /// Opens what [`Self::save`] wrote.
     pub(super) fn open(directory: &Path) -> Result<Self> {
         let path = directory.join(STATE_FILE_NAME);
         let content = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         Ok(serde_json::from_slice(&content)?)
     }
 
-    /// Clones the leaves, adds the further working trees, and leaves the daemons running.
-    pub(super) fn create(&mut self, client_config: &Path) -> Result<()> {
-        let weir = Weir::find()?;
-        let config = client_config.canonicalize()?.to_string_lossy().into_owned();
-        let mut options = Vec::new();
-        options.extend(self.options.mount.then_some("--mount"));
-        options.extend(self.options.no_git.then_some("--no-git"));
-        let run = |directory: &Path, arguments: &[&str]| {
-            weir.run(
-                directory,
-                &[arguments, &options, &["--timeout", SETUP_TIMEOUT_SECONDS]].concat(),
-            )
-            .map(drop)
-        };
-        self.clone_durations_ms = (0..self.count_leaves())
+    pub(super) fn save(&self) -> Result<()> {
+        let path = self.directory.join(STATE_FILE_NAME);
+        Ok(fs::write(path, serde_json::to_vec(self)?)?)
+    }
+
+    /// Clones the leaves, adds the working trees of shared ones, and leaves the daemons running.
+    pub(super) fn create(&mut self) -> Result<()> {
+        self.clone_durations_ms = (0..self.options.count_leaves())
             .into_par_iter()
             .map(|index| {
-                let root = self.get_root(index).to_string_lossy().into_owned();
-                let hub = &self.hubs[self.get_hub_index(self.options.machine_index, index)];
                 let start_time = std::time::Instant::now();
-                run(
-                    &self.directory,
-                    &[
-                        "clone", &config, &root, "--branch", "main", "--depth", "1", "--hub", hub,
-                    ],
-                )?;
+                self.clone_leaf(index, &self.get_leaf_root(index))?;
                 Ok(to_milliseconds(start_time.elapsed()))
             })
             .collect::<Result<_>>()?;
-        (self.count_leaves()..self.options.agents)
-            .into_par_iter()
-            .try_for_each(|index| {
-                run(
-                    &self.get_leaf_root(index),
-                    &[
-                        "worktree",
-                        "add",
-                        &self.get_root(index).to_string_lossy(),
-                        "main",
-                    ],
-                )
-            })?;
-        fs::write(
-            self.directory.join(STATE_FILE_NAME),
-            serde_json::to_vec(self)?,
-        )?;
-        // The load must not compete with the write-back of the new working trees.
+        if self.options.shares_leaves() {
+            (0..self.options.agents)
+                .into_par_iter()
+                .try_for_each(|index| self.add_worktree(index, &self.get_root(index), "main"))?;
+        }
+        self.sync_file_system()
+    }
+
+    /// The load must not compete with the write-back of the set-up.
+    pub(super) fn sync_file_system(&self) -> Result<()> {
         Ok(rustix::fs::syncfs(fs::File::open(&self.directory)?)?)
     }
 
-    /// Runs `weir daemon ACTION` in every leaf that exists.
-    pub(super) fn control_daemons(&self, action: &str) -> Result<()> {
-        let weir = Weir::find()?;
-        for root in self.list_leaf_roots().iter().filter(|root| root.exists()) {
-            weir.run(
-                root,
-                &["daemon", action, "--timeout", SETUP_TIMEOUT_SECONDS],
-            )?;
+    /// Gives an agent a new tree, and returns the root of its old one. A tree of a shared leaf is at the commit `id`,
+    /// and a new leaf at main.
+    pub(super) fn replace_tree(&self, agent_index: usize, id: Id) -> Result<PathBuf> {
+        let old_root = self.get_root(agent_index);
+        let generation = self.generations[agent_index].load(Ordering::SeqCst) + 1;
+        let root = self.get_generation_root(agent_index, generation);
+        if self.options.shares_leaves() {
+            self.add_worktree(agent_index, &root, &id.to_string())?;
+        } else {
+            self.clone_leaf(agent_index, &root)?;
         }
-        Ok(())
+        self.generations[agent_index].store(generation, Ordering::SeqCst);
+        Ok(old_root)
     }
 
-    /// Discards the edits that an earlier run left. All but the last `idle_agent_count` agents also pull, as one that
-    /// is at work has lately done, so that their leaves follow `main` from the start of the run.
+    /// Deletes the tree at `root`, which [`Self::replace_tree`] has returned.
+    pub(super) fn remove_tree(&self, agent_index: usize, root: &Path) -> Result<()> {
+        if self.options.shares_leaves() {
+            let arguments = ["worktree", "remove", "--force", &root.to_string_lossy()];
+            return run_weir(&self.get_leaf_root(agent_index), &arguments);
+        }
+        if self.options.has_mounted_trees() {
+            run_weir(root, &["worktree", "unmount"])?;
+        }
+        run_weir(root, &["daemon", "stop"])?;
+        Ok(fs::remove_dir_all(root)?)
+    }
+
+    fn clone_leaf(&self, agent_index: usize, root: &Path) -> Result<()> {
+        let (config, root) = (self.client_config.to_string_lossy(), root.to_string_lossy());
+        let hub = &self.hubs[self.get_hub_index(self.options.machine_index, agent_index)];
+        let mut arguments = vec![
+            "clone", &config, &root, "--branch", "main", "--depth", "1", "--hub", hub,
+        ];
+        if self.options.shares_leaves() {
+            arguments.push("--no-checkout");
+        } else {
+            arguments.extend(self.options.has_mounted_trees().then_some("--mount"));
+        }
+        arguments.extend(self.options.no_git.then_some("--no-git"));
+        run_weir(&self.directory, &arguments)
+    }
+
+    fn add_worktree(&self, agent_index: usize, root: &Path, revision: &str) -> Result<()> {
+        let root = root.to_string_lossy();
+        let mut arguments = vec!["worktree", "add", &root, revision];
+        arguments.extend(self.options.has_mounted_trees().then_some("--mount"));
+        arguments.extend(self.options.no_git.then_some("--no-git"));
+        run_weir(&self.get_leaf_root(agent_index), &arguments)
+    }
+
+    /// Starts the daemons, and mounts the mounted trees.
+    pub(super) fn start_processes(&self) -> Result<()> {
+        run_in_each(self.list_leaf_roots(), &["daemon", "start"])?;
+        run_in_each(self.list_mounted_roots(), &["worktree", "mount"])
+    }
+
+    pub(super) fn stop_processes(&self) -> Result<()> {
+        let unmounted = run_in_each(self.list_mounted_roots(), &["worktree", "unmount"]);
+        run_in_each(self.list_leaf_roots(), &["daemon", "stop"]).and(unmounted)
+    }
+
+    /// Discards the edits that an earlier run left, and runs git in every tree. All but the last `idle_agent_count`
+    /// agents also pull, as one that is at work has lately done, so that their leaves follow `main` from the start.
     pub(super) fn prepare_agents(&self, idle_agent_count: usize) -> Result<()> {
-        let weir = Weir::find()?;
-        for index in 0..self.options.agents {
+        let prepare_agent = |index| {
             let root = self.get_root(index);
-            weir.run(&root, &["checkout", "HEAD", "--force"])?;
-            if index + idle_agent_count < self.options.agents {
-                weir.run(&root, &["pull"])?;
+            run_weir(&root, &["checkout", "HEAD", "--force"])?;
+            if self.options.has_git() {
+                read_git_status(&root)?;
             }
-        }
-        Ok(())
+            if index + idle_agent_count < self.options.agents {
+                run_weir(&root, &["pull"])?;
+            }
+            Ok(())
+        };
+        // The other trees of a shared leaf may reuse git's objects of the first.
+        let first_count = usize::from(self.options.shares_leaves());
+        (0..first_count).try_for_each(prepare_agent)?;
+        (first_count..self.options.agents)
+            .into_par_iter()
+            .try_for_each(prepare_agent)
     }
 
-    /// Runs `weir worktree ACTION` in every mounted tree that exists.
-    pub(super) fn control_mounts(&self, action: &str) -> Result<()> {
-        let weir = Weir::find()?;
-        for root in self
-            .list_mounted_roots()
-            .iter()
-            .filter(|root| root.exists())
-        {
-            weir.run(root, &["worktree", action])?;
-        }
-        Ok(())
+    pub(super) fn create_client(&self, agent_index: usize) -> SocketClient {
+        SocketClient::new(
+            &self.get_leaf_root(agent_index),
+            self.get_root(agent_index),
+            format!("agent-{}-{agent_index}", self.options.machine_index),
+        )
     }
 
     pub(super) fn list_mounted_roots(&self) -> Vec<PathBuf> {
-        let count = if self.options.mount {
-            self.options.agents
+        (0..self.options.agents)
+            .filter(|_| self.options.has_mounted_trees())
+            .map(|index| self.get_root(index))
+            .collect()
+    }
+
+    fn get_root(&self, agent_index: usize) -> PathBuf {
+        let generation = self.generations[agent_index].load(Ordering::SeqCst);
+        self.get_generation_root(agent_index, generation)
+    }
+
+    fn get_generation_root(&self, agent_index: usize, generation: usize) -> PathBuf {
+        self.directory
+            .join(format!("agent-{agent_index}-{generation}"))
+    }
+
+    fn get_leaf_root(&self, agent_index: usize) -> PathBuf {
+        if self.options.shares_leaves() {
+            let leaf_index = agent_index % self.options.count_leaves();
+            self.directory.join(format!("leaf-{leaf_index}"))
         } else {
-            0
-        };
-        (0..count).map(|index| self.get_root(index)).collect()
-    }
-
-    pub(super) fn get_root(&self, agent_index: usize) -> PathBuf {
-        self.directory.join(format!("agent-{agent_index}"))
-    }
-
-    pub(super) fn get_leaf_root(&self, agent_index: usize) -> PathBuf {
-        self.get_root(agent_index % self.count_leaves())
+            self.get_root(agent_index)
+        }
     }
 
     pub(super) fn list_leaf_roots(&self) -> Vec<PathBuf> {
-        (0..self.count_leaves())
-            .map(|index| self.get_root(index))
+        (0..self.options.count_leaves())
+            .map(|index| self.get_leaf_root(index))
             .collect()
     }
 
     /// Returns the hub that an agent of any machine prefers.
     pub(super) fn get_hub_index(&self, machine_index: usize, agent_index: usize) -> usize {
-        let number = machine_index * self.count_leaves() + agent_index % self.count_leaves();
+        let leaf_count = self.options.count_leaves();
+        let number = machine_index * leaf_count + agent_index % leaf_count;
         if !self.options.busy_hub {
             number % self.hubs.len()
         } else if number.is_multiple_of(4) {
@@ -206,21 +278,28 @@ impl Leaves {
         }
     }
 
-    /// Returns the size of each leaf's `.weir` directory.
-    pub(super) fn measure_leaf_bytes(&self) -> Vec<u64> {
-        let measure = |root: &PathBuf| {
+    /// Returns the size of each leaf's `.weir` directory, by the leaf's root.
+    pub(super) fn measure_leaf_bytes(&self) -> BTreeMap<PathBuf, u64> {
+        let measure = |root: PathBuf| {
             // A running daemon replaces files meanwhile.
             let entries = walkdir::WalkDir::new(root.join(".weir"))
                 .into_iter()
                 .flatten();
-            entries
-                .filter_map(|entry| Some(entry.metadata().ok()?.len()))
-                .sum()
+            let sizes = entries.filter_map(|entry| Some(entry.metadata().ok()?.len()));
+            (root, sizes.sum())
         };
-        self.list_leaf_roots().iter().map(measure).collect()
+        self.list_leaf_roots().into_iter().map(measure).collect()
     }
+}
 
-    fn count_leaves(&self) -> usize {
-        self.options.leaves.unwrap_or(self.options.agents)
-    }
+fn run_weir(directory: &Path, arguments: &[&str]) -> Result<()> {
+    let arguments = [arguments, &["--timeout", SETUP_TIMEOUT_SECONDS]].concat();
+    Weir::find()?.run(directory, &arguments).map(drop)
+}
+
+/// Runs a command in each of `roots` that exists.
+fn run_in_each(roots: Vec<PathBuf>, arguments: &[&str]) -> Result<()> {
+    let roots = roots.into_par_iter().filter(|root| root.exists());
+    let results: Vec<Result<()>> = roots.map(|root| run_weir(&root, arguments)).collect();
+    results.into_iter().collect()
 }

@@ -1,6 +1,7 @@
 //! One machine's share of the load. Both ends of a handoff are timed on the sender's clock.
 
 use std::net::{TcpListener, TcpStream};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,11 +14,12 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use super::agent::{Agent, PushKind};
+use super::git_status::read_git_status;
 use super::leaves::Leaves;
 use super::peer::{Peer, configure_stream, receive_message, send_message};
 use super::pool::AgentPool;
 use super::record::{Clock, MachineRecord, Recorder};
-use super::socket::SocketClient;
+use super::stopwatch::{Stages, Stopwatch, sum_stages};
 use super::task::Task;
 use crate::workload::{generate_arrivals, make_random};
 
@@ -25,14 +27,17 @@ use crate::workload::{generate_arrivals, make_random};
 const PEER_OFFSETS: [usize; 4] = [1, 2, 7, 29];
 /// The share of the pushes that merge main into their task.
 const MERGE_SHARE: f64 = 0.1;
+/// From the end of a handoff to the receiver's search.
+const SEARCH_DELAY: Duration = Duration::from_secs(5);
+const GIT_STATUS_STAGE: &str = "git_status";
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
 /// Shapes the load. Every machine must use the same values.
-#[derive(Args, Clone, Debug)]
+#[derive(Args, Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LoadOptions {
     /// Pushes a minute, of all machines together
     #[arg(long, default_value_t = 5000.0)]
-    rate: f64,
+    pub(super) rate: f64,
     #[command(flatten)]
     pub(super) clock: Clock,
     /// The mean seconds that an agent takes to resolve a conflict
@@ -47,7 +52,16 @@ pub(crate) struct LoadOptions {
     /// The share of the pushes that land their task. With 1, a single machine can move main as fast as a fleet does
     #[arg(long, default_value_t = 0.1)]
     landing_share: f64,
-    /// A shell command, such as a search or a build, that each receiver runs in its tree as part of the handoff
+    /// The share of the landings that change 2,000 files
+    #[arg(long, default_value_t = 0.0005)]
+    pub(super) large_landing_share: f64,
+    /// The share of the receivers that search their tree with ripgrep 5 s after the handoff
+    #[arg(long, default_value_t = 1.0 / 3.0)]
+    search_share: f64,
+    /// The share of the handoffs that go to a new sandbox, which replaces the receiver's tree
+    #[arg(long, default_value_t = 1.0 / 30.0)]
+    sandbox_share: f64,
+    /// A shell command, such as a build, that each receiver runs after its checkout, as part of the handoff
     #[arg(long)]
     receiver_command: Option<String>,
     /// The seed of the arrivals and the tasks; each run on one cluster needs its own
@@ -55,14 +69,22 @@ pub(crate) struct LoadOptions {
     pub(super) seed: u64,
 }
 
-/// An acknowledged commit. The receiver answers with whether its agent was idle, or with an error.
+/// An acknowledged commit. The receiver answers with a [`Receipt`], or with an error.
 #[derive(Serialize, Deserialize)]
 struct Handoff {
     task: Task,
     id: Id,
     /// The receiver must be on another hub.
     hub_index: usize,
+    needs_new_sandbox: bool,
+    should_search: bool,
     seed: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    was_idle: bool,
+    stages: Stages,
 }
 
 struct Machine<'a> {
@@ -72,27 +94,23 @@ struct Machine<'a> {
     pool: AgentPool<'a>,
 }
 
-/// Runs the load, and serves handoffs until the other machines have finished. Without `addresses` there is no other.
+/// Listens on the port of this machine's element of `addresses`.
+pub(super) fn bind_listener(leaves: &Leaves, addresses: &[String]) -> Result<TcpListener> {
+    let address = addresses
+        .get(leaves.options.machine_index)
+        .and_then(|address| address.rsplit_once(':'));
+    let (_, port) = address.context("--machines has no HOST:PORT for this machine")?;
+    Ok(TcpListener::bind(format!("0.0.0.0:{port}"))?)
+}
+
+/// Runs the load, and serves handoffs on `listener` until the machines at `addresses` have finished.
 pub(super) fn run_machine(
     leaves: &Leaves,
     load: &LoadOptions,
+    listener: &TcpListener,
     addresses: &[String],
 ) -> Result<MachineRecord> {
     let machine_index = leaves.options.machine_index;
-    let (listener, addresses) = if addresses.is_empty() {
-        let listener = TcpListener::bind("127.0.0.1:0")?;
-        let address = listener.local_addr()?.to_string();
-        (listener, vec![address])
-    } else {
-        let address = addresses
-            .get(machine_index)
-            .and_then(|address| address.rsplit_once(':'));
-        let (_, port) = address.context("--machines has no HOST:PORT for this machine")?;
-        (
-            TcpListener::bind(format!("0.0.0.0:{port}"))?,
-            addresses.to_vec(),
-        )
-    };
     let mut peers = Vec::new();
     for offset in PEER_OFFSETS {
         let index = (machine_index + offset) % addresses.len();
@@ -108,11 +126,7 @@ pub(super) fn run_machine(
         has_failed: false,
         task: None,
         resolution_duration: Duration::from_secs_f64(load.resolution_seconds),
-        client: SocketClient::new(
-            &leaves.get_leaf_root(index),
-            leaves.get_root(index),
-            format!("agent-{machine_index}-{index}"),
-        ),
+        client: leaves.create_client(index),
         tree: &tree,
         recorder: &recorder,
     });
@@ -126,15 +140,22 @@ pub(super) fn run_machine(
         recorder.add_sample("clone_ms", recorder.start_time, duration_ms);
     }
     let start_bytes = leaves.measure_leaf_bytes();
-    machine.run(&listener, peers, addresses.len())?;
-    for (start, end) in start_bytes.into_iter().zip(leaves.measure_leaf_bytes()) {
+    machine.run(listener, peers, addresses.len())?;
+    for (root, end) in leaves.measure_leaf_bytes() {
+        // A leaf that a new sandbox has cloned has no sample.
+        let Some(&start) = start_bytes.get(&root) else {
+            continue;
+        };
         let gigabytes_per_day =
             (end as f64 - start as f64) / 1e9 * SECONDS_PER_DAY / load.clock.duration;
         recorder.add_sample(
             "leaf_growth_gb_per_day",
-            recorder.start_time,
+            recorder.start_time + Duration::from_secs_f64(load.clock.duration),
             gigabytes_per_day,
         );
+    }
+    if leaves.options.has_git() {
+        machine.check_statuses_of_edits();
     }
     drop(machine);
     Ok(recorder.finish())
@@ -147,21 +168,27 @@ impl Machine<'_> {
         peers: Vec<(usize, Peer)>,
         machine_count: usize,
     ) -> Result<()> {
-        let pid_files = Vec::from_iter(
-            self.leaves
-                .list_leaf_roots()
-                .iter()
-                .map(|root| root.join(".weir/daemon.pid")),
-        );
-        let mounted_roots = self.leaves.list_mounted_roots().into_iter();
-        let server_pid_files =
-            Vec::from_iter(mounted_roots.map(|root| root.join(".weir/mount/server.pid")));
+        let sample_processes = |kind, list_roots: fn(&Leaves) -> Vec<PathBuf>, pid_path| {
+            self.recorder.sample_processes(kind, || {
+                Vec::from_iter(
+                    list_roots(self.leaves)
+                        .iter()
+                        .map(|root| root.join(pid_path)),
+                )
+            })
+        };
         let connection_count = &AtomicUsize::new(0);
         let has_finished = &AtomicBool::new(false);
         let own_address = ("127.0.0.1", listener.local_addr()?.port());
         thread::scope(|scope| {
-            scope.spawn(|| self.recorder.sample_processes("daemon", &pid_files));
-            scope.spawn(|| self.recorder.sample_processes("mount", &server_pid_files));
+            scope.spawn(|| sample_processes("daemon", Leaves::list_leaf_roots, ".weir/daemon.pid"));
+            scope.spawn(|| {
+                sample_processes(
+                    "mount",
+                    Leaves::list_mounted_roots,
+                    ".weir/mount/server.pid",
+                )
+            });
             scope.spawn(move || {
                 for stream in listener
                     .incoming()
@@ -200,21 +227,28 @@ impl Machine<'_> {
         });
     }
 
-    fn run_push(&self, peers: &[(usize, Peer)], mut time: Instant, random: &mut impl Rng) {
+    fn run_push(&self, peers: &[(usize, Peer)], time: Instant, random: &mut impl Rng) {
+        let load = self.load;
         let kind = match random.random::<f64>() {
-            draw if draw < self.load.landing_share => PushKind::Land,
-            draw if draw < self.load.landing_share + MERGE_SHARE => PushKind::MergeMain,
+            draw if draw < load.landing_share * load.large_landing_share => PushKind::LandLargeTask,
+            draw if draw < load.landing_share => PushKind::Land,
+            draw if draw < load.landing_share + MERGE_SHARE => PushKind::MergeMain,
             _ => PushKind::Commit,
         };
+        let needs_new_sandbox = random.random::<f64>() < load.sandbox_share;
+        let should_search = random.random::<f64>() < load.search_share;
+        let mut stopwatch = Stopwatch::new(time);
         let handoff = self.pool.use_agent(
             random,
             |agent| !agent.is_idle,
             |agent, random| {
-                let commit = agent.push(kind, &mut time, random)?;
+                let commit = agent.push(kind, &mut stopwatch, random)?;
                 Ok(commit.map(|(task, id)| Handoff {
                     task,
                     id,
                     hub_index: agent.hub_index,
+                    needs_new_sandbox,
+                    should_search,
                     seed: random.random(),
                 }))
             },
@@ -224,27 +258,51 @@ impl Machine<'_> {
         };
         let result = handoff.and_then(|handoff| self.send_handoff(peers, &handoff, random));
         let name = match (kind, &result) {
-            (PushKind::Land, _) => "land_ms",
-            (_, Ok(true)) => "idle_handoff_ms",
-            _ => "handoff_ms",
+            (PushKind::Land | PushKind::LandLargeTask, _) => "land",
+            _ if needs_new_sandbox => "sandbox_handoff",
+            (_, Ok(receipt)) if receipt.was_idle => "idle_handoff",
+            _ => "handoff",
         };
-        self.recorder.add_latency(name, time, &result);
-        if let Err(error) = result {
-            let machine_index = self.leaves.options.machine_index;
+        self.record_handoff(name, stopwatch, result);
+    }
+
+    /// Adds the samples `NAME_ms`, `NAME_to_checkout_ms` and `NAME.STAGE_ms`.
+    fn record_handoff(&self, name: &str, mut stopwatch: Stopwatch, result: Result<Receipt>) {
+        let time = stopwatch.start_time;
+        let add_sample = |suffix: &str, value| {
             self.recorder
-                .lock()
-                .failures
-                .push(format!("machine {machine_index}: {error:#}"));
+                .add_sample(&format!("{name}{suffix}_ms"), time, value)
+        };
+        let (mut latency_ms, mut git_status_ms) = (f64::INFINITY, 0.0);
+        match result {
+            Ok(receipt) => {
+                stopwatch.finish_nested_stages("notification", receipt.stages);
+                latency_ms = sum_stages(&stopwatch.stages);
+                for (stage, duration_ms) in stopwatch.stages {
+                    add_sample(&format!(".{stage}"), duration_ms);
+                    if stage == GIT_STATUS_STAGE {
+                        git_status_ms = duration_ms;
+                    }
+                }
+            }
+            Err(error) => {
+                let machine_index = self.leaves.options.machine_index;
+                self.recorder
+                    .add_failure(&format!("machine {machine_index}"), &error);
+            }
+        }
+        add_sample("", latency_ms);
+        if name != "land" {
+            add_sample("_to_checkout", latency_ms - git_status_ms);
         }
     }
 
-    /// Returns whether the receiver was idle.
     fn send_handoff(
         &self,
         peers: &[(usize, Peer)],
         handoff: &Handoff,
         random: &mut impl Rng,
-    ) -> Result<bool> {
+    ) -> Result<Receipt> {
         let has_other_hub = |(machine_index, _): &&(usize, Peer)| {
             (0..self.leaves.options.agents)
                 .any(|index| self.leaves.get_hub_index(*machine_index, index) != handoff.hub_index)
@@ -254,7 +312,7 @@ impl Machine<'_> {
             .filter(has_other_hub)
             .choose(random)
             .context("no peer has a leaf on another hub")?;
-        let answer: Result<bool, String> = peer.use_stream(|stream| {
+        let answer: Result<Receipt, String> = peer.use_stream(|stream| {
             send_message(stream, handoff)?;
             receive_message(stream)
         })?;
@@ -262,29 +320,115 @@ impl Machine<'_> {
     }
 
     fn serve_handoffs(&self, stream: TcpStream) -> Result<()> {
-        let stream = configure_stream(stream)?;
-        loop {
-            let Handoff {
-                task,
-                id,
-                hub_index,
-                seed,
-            } = receive_message(&stream)?;
-            let may_be_idle =
-                self.recorder.start_time.elapsed().as_secs_f64() >= self.load.idle_seconds;
-            let result = self.pool.use_agent(
-                &mut make_random(seed, 0),
-                |agent| agent.hub_index != hub_index && (may_be_idle || !agent.is_idle),
-                |agent, random| {
-                    let was_idle = std::mem::take(&mut agent.is_idle);
-                    agent.receive(task, id, random)?;
-                    if let Some(command) = &self.load.receiver_command {
-                        agent.run_shell_command(command)?;
-                    }
-                    Ok(was_idle)
-                },
-            );
-            send_message(&stream, &result.map_err(|error| format!("{error:#}")))?;
+        let stream = &configure_stream(stream)?;
+        thread::scope(|scope| {
+            loop {
+                let handoff = receive_message(stream)?;
+                let stopwatch = Stopwatch::new(Instant::now());
+                // The agent stays busy after its answer, while the connection carries the next handoff.
+                scope.spawn(move || self.serve_handoff(handoff, stopwatch, stream));
+            }
+        })
+    }
+
+    fn serve_handoff(&self, handoff: Handoff, mut stopwatch: Stopwatch, stream: &TcpStream) {
+        let may_be_idle =
+            self.recorder.start_time.elapsed().as_secs_f64() >= self.load.idle_seconds;
+        let mut has_answered = false;
+        let result = self.pool.use_agent(
+            &mut make_random(handoff.seed, 0),
+            |agent| agent.hub_index != handoff.hub_index && (may_be_idle || !agent.is_idle),
+            |agent, random| {
+                stopwatch.finish_stage("receiver_queue");
+                let was_idle = std::mem::take(&mut agent.is_idle);
+                let send_receipt = |stages| {
+                    has_answered = true;
+                    send_message(stream, &Ok::<_, String>(Receipt { was_idle, stages }))
+                };
+                self.receive_handoff(agent, &handoff, stopwatch, send_receipt, random)
+            },
+        );
+        match result {
+            Ok(()) => {}
+            Err(error) if has_answered => self.recorder.add_failure("after a handoff", &error),
+            // If this fails too, the sender records a handoff that got no answer.
+            Err(error) => drop(send_message(
+                stream,
+                &Err::<Receipt, _>(format!("{error:#}")),
+            )),
         }
+    }
+
+    /// Calls `send_receipt` when the handoff has ended, and then does the receiver's other work.
+    fn receive_handoff(
+        &self,
+        agent: &mut Agent<'_>,
+        handoff: &Handoff,
+        mut stopwatch: Stopwatch,
+        send_receipt: impl FnOnce(Stages) -> Result<()>,
+        random: &mut impl Rng,
+    ) -> Result<()> {
+        let mut replaced_root = None;
+        if handoff.needs_new_sandbox {
+            replaced_root = Some(self.leaves.replace_tree(agent.index, handoff.id)?);
+            agent.client = self.leaves.create_client(agent.index);
+            (agent.task, agent.has_failed) = (None, false);
+            stopwatch.finish_stage("new_tree");
+        }
+        // `worktree add` has checked out the commit, and `clone` has checked out main.
+        if !(handoff.needs_new_sandbox && self.leaves.options.shares_leaves()) {
+            agent.check_out_commit(handoff.id, &mut stopwatch)?;
+        }
+        if let Some(command) = &self.load.receiver_command {
+            agent.run_shell_command(command)?;
+            stopwatch.finish_stage("receiver_command");
+        }
+        let mut checkout = agent.read_task(handoff.task.clone(), handoff.id, random)?;
+        stopwatch.finish_stage("read");
+        let mut status = None;
+        if self.leaves.options.has_git() {
+            status = Some(read_git_status(&agent.client.root)?);
+            stopwatch.finish_stage(GIT_STATUS_STAGE);
+        }
+        send_receipt(stopwatch.stages)?;
+
+        let search_time = Instant::now() + SEARCH_DELAY;
+        checkout.git = status
+            .map(|status| agent.build_git_view(&handoff.task, status))
+            .transpose()?;
+        self.recorder.lock().checkouts.push(checkout);
+        thread::scope(|scope| {
+            if let Some(root) = replaced_root {
+                let agent_index = agent.index;
+                scope.spawn(move || self.remove_sandbox(agent_index, root));
+            }
+            if handoff.should_search {
+                agent.search_tree(handoff.task.clone(), search_time)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn remove_sandbox(&self, agent_index: usize, root: PathBuf) {
+        let time = Instant::now();
+        let result = self.leaves.remove_tree(agent_index, &root);
+        self.recorder
+            .add_latency("sandbox_removal_ms", time, &result);
+        if let Err(error) = result {
+            self.recorder.add_failure("removing a sandbox", &error);
+        }
+    }
+
+    fn check_statuses_of_edits(&self) {
+        thread::scope(|scope| {
+            let agents = self.pool.take_agents().into_iter();
+            for mut agent in agents.filter(|agent| !agent.is_idle) {
+                scope.spawn(move || {
+                    if let Err(error) = agent.check_status_of_edits() {
+                        self.recorder.add_failure("git status of edits", &error);
+                    }
+                });
+            }
+        });
     }
 }

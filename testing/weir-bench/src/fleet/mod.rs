@@ -7,33 +7,38 @@ mod ageing;
 mod agent;
 mod checker;
 mod convergence;
+mod git_status;
 mod history;
 mod leaves;
+mod local;
 mod machine;
 mod mainline;
 mod overload;
 mod peer;
 mod pool;
+mod receiver;
 mod record;
+mod report;
+mod search;
 mod soak;
 mod socket;
+mod stopwatch;
 mod task;
 mod wire_agents;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
 use weir_node::ClientConfig;
 
 use self::leaves::{LeafOptions, Leaves};
-use self::machine::{LoadOptions, run_machine};
-use self::record::{Clock, MachineRecord, Recorder, build_report};
+use self::machine::{LoadOptions, bind_listener, run_machine};
+use self::record::{Clock, MachineRecord, Recorder};
+use self::report::build_report;
 use crate::landing_throughput::push_initial_tree;
-use crate::process::{LocalCluster, Weir};
-use crate::store_scale::hubs::link_store;
 use crate::workload::tasks::TaskTree;
 
 /// Selects the tree. Every step must use the same values.
@@ -56,22 +61,11 @@ impl TreeOptions {
 /// One machine's whole run, or one step of a run on several.
 #[derive(Subcommand)]
 pub(crate) enum Command {
-    /// Run every step on this machine, with a temporary cluster
-    Local {
-        /// Where to put the temporary directory; it must be on a real disk
-        #[arg(long, default_value = ".")]
-        directory: PathBuf,
-        /// The number of hubs
-        #[arg(long, default_value_t = 12)]
-        hubs: usize,
-        /// Start the hubs on links to this store of `build-history`, which must be on the same file system
-        #[arg(long)]
-        history: Option<PathBuf>,
-        #[command(flatten)]
-        leaves: LeafOptions,
-        #[command(flatten)]
-        load: LoadOptions,
-    },
+    /// Run the workload on this host: a temporary cluster, agents' machines in cgroups, and the rest of the fleet's load
+    Local(local::Arguments),
+    /// The process of one machine of `local`
+    #[command(hide = true)]
+    LocalMachine,
     /// Put a day's pushes through a cluster from wire clients, with real agents beside them, and report each tenth
     Soak(soak::Arguments),
     /// Time the commands of three scoped leaves on a young and on an aged repository, in turn
@@ -148,13 +142,8 @@ pub(crate) enum Command {
 /// Runs `command`. A report fails if any answer differs from the model's.
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
-        Command::Local {
-            directory,
-            hubs,
-            history,
-            leaves,
-            load,
-        } => run_locally(&directory, hubs, history.as_deref(), leaves, load),
+        Command::Local(arguments) => local::run(arguments),
+        Command::LocalMachine => local::run_machine_process(),
         Command::Soak(arguments) => soak::run(arguments),
         Command::Overload(arguments) => overload::run(arguments),
         Command::Ageing(arguments) => ageing::run(arguments),
@@ -179,17 +168,23 @@ pub(crate) fn run(command: Command) -> Result<()> {
             client_config,
             directory,
             leaves,
-        } => Leaves::new(&client_config, &directory, leaves)?.create(&client_config),
+        } => {
+            let mut leaves = Leaves::new(&client_config, &directory, leaves)?;
+            leaves.create()?;
+            leaves.save()
+        }
         Command::Run {
             directory,
             machines,
             load,
         } => {
             let leaves = Leaves::open(&directory)?;
-            leaves.control_mounts("mount")?;
-            leaves.control_daemons("start")?;
+            leaves.start_processes()?;
             leaves.prepare_agents(load.idle_agents)?;
-            print_json(&run_machine(&leaves, &load, &machines)?)
+            let listener = bind_listener(&leaves, &machines)?;
+            let record = run_machine(&leaves, &load, &listener, &machines);
+            leaves.save()?;
+            print_json(&record?)
         }
         Command::Converge { directory, clock } => print_json(&convergence::measure_convergence(
             &Leaves::open(&directory)?,
@@ -219,47 +214,6 @@ fn read_records(paths: &[PathBuf]) -> Result<Vec<MachineRecord>> {
     Ok(records)
 }
 
-fn run_locally(
-    directory: &Path,
-    hub_count: usize,
-    history: Option<&Path>,
-    options: LeafOptions,
-    mut load: LoadOptions,
-) -> Result<()> {
-    let directory = tempfile::Builder::new()
-        .prefix("weir-bench-")
-        .tempdir_in(directory)?;
-    let cluster_directory = directory.path().join("cluster");
-    if let Some(history) = history {
-        for number in 1..=hub_count {
-            link_store(
-                history,
-                &cluster_directory.join(format!("hub-{number}.data")),
-            )?;
-        }
-    }
-    let cluster = LocalCluster::start(&Weir::find()?, &cluster_directory, hub_count)?;
-    let config = cluster.get_client_config();
-    push_tree(&config, options.tree)?;
-    let mut leaves = Leaves::new(&config, directory.path(), options)?;
-    let pid_files = Vec::from_iter(
-        (1..=hub_count).map(|number| cluster_directory.join(format!("hub-{number}.pid"))),
-    );
-    let records = leaves.create(&config).and_then(|()| {
-        load.clock = load.clock.fix_start_time();
-        std::thread::scope(|scope| {
-            let hubs = scope.spawn(|| sample_hubs(&pid_files, load.clock));
-            let record = run_machine(&leaves, &load, &[])?;
-            Ok([record, hubs.join().expect("sampling does not panic")])
-        })
-    });
-    let stopped = leaves
-        .control_mounts("unmount")
-        .and(leaves.control_daemons("stop"));
-    print_report(&config, options.tree, &records?, None)?;
-    stopped
-}
-
 fn push_tree(client_config: &Path, tree: TreeOptions) -> Result<()> {
     let config = ClientConfig::load(client_config)?;
     tokio::runtime::Runtime::new()?.block_on(push_initial_tree(&config, tree.build_tree()?))
@@ -267,7 +221,7 @@ fn push_tree(client_config: &Path, tree: TreeOptions) -> Result<()> {
 
 fn sample_hubs(pid_files: &[PathBuf], clock: Clock) -> MachineRecord {
     let recorder = Recorder::new(clock);
-    recorder.sample_processes("hub", pid_files);
+    recorder.sample_processes("hub", || pid_files.to_vec());
     recorder.finish()
 }
 
@@ -284,13 +238,7 @@ fn print_report(
     )?;
     let report = build_report(records, &violations, window_start);
     print_json(&report)?;
-    ensure!(
-        violations.is_empty(),
-        "the run had {} violations",
-        violations.len()
-    );
-    ensure!(report.checked_checkout_count > 0, "the run has no checkout");
-    Ok(())
+    report.check_answers()
 }
 
 fn print_json(value: &impl Serialize) -> Result<()> {

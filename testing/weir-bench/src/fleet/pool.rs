@@ -25,6 +25,11 @@ impl<'a> AgentPool<'a> {
         }
     }
 
+    /// Removes the agents that are not busy.
+    pub(super) fn take_agents(&self) -> Vec<Agent<'a>> {
+        std::mem::take(&mut self.free_agents.lock())
+    }
+
     /// Runs `work` with a free agent for which `is_eligible` holds. The agents' weights are rank^-0.5.
     pub(super) fn use_agent<R: Rng, T>(
         &self,

@@ -1,4 +1,4 @@
-//! What each machine records, and the report that combines the records.
+//! What each machine records.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -10,17 +10,18 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use weir_format::Id;
 
+use super::git_status::GitStatus;
+use super::search::SearchResult;
+use super::stopwatch::list_timings;
 use super::task::Task;
-use crate::statistics::{Summary, summarize_samples, to_milliseconds};
+use crate::statistics::to_milliseconds;
 use crate::usage::{read_anonymous_megabytes, read_cpu_time};
 use crate::workload::FileKey;
 
 const PROCESS_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
-/// The most failures and violations that a report prints.
-const MAX_EXAMPLE_COUNT: usize = 10;
 
 /// When the load runs.
-#[derive(Args, Clone, Copy, Debug)]
+#[derive(Args, Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Clock {
     /// The Unix time at which every machine starts [default: now]
     #[arg(long)]
@@ -56,7 +57,24 @@ pub(super) struct MachineRecord {
     pub(super) landings: Vec<(Id, Id)>,
     /// Each task that had a conflict, with the tip that it conflicted with.
     pub(super) conflicts: Vec<(Task, Id)>,
+    /// Each task in whose checkout an agent searched, with the result.
+    pub(super) searches: Vec<(Task, SearchResult)>,
     pub(super) failures: Vec<String>,
+    /// The wrong answers that the machine has found without the model of `main`.
+    pub(super) violations: Vec<String>,
+}
+
+impl MachineRecord {
+    /// Makes the run start `seconds` later.
+    pub(super) fn discard_samples_before(&mut self, seconds: f64) {
+        self.start_time += seconds;
+        for samples in self.samples.values_mut() {
+            samples.retain_mut(|(second, _)| {
+                *second -= seconds as f32;
+                *second >= 0.0
+            });
+        }
+    }
 }
 
 /// What an agent read after it had checked out a task.
@@ -65,6 +83,16 @@ pub(super) struct Checkout {
     pub(super) task: Task,
     /// Each file with its [`super::checker::hash_file`].
     pub(super) files: Vec<(FileKey, Option<u64>)>,
+    /// `None` in a tree without `.git`.
+    pub(super) git: Option<GitView>,
+}
+
+/// What git reported after a checkout.
+#[derive(Serialize, Deserialize)]
+pub(super) struct GitView {
+    pub(super) status: GitStatus,
+    /// The hash of the task's first file as git's `HEAD` has it. A stale `.git` can also have a clean status.
+    pub(super) head_file_hash: Option<u64>,
 }
 
 pub(super) struct Recorder {
@@ -128,31 +156,30 @@ impl Recorder {
         self.add_sample(name, start_time, latency);
     }
 
+    pub(super) fn add_failure(&self, operation: &str, error: &anyhow::Error) {
+        self.lock().failures.push(format!("{operation}: {error:#}"));
+    }
+
     /// Adds the stages and the file count that the daemon reports in `result`.
     pub(super) fn add_stages(&self, operation: &str, time: Instant, result: &Value) {
-        for (stage, microseconds) in result["timings"].as_object().into_iter().flatten() {
-            let stage = stage.trim_end_matches("_microseconds");
-            if let Some(microseconds) = microseconds.as_f64() {
-                self.add_sample(
-                    &format!("{operation}.{stage}_ms"),
-                    time,
-                    microseconds / 1000.0,
-                );
-            }
+        for (stage, duration_ms) in list_timings(operation, result, |_| true) {
+            self.add_sample(&format!("{stage}_ms"), time, duration_ms);
         }
         if let Some(count) = result["changed_file_count"].as_f64() {
             self.add_sample(&format!("{operation}.file_count"), time, count);
         }
     }
 
-    /// Samples the CPU and memory of the processes in `pid_files` until the run ends. One that is down has no sample.
-    pub(super) fn sample_processes(&self, kind: &str, pid_files: &[PathBuf]) {
+    /// Samples the CPU and memory of the processes in `list_pid_files` until the run ends. One that is down has no
+    /// sample.
+    pub(super) fn sample_processes(&self, kind: &str, list_pid_files: impl Fn() -> Vec<PathBuf>) {
         let interval = PROCESS_SAMPLE_INTERVAL.min(self.duration);
-        let mut cpu_times = vec![None; pid_files.len()];
+        let mut cpu_times = BTreeMap::new();
         let mut time = self.start_time;
         while time <= self.start_time + self.duration {
             std::thread::sleep(time.saturating_duration_since(Instant::now()));
-            for (path, cpu_time) in pid_files.iter().zip(&mut cpu_times) {
+            for path in &list_pid_files() {
+                let cpu_time = cpu_times.entry(path.clone()).or_default();
                 let previous = std::mem::replace(cpu_time, read_cpu_time(path).ok());
                 if let Some(used) = previous
                     .zip(*cpu_time)
@@ -186,26 +213,6 @@ impl Recorder {
     }
 }
 
-#[derive(Serialize)]
-pub(super) struct Report {
-    landing_count: usize,
-    conflict_count: usize,
-    pub(super) checked_checkout_count: usize,
-    failure_count: usize,
-    failures: Vec<String>,
-    violation_count: usize,
-    violations: Vec<String>,
-    measures: BTreeMap<String, Measure>,
-}
-
-#[derive(Serialize)]
-struct Measure {
-    #[serde(flatten)]
-    summary: Summary,
-    p50_by_minute: Vec<f64>,
-    p99_by_minute: Vec<f64>,
-}
-
 /// Returns each measure's values for each interval of the run, within the 10 s after `window_start` if that is given.
 pub(super) fn group_samples(
     records: &[MachineRecord],
@@ -227,40 +234,4 @@ pub(super) fn group_samples(
         }
     }
     samples
-}
-
-pub(super) fn build_report(
-    records: &[MachineRecord],
-    violations: &[String],
-    window_start: Option<f64>,
-) -> Report {
-    let samples = group_samples(records, 60.0, window_start);
-    let mut measures = BTreeMap::new();
-    for (name, minutes) in samples {
-        let summary = summarize_samples(minutes.concat());
-        let (p50_by_minute, p99_by_minute) = minutes
-            .into_iter()
-            .map(summarize_samples)
-            .map(|minute| (minute.p50, minute.p99))
-            .unzip();
-        measures.insert(
-            name.clone(),
-            Measure {
-                summary,
-                p50_by_minute,
-                p99_by_minute,
-            },
-        );
-    }
-    let failures = records.iter().flat_map(|record| &record.failures);
-    Report {
-        landing_count: records.iter().map(|record| record.landings.len()).sum(),
-        conflict_count: records.iter().map(|record| record.conflicts.len()).sum(),
-        checked_checkout_count: records.iter().map(|record| record.checkouts.len()).sum(),
-        failure_count: failures.clone().count(),
-        failures: failures.take(MAX_EXAMPLE_COUNT).cloned().collect(),
-        violation_count: violations.len(),
-        violations: violations.iter().take(MAX_EXAMPLE_COUNT).cloned().collect(),
-        measures,
-    }
 }

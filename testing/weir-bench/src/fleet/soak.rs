@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::TcpListener;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,12 +24,12 @@ use super::machine::{LoadOptions, run_machine};
 use super::mainline::MainlineFollower;
 use super::record::{MachineRecord, Recorder, group_samples};
 use super::wire_agents::{REQUEST_TIMEOUT, WireAgents};
-use super::{print_json, push_tree, sample_hubs};
+use super::{TreeOptions, print_json, push_tree, sample_hubs};
 use crate::connection::Connection;
 use crate::process::{LocalCluster, Weir, confine_to_cores};
 use crate::statistics::summarize_samples;
 
-const WIRE_AGENTS_PER_HUB: usize = 100;
+const WIRE_AGENT_COUNT: usize = 300;
 /// The pause between two advances of the model.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
 /// The most failures and violations that a report prints.
@@ -78,7 +79,7 @@ pub(super) fn run(Arguments { pushes, options }: Arguments) -> Result<()> {
 /// The checked records of a run.
 pub(super) struct Outcome {
     pub(super) records: Vec<MachineRecord>,
-    violations: Vec<String>,
+    pub(super) violations: Vec<String>,
 }
 
 impl Outcome {
@@ -156,18 +157,27 @@ pub(super) fn run_mixed_load(
         }
     };
     let mut leaves = Leaves::new(&config_path, directory.path(), options.leaves)?;
-    let outcome = leaves.create(&config_path).and_then(|()| {
-        let config = ClientConfig::load(&config_path)?;
-        run_agents(
-            &config,
-            &leaves,
-            &options,
-            &pid_files,
+    let outcome = leaves.create().and_then(|()| {
+        leaves.prepare_agents(options.load.idle_agents)?;
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let addresses = [listener.local_addr()?.to_string()];
+        let wire_load = WireLoad {
             pushes_per_second,
+            max_task_file_count: options.max_task_files,
+            // A day's large landings would delete most of the initial files.
+            large_landing_share: 0.0,
+        };
+        run_beside_wire_agents(
+            &ClientConfig::load(&config_path)?,
+            options.leaves.tree,
+            &options.load,
+            wire_load,
+            &pid_files,
+            |load| Ok(vec![run_machine(&leaves, load, &listener, &addresses)?]),
             |agents| run_other_load(agents, &config_path, directory.path()),
         )
     });
-    let stopped = leaves.control_daemons("stop");
+    let stopped = leaves.stop_processes();
     outcome.and_then(|outcome| stopped.map(|()| outcome))
 }
 
@@ -193,7 +203,7 @@ fn confine_process(pid_file: &Path, cores: Range<usize>) -> Result<()> {
 /// Returns connections that alternate between the hubs, each with a name of its own.
 async fn connect_wire_agents(config: &ClientConfig) -> Result<Vec<Connection>> {
     let mut connections = Vec::new();
-    for index in 0..WIRE_AGENTS_PER_HUB {
+    for index in 0..WIRE_AGENT_COUNT.div_ceil(config.hubs.len()) {
         for hub in &config.hubs {
             connections.push(Connection::open_as(config, hub, &format!("agent-{index}")).await?);
         }
@@ -201,16 +211,26 @@ async fn connect_wire_agents(config: &ClientConfig) -> Result<Vec<Connection>> {
     Ok(connections)
 }
 
-fn run_agents(
+/// What the wire clients do.
+pub(super) struct WireLoad {
+    pub(super) pushes_per_second: f64,
+    pub(super) max_task_file_count: usize,
+    pub(super) large_landing_share: f64,
+}
+
+/// Runs the wire clients, `run_machines` and `run_other_load` from one start time, and checks all records.
+/// `pid_files` are those of the hubs.
+pub(super) fn run_beside_wire_agents(
     config: &ClientConfig,
-    leaves: &Leaves,
-    options: &MixedOptions,
+    tree: TreeOptions,
+    load: &LoadOptions,
+    wire_load: WireLoad,
     pid_files: &[PathBuf],
-    pushes_per_second: f64,
+    run_machines: impl FnOnce(&LoadOptions) -> Result<Vec<MachineRecord>> + Send,
     run_other_load: impl FnOnce(&Arc<WireAgents>) -> Result<()> + Send,
 ) -> Result<Outcome> {
     let runtime = Runtime::new()?;
-    let tree = &*Box::leak(Box::new(leaves.options.tree.build_tree()?));
+    let tree = &*Box::leak(Box::new(tree.build_tree()?));
     let (root, earlier_landings) = runtime.block_on(fetch_mainline(config))?;
     let model = RwLock::new(Model::new(tree, &root)?);
     let connections = runtime.block_on(connect_wire_agents(config))?;
@@ -221,18 +241,19 @@ fn run_agents(
     let mut follower = MainlineFollower::new(connection.clone());
     follower.apply_landings(&model, earlier_landings)?;
 
-    let mut load = options.load.clone();
+    let mut load = load.clone();
     load.clock = load.clock.fix_start_time();
     let agents = Arc::new(WireAgents {
         tree,
         model,
         recorder: Recorder::new(load.clock),
-        max_task_file_count: options.max_task_files,
+        max_task_file_count: wire_load.max_task_file_count,
+        large_landing_share: wire_load.large_landing_share,
         new_landings: Mutex::default(),
     });
     let tasks = agents.clone().run_tasks(
         connections,
-        pushes_per_second,
+        wire_load.pushes_per_second,
         load.clock.duration,
         !load.seed,
     );
@@ -244,7 +265,7 @@ fn run_agents(
     });
     let mut records = std::thread::scope(|scope| {
         let hubs = scope.spawn(|| sample_hubs(pid_files, load.clock));
-        let machine = scope.spawn(|| run_machine(leaves, &load, &[]));
+        let machine = scope.spawn(|| run_machines(&load));
         let other_load = scope.spawn(|| run_other_load(&agents));
         loop {
             let has_ended =
@@ -284,8 +305,9 @@ fn run_agents(
         }
         runtime.block_on(tasks)??;
         other_load.join().expect("the load does not panic")?;
-        let machine = machine.join().expect("the machine does not panic")?;
-        Ok(vec![machine, hubs.join().expect("sampling does not panic")])
+        let mut records = machine.join().expect("the machine does not panic")?;
+        records.push(hubs.join().expect("sampling does not panic"));
+        Ok(records)
     })?;
     records.push(std::mem::take(&mut *agents.recorder.lock()));
     drop(agents);

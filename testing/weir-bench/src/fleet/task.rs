@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
@@ -16,11 +17,99 @@ use crate::workload::{FileKey, make_random};
 pub(super) struct Task {
     /// The newest tip of `main` that the task contains.
     pub(super) base: Id,
+    pub(super) branch: String,
     pub(super) edits: Vec<Edit>,
-    pub(super) other_change: Option<(FileKey, FileChange)>,
+    pub(super) other_changes: Vec<(FileKey, FileChange)>,
+}
+
+/// The files that a task may change, before it has read them.
+pub(super) struct TaskPlan {
+    edited_keys: Vec<FileKey>,
+    other_changes: Vec<(FileKey, FileChange)>,
+}
+
+impl TaskPlan {
+    /// Edits at most `max_file_count` files. One plan in ten also adds, deletes or renames another.
+    pub(super) fn generate(tree: &TaskTree, max_file_count: usize, random: &mut impl Rng) -> Self {
+        let (keys, other_key) = tree.choose_task_keys(random);
+        let other_changes = match random.random_range(0..30) {
+            0 => vec![(random.random(), FileChange::Add)],
+            1 => vec![(other_key, FileChange::Delete)],
+            2 => {
+                let path = format!("{}.{:x}", tree.get_path(other_key), random.random::<u32>());
+                vec![(other_key, FileChange::Rename(path))]
+            }
+            _ => Vec::new(),
+        };
+        let file_count = max_file_count.min(keys.len());
+        Self {
+            edited_keys: keys.into_iter().choose_multiple(random, file_count),
+            other_changes,
+        }
+    }
+
+    /// Of the files of a large landing, a sixth are added, a sixth are deleted, and the rest are edited.
+    pub(super) fn generate_large(tree: &TaskTree, random: &mut impl Rng) -> Self {
+        let mut edited_keys = tree.choose_large_task_keys(random);
+        let other_keys = edited_keys.split_off(edited_keys.len() * 2 / 3);
+        let choose_change = |(index, key)| match index % 2 {
+            0 => (random.random(), FileChange::Add),
+            _ => (key, FileChange::Delete),
+        };
+        Self {
+            edited_keys,
+            other_changes: Vec::from_iter(other_keys.into_iter().enumerate().map(choose_change)),
+        }
+    }
+
+    /// Returns the task on `base`, without the files that are deleted there, and the versions that it starts from.
+    pub(super) fn build_task(
+        mut self,
+        base: Id,
+        branch: String,
+        mut read_file: impl FnMut(FileKey) -> Result<Option<File>>,
+        random: &mut impl Rng,
+    ) -> Result<(Task, BTreeMap<FileKey, File>)> {
+        let mut files = BTreeMap::new();
+        let mut edits = Vec::new();
+        // The most popular file is never deleted, so no task is empty.
+        for (index, &key) in self.edited_keys.iter().chain(&[0]).enumerate() {
+            if (index < self.edited_keys.len() || edits.is_empty())
+                && let Some(file) = read_file(key)?
+            {
+                edits.push(Edit {
+                    key,
+                    region_index: random.random_range(0..file.count_regions()),
+                    seed: random.random(),
+                });
+                files.insert(key, file);
+            }
+        }
+        for (key, _) in &self.other_changes {
+            files.extend(read_file(*key)?.map(|file| (*key, file)));
+        }
+        self.other_changes
+            .retain(|(key, change)| matches!(change, FileChange::Add) || files.contains_key(key));
+        let task = Task {
+            base,
+            branch,
+            edits,
+            other_changes: self.other_changes,
+        };
+        Ok((task, files))
+    }
+}
+
+pub(super) fn generate_branch_name(random: &mut impl Rng) -> String {
+    format!("task-{:016x}", random.random::<u64>())
 }
 
 impl Task {
+    pub(super) fn list_keys(&self) -> Vec<FileKey> {
+        let other_keys = self.other_changes.iter().map(|(key, _)| *key);
+        Vec::from_iter(self.edits.iter().map(|edit| edit.key).chain(other_keys))
+    }
+
     /// Returns the version of each file that the task changes, if it is applied to `files`.
     pub(super) fn apply(
         &self,
@@ -35,7 +124,7 @@ impl Task {
                 file.map(|file| file.replace_region(edit.region_index, &edit.generate_text())),
             ));
         }
-        if let Some((key, change)) = &self.other_change {
+        for (key, change) in &self.other_changes {
             let file = match change {
                 FileChange::Add => Some(tree.generate_file(*key)),
                 FileChange::Delete => None,
@@ -93,52 +182,32 @@ impl WorkingTree<'_> {
         Ok(Some(File::new(relative_path, fs::read(path)?.into())))
     }
 
-    /// Draws a task on the checked-out `base`, and makes its first changes.
-    pub(super) fn begin_task(&self, base: Id, random: &mut impl Rng) -> Result<Task> {
-        let (keys, other_key) = self.tree.choose_task_keys(random);
-        let mut edits = Vec::new();
-        // The most popular file is never deleted, so no task is empty.
-        for key in keys.iter().copied().chain([0]) {
-            if (keys.contains(&key) || edits.is_empty())
-                && edits.iter().all(|edit: &Edit| edit.key != key)
-                && let Some(file) = self.read_file(key)?
+    /// Makes the first changes of a task on the checked-out `base`.
+    pub(super) fn begin_task(
+        &self,
+        plan: TaskPlan,
+        base: Id,
+        branch: String,
+        random: &mut impl Rng,
+    ) -> Result<Task> {
+        let (task, old_files) = plan.build_task(base, branch, |key| self.read_file(key), random)?;
+        for (key, new_file) in task.apply(self.tree, &old_files) {
+            if let Some(old_file) = old_files.get(&key)
+                && new_file
+                    .as_ref()
+                    .is_none_or(|file| file.path != old_file.path)
             {
-                let edit = Edit {
-                    key,
-                    region_index: random.random_range(0..file.count_regions()),
-                    seed: random.random(),
-                };
-                self.write_region(&file, edit)?;
-                edits.push(edit);
+                fs::remove_file(self.root.join(&old_file.path))?;
+            }
+            if let Some(file) = new_file {
+                let path = self.root.join(file.path);
+                if !old_files.contains_key(&key) {
+                    fs::create_dir_all(path.parent().expect("the path is below root"))?;
+                }
+                fs::write(path, file.content)?;
             }
         }
-        let other_change = match (random.random_range(0..30), self.read_file(other_key)?) {
-            (0, _) => {
-                let key = random.random();
-                let file = self.tree.generate_file(key);
-                fs::write(self.root.join(file.path), file.content)?;
-                Some((key, FileChange::Add))
-            }
-            (1, Some(file)) => {
-                fs::remove_file(self.root.join(file.path))?;
-                Some((other_key, FileChange::Delete))
-            }
-            (2, Some(file)) => {
-                let path = format!(
-                    "{}.{:x}",
-                    self.tree.get_path(other_key),
-                    random.random::<u32>()
-                );
-                fs::rename(self.root.join(file.path), self.root.join(&path))?;
-                Some((other_key, FileChange::Rename(path)))
-            }
-            _ => None,
-        };
-        Ok(Task {
-            base,
-            edits,
-            other_change,
-        })
+        Ok(task)
     }
 
     /// Rewrites one of the task's regions, and half of the others.

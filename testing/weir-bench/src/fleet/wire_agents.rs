@@ -2,14 +2,12 @@
 //!
 //! Of ten pushes, five are the commits of one task, one lands it, and four each begin a task that is then abandoned.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::{Mutex, RwLock};
 use rand::Rng;
-use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 use weir_format::{Id, Record};
@@ -18,7 +16,7 @@ use weir_protocol::LandingOutcome;
 
 use super::checker::Model;
 use super::record::Recorder;
-use super::task::{Edit, FileChange, Task};
+use super::task::{Task, TaskPlan, generate_branch_name};
 use crate::connection::Connection;
 use crate::landing_throughput::task::{commit, to_artifact};
 use crate::workload::tasks::{TaskTree, list_changes};
@@ -30,6 +28,11 @@ const TASKS_PER_LANDING: usize = 5;
 const PUSHES_PER_TASK: f64 = 2.0;
 /// From a task's fork to its first push, and from each push to the next.
 const PUSH_INTERVAL: Duration = Duration::from_millis(50);
+/// The first large landing comes after this part of their period: 90 s at 500 landings a minute, so that a short run
+/// has one.
+const LARGE_LANDING_PHASE: f64 = 0.375;
+/// A large task that conflicts is replaced, up to this many attempts in all.
+const LARGE_LANDING_ATTEMPT_COUNT: usize = 5;
 /// A request without an answer for this long fails the run.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -38,6 +41,7 @@ pub(super) struct WireAgents {
     pub(super) model: RwLock<Model<'static>>,
     pub(super) recorder: Recorder,
     pub(super) max_task_file_count: usize,
+    pub(super) large_landing_share: f64,
     /// The sources and landings that have been acknowledged since the model last advanced.
     pub(super) new_landings: Mutex<Vec<[Id; 2]>>,
 }
@@ -70,6 +74,9 @@ impl WireAgents {
             let agents = self.clone();
             tasks.spawn(timeout(REQUEST_TIMEOUT, async move {
                 let should_land = index.is_multiple_of(TASKS_PER_LANDING);
+                if should_land && agents.is_large_landing(index / TASKS_PER_LANDING) {
+                    return agents.run_large_task(&connection, &mut random).await;
+                }
                 agents
                     .run_task(&connection, should_land, time, &mut random)
                     .await
@@ -80,6 +87,35 @@ impl WireAgents {
         }
         while let Some(result) = tasks.join_next().await {
             result?.context("a task did not end")??;
+        }
+        Ok(())
+    }
+
+    fn is_large_landing(&self, landing_index: usize) -> bool {
+        let count_large_landings =
+            |index: usize| (index as f64 * self.large_landing_share - LARGE_LANDING_PHASE).floor();
+        count_large_landings(landing_index + 1) > count_large_landings(landing_index)
+    }
+
+    async fn run_large_task(&self, connection: &Connection, random: &mut impl Rng) -> Result<()> {
+        for _ in 0..LARGE_LANDING_ATTEMPT_COUNT {
+            let plan = TaskPlan::generate_large(self.tree, random);
+            let generated = tokio::task::block_in_place(|| self.build_commits(plan, 1, random))?;
+            let file_count = generated.task.list_keys().len();
+            let time = Instant::now();
+            let land = async {
+                connection.push(&generated.commits[0]).await?;
+                self.land_task(connection, generated.task, generated.source)
+                    .await
+            };
+            let result = land.await;
+            let has_landed = matches!(result, Ok(true));
+            self.record_request("wire.large_landing_ms", time, result);
+            if has_landed {
+                self.recorder
+                    .add_sample("large_landing_file_count", time, file_count as f64);
+                break;
+            }
         }
         Ok(())
     }
@@ -119,36 +155,34 @@ impl WireAgents {
     }
 
     /// Returns whether the request that was scheduled at `time` has succeeded.
-    fn record_request(&self, name: &str, time: Instant, result: Result<()>) -> bool {
+    fn record_request<T>(&self, name: &str, time: Instant, result: Result<T>) -> bool {
         self.recorder.add_latency(name, time, &result);
         if let Err(error) = &result {
-            self.recorder
-                .lock()
-                .failures
-                .push(format!("{name}: {error:#}"));
+            self.recorder.add_failure(name, error);
         }
         result.is_ok()
     }
 
-    /// Lands the pushed `source`, and records the outcome for the checker. A task that conflicts is abandoned.
+    /// Lands the pushed `source`, and records the outcome for the checker. Returns false if it conflicts.
     pub(super) async fn land_task(
         &self,
         connection: &Connection,
         task: Task,
         source: Id,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         match connection.land(source).await? {
             LandingOutcome::Landed { id, .. } => {
                 self.new_landings.lock().push([source, id]);
                 self.recorder.lock().landings.push((source, id));
+                Ok(true)
             }
             LandingOutcome::Conflicted { record, .. } => {
                 let tip = record.get_tip().context("a conflict names no tip")?;
                 self.recorder.lock().conflicts.push((task, tip));
+                Ok(false)
             }
             outcome => bail!("{source} got {outcome:?}"),
         }
-        Ok(())
     }
 
     /// Forks a task of `commit_count` commits from the model's tip.
@@ -157,52 +191,26 @@ impl WireAgents {
         commit_count: usize,
         random: &mut impl Rng,
     ) -> Result<GeneratedTask> {
-        let (keys, other_key) = self.tree.choose_task_keys(random);
-        let mut keys = keys
-            .into_iter()
-            .choose_multiple(random, self.max_task_file_count);
+        let plan = TaskPlan::generate(self.tree, self.max_task_file_count, random);
+        self.build_commits(plan, commit_count, random)
+    }
+
+    fn build_commits(
+        &self,
+        plan: TaskPlan,
+        commit_count: usize,
+        random: &mut impl Rng,
+    ) -> Result<GeneratedTask> {
         let model = self.model.read();
-        keys.retain(|key| model.files.contains_key(key));
-        if keys.is_empty() {
-            // The most popular file is never deleted.
-            keys.push(0);
-        }
-        let mut base_files = BTreeMap::new();
-        for key in keys.iter().chain([&other_key]) {
-            base_files.extend(model.files.get(key).map(|file| (*key, file.clone())));
-        }
         let mut tree = model.tree.clone();
+        let (mut task, base_files) = plan.build_task(
+            tree.id().context("main has no tip")?,
+            generate_branch_name(random),
+            |key| Ok(model.files.get(&key).cloned()),
+            random,
+        )?;
         drop(model);
 
-        let mut task = Task {
-            base: tree.id().context("main has no tip")?,
-            edits: Vec::new(),
-            other_change: match (
-                random.random_range(0..30),
-                base_files.contains_key(&other_key),
-            ) {
-                (0, _) => Some((random.random(), FileChange::Add)),
-                (1, true) => Some((other_key, FileChange::Delete)),
-                (2, true) => {
-                    let path = format!(
-                        "{}.{:x}",
-                        self.tree.get_path(other_key),
-                        random.random::<u32>()
-                    );
-                    Some((other_key, FileChange::Rename(path)))
-                }
-                _ => None,
-            },
-        };
-        for key in keys {
-            task.edits.push(Edit {
-                key,
-                region_index: random.random_range(0..base_files[&key].count_regions()),
-                seed: random.random(),
-            });
-        }
-
-        let branch = format!("task-{:016x}", random.random::<u64>());
         let mut files = base_files.clone();
         let mut commits = Vec::new();
         for _ in 0..commit_count {
@@ -233,7 +241,7 @@ impl WireAgents {
             let entries = changes.iter().map(Change::to_entry);
             tree = commit(
                 &tree,
-                &branch,
+                &task.branch,
                 serde_json::to_string(&task)?,
                 entries,
                 &mut records,

@@ -16,6 +16,8 @@ const MEDIAN_FILE_COUNT: f64 = 3.0;
 /// With the median, this gives a mean of 5 files.
 const FILE_COUNT_SIGMA: f64 = 1.01;
 const MAX_FILE_COUNT: usize = 100;
+/// The files of a large landing, unless that is over a thirtieth of the tree.
+const LARGE_FILE_COUNT: usize = 2000;
 /// The mean length of a generated line.
 const LINE_BYTES: usize = 32;
 /// A file with fewer regions could be too dissimilar after an edit for its rename to be found.
@@ -117,6 +119,21 @@ impl TaskTree {
             keys.remove(&other_key);
         }
         (keys, other_key)
+    }
+
+    /// Chooses the files of a large landing, uniformly from those outside the most popular 1%.
+    pub(crate) fn choose_large_task_keys(&self, random: &mut impl Rng) -> Vec<FileKey> {
+        let (file_count, first_key) = (self.tree.get_file_count(), self.count_popular_files());
+        let count = LARGE_FILE_COUNT.min(file_count / 30);
+        rand::seq::index::sample(random, file_count - first_key as usize, count)
+            .into_iter()
+            .map(|index| first_key + index as FileKey)
+            .collect()
+    }
+
+    /// Returns the word of the files' vocabulary that has this `rank` by frequency.
+    pub(crate) fn get_word(&self, rank: u64) -> &str {
+        self.tree.text.get_word(rank)
     }
 
     fn count_popular_files(&self) -> FileKey {

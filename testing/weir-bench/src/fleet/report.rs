@@ -1,0 +1,168 @@
+//! The report that combines the machines' records.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+
+use super::record::{MachineRecord, group_samples};
+use crate::statistics::{Summary, summarize_samples};
+
+/// The most failures and violations that a report prints.
+const MAX_EXAMPLE_COUNT: usize = 10;
+/// The measures of the table, after the stages of the handoff.
+const MAIN_MEASURES: [&str; 10] = [
+    "handoff_ms",
+    "handoff_to_checkout_ms",
+    "search_ms",
+    "sandbox_handoff_ms",
+    "sandbox_removal_ms",
+    "idle_handoff_ms",
+    "task_start_ms",
+    "commit.acknowledged_ms",
+    "wire.landed_ms",
+    "checkout.file_count",
+];
+
+#[derive(Serialize)]
+pub(super) struct Report {
+    landing_count: usize,
+    conflict_count: usize,
+    checked_checkout_count: usize,
+    checked_git_status_count: usize,
+    checked_search_count: usize,
+    failure_count: usize,
+    failures: Vec<String>,
+    violation_count: usize,
+    violations: Vec<String>,
+    measures: BTreeMap<String, Measure>,
+}
+
+#[derive(Serialize)]
+struct Measure {
+    #[serde(flatten)]
+    summary: Summary,
+    /// The minute with the highest p99.
+    worst_minute: Summary,
+    p50_by_minute: Vec<f64>,
+    p99_by_minute: Vec<f64>,
+}
+
+impl Measure {
+    fn from_minutes(minutes: Vec<Vec<f64>>) -> Self {
+        let summary = summarize_samples(minutes.concat());
+        let minutes = Vec::from_iter(minutes.into_iter().map(summarize_samples));
+        let worst_minute = minutes
+            .iter()
+            .filter(|minute| minute.count > 0)
+            .max_by(|left, right| left.p99.total_cmp(&right.p99));
+        Self {
+            worst_minute: worst_minute.unwrap_or(&summary).clone(),
+            summary,
+            p50_by_minute: minutes.iter().map(|minute| minute.p50).collect(),
+            p99_by_minute: minutes.iter().map(|minute| minute.p99).collect(),
+        }
+    }
+}
+
+pub(super) fn build_report(
+    records: &[MachineRecord],
+    violations: &[String],
+    window_start: Option<f64>,
+) -> Report {
+    let measures = group_samples(records, 60.0, window_start)
+        .into_iter()
+        .map(|(name, minutes)| (name.clone(), Measure::from_minutes(minutes)));
+    let failures = records.iter().flat_map(|record| &record.failures);
+    let checkouts = records.iter().flat_map(|record| &record.checkouts);
+    Report {
+        landing_count: records.iter().map(|record| record.landings.len()).sum(),
+        conflict_count: records.iter().map(|record| record.conflicts.len()).sum(),
+        checked_checkout_count: checkouts.clone().count(),
+        checked_git_status_count: checkouts.filter(|checkout| checkout.git.is_some()).count(),
+        checked_search_count: records.iter().map(|record| record.searches.len()).sum(),
+        failure_count: failures.clone().count(),
+        failures: failures.take(MAX_EXAMPLE_COUNT).cloned().collect(),
+        violation_count: violations.len(),
+        violations: violations.iter().take(MAX_EXAMPLE_COUNT).cloned().collect(),
+        measures: measures.collect(),
+    }
+}
+
+impl Report {
+    /// Fails if an answer differed from the model's, or if none was checked.
+    pub(super) fn check_answers(&self) -> Result<()> {
+        ensure!(
+            self.violation_count == 0,
+            "the run had {} violations, such as: {}",
+            self.violation_count,
+            self.violations[0]
+        );
+        ensure!(self.checked_checkout_count > 0, "the run has no checkout");
+        Ok(())
+    }
+
+    /// Prints each stage of the handoff, the largest last, and then the main measures.
+    pub(super) fn print_table(&self) {
+        let get_total_ms = |summary: &Summary| summary.mean * summary.count as f64;
+        let mut stages = Vec::from_iter(self.measures.iter().filter_map(|(name, measure)| {
+            let name = name.strip_prefix("handoff.")?.strip_suffix("_ms")?;
+            Some((name, &measure.summary))
+        }));
+        stages.sort_by(|left, right| get_total_ms(left.1).total_cmp(&get_total_ms(right.1)));
+        let total_ms: f64 = stages.iter().map(|(_, stage)| get_total_ms(stage)).sum();
+        println!("{:<22} share     p50     p99     max", "stage, ms");
+        for (name, stage) in stages {
+            let share = 100.0 * get_total_ms(stage) / total_ms;
+            println!("{name:<22}{share:5.1}%{}", format_percentiles(stage));
+        }
+        println!(
+            "{:<22} count     p50     p99     max  worst minute",
+            "measure"
+        );
+        for name in MAIN_MEASURES {
+            if let Some(measure) = self.measures.get(name) {
+                let Summary { p50, p99, max, .. } = measure.worst_minute;
+                println!(
+                    "{name:<22}{:6}{}  {p50:.0}/{p99:.0}/{max:.0}",
+                    measure.summary.count,
+                    format_percentiles(&measure.summary),
+                );
+            }
+        }
+        if let Some(failure) = self.failures.first() {
+            println!("first failure: {failure}");
+        }
+    }
+
+    /// Formats the main results as `NAME=VALUE` pairs. A failure is `inf`, and a measure without samples `NaN`.
+    pub(super) fn format_result_line(&self) -> String {
+        let get_summary = |name: &str| match self.measures.get(name) {
+            Some(measure) => measure.summary.clone(),
+            None => summarize_samples([]),
+        };
+        let handoff = get_summary("handoff_ms");
+        format!(
+            "failures={} violations={} large_landings={} sandbox_p99_ms={:.1} search_p99_ms={:.1} checkout_p99_ms={:.1} handoff_p50_ms={:.1} handoff_p99_ms={:.1}",
+            self.failure_count,
+            self.violation_count,
+            get_summary("large_landing_file_count").count,
+            get_summary("sandbox_handoff_ms").p99,
+            get_summary("search_ms").p99,
+            get_summary("handoff_to_checkout_ms").p99,
+            handoff.p50,
+            handoff.p99,
+        )
+    }
+}
+
+fn format_percentiles(Summary { p50, p99, max, .. }: &Summary) -> String {
+    format!(" {p50:7.1} {p99:7.1} {max:7.1}")
+}
+
+#[test]
+fn worst_minute_is_the_one_with_the_highest_p99() {
+    let measure = Measure::from_minutes(vec![vec![5.0, 6.0], Vec::new(), vec![1.0, 9.0]]);
+    let Summary { p50, p99, .. } = measure.worst_minute;
+    assert_eq!((p50, p99, measure.summary.count), (1.0, 9.0, 4));
+}
