@@ -29,6 +29,8 @@ pub struct Caller {
     pub ignores_file_modes: Option<bool>,
     /// Whether git's `core.ignoreCase` is true.
     pub ignores_case: Option<bool>,
+    /// Whether git's `core.sparseCheckout` is true.
+    pub is_sparse_checkout: Option<bool>,
     /// git's required clean filters.
     pub required_filters: Option<RequiredFilters>,
     /// Whether the caller runs git's hooks before a commit, as the command line does.
@@ -46,6 +48,7 @@ impl Caller {
                 global_excludes: Some(global_excludes.unwrap_or_default()),
                 ignores_file_modes: config.ignores_file_modes().ok(),
                 ignores_case: config.ignores_case().ok(),
+                is_sparse_checkout: config.is_sparse_checkout().ok(),
                 required_filters: config.find_required_filters().ok(),
                 runs_hooks: true,
                 ..Self::read_without_excludes()

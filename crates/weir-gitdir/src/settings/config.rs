@@ -12,18 +12,17 @@ use super::config_files::{Entry, UNKNOWN_KEY, list_entries};
 use super::layout::find_common_directory;
 use crate::error::convert_error;
 
-const PATH_KEYS: [&str; 4] = [
+pub(super) const PATH_KEYS: [&str; 4] = [
     "core.attributesfile",
     "core.excludesfile",
     "core.hookspath",
     "init.templatedir",
 ];
-const OTHER_KEYS: [&str; 5] = [
+pub(super) const OTHER_KEYS: [&str; 4] = [
     "core.filemode",
     "core.ignorecase",
     "core.sparsecheckout",
     "extensions.objectformat",
-    UNKNOWN_KEY,
 ];
 
 /// git's configuration for one working tree and this process. A query fails if its answer is unknown.
@@ -111,7 +110,12 @@ impl GitConfig {
         let mut entries = self.entries.iter();
         match entries.rfind(|entry| entry.key == key || entry.key == UNKNOWN_KEY) {
             Some(entry) if !entry.is_certain => Err(convert_error(format!(
-                "only git can evaluate its setting {key}, and {}",
+                "only git can evaluate {}, and {}",
+                if key == UNKNOWN_KEY {
+                    "its configuration"
+                } else {
+                    key
+                },
                 self.unknown_cause
             ))),
             entry => Ok(entry),
@@ -123,6 +127,7 @@ fn is_used(entry: &Entry) -> bool {
     let filter_name = entry.find_subsection("filter", "required");
     PATH_KEYS.contains(&&*entry.key)
         || OTHER_KEYS.contains(&&*entry.key)
+        || entry.key == UNKNOWN_KEY
         || entry.key.starts_with("hook.")
         // weir stores the content of an LFS file, and converts it in exports.
         || filter_name.is_some_and(|name| name != "lfs")

@@ -10,6 +10,7 @@ use gix_config::Source;
 use gix_config::file::Metadata;
 use gix_config::path::interpolate;
 
+use super::config::{OTHER_KEYS, PATH_KEYS};
 use super::layout::{add_path, find_common_directory, find_git_directory, read_optional_file};
 use crate::error::convert_error;
 
@@ -206,8 +207,11 @@ fn list_environment_entries() -> io::Result<Vec<Entry>> {
     // `git -c` passes its settings in a private format, in which a key is verbatim.
     let parameters = env::var_os("GIT_CONFIG_PARAMETERS").unwrap_or_default();
     let parameters = parameters.into_vec().to_ascii_lowercase();
-    let key_prefixes = ["core.", "filter.", "hook.", "include", "init."];
-    if key_prefixes.iter().any(|key| parameters.contains_str(key)) {
+    let mut key_prefixes = PATH_KEYS
+        .iter()
+        .chain(&OTHER_KEYS)
+        .chain(&["filter.", "hook.", "include"]);
+    if key_prefixes.any(|key| parameters.contains_str(key)) {
         entries.push(Entry::new_unknown());
     }
     Ok(entries)

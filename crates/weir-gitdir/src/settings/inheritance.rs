@@ -35,7 +35,17 @@ const INHERITED_CORE_KEYS: [&str; 5] = [
 
 /// Copies what the git working tree at `source_root` shares with its worktrees to the one at `tree_root`.
 pub fn inherit_from_tree(source_root: &Path, tree_root: &Path) -> io::Result<()> {
-    copy_shared_files(&find_common_directory(source_root)?, tree_root)
+    let source = find_common_directory(source_root)?;
+    // A daemon may see files that its caller may not.
+    let real_root = source_root.canonicalize()?;
+    for name in ["", "config", "info/attributes", "info/exclude"] {
+        let path = source.join(name);
+        if allow_absence(path.canonicalize())?.is_some_and(|path| !path.starts_with(&real_root)) {
+            let message = "it is outside the working tree, so the new tree cannot inherit it; replace the link with a copy, or pass `--no-git`";
+            return Err(add_path(&io::Error::other(message), &path));
+        }
+    }
+    copy_shared_files(&source, tree_root)
 }
 
 /// Copies git's template directory to the git working tree at `tree_root`. It may run git.

@@ -138,6 +138,14 @@ pub(super) fn list_ignored_files<'a>(
     Ok(files)
 }
 
+fn is_sparse_checkout(tree: &OpenTree, context: TreeContext<'_>) -> Result<bool> {
+    let setting = context.caller.and_then(|caller| caller.is_sparse_checkout);
+    setting.map_or_else(
+        || query_config(&tree.disk.root_path, GitConfig::is_sparse_checkout),
+        Ok,
+    )
+}
+
 /// Removes the `candidates` that git takes to be unchanged, unless `allowed` names the file itself.
 pub(super) fn remove_hidden_files(
     tree: &OpenTree,
@@ -152,7 +160,7 @@ pub(super) fn remove_hidden_files(
     else {
         return Ok(());
     };
-    let is_sparse = query_config(&tree.disk.root_path, GitConfig::is_sparse_checkout)?;
+    let is_sparse = is_sparse_checkout(tree, context)?;
     // `git read-tree` drops the flags, and `git add` still skips the absent files outside the patterns.
     if is_sparse
         && has_deletions
@@ -203,7 +211,7 @@ fn list_unflagged_sparse_paths(
         && candidates.iter().any(|file| file.stat.is_none())
         && let Some(text) =
             read_sparse_patterns(&tree.disk.root_path).in_operation("read", b".git")?
-        && query_config(&tree.disk.root_path, GitConfig::is_sparse_checkout)?
+        && is_sparse_checkout(tree, context)?
     {
         let is_included = build_sparse_matcher(&text);
         let present_files = candidates.iter().filter(|file| file.stat.is_some());

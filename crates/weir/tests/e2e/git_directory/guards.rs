@@ -265,3 +265,29 @@ fn clone_and_git_init_apply_the_template_directory() {
             .expect_error(1, "hook_failed");
     }
 }
+
+#[test]
+fn new_worktree_inherits_no_file_from_outside_its_source() {
+    let (cluster, agent) = start_project();
+    agent.write_file("../outside", "* private\n");
+    let link = agent.directory.join(".git/info/attributes");
+    fs::remove_file(&link).unwrap();
+    symlink(cluster.get_root().join("outside"), link).unwrap();
+    let outcome = agent.try_json(&["worktree", "add", "../second"]);
+    assert_eq!(outcome.exit_status, Some(1));
+    assert!(outcome.get_text().contains("outside the working tree"));
+    assert!(!cluster.get_root().join("second").exists());
+}
+
+#[test]
+fn settings_of_an_enclosing_git_command_apply_without_a_daemon() {
+    let (cluster, _alice) = start_project();
+    let agent = cluster.clone_agent("bob", &["--no-daemon"]);
+    agent.write_file("../excludes", "*.env\n");
+    agent.write_file("local.env", "private");
+    fs::remove_file(agent.directory.join("library.txt")).unwrap();
+    let mut command = agent.build_command(&["commit", "-m", "Delete"]);
+    command.env("GIT_CONFIG_PARAMETERS", "'core.excludesFile'='../excludes'");
+    command.run().expect_success();
+    assert!(!is_committed(&agent, "local.env") && !is_committed(&agent, "library.txt"));
+}

@@ -195,12 +195,6 @@ fn weir_merge_of_an_upgrade_needs_no_confirmation_after_git_has_committed_it() {
     assert_eq!(agent.try_json(&["merge", "task"]).exit_status, Some(3));
     agent.write_file("file", "resolved\n");
     agent.run_git("commit --all -m Merge");
-    // The index equals that of a merge which leaves the upgrade out on purpose.
-    expect_refusal(&agent, &["commit", "-m", "Merge"]);
-    agent.run_git(&format!(
-        "update-index --add --cacheinfo 160000 {:040} lib",
-        2
-    ));
     agent.commit_and_push("Merge");
     assert_eq!(read_submodule(&agent, "merged"), Some(2));
 }
@@ -311,6 +305,12 @@ fn weir_merge_is_refused_after_a_hook_of_git_has_reset_its_upgrade() {
     agent.write_file(".git/MERGE_HEAD", merge_head);
     agent.write_file("file", "resolved\n");
     agent.run_git("commit --all -m Merge");
+    // The index equals that of a merge which leaves the upgrade out on purpose.
+    expect_refusal(&agent, &["commit", "-m", "Merge"]);
+    agent.run_git(&format!(
+        "update-index --add --cacheinfo 160000 {:040} lib",
+        2
+    ));
     agent.commit_and_push("Merge");
     assert_eq!(read_submodule(&agent, "merged"), Some(2));
 }
