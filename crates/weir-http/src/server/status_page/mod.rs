@@ -198,7 +198,8 @@ fn render_group(group: &ConsensusStatus) -> Markup {
             " This hub's role: " (group.role.as_str()) "."
             @if !group.voters.is_empty() { " Voters: " (group.voters.join(", ")) "." }
             @if !group.awaited_hubs.is_empty() { " It waits for " (group.awaited_hubs.join(", ")) "." }
-            @if group.needs_rebuild { " Too many voters have lost their logs: run " code { "weir cluster rebuild" } "." }
+            @if group.needs_bootstrap { " No hub has a tip log: run " code { "weir cluster bootstrap" } "." }
+            @else if group.needs_rebuild { " Too many voters have lost their logs: run " code { "weir cluster rebuild" } "." }
             @if let Some(error) = &group.flush_error { " It cannot write its tip log: " (error) "." }
         }
     }
