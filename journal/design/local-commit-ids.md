@@ -34,5 +34,6 @@ default, so `.git/config` has the remote `weir`, whose helper is an alias that p
 
 ## What the oracle leaves out
 
-It skips a git command that applies a gap commit, for which plain git has no counterpart. Without a hub, a scoped leaf's rebase onto an *older* commit replays no landing where git replays them all. That loses nothing,
+It skips a git command that applies a gap commit, for which plain git has no counterpart. It also skips a rebase onto an ancestor that lacks landings: plain git flattens those into the task, which
+then lands a deleted file again, and the tree's linear history needs no rebase. Without a hub, a scoped leaf's rebase onto an *older* commit replays no landing where git replays them all. That loses nothing,
 since the task then starts before those landings, so outages rebase only onto the tip.

@@ -73,6 +73,7 @@ const GIT_COMMANDS: &[&str] = &[
     "merge KEPT",
     "checkout --detach KEPT",
     "checkout HEAD~1",
+    "switch -c NEW",
     "merge main",
     "merge --squash KEPT",
     "rebase KEPT",

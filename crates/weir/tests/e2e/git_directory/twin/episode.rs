@@ -87,6 +87,10 @@ impl Episode {
             if matches!(result, Err(Interruption::Refusal)) {
                 self.events.push("weir refuses");
                 self.name.push_str("-again");
+                // A forced checkout keeps untracked files, which a hook may have edited.
+                for agent in self.list_trees() {
+                    agent.run_git("clean --force");
+                }
                 result = self.run_step(Step {
                     action: Action::StartTask,
                     ..*step
@@ -347,13 +351,29 @@ impl Episode {
             .any(|name| read_author(name).get_text() == "weir\n")
     }
 
+    /// Whether `command_line` rebases onto an ancestor that lacks landings. Plain git then flattens those, since they are
+    /// merges, where the tree's linear history needs no rebase.
+    fn is_flattening_landings(&self, command_line: &str) -> bool {
+        let Some(base) = command_line.strip_prefix("rebase ") else {
+            return false;
+        };
+        let twin = &self.twin.tree;
+        let is_ancestor = |left, right| {
+            is_success(&twin.try_git(&format!("merge-base --is-ancestor {left} {right}")))
+        };
+        let fork_id = twin.run_git(&format!("merge-base HEAD {}", self.twin.tip_id));
+        is_ancestor(base, "HEAD") && !is_ancestor(&fork_id, base)
+    }
+
     /// A command that fails in either is undone in both, except for a conflict of `git merge` in both.
     fn run_git_command(&mut self, template: &str, choice: usize) -> StepResult {
         let branch_index = choice % self.kept_branches.len().max(1);
         let kept_branch = self.kept_branches.get(branch_index);
         let command_lines = self.expand_template(template, kept_branch.map_or("main", |name| name));
-        if self.is_using_gap_commit(&command_lines[0]) {
-            self.events.push("git names a gap commit");
+        if self.is_using_gap_commit(&command_lines[0])
+            || self.is_flattening_landings(&command_lines[1])
+        {
+            self.events.push("git has no equivalent, and is skipped");
             return Ok(());
         }
         let trees = self.list_trees();
