@@ -261,10 +261,10 @@ pub(crate) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> 
         )
         .with_hint(
             "return with `git checkout -`, or discard the files with `weir checkout HEAD --force`. After `git pull`, \
-             run `git reset --hard ORIG_HEAD`, `weir pull` and `weir merge BRANCH`",
+             run `git reset --keep ORIG_HEAD`, `weir pull` and `weir merge BRANCH`",
         ),
         weir_gitdir::Error::ForeignCommit(_) => ApiError::new(ErrorCode::InvalidState, error.to_string())
-            .with_hint("undo the pull with `git reset --hard ORIG_HEAD`, and run `weir pull` and `weir merge BRANCH`"),
+            .with_hint("undo the pull with `git reset --keep ORIG_HEAD`, and run `weir pull` and `weir merge BRANCH`"),
         weir_gitdir::Error::UnreadableIndex(_) => {
             ApiError::new(ErrorCode::InvalidState, error.to_string()).with_hint(
                 "if git cannot read it either, delete .git/index; weir then writes a new one",

@@ -937,20 +937,16 @@ fn commit_asks_no_hub_about_a_verified_link() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an offline rebase of a pushed task is refused")]
-fn offline_rebase_of_a_pushed_task_is_committed() {
+fn offline_rebase_of_a_pushed_task_is_refused_until_a_hub_answers() {
     let (cluster, bob, id) = super::start_scoped_leaf_with_task(false);
     cluster.stop();
     bob.run_json(&["--timeout", "2", "checkout", &id]);
     bob.run_git("rebase newest");
     assert_eq!(bob.run_git("diff --name-only newest"), "task.txt");
-    let offline_outcome = bob.run(&["commit", "--dry-run"]);
+    bob.try_json(&["commit", "--dry-run"])
+        .expect_error(1, "invalid_state");
+    bob.run_json(&["commit", "--dry-run", "--allow", "task.txt"]);
     cluster.restart();
     bob.run_json(&["pull"]);
     bob.run_json(&["commit", "-m", "Rebased"]);
-    assert_eq!(
-        offline_outcome.exit_status,
-        Some(0),
-        "known issue: an offline rebase of a pushed task is refused"
-    );
 }

@@ -35,8 +35,8 @@ fn rebase_onto_an_export_or_another_tree_is_refused_until_it_is_undone() {
         bob.run_git(&format!("pull --rebase {source} main"));
         let outcome = bob.try_json(&["commit", "-m", "Task"]);
         let hint = get_string(&outcome.expect_error(1, "invalid_state"), "hint");
-        assert!(hint.contains("`git reset --hard ORIG_HEAD`"), "{hint}");
-        bob.run_git("reset --hard ORIG_HEAD");
+        assert!(hint.contains("`git reset --keep ORIG_HEAD`"), "{hint}");
+        bob.run_git("reset --keep ORIG_HEAD");
         bob.write_file("task.txt", source);
         assert_eq!(
             bob.run_json(&["commit", "-m", "Task"])["changed_file_count"],

@@ -123,6 +123,30 @@ fn interrupted_migration_is_completed_by_the_next_command() {
     );
 }
 
+#[test]
+fn stopped_rebase_continues_or_aborts_after_the_migration() {
+    for option in ["--continue", "--abort"] {
+        let (_cluster, [_, agent, ..]) = start_release("0.5.0");
+        agent.run_git("commit -m Staged");
+        agent.run_git("update-index --no-assume-unchanged hidden");
+        agent.run_git("restore hidden");
+        assert_eq!(
+            agent.try_git("rebase --exec false main side").exit_status,
+            Some(1)
+        );
+        agent.run_json(&["status"]);
+        assert!(agent.try_git("fetch").stderr.contains("`weir pull`"));
+        agent.run_git(&format!("rebase {option}"));
+        assert_eq!(list_changed_paths(&agent), ["side"]);
+        assert_eq!(
+            agent.directory.join("obsolete").exists(),
+            option == "--abort"
+        );
+        agent.run_git("fsck --strict");
+        agent.commit_and_push("Side");
+    }
+}
+
 #[track_caller]
 fn assert_upgrade_is_committed(agent: &Agent) {
     let outcome = agent.try_json(&["commit", "-m", "Moved"]);

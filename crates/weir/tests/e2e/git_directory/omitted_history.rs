@@ -75,12 +75,21 @@ fn landing_is_empty_until_its_parent_can_be_fetched() {
     assert_eq!(read_blamed_author(&bob, "first"), "weir");
     bob.try_git("revert --no-edit HEAD");
     assert_eq!(list_changed_paths(&bob), [""; 0]);
+    // A gap commit that is checked out becomes an ordinary one, and the landing needs another.
+    bob.run_git("switch -c task HEAD~1");
+    bob.run_git("branch gap");
+    bob.write_file("task.txt", "");
+    bob.run_json(&["--timeout", "1", "commit", "-m", "Task"]);
+    assert_eq!(bob.run_git("log -1 --format=%an gap"), "alice");
+    assert_eq!(read_blamed_author(&bob, "first"), "weir");
     bob.run_git("fsck --strict");
 
     cluster.restart();
     bob.run_json(&["pull"]);
     assert_eq!(
-        bob.run_git("diff --name-only HEAD~1").split(' ').count(),
+        bob.run_git("diff --name-only main~1 main")
+            .split(' ')
+            .count(),
         paths.len()
     );
 }
