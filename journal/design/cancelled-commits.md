@@ -7,6 +7,8 @@
 
 ## Options
 
+The first two were rejected by working through the sequences below, which are tests of the third.
+
 | Option | Result |
 |---|---|
 | Land only what git's ref contains at the push | weir itself moves git's `main` at every checkout, so leaving a commit would cancel it |

@@ -37,5 +37,9 @@ The separate files count while neither slot is valid. The first write reads them
 
 ## Cost
 
+With `strace` on the daemon over 20 runs of `commit --push`, 0.5.0 and this design sync the tree's own files equally often: 2 times a commit on a task and 4 on `main`. The other options were not built.
+
+The code did not shrink. With the comparison of git's refs, which replaced the reflog's parser in the same change, it has about 75 more lines, of which 85 read and delete the separate files.
+
 Heads on unprotected branches are kept in case their branch turns out to be protected. They accumulated until a `push`, which cost nothing as symlinks. The record keeps the newest 64.
 An older one stays a fork, as another tree's commit does.

@@ -60,6 +60,10 @@ impl Operation for PreviewCommitRequest {
             TreeAccess::Preview,
             |tree, tree_context| tree.preview_commit(tree_context, &paths, &allowed_paths),
         )?;
+        if request.branch.is_none() {
+            session.require_branch(context)?;
+        }
+        session.check_partial_commit(&paths, context)?;
         let state = session.get_tree_state(context)?;
         let description = state
             .merge

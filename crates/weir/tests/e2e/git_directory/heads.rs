@@ -230,6 +230,7 @@ fn commit_on_a_detached_head_must_name_its_branch() {
         }
         agent.write_file("3", name);
         agent.run_json(&["pull"]);
+        assert_refused(&agent, "commit -m 3 --dry-run", "invalid_state", "--branch");
         assert_refused(&agent, "commit -m 3 --push", "invalid_state", "--branch");
         assert_refused(
             &agent,
