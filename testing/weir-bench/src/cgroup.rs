@@ -17,7 +17,7 @@ const PERMISSION_HINT: &str = "run as root or in a delegated cgroup, or pass --n
 pub(crate) struct MachineLimits {
     /// The cores of each agents' machine. The machines get the last cores that this process may use
     #[arg(long, default_value_t = 2)]
-    pub(crate) machine_cores: usize,
+    machine_cores: usize,
     /// The memory of each agents' machine, page cache included, in GiB
     #[arg(long, default_value_t = 8)]
     machine_memory_gb: u64,
@@ -82,7 +82,7 @@ impl MachineLimits {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Cgroup {
     directories: Directories,
-    pub(crate) cores: Vec<usize>,
+    cores: Vec<usize>,
     memory_bytes: u64,
 }
 

@@ -19,6 +19,7 @@ mod http;
 mod landing_loop;
 mod landing_throughput;
 mod process;
+mod replay;
 mod small_push;
 mod statistics;
 mod store_scale;
@@ -62,6 +63,8 @@ enum Benchmark {
     LandingLoop(landing_loop::Arguments),
     /// Measure landings a second on one branch, from wire clients on a temporary cluster
     LandingThroughput(landing_throughput::Arguments),
+    /// Time the handoff beside stock git's, on the history of a git repository
+    Replay(replay::Arguments),
     /// Measure small pushes straight to the hubs, of a temporary cluster or of an existing one
     SmallPush {
         /// Use this cluster instead of a temporary one
@@ -147,6 +150,7 @@ fn main() -> Result<()> {
         Benchmark::Following(arguments) => following::run(arguments),
         Benchmark::LandingLoop(arguments) => landing_loop::run(arguments),
         Benchmark::LandingThroughput(arguments) => landing_throughput::run(arguments),
+        Benchmark::Replay(arguments) => replay::run(arguments),
         Benchmark::CatchUp(arguments) => catch_up::run(arguments),
         Benchmark::ColdDisks(command) => cold_disks::run(command),
         Benchmark::CommandLine(arguments) => command_line::run(arguments),
