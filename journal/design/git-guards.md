@@ -19,7 +19,7 @@ The common cause is that "weir found no guard" was taken for "there is none".
 | Option | Result |
 |---|---|
 | Keep up with git in gitoxide | Each release of git adds a condition, and the failure is silent |
-| Run `git config --list` in every command | Over 1 ms for each command. The answer is needed before the request, so nothing overlaps it. It opens `HEAD`, which makes the daemon write a `.git` that nobody reads, and update it after each later command. The daemon may not run git, so the socket still needs another way |
+| Run `git config --list` in every command | 1.9 to 2.0 ms for each command, on a loaded machine. The answer is needed before the request, so nothing overlaps it. It opens `HEAD`, which makes the daemon write a `.git` that nobody reads, and update it after each later command. The daemon may not run git, so the socket still needs another way |
 | Cache git's answer | The key is every file, variable and condition that git read, so it needs the same parser. The daemon would trust a file of the sandbox |
 | **Read everything that git may read, and let git decide what is not plain** | Chosen |
 
@@ -27,6 +27,19 @@ weir follows every include, whatever its condition, and marks the entries behind
 If no setting that a commit uses is uncertain, no condition can change the answer, and no process starts. An `includeIf` that selects an identity is such a case.
 Otherwise the command line asks git. A process that cannot ask, which is the daemon or one without git, gets an error for that setting, and the commit fails if it needs it.
 weir evaluates no condition, so a future one is safe too.
+
+## Cost
+
+Reading the configuration and finding the three hooks takes 58 to 76 µs (medians of three runs of 1,000). A commit through the socket reads the configuration twice more than before.
+
+The table has the median ms of `commit --push` of two files, for 150 commits that alternate between the builds. They are optimized debug builds, on 32 cores at a load of 50 to 80, so the noise is about 2 ms and exceeds the expected 0.1 ms.
+
+| Interface | Before | After |
+|---|---|---|
+| Socket | 13.8, 13.5, 15.0, 11.0, 8.4, 7.4 | 13.3, 13.6, 16.2, 10.3, 7.5, 9.1 |
+| Command line | 33.9, 25.3, 20.3, 14.2, 19.6, 15.6 | 33.8, 25.7, 22.7, 15.7, 18.6, 15.8 |
+
+With the rules for [hooks](hooks-during-merges.md) and [resets](resets-by-content.md), the code for git grew by about 900 lines. Filters, configured hooks, inheritance and the temporary commit outweigh the deleted guesses.
 
 ## Decisions
 

@@ -25,7 +25,7 @@ impl GitConfig {
     /// Lists what must run for the hook `name`. A working tree without a `.git` has none.
     pub fn list_hooks(&self, name: &str) -> io::Result<Vec<Hook>> {
         let common_directory = find_common_directory(&self.tree_root)?;
-        if !common_directory.join("objects").exists() {
+        if !is_executable(&common_directory.join("objects"))? {
             return Ok(Vec::new());
         }
         let directory = self.find_path("core.hookspath")?;
@@ -69,7 +69,7 @@ fn locate_hook(tree_root: &Path, hooks_directory: &Path, name: &str) -> PathBuf 
         .unwrap_or(path)
 }
 
-/// git skips a hook that is not executable.
+/// git skips a hook that is not executable, and a repository whose `objects` it may not search.
 fn is_executable(path: &Path) -> io::Result<bool> {
     match allow_absence(rustix::fs::access(path, Access::EXEC_OK).map_err(io::Error::from)) {
         Ok(found) => Ok(found.is_some()),

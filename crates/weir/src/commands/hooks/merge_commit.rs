@@ -33,8 +33,9 @@ pub(super) struct TemporaryMergeCommit<'a> {
 }
 
 /// False once git has committed the merge, after which a stash resets to that commit.
-pub(super) fn is_merge_pending(runner: &HookRunner<'_>) -> bool {
-    runner.git_directory.join(MERGE_HEAD_FILE).exists()
+pub(super) fn is_merge_pending(runner: &HookRunner<'_>) -> ApiResult<bool> {
+    let path = runner.git_directory.join(MERGE_HEAD_FILE);
+    path.try_exists().with_path(&path)
 }
 
 impl<'a> TemporaryMergeCommit<'a> {

@@ -56,7 +56,7 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
         (unescape_path(&change.path).into_owned(), is_present)
     }));
     let mut merge_commit = None;
-    if preview.merge_message.is_some() && runner.may_write && is_merge_pending(&runner) {
+    if preview.merge_message.is_some() && runner.may_write && is_merge_pending(&runner)? {
         let merged_files = client.run(&MergedFilesRequest {})?.files;
         client.release_leaf();
         merge_commit = Some(TemporaryMergeCommit::check_out(

@@ -283,13 +283,9 @@ fn upgrade_that_git_leaves_out_of_a_repeated_merge_and_commits_is_not_committed(
     let (_cluster, agent) = abort_weir_merge_of_an_upgrade_with_git();
     agent.run_git("merge --no-commit --strategy=ours upgraded");
     agent.run_git("commit --no-edit");
-    agent.try_json(&["commit", "-m", "Merge"]);
-    agent.try_json(&["commit", "-m", "Merge", "--allow", "lib"]);
-    assert_eq!(
-        read_submodule(&agent, "merged"),
-        Some(1),
-        "known issue: a merge that git repeated takes the upgrade"
-    );
+    expect_refusal(&agent, &["commit", "-m", "Merge"]);
+    agent.run_json(&["commit", "-m", "Merge", "--allow", "lib"]);
+    assert_eq!(read_submodule(&agent, "merged"), Some(1));
 }
 
 #[test]
