@@ -6,7 +6,7 @@ use std::time::Instant;
 use clap::Args;
 use serde_json::json;
 use weir_console::context::CommandContext;
-use weir_format::{FormatError, validate_branch};
+use weir_format::{FormatError, validate_branch, validate_literal_branch};
 use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::NodeError;
@@ -47,6 +47,7 @@ fn parse_branch(text: &str) -> Result<String, FormatError> {
 
 /// Runs `branch protect`.
 pub fn protect_branch(arguments: PolicyArguments, context: &CommandContext) -> ApiResult<()> {
+    validate_literal_branch(&arguments.protection.name)?;
     let policy = Policy::new(arguments.allowed_tokens, arguments.required_checks)?;
     set_protection(&arguments.protection, Some(policy), context)
 }
@@ -119,6 +120,10 @@ pub fn set_protection(
         Err(error) => return Err(error.into()),
     };
     let record = records.into_iter().find(|record| record.branch == name);
+    // 0.5.0 protected a glob as a name, and that protection can be ended.
+    if record.is_none() {
+        validate_literal_branch(&name)?;
+    }
     let tip = record.as_ref().and_then(|record| record.get_tip());
     let is_protected = policy.is_some();
     let policy = record.map(|record| record.policy).unwrap_or_default();

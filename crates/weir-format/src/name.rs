@@ -63,6 +63,18 @@ pub fn validate_branch(branch: &str) -> Result<(), FormatError> {
     })
 }
 
+/// As [`validate_branch`], for an argument that selects one branch. A glob would silently select none.
+pub fn validate_literal_branch(branch: &str) -> Result<(), FormatError> {
+    validate_branch(branch)?;
+    if !branch.contains(['*', '?', '[']) {
+        return Ok(());
+    }
+    Err(FormatError::InvalidBranch {
+        branch: branch.to_owned(),
+        reason: "it contains `*`, `?` or `[`, and globs are not supported; name each branch",
+    })
+}
+
 /// Checks that `name` may name a tag: git accepts it below `refs/tags/`, and as a revision it can mean the tag.
 pub fn validate_tag_name(name: &str) -> Result<(), FormatError> {
     FormatError::check_limit("tag name length", name.len() as u64, MAX_BRANCH_BYTES)?;

@@ -60,6 +60,8 @@ pub(crate) enum Decision {
         already_landed: bool,
         /// The ancestors of `source` that are on the target branch, and that this landing brings in.
         merged_ids: Vec<Id>,
+        /// Those on other branches, if the landing closes the heads among them.
+        included_ids: Vec<Id>,
     },
     Conflicted(Vec<LandingConflict>),
     ProtectionSet,
@@ -99,6 +101,7 @@ pub(crate) struct Run {
     pub(crate) ledgers: LedgerHeads,
     /// Whether the queue has no other work, so that reading a source and merging its content delays nothing.
     pub(crate) is_idle: bool,
+    pub(crate) is_finalized: bool,
 }
 
 /// A head that a branch had when it became protected.

@@ -14,7 +14,7 @@ use crate::error::make_storage_error;
 use crate::heads::{find_merged_heads, is_abandoned, list_newest_heads, list_open_heads};
 use crate::job::{JobContext, Output};
 use crate::mainline::{MainlineIndex, Relation};
-use crate::{Answer, Host, Job};
+use crate::{Answer, DEFAULT_BRANCH, Host, Job};
 
 /// The author of every closing or restoring manifest that a leader writes.
 const CLOSING_AUTHOR: &str = "weir";
@@ -106,6 +106,7 @@ pub(crate) struct BranchSnapshot {
     pub(crate) tips: BTreeMap<String, Id>,
     /// The last tip of each branch whose protection has ended.
     pub(crate) former_tips: BTreeMap<String, Id>,
+    pub(crate) is_finalized: bool,
 }
 
 impl BranchSnapshot {
@@ -130,6 +131,8 @@ struct Backlog {
     landed_sources: Vec<(Id, bool)>,
     /// Proper ancestors of the committed tips of their own branches, which may still be heads.
     merged_ids: Vec<Id>,
+    /// The [`LandedSource::included_ids`] of all sources.
+    included_ids: Vec<Id>,
     recovered_forks: Vec<RecoveredFork>,
     /// The deposed leaders' proposals that stay open, each with the forks whose landings it waits for. If this leader
     /// fails meanwhile, the next one finds the forks through the open proposal.
@@ -145,6 +148,8 @@ pub(crate) struct LandedSource {
     pub(crate) id: Id,
     /// Whether its branch was protected when it landed.
     pub(crate) stays_open: bool,
+    /// Its ancestors on other branches that landed with it. The heads of unprotected branches among them are closed.
+    pub(crate) included_ids: Vec<Id>,
     /// The ticket and outcome of a request that is answered only once the source is closed.
     pub(crate) answer: Option<(u64, LandingOutcome)>,
 }
@@ -184,6 +189,7 @@ impl Closer {
             backlog: Some(Backlog {
                 landed_sources: Vec::new(),
                 merged_ids: Vec::new(),
+                included_ids: Vec::new(),
                 recovered_forks: Vec::new(),
                 open_proposals: BTreeMap::new(),
                 recovered_branches: BTreeSet::new(),
@@ -222,6 +228,7 @@ impl Closer {
         let Some(mut backlog) = self.backlog.take_if(|backlog| {
             !self.landed_sources.is_empty()
                 || !backlog.landed_sources.is_empty()
+                || !backlog.included_ids.is_empty()
                 || !self.recovered_forks.is_empty()
                 || !backlog.recovered_forks.is_empty()
                 || branches.iterate_protections().any(|protection| {
@@ -235,6 +242,9 @@ impl Closer {
         backlog
             .landed_sources
             .extend(sources.iter().map(|source| (source.id, source.stays_open)));
+        backlog
+            .included_ids
+            .extend(sources.iter().flat_map(|source| &source.included_ids));
         backlog.merged_ids.append(&mut self.merged_ids);
         backlog.recovered_forks.append(&mut self.recovered_forks);
         if backlog.recovered_branches.is_empty() {
@@ -361,12 +371,16 @@ impl Search<'_> {
         }
         for (branch, &tip) in tips {
             if backlog.recovered_branches.insert((branch.clone(), true)) {
-                backlog.landed_sources.splice(
-                    ..0,
-                    self.list_earlier_sources(tip)?
-                        .into_iter()
-                        .map(|id| (id, false)),
-                );
+                let landings = self.list_earlier_landings(tip)?;
+                if self.branches.is_finalized && branch == DEFAULT_BRANCH {
+                    for (landing, _) in &landings {
+                        backlog
+                            .included_ids
+                            .extend(self.list_included_commits(landing)?);
+                    }
+                }
+                let sources = landings.into_iter().map(|(_, source)| (source, false));
+                backlog.landed_sources.splice(..0, sources);
                 let mut heads = Vec::new();
                 for head in list_open_heads(context, branch)? {
                     let head = context.read_info(head)?;
@@ -384,6 +398,18 @@ impl Search<'_> {
             let commit = context.read_info(id)?;
             self.close_if_fork(&commit)?;
             self.close_restoring_manifest(&commit)?;
+        }
+        // These precede the sources, so a later leader finds any that are open through an open source.
+        for id in std::mem::take(&mut backlog.included_ids) {
+            if !context.store.is_head(id)? {
+                continue;
+            }
+            let head = context.read_info(id)?;
+            if self.branches.undecided.contains(&head.branch) {
+                backlog.included_ids.push(id);
+            } else if self.is_open_source(&head)? {
+                self.close_head(&head, true)?;
+            }
         }
         for (source, stays_open) in std::mem::take(&mut backlog.landed_sources) {
             let source = context.read_info(source)?;
@@ -498,8 +524,23 @@ impl Search<'_> {
         Ok(!self.context.store.is_visible(closing_id)?)
     }
 
-    /// Returns the sources that earlier leaders landed up to `tip` and left open, oldest first.
-    fn list_earlier_sources(&self, tip: Id) -> Result<Vec<Id>, HistoryError> {
+    /// Returns the proper ancestors of the source of `landing` that it brought into its branch.
+    fn list_included_commits(&self, landing: &ManifestInfo) -> Result<Vec<Id>, HistoryError> {
+        let [previous_tip, source] = landing.parents[..] else {
+            return Ok(Vec::new());
+        };
+        Ok(
+            match MainlineIndex::search_exhaustively(self.context, previous_tip, source)? {
+                Relation::Diverged(divergence) => {
+                    Vec::from_iter(divergence.commits[1..].iter().map(|commit| commit.id))
+                }
+                Relation::Landed(_) => Vec::new(),
+            },
+        )
+    }
+
+    /// Returns the landings up to `tip` whose sources earlier leaders left open, each with its source, oldest first.
+    fn list_earlier_landings(&self, tip: Id) -> Result<Vec<(ManifestInfo, Id)>, HistoryError> {
         let mut open_sources = Vec::new();
         let mut landing = self.context.read_info(tip)?;
         let mut run_length = 0;
@@ -512,7 +553,7 @@ impl Search<'_> {
                 && self.is_open_source(&source)?
                 && self.is_earlier_landing(landing.id)?
             {
-                open_sources.push(source.id);
+                open_sources.push((landing.clone(), source.id));
                 run_length = 0;
             }
             landing = self.context.read_info(landing.parents[0])?;

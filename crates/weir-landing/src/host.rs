@@ -15,6 +15,8 @@ use crate::Job;
 pub trait Host {
     /// Returns the wall clock, in seconds since the Unix epoch.
     fn get_unix_time(&self) -> u64;
+    /// Returns whether the cluster is finalized. Until then, a landing has the result that 0.5.0 gives it.
+    fn is_finalized(&self) -> bool;
     /// Returns whether the manifest `id` is visible. If that is not known without waiting for the disk, it returns
     /// false, and the host polls again later.
     fn is_visible(&self, id: Id) -> Result<bool, StoreError>;

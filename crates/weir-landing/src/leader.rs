@@ -223,6 +223,7 @@ impl Leader {
                 ever_protected: self.records.keys().cloned().collect(),
                 tips,
                 former_tips,
+                is_finalized: host.is_finalized(),
             },
             host,
         );

@@ -32,3 +32,6 @@ pub use host::{Answer, Host, Proposal};
 pub use job::{Job, JobOutput};
 pub use leader::Leader;
 pub use ledger::{LedgerHeads, LedgerTask};
+
+/// The branch whose landings close the heads of other branches that they include.
+const DEFAULT_BRANCH: &str = "main";

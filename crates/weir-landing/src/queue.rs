@@ -385,9 +385,10 @@ impl Queue {
             }
         }
         let unix_time = host.get_unix_time();
+        let is_finalized = host.is_finalized();
         let view = self.view.clone();
         host.run_job(Job::for_queue(&self.branch, move || {
-            let batch = sequencer.run_tasks(tasks, view, unix_time, ledgers, is_idle);
+            let batch = sequencer.run_tasks(tasks, view, unix_time, ledgers, is_idle, is_finalized);
             QueueOutput::Sequenced(sequencer, batch)
         }));
     }
@@ -454,6 +455,7 @@ impl Queue {
                 source,
                 already_landed,
                 merged_ids,
+                included_ids,
                 ..
             }) = &mut result
             else {
@@ -461,6 +463,7 @@ impl Queue {
                 continue;
             };
             self.merged_ids.append(merged_ids);
+            let included_ids = std::mem::take(included_ids);
             let source = source.take().expect("the sequencer has set it");
             let source_record = records.get(&source.branch);
             let former_tip = source_record.and_then(|record| record.former_tip.as_deref());
@@ -484,6 +487,7 @@ impl Queue {
             self.landed_sources.push(LandedSource {
                 id: source.id,
                 stays_open,
+                included_ids,
                 answer,
             });
         }

@@ -2,9 +2,10 @@
 //!
 //! It runs as one job at a time. Work that could be slow leaves the sequence, runs as a job of its own, and returns.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_format::Id;
+use weir_format::{Id, escape_path};
 use weir_history::{HistoryError, Tree};
 use weir_protocol::{BranchRecord, BranchState, LandingKind, Policy, RefusalReason};
 use weir_store::ManifestInfo;
@@ -33,6 +34,8 @@ pub(crate) struct Sequencer {
     has_ended_protection: bool,
     /// The tree and the ancestors of the tip, once a landing has needed them.
     tip: Option<Tip>,
+    /// While the branch is unprotected, the heads on which landings are being tried.
+    candidate_tips: BTreeMap<Id, Tip>,
 }
 
 impl Sequencer {
@@ -48,6 +51,7 @@ impl Sequencer {
             has_ended_protection: record
                 .is_some_and(|record| record.state == BranchState::Unprotected),
             tip: None,
+            candidate_tips: BTreeMap::new(),
         }
     }
 
@@ -59,6 +63,7 @@ impl Sequencer {
         unix_time: u64,
         ledgers: LedgerHeads,
         is_idle: bool,
+        is_finalized: bool,
     ) -> Batch {
         let mut run = Run {
             batch: Batch::default(),
@@ -66,6 +71,7 @@ impl Sequencer {
             unix_time,
             ledgers,
             is_idle,
+            is_finalized,
         };
         for task in tasks {
             if self.needs_stored_tip() && !run.batch.steps.is_empty() {
@@ -100,6 +106,7 @@ impl Sequencer {
 
     fn propose(&mut self, state: BranchState, run: &mut Run) {
         self.state = state;
+        run.batch.has_released_paths |= !std::mem::take(&mut self.candidate_tips).is_empty();
         self.has_ended_protection = state == BranchState::Unprotected;
         let last_manifest = run.batch.artifacts.manifests.last();
         let has_new_artifact =
@@ -227,7 +234,7 @@ impl Sequencer {
             Ok(Progress::Returned) => return run.batch.returned_tasks.push(Task::Land(landing)),
             Err(error) => Err(error),
         };
-        if let Some(tip) = &mut self.tip {
+        for tip in self.tip.iter_mut().chain(self.candidate_tips.values_mut()) {
             run.batch.has_released_paths |= tip.release_landing(landing.number);
         }
         run.batch
@@ -312,7 +319,7 @@ impl Sequencer {
 
     fn set_first_tip(
         &mut self,
-        landing: &Landing,
+        landing: &mut Landing,
         run: &mut Run,
     ) -> Result<Progress, LandingError> {
         let source = self.read_source_info(landing.source)?;
@@ -367,6 +374,9 @@ impl Sequencer {
             }
         }
         let id = match head {
+            Some(head) if head != source.id && self.state == BranchState::Unprotected => {
+                return self.land_on_head(head, landing, run);
+            }
             Some(head) if head != source.id => {
                 self.restore_former_tips(head, run)?;
                 self.propose(BranchState::Tip(head), run);
@@ -407,7 +417,47 @@ impl Sequencer {
             id,
             already_landed: false,
             merged_ids: Vec::new(),
+            included_ids: Vec::new(),
         }))
+    }
+
+    /// Lands on `head` of the unprotected branch, which becomes protected only if that succeeds.
+    fn land_on_head(
+        &mut self,
+        head: Id,
+        landing: &mut Landing,
+        run: &mut Run,
+    ) -> Result<Progress, LandingError> {
+        let mut tip = match self.candidate_tips.remove(&head) {
+            Some(tip) => tip,
+            None => Tip::load(&self.context, head)?,
+        };
+        let result = tip.land(&self.context, &self.branch, &self.policy, landing, run);
+        if let Ok(Progress::Decided(Decision::Landed {
+            id, already_landed, ..
+        })) = result
+        {
+            self.restore_former_tips(head, run)?;
+            self.propose(BranchState::Tip(head), run);
+            if !already_landed {
+                self.propose(BranchState::Tip(id), run);
+            }
+            self.tip = Some(tip);
+            return result;
+        }
+        self.candidate_tips.insert(head, tip);
+        // The outcome of a conflict has the branch's record, which an unprotected branch lacks.
+        if let Ok(Progress::Decided(Decision::Conflicted(conflicts))) = &result {
+            let message = format!(
+                "{:.12} conflicts with the head {head:.12} of the unprotected branch {} in {} path(s), such as {}",
+                landing.source,
+                self.branch,
+                conflicts.len(),
+                escape_path(&conflicts[0].path)
+            );
+            return Err(LandingError::Refused(RefusalReason::InvalidResult, message));
+        }
+        result
     }
 
     fn land_on_tip(

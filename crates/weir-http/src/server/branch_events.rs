@@ -3,7 +3,7 @@
 //! Each tip's first-parent chain contains the tip before it (P6). So that chain is the same sequence on every hub, even
 //! on one that skipped some tips, and a manifest's id is a cursor that all hubs understand.
 
-use weir_format::{Id, validate_branch};
+use weir_format::{Id, validate_literal_branch};
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
 use weir_store::{HeadQuery, ManifestInfo};
 
@@ -28,7 +28,7 @@ impl BranchPosition {
         branch: String,
         cursor: Option<&str>,
     ) -> ApiResult<(Self, String)> {
-        validate_branch(&branch)?;
+        validate_literal_branch(&branch)?;
         let query = HeadQuery {
             branch: Some(&branch),
             ..HeadQuery::default()

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::Instant;
 use weir_format::limits::MAX_MESSAGE_BYTES;
-use weir_format::{FormatError, Id, escape_path, validate_branch};
+use weir_format::{FormatError, Id, escape_path, validate_literal_branch};
 use weir_lib::operations::land::build_refusal_error;
 use weir_lib::operations::push::LandingRecord;
 use weir_lib::text::format_count;
@@ -53,7 +53,7 @@ pub(super) async fn post_landing(
         branch,
         message,
     } = context.run_blocking(move |_| parse_json(&content)).await?;
-    validate_branch(&branch)?;
+    validate_literal_branch(&branch)?;
     FormatError::check_limit(
         "message length",
         message.as_ref().map_or(0, String::len) as u64,

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use serde::Deserialize;
 use weir_format::path::is_within;
-use weir_format::{Id, unescape_path, validate_branch, validate_path};
+use weir_format::{Id, unescape_path, validate_literal_branch, validate_path};
 use weir_lib::{ApiResult, Diff, DiffFormat, LocalQueries, MergeBaseResult, Queries, StoreCatalog};
 
 use super::body::RequestBody;
@@ -90,7 +90,7 @@ pub(super) async fn get_landing_status(
     State(context): State<ServerContext>,
     Parameters(LandingStatusParameters { source, branch }): Parameters<LandingStatusParameters>,
 ) -> HttpResult {
-    validate_branch(&branch)?;
+    validate_literal_branch(&branch)?;
     let search = move |queries: &LocalQueries| queries.get_landing_status(source, &branch);
     Ok(create_json_response(&context.run_long_query(search).await?))
 }

@@ -219,3 +219,24 @@ fn a_branch_whose_heads_are_closed_is_not_reported_as_unknown() {
     assert_eq!(fixture.read_header(tip).parents, [fix]);
     assert_eq!(fixture.list_paths("release"), ["base", "fix", "version"]);
 }
+
+#[test]
+fn conflicting_landing_does_not_protect_its_branch() {
+    let (mut fixture, root) = Fixture::with_root(&[("file", "1")]);
+    let head = fixture.commit("release", &[root], &[("file", "2")]);
+    let conflicting = fixture.commit("task", &[root], &[("file", "3")]);
+    let ticket = fixture.land(conflicting, "release");
+    let outcome = fixture.get_outcome(ticket);
+    assert!(
+        matches!(&outcome, LandingOutcome::Refused { message, .. } if message.contains("such as file")),
+        "{outcome:?}"
+    );
+    assert!(!fixture.records.contains_key("release"));
+
+    let clean = fixture.commit("other", &[root], &[("other", "1")]);
+    let tickets = [conflicting, clean].map(|source| fixture.submit(source, "release"));
+    fixture.run_until_idle();
+    let (tip, _) = fixture.get_landing(tickets[1]);
+    assert_eq!(fixture.read_header(tip).parents, [head, clean]);
+    assert_eq!(fixture.get_tip("release"), tip);
+}

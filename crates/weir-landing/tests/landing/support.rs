@@ -29,12 +29,17 @@ pub struct TestHost {
     pub warnings: Vec<String>,
     pub is_disk_full: bool,
     pub are_tokens_revoked: bool,
+    pub is_finalized: bool,
     last_index: u64,
 }
 
 impl Host for TestHost {
     fn is_visible(&self, id: Id) -> Result<bool, weir_store::StoreError> {
         self.writer.store().is_visible(id)
+    }
+
+    fn is_finalized(&self) -> bool {
+        self.is_finalized
     }
 
     fn get_unix_time(&self) -> u64 {
@@ -157,6 +162,7 @@ impl Fixture {
                 warnings: Vec::new(),
                 is_disk_full: false,
                 are_tokens_revoked: false,
+                is_finalized: false,
                 last_index: 0,
             },
             leader: Leader::new(

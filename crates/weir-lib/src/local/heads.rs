@@ -47,6 +47,11 @@ pub(super) fn read_heads_page(
     mut cursor: HeadsCursor,
     limit: usize,
 ) -> ApiResult<HeadsPage> {
+    query
+        .branch
+        .as_deref()
+        .map(weir_format::validate_literal_branch)
+        .transpose()?;
     let mut tips = match &query.branch {
         Some(branch) => Vec::from_iter(read_branch_record(store, branch)?),
         None => list_branch_records(store)?,

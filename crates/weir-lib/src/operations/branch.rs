@@ -332,7 +332,10 @@ pub(super) fn check_branch_name(branch: &str, session: &Session) -> ApiResult<()
             format!("{branch:?} is the name of a tag"),
         )
         .with_hint("choose another name for the branch")),
-        None => check_new_name(branch),
+        None => {
+            weir_format::validate_literal_branch(branch)?;
+            check_new_name(branch)
+        }
     }
 }
 

@@ -24,6 +24,7 @@ mod history_check;
 mod http;
 mod known_issues;
 mod landing;
+mod landing_rules;
 mod partitions;
 mod policy;
 mod process_state;

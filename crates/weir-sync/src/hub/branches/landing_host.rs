@@ -34,6 +34,10 @@ impl weir_landing::Host for LandingHost<'_> {
         self.replica.unix_time
     }
 
+    fn is_finalized(&self) -> bool {
+        self.replica.shared.get_membership().is_finalized()
+    }
+
     fn is_visible(&self, id: Id) -> Result<bool, weir_store::StoreError> {
         self.replica
             .closures

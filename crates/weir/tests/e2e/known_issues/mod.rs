@@ -2,4 +2,3 @@
 //! So it fails once its bug is fixed, and then moves to the other tests.
 
 mod git;
-mod landing;
