@@ -967,6 +967,9 @@ components:
           type: [array, "null"]
           items: { $ref: "#/components/schemas/Missing" }
           description: Null only in the response to /v1/push, once its earlier lists have reached 16 MiB.
+        cancelled:
+          type: [boolean, "null"]
+          description: Present if the manifest closes a fork of a protected branch. False if the fork had landed. Null if no majority has confirmed the cancellation, so repeat the request.
 
     Manifest:
       type: object

@@ -20,7 +20,8 @@ The first landing into a branch made its head the tip, and merged afterwards. So
 
 The sequencer keeps a candidate tip for each head that is being tried, and proposes the protection together with the landing. A fresh candidate for each attempt would not work:
 a landing that returns from a slow search needs the index that pinned it, and would search for ever. The outcome of a conflict carries the branch's record, which clients store, and an
-unprotected branch has none. So this conflict is a refusal that names a path, and its hint is `weir merge BRANCH`.
+unprotected branch has none. The first attempt was a plain refusal, which broke the documented flow in which `land` merges the conflict into the tree. Leaves of 0.5.0 decode no new outcome, so the refusal's message
+has a fixed form with the head and the paths. An old leaf prints it, and a new one and the HTTP API treat it as a conflict.
 
 ## Stacks
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use weir_format::{Id, Manifest, ManifestHeader};
+use weir_format::{Id, LandingNumber, Manifest, ManifestHeader};
 use weir_history::{DELETED_REF_VALUE, RecordSink, Tree};
 use weir_protocol::BranchRecord;
 
@@ -33,7 +33,7 @@ enum RefAction {
     /// Closes it, since the branch has another commit.
     Replace,
     /// Closes it, since the branch is deleted.
-    Delete,
+    Delete(Option<LandingNumber>),
 }
 
 impl RefManifestWriter<'_> {
@@ -189,7 +189,11 @@ impl RefManifestWriter<'_> {
     }
 
     /// Returns the manifests that close every open head of `branch`, or else delete its landed commit.
-    pub(crate) fn plan_deletion(&self, branch: &str) -> Result<HeadChange> {
+    pub(crate) fn plan_deletion(
+        &self,
+        branch: &str,
+        number: Option<LandingNumber>,
+    ) -> Result<HeadChange> {
         let heads = self.bridge.store.list_heads(Some(branch), false)?;
         let mut ids = Vec::from_iter(heads.iter().filter(|head| !head.closed).map(|head| head.id));
         if ids.is_empty() {
@@ -199,11 +203,11 @@ impl RefManifestWriter<'_> {
             .into_iter()
             .map(|id| {
                 let tree = self.bridge.history.load_tree(id)?;
-                // Only its time ranks a deletion before the manifest that closes a landed commit.
+                // Without a number, only its time ranks a deletion before the manifest that closes a landed commit.
                 build_manifest(
                     &tree,
                     branch,
-                    RefAction::Delete,
+                    RefAction::Delete(number),
                     heads[0].time_microseconds + 1,
                 )
             })
@@ -378,9 +382,9 @@ fn build_manifest(
     let (closed, extension_value) = match action {
         RefAction::Point | RefAction::PointWithAuthor => (false, Vec::new()),
         RefAction::Replace => (true, Vec::new()),
-        RefAction::Delete => (true, DELETED_REF_VALUE.to_vec()),
+        RefAction::Delete(_) => (true, DELETED_REF_VALUE.to_vec()),
     };
-    let header = ManifestHeader {
+    let mut header = ManifestHeader {
         parents: Vec::from_iter(parent.id()),
         closed,
         branch: branch.to_owned(),
@@ -397,5 +401,8 @@ fn build_manifest(
         extensions: [(REF_EXTENSION.to_owned(), extension_value)].into(),
         ..ManifestHeader::default()
     };
+    if let RefAction::Delete(Some(number)) = action {
+        header.set_landing_number(number);
+    }
     Ok(parent.build_child_manifest(header, &[])?)
 }

@@ -64,6 +64,8 @@ pub(crate) enum Decision {
         included_ids: Vec<Id>,
     },
     Conflicted(Vec<LandingConflict>),
+    /// The source conflicts with this head of a branch that stays unprotected.
+    ConflictedWithHead(Id, Vec<LandingConflict>),
     ProtectionSet,
 }
 

@@ -24,13 +24,17 @@ const CLOSED_RUN_LENGTH: usize = 1024;
 /// The most newly visible manifests that one job inspects.
 const TIMELINE_PAGE_SIZE: usize = 16_384;
 
-/// Builds the manifest with which a leader closes `head`. It depends on `head` alone.
+/// Builds the manifest with which a leader closes `head`, unless it has a number. It depends on `head` alone.
 ///
 /// With `is_landed`, `head` still counts as the last commit of its branch.
 pub fn build_closing_manifest(
     head: &ManifestInfo,
     is_landed: bool,
 ) -> Result<Manifest, FormatError> {
+    Manifest::build(&make_closing_header(head, is_landed), [])
+}
+
+fn make_closing_header(head: &ManifestInfo, is_landed: bool) -> ManifestHeader {
     let mut header = ManifestHeader {
         parents: vec![head.id],
         baseline: Some(head.id),
@@ -45,7 +49,7 @@ pub fn build_closing_manifest(
         header.message = format!("Close the landed {:.12}", head.id);
         header.mark_source_landed();
     }
-    Manifest::build(&header, [])
+    header
 }
 
 /// Builds the open head that represents `fork`, which no list shows: it is a landing manifest, or has a deposed leader's
@@ -127,12 +131,12 @@ impl BranchSnapshot {
 /// What remains to be inspected.
 #[derive(Clone)]
 struct Backlog {
-    /// Each with its [`LandedSource::stays_open`].
-    landed_sources: Vec<(Id, bool)>,
+    /// Each with its [`LandedSource::landing_id`] and [`LandedSource::stays_open`].
+    landed_sources: Vec<(Id, Id, bool)>,
     /// Proper ancestors of the committed tips of their own branches, which may still be heads.
     merged_ids: Vec<Id>,
-    /// The [`LandedSource::included_ids`] of all sources.
-    included_ids: Vec<Id>,
+    /// The [`LandedSource::included_ids`] of all sources, each with its landing.
+    included_ids: Vec<(Id, Id)>,
     recovered_forks: Vec<RecoveredFork>,
     /// The deposed leaders' proposals that stay open, each with the forks whose landings it waits for. If this leader
     /// fails meanwhile, the next one finds the forks through the open proposal.
@@ -146,6 +150,8 @@ struct Backlog {
 /// A source that is in a committed tip.
 pub(crate) struct LandedSource {
     pub(crate) id: Id,
+    /// The tip that brought it in.
+    pub(crate) landing_id: Id,
     /// Whether its branch was protected when it landed.
     pub(crate) stays_open: bool,
     /// Its ancestors on other branches that landed with it. The heads of unprotected branches among them are closed.
@@ -239,12 +245,19 @@ impl Closer {
             return;
         };
         let sources = std::mem::take(&mut self.landed_sources);
-        backlog
-            .landed_sources
-            .extend(sources.iter().map(|source| (source.id, source.stays_open)));
+        backlog.landed_sources.extend(
+            sources
+                .iter()
+                .map(|source| (source.id, source.landing_id, source.stays_open)),
+        );
         backlog
             .included_ids
-            .extend(sources.iter().flat_map(|source| &source.included_ids));
+            .extend(sources.iter().flat_map(|source| {
+                source
+                    .included_ids
+                    .iter()
+                    .map(|&id| (id, source.landing_id))
+            }));
         backlog.merged_ids.append(&mut self.merged_ids);
         backlog.recovered_forks.append(&mut self.recovered_forks);
         if backlog.recovered_branches.is_empty() {
@@ -290,7 +303,13 @@ impl Closer {
                 self.backlog = Some(closings.backlog);
                 Ok((closings.closing_ids, closings.retired_forks))
             });
-        for LandedSource { id, answer, .. } in output.sources {
+        for LandedSource {
+            id,
+            landing_id,
+            answer,
+            ..
+        } in output.sources
+        {
             let Some((ticket, outcome)) = answer else {
                 continue;
             };
@@ -308,10 +327,9 @@ impl Closer {
                     host.answer(ticket, Ok(Answer::Landing(outcome)))
                 }
                 Ok(None)
-                    if self
-                        .backlog
-                        .as_ref()
-                        .is_some_and(|backlog| backlog.landed_sources.contains(&(id, false))) =>
+                    if self.backlog.as_ref().is_some_and(|backlog| {
+                        backlog.landed_sources.contains(&(id, landing_id, false))
+                    }) =>
                 {
                     let message =
                         format!("the branch of {id:.12} may be about to become protected");
@@ -379,7 +397,9 @@ impl Search<'_> {
                             .extend(self.list_included_commits(landing)?);
                     }
                 }
-                let sources = landings.into_iter().map(|(_, source)| (source, false));
+                let sources = landings
+                    .into_iter()
+                    .map(|(landing, source)| (source, landing.id, false));
                 backlog.landed_sources.splice(..0, sources);
                 let mut heads = Vec::new();
                 for head in list_open_heads(context, branch)? {
@@ -400,34 +420,27 @@ impl Search<'_> {
             self.close_restoring_manifest(&commit)?;
         }
         // These precede the sources, so a later leader finds any that are open through an open source.
-        for id in std::mem::take(&mut backlog.included_ids) {
+        for (id, landing_id) in std::mem::take(&mut backlog.included_ids) {
             if !context.store.is_head(id)? {
                 continue;
             }
             let head = context.read_info(id)?;
             if self.branches.undecided.contains(&head.branch) {
-                backlog.included_ids.push(id);
-            } else if self.is_open_source(&head)? {
-                self.close_head(&head, true)?;
+                backlog.included_ids.push((id, landing_id));
+            } else {
+                self.close_source(&head, landing_id, false)?;
             }
         }
-        for (source, stays_open) in std::mem::take(&mut backlog.landed_sources) {
+        for (source, landing_id, stays_open) in std::mem::take(&mut backlog.landed_sources) {
             let source = context.read_info(source)?;
             if !stays_open && self.branches.undecided.contains(&source.branch) {
-                backlog.landed_sources.push((source.id, false));
+                backlog.landed_sources.push((source.id, landing_id, false));
                 continue;
             }
             if tips.contains_key(&source.branch) {
                 self.close_restoring_manifest(&source)?;
             }
-            if !stays_open && self.is_open_source(&source)? {
-                self.close_head(&source, true)?;
-                continue;
-            }
-            let closing_id = build_closing_manifest(&source, true)?.id();
-            if context.store.is_visible(closing_id)? {
-                self.closing_ids.insert(source.id, closing_id);
-            }
+            self.close_source(&source, landing_id, stays_open)?;
         }
         // A deposed leader's proposals may arrive at any time, such as when a partition ends.
         for info in context
@@ -514,26 +527,62 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Whether the landed `source` lacks a closing manifest that it needs. Once its children are all abandoned, that
-    /// manifest makes the branch's name mean `source`, and not one of them.
-    fn is_open_source(&self, source: &ManifestInfo) -> Result<bool, HistoryError> {
-        if source.closed || self.branches.protected.contains(&source.branch) {
-            return Ok(false);
+    /// Builds the manifest that closes `source`, with the number and the time of the landing that brought it in.
+    fn build_source_closing(
+        &self,
+        source: &ManifestInfo,
+        landing_id: Id,
+    ) -> Result<Manifest, HistoryError> {
+        let context = self.context;
+        let landing = context.history.read_manifest(landing_id)?;
+        let mut number = landing.header().get_landing_number();
+        // A fast-forward has no number. Only an open head gets a new one, so that no head is numbered twice.
+        if number.is_none() && self.branches.is_finalized && context.store.is_head(source.id)? {
+            number = Some(context.allocate_number());
         }
-        let closing_id = build_closing_manifest(source, true)?.id();
-        Ok(!self.context.store.is_visible(closing_id)?)
+        let mut header = make_closing_header(source, true);
+        if let Some(number) = number {
+            header.set_landing_number(number);
+            header.time_microseconds = landing.header().time_microseconds;
+        }
+        Ok(Manifest::build(&header, [])?)
     }
 
-    /// Returns the proper ancestors of the source of `landing` that it brought into its branch.
-    fn list_included_commits(&self, landing: &ManifestInfo) -> Result<Vec<Id>, HistoryError> {
+    /// Closes the landed `source`, also if it has children. Once those are all abandoned, the closing manifest makes
+    /// the branch's name mean `source`, and not one of them.
+    fn close_source(
+        &mut self,
+        source: &ManifestInfo,
+        landing_id: Id,
+        stays_open: bool,
+    ) -> Result<(), HistoryError> {
+        let manifest = self.build_source_closing(source, landing_id)?;
+        let closing_id = manifest.id();
+        if self.context.store.is_visible(closing_id)? {
+            self.closing_ids.insert(source.id, closing_id);
+        } else if !stays_open
+            && !source.closed
+            && !self.branches.protected.contains(&source.branch)
+            && self.closing_ids.insert(source.id, closing_id) != Some(closing_id)
+        {
+            self.records
+                .push(Record::from_artifact(&Artifact::Manifest(manifest)));
+        }
+        Ok(())
+    }
+
+    /// Returns the proper ancestors of the source of `landing` that it brought into its branch, each with `landing`.
+    fn list_included_commits(&self, landing: &ManifestInfo) -> Result<Vec<(Id, Id)>, HistoryError> {
         let [previous_tip, source] = landing.parents[..] else {
             return Ok(Vec::new());
         };
         Ok(
             match MainlineIndex::search_exhaustively(self.context, previous_tip, source)? {
-                Relation::Diverged(divergence) => {
-                    Vec::from_iter(divergence.commits[1..].iter().map(|commit| commit.id))
-                }
+                Relation::Diverged(divergence) => Vec::from_iter(
+                    divergence.commits[1..]
+                        .iter()
+                        .map(|commit| (commit.id, landing.id)),
+                ),
                 Relation::Landed(_) => Vec::new(),
             },
         )
@@ -550,8 +599,12 @@ impl Search<'_> {
             run_length += 1;
             let source = self.context.read_info(source)?;
             if !self.branches.ever_protected.contains(&source.branch)
-                && self.is_open_source(&source)?
+                && !source.closed
                 && self.is_earlier_landing(landing.id)?
+                && !self
+                    .context
+                    .store
+                    .is_visible(self.build_source_closing(&source, landing.id)?.id())?
             {
                 open_sources.push((landing.clone(), source.id));
                 run_length = 0;

@@ -69,4 +69,6 @@ pub enum Answer {
     Checks(Id, Vec<CheckResult>),
     /// The outcome of a request for locks.
     Lock(LockOutcome),
+    /// Answers [`crate::Leader::cancel_fork`] with the fork, once its entry has committed. It may have landed before.
+    Cancelled(Id),
 }

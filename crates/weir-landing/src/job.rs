@@ -1,8 +1,10 @@
 //! Work that reads the store, and so runs off the state machine's thread (I13).
 
 use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use weir_format::{LandingTerm, Record, encode_records};
+use weir_format::{LandingNumber, LandingTerm, Record, encode_records};
 use weir_history::{History, HistoryError};
 use weir_store::{ManifestInfo, Store, StoreError, UnverifiedRecords, VerifiedRecords};
 
@@ -22,9 +24,18 @@ pub(crate) struct JobContext {
     pub(crate) store: Store,
     pub(crate) history: History,
     pub(crate) term: LandingTerm,
+    /// The sequence of the next [`LandingNumber`].
+    pub(crate) next_sequence: Arc<AtomicU64>,
 }
 
 impl JobContext {
+    pub(crate) fn allocate_number(&self) -> LandingNumber {
+        LandingNumber {
+            term: self.term,
+            sequence: self.next_sequence.fetch_add(1, Ordering::SeqCst),
+        }
+    }
+
     /// Returns the metadata of the visible manifest `id`.
     pub(crate) fn read_info(&self, id: weir_format::Id) -> Result<ManifestInfo, HistoryError> {
         self.store

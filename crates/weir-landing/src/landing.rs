@@ -9,6 +9,7 @@ use weir_format::{
 use weir_history::{Change, History, HistoryError, MergeCache, PathMerge, PathMergeRequest, Tree};
 use weir_protocol::{LandingKind, RefusalReason};
 
+use crate::batch::Run;
 use crate::error::{LandingError, refuse_on_panic};
 use crate::heads::is_abandoned;
 use crate::job::JobContext;
@@ -88,9 +89,18 @@ impl Landing {
         }
     }
 
-    /// Refuses a delayed landing whose source, which is not in the tip, has been closed.
-    pub(crate) fn refuse_abandoned_source(&self, context: &JobContext) -> Result<(), LandingError> {
-        if self.kind == LandingKind::Delayed && is_abandoned(&context.store, self.source, None)? {
+    /// Refuses a delayed landing whose source, which is not in the tip, has been closed or cancelled. The leader does
+    /// not land a cancelled source by itself either.
+    pub(crate) fn refuse_abandoned_source(
+        &self,
+        context: &JobContext,
+        run: &Run,
+    ) -> Result<(), LandingError> {
+        let is_delayed = self.kind == LandingKind::Delayed;
+        let is_cancellable = is_delayed || self.requester.get_ticket().is_none();
+        if (is_cancellable && run.ledgers.is_cancelled(&context.store, self.source)?)
+            || (is_delayed && is_abandoned(&context.store, self.source, None)?)
+        {
             let message = format!("{:.12} has been closed", self.source);
             return Err(LandingError::Refused(RefusalReason::Abandoned, message));
         }
@@ -149,11 +159,11 @@ impl Landing {
         branch: &str,
         tip: Option<&Manifest>,
         source: &Manifest,
-        unix_time: u64,
+        run: &Run,
     ) -> ManifestHeader {
         let parents = Vec::from_iter(tip.into_iter().chain([source]));
         // A landing is not older than its parents, unless their clocks were wrong.
-        let clock_time = unix_time as i64 * 1_000_000;
+        let clock_time = run.unix_time as i64 * 1_000_000;
         let time_microseconds = parents
             .iter()
             .map(|parent| parent.header().time_microseconds)
@@ -179,6 +189,9 @@ impl Landing {
             extensions: BTreeMap::new(),
         };
         header.mark_landing(context.term);
+        if run.is_finalized {
+            header.set_landing_number(context.allocate_number());
+        }
         header
     }
 }

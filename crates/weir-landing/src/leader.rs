@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use weir_format::{LandingTerm, Ledger};
+use weir_format::{Id, LandingNumber, LandingTerm, Ledger};
 use weir_history::History;
 use weir_protocol::{BranchRecord, BranchState, LandingKind, LandingRequest, Policy};
 use weir_store::{Store, StoreError};
@@ -49,6 +49,7 @@ impl Leader {
             store,
             history: history.with_landing_cache(),
             term,
+            next_sequence: Default::default(),
         };
         let mut leader = Self {
             closer: Closer::new(context.clone()),
@@ -82,6 +83,17 @@ impl Leader {
     /// Protects `branch` under `policy` or, without one, ends its protection. That happens in order with its landings.
     pub fn set_protection(&mut self, ticket: u64, branch: &str, policy: Option<Policy>) {
         self.activate_queue(branch).set_protection(ticket, policy);
+    }
+
+    /// Returns a number above those of all landings so far. It counts once a majority has confirmed this leader.
+    pub fn allocate_number(&self) -> LandingNumber {
+        self.context.allocate_number()
+    }
+
+    /// Queues the cancellation of the fork of `branch` that the visible manifest `closing_id` closes.
+    pub fn cancel_fork(&mut self, ticket: u64, branch: &str, closing_id: Id) {
+        let tip = self.records.get(branch).and_then(BranchRecord::get_tip);
+        self.add_ledger_task(ticket, LedgerTask::Cancel { closing_id, tip });
     }
 
     /// Queues a request to a ledger.

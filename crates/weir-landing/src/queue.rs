@@ -453,17 +453,17 @@ impl Queue {
         {
             let Ok(Decision::Landed {
                 source,
+                id,
                 already_landed,
                 merged_ids,
                 included_ids,
-                ..
             }) = &mut result
             else {
                 self.send_answer(requester, self.make_answer(result), host);
                 continue;
             };
             self.merged_ids.append(merged_ids);
-            let included_ids = std::mem::take(included_ids);
+            let (landing_id, included_ids) = (*id, std::mem::take(included_ids));
             let source = source.take().expect("the sequencer has set it");
             let source_record = records.get(&source.branch);
             let former_tip = source_record.and_then(|record| record.former_tip.as_deref());
@@ -486,6 +486,7 @@ impl Queue {
             };
             self.landed_sources.push(LandedSource {
                 id: source.id,
+                landing_id,
                 stays_open,
                 included_ids,
                 answer,
@@ -509,6 +510,9 @@ impl Queue {
                 conflicts,
                 record: get_record(),
             },
+            Ok(Decision::ConflictedWithHead(head, conflicts)) => {
+                LandingOutcome::from_head_conflict(head, &conflicts)
+            }
             Err(LandingError::Refused(reason, message)) => {
                 LandingOutcome::Refused { reason, message }
             }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_format::{Id, escape_path};
+use weir_format::Id;
 use weir_history::{HistoryError, Tree};
 use weir_protocol::{BranchRecord, BranchState, LandingKind, Policy, RefusalReason};
 use weir_store::ManifestInfo;
@@ -323,7 +323,7 @@ impl Sequencer {
         run: &mut Run,
     ) -> Result<Progress, LandingError> {
         let source = self.read_source_info(landing.source)?;
-        landing.refuse_abandoned_source(&self.context)?;
+        landing.refuse_abandoned_source(&self.context, run)?;
         self.refuse_tag_name(run)?;
         enforce_policy(
             &self.policy,
@@ -374,7 +374,11 @@ impl Sequencer {
             }
         }
         let id = match head {
-            Some(head) if head != source.id && self.state == BranchState::Unprotected => {
+            Some(head)
+                if head != source.id
+                    && self.state == BranchState::Unprotected
+                    && run.is_finalized =>
+            {
                 return self.land_on_head(head, landing, run);
             }
             Some(head) if head != source.id => {
@@ -396,13 +400,8 @@ impl Sequencer {
             None => {
                 self.validate_tree(source.id)?;
                 let tree = self.context.history.load_tree(source.id)?;
-                let header = landing.make_header(
-                    &self.context,
-                    &self.branch,
-                    None,
-                    &tree.layers()[0],
-                    run.unix_time,
-                );
+                let header =
+                    landing.make_header(&self.context, &self.branch, None, &tree.layers()[0], run);
                 let manifest = tree.build_child_manifest(header, &[])?;
                 run.batch
                     .artifacts
@@ -446,18 +445,12 @@ impl Sequencer {
             return result;
         }
         self.candidate_tips.insert(head, tip);
-        // The outcome of a conflict has the branch's record, which an unprotected branch lacks.
-        if let Ok(Progress::Decided(Decision::Conflicted(conflicts))) = &result {
-            let message = format!(
-                "{:.12} conflicts with the head {head:.12} of the unprotected branch {} in {} path(s), such as {}",
-                landing.source,
-                self.branch,
-                conflicts.len(),
-                escape_path(&conflicts[0].path)
-            );
-            return Err(LandingError::Refused(RefusalReason::InvalidResult, message));
-        }
-        result
+        Ok(match result? {
+            Progress::Decided(Decision::Conflicted(conflicts)) => {
+                Progress::Decided(Decision::ConflictedWithHead(head, conflicts))
+            }
+            progress => progress,
+        })
     }
 
     fn land_on_tip(

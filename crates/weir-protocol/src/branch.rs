@@ -80,6 +80,9 @@ pub enum LandingKind {
     Implied = 1,
     /// An earlier write of the source. As `Implied`, and it is refused if the source has been closed since.
     Delayed = 2,
+    /// The source is a closing manifest. The leader records that its parent is cancelled, and then answers as for a
+    /// `Delayed` landing of that parent: it has landed already, or it is refused for good.
+    Cancellation = 3,
 }
 
 impl LandingKind {
@@ -88,6 +91,7 @@ impl LandingKind {
             0 => Ok(Self::Explicit),
             1 => Ok(Self::Implied),
             2 => Ok(Self::Delayed),
+            3 => Ok(Self::Cancellation),
             tag => Err(make_tag_error("landing kind", tag)),
         }
     }
@@ -321,7 +325,59 @@ impl BranchRecord {
     }
 }
 
+/// Begins the message of [`LandingOutcome::from_head_conflict`].
+const HEAD_CONFLICT_PREFIX: &str = "the source conflicts with the head ";
+
 impl LandingOutcome {
+    /// Returns the outcome for a source that conflicts with `head` of an unprotected branch. `Conflicted` needs a
+    /// record, which that branch lacks, and leaves of 0.5.0 decode no new outcome. So it is a refusal that they can print.
+    /// It has as many conflicts as fit in a message.
+    pub fn from_head_conflict(head: Id, conflicts: &[LandingConflict]) -> Self {
+        let mut message = format!("{HEAD_CONFLICT_PREFIX}{head}");
+        for conflict in conflicts {
+            // An escaped path has no line feed.
+            let path = conflict
+                .path
+                .escape_ascii()
+                .to_string()
+                .replace("\\\"", "\\x22")
+                .replace("\\'", "\\x27");
+            let line = format!("\n{}: \"{path}\"", conflict.kind);
+            if message.len() + line.len() > weir_format::limits::MAX_MESSAGE_BYTES {
+                break;
+            }
+            message += &line;
+        }
+        Self::Refused {
+            reason: RefusalReason::InvalidResult,
+            message,
+        }
+    }
+
+    /// Returns the commit that the source conflicts with, and the conflicts. That is a tip, or the head of an unprotected branch.
+    pub fn find_conflicts(&self) -> Option<(Id, Vec<LandingConflict>)> {
+        let message = match self {
+            Self::Conflicted { conflicts, record } => {
+                return Some((record.get_tip()?, conflicts.clone()));
+            }
+            Self::Refused {
+                reason: RefusalReason::InvalidResult,
+                message,
+            } => message,
+            _ => return None,
+        };
+        let mut lines = message.strip_prefix(HEAD_CONFLICT_PREFIX)?.split('\n');
+        let head = lines.next()?.parse().ok()?;
+        let conflicts = lines.map(|line| {
+            let (kind, path) = line.split_once(": ")?;
+            Some(LandingConflict {
+                path: weir_format::unescape_path(path).into_owned(),
+                kind: kind.to_owned(),
+            })
+        });
+        Some((head, conflicts.collect::<Option<_>>()?))
+    }
+
     /// Returns whether the push that implied the request needs no landing after all.
     pub fn is_unneeded(&self) -> bool {
         matches!(

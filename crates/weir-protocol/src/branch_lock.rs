@@ -21,6 +21,8 @@ pub enum LockAction {
     Renew = 1,
     /// Frees the locks, on the same condition.
     Release = 2,
+    /// Changes no lock, and numbers the deletions that the owner is about to write.
+    AllocateNumber = 3,
 }
 
 /// Applies an action to the locks of all its branches, or of none.
@@ -43,6 +45,8 @@ pub enum LockOutcome {
     Taken(String),
     /// This branch is protected, so only a landing moves it.
     Protected(String),
+    /// Answers [`LockAction::AllocateNumber`].
+    Numbered(weir_format::LandingNumber),
 }
 
 impl LockRequest {
@@ -57,7 +61,12 @@ impl LockRequest {
 
     pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         let owner = u64::from_le_bytes(reader.read_array("lock owner")?);
-        let actions = [LockAction::Acquire, LockAction::Renew, LockAction::Release];
+        let actions = [
+            LockAction::Acquire,
+            LockAction::Renew,
+            LockAction::Release,
+            LockAction::AllocateNumber,
+        ];
         let action = read_choice(reader, "lock action", &actions)?;
         let branches = read_list(reader, |reader| {
             let branch = read_branch(reader)?;
@@ -90,6 +99,10 @@ impl LockOutcome {
                 output.push(1);
                 write_bytes(output, branch.as_bytes());
             }
+            Self::Numbered(number) => {
+                output.push(3);
+                number.write_to(output);
+            }
             Self::Protected(branch) => {
                 output.push(2);
                 write_bytes(output, branch.as_bytes());
@@ -102,6 +115,7 @@ impl LockOutcome {
             0 => read_list(reader, |reader| reader.read_id("head")).map(Self::Applied),
             1 => read_branch(reader).map(Self::Taken),
             2 => read_branch(reader).map(Self::Protected),
+            3 => weir_format::LandingNumber::read_from(reader).map(Self::Numbered),
             tag => Err(make_tag_error("lock outcome", tag)),
         }
     }

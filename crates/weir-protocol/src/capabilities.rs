@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::{
     AdminChange, BranchMessage, BranchRequest, BranchResponse, CheckResult, CheckState,
     DeferredLandingMessage, DeltaTarget, ErrorCode, LandingKind, LandingOutcome, ListingQuery,
-    Message, OrderingMessage, RefusalReason, Release, SyncError,
+    LockAction, LockOutcome, Message, OrderingMessage, RefusalReason, Release, SyncError,
 };
 
 /// The optional parts of the protocol that a node understands.
@@ -188,13 +188,17 @@ impl BranchRequest {
                 LandingKind::Explicit | LandingKind::Implied | LandingKind::Delayed => {
                     Capabilities::NONE
                 }
+                LandingKind::Cancellation => Capabilities::RELEASE_0_6,
+            },
+            Self::Lock(request) => match request.action {
+                LockAction::Acquire | LockAction::Renew | LockAction::Release => Capabilities::NONE,
+                LockAction::AllocateNumber => Capabilities::RELEASE_0_6,
             },
             Self::SetCheck(_, result) => result.get_required_capabilities(),
             Self::ConfirmTips
             | Self::SetProtection { .. }
             | Self::CreateTags(_)
             | Self::ListChecks(_)
-            | Self::Lock(_)
             | Self::CreateTag(_) => Capabilities::NONE,
         }
     }
@@ -221,8 +225,11 @@ impl BranchResponse {
             Self::Landing(LandingOutcome::Landed { .. } | LandingOutcome::Conflicted { .. })
             | Self::ConfirmedTips(_)
             | Self::Tags { .. }
-            | Self::Lock(_)
+            | Self::Lock(
+                LockOutcome::Applied(_) | LockOutcome::Taken(_) | LockOutcome::Protected(_),
+            )
             | Self::Fence(_) => Capabilities::NONE,
+            Self::Lock(LockOutcome::Numbered(_)) => Capabilities::RELEASE_0_6,
         }
     }
 }

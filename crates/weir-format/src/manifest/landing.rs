@@ -1,8 +1,8 @@
 //! The header extensions of landings, and of the manifests that close landed sources.
 
 use super::ManifestHeader;
-use crate::Id;
 use crate::codec::{Reader, write_varint};
+use crate::{FormatError, Id};
 
 /// The extension that holds the header lines of an imported git commit. Such a manifest has git's order of parents.
 pub const GIT_HEADERS_EXTENSION: &str = "git-headers";
@@ -10,6 +10,8 @@ pub const GIT_HEADERS_EXTENSION: &str = "git-headers";
 const MAINLINE_EXTENSION: &str = "mainline";
 /// Holds a [`LandingTerm`] as two varints.
 const LANDING_EXTENSION: &str = "landing";
+/// Holds a [`LandingNumber`] as three varints.
+const NUMBER_EXTENSION: &str = "landing-number";
 /// Marks a closing manifest whose parent was landed. The value is empty.
 const LANDED_EXTENSION: &str = "landed";
 /// How far a leader's clock, which it reads once a second in whole seconds, may be behind the true time. A landing takes
@@ -25,7 +27,48 @@ pub struct LandingTerm {
     pub term: u64,
 }
 
+/// The position of a landing or of a branch's deletion among all that leaders have ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LandingNumber {
+    /// The leadership that allocated it.
+    pub term: LandingTerm,
+    /// Increases within that leadership, across all branches.
+    pub sequence: u64,
+}
+
+impl LandingNumber {
+    /// Appends the epoch, the term and the sequence as varints.
+    pub fn write_to(self, output: &mut Vec<u8>) {
+        for value in [self.term.epoch, self.term.term, self.sequence] {
+            write_varint(output, value);
+        }
+    }
+
+    /// Reads what [`Self::write_to`] appends.
+    pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        Ok(Self {
+            term: LandingTerm {
+                epoch: reader.read_varint("epoch")?,
+                term: reader.read_varint("term")?,
+            },
+            sequence: reader.read_varint("landing sequence")?,
+        })
+    }
+}
+
 impl ManifestHeader {
+    /// Numbers a landing, the manifest that closes its source, or a deletion.
+    pub fn set_landing_number(&mut self, number: LandingNumber) {
+        let mut value = Vec::new();
+        number.write_to(&mut value);
+        self.extensions.insert(NUMBER_EXTENSION.to_owned(), value);
+    }
+
+    /// Returns the number that a leader of a finalized cluster gave this manifest.
+    pub fn get_landing_number(&self) -> Option<LandingNumber> {
+        LandingNumber::read_from(&mut Reader::new(self.extensions.get(NUMBER_EXTENSION)?)).ok()
+    }
+
     /// The extension that holds the hexadecimal id of a commit that was imported from a git repository.
     pub const GIT_ID_EXTENSION: &str = "git-commit";
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub use self::entry::{Entry, FileState, Mode};
 pub use self::header::ManifestHeader;
 pub use self::landing::{
-    GIT_HEADERS_EXTENSION, LANDING_CLOCK_RESOLUTION_MICROSECONDS, LandingTerm,
+    GIT_HEADERS_EXTENSION, LANDING_CLOCK_RESOLUTION_MICROSECONDS, LandingNumber, LandingTerm,
 };
 use crate::codec::{Reader, write_varint};
 use crate::limits::MAX_MANIFEST_BYTES;

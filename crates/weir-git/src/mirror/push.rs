@@ -7,7 +7,7 @@ use std::os::unix::fs::symlink;
 
 use bstr::ByteSlice;
 use tempfile::TempDir;
-use weir_format::{Id, Manifest, validate_branch};
+use weir_format::{Id, LandingNumber, Manifest, validate_branch};
 use weir_history::RecordSink;
 use weir_protocol::Tag;
 
@@ -108,6 +108,7 @@ impl Mirror {
         bridge: &Bridge<'_>,
         request: &PushRequest,
         objects: &PushedObjects,
+        deletion_number: Option<LandingNumber>,
         sink: &dyn RecordSink,
     ) -> Result<ImportedPush> {
         let importer = PushImporter {
@@ -115,6 +116,7 @@ impl Mirror {
             bridge,
             repository: GitRepository(objects.0.path()),
             sink,
+            deletion_number,
             allows_credentials: request.allows_credentials,
         };
         importer.import_updates(&request.updates)
@@ -159,6 +161,7 @@ pub(super) struct PushImporter<'a> {
     pub repository: GitRepository<'a>,
     sink: &'a dyn RecordSink,
     allows_credentials: bool,
+    deletion_number: Option<LandingNumber>,
 }
 
 impl PushImporter<'_> {
@@ -268,7 +271,9 @@ impl PushImporter<'_> {
             };
             let change = match id {
                 None if update.new_id.is_some() => continue,
-                None => self.get_ref_writer().plan_deletion(branch)?,
+                None => self
+                    .get_ref_writer()
+                    .plan_deletion(branch, self.deletion_number)?,
                 Some(id) => {
                     let tree = match prepared.trees.get(&id) {
                         Some(tree) => tree.clone(),

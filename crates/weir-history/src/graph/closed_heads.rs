@@ -13,19 +13,35 @@ pub const DELETED_REF_VALUE: &[u8] = b"deleted";
 pub const MAX_COMPARED_CLOSED_HEAD_COUNT: usize = 256;
 
 impl History {
-    /// Returns the one of a branch's closed `heads`, newest first, at which the branch ended. That is the newest that
-    /// has landed or was deleted, or else that git has not replaced, unless a head of either kind continues its commit.
+    /// Returns the one of a branch's closed `heads`, newest first, at which the branch ended. That is the landed or
+    /// deleted one with the highest number. Without numbers it is the newest that has landed or was deleted, or else
+    /// that git has not replaced, unless a head of either kind continues its commit.
     /// An abandoned head never takes precedence over a landed one.
     pub fn select_last_closed_head(
         &self,
         heads: impl IntoIterator<Item = Id>,
     ) -> Result<Option<Id>> {
-        let heads = Vec::from_iter(heads.into_iter().take(MAX_COMPARED_CLOSED_HEAD_COUNT));
+        let mut heads = Vec::from_iter(heads.into_iter().take(MAX_COMPARED_CLOSED_HEAD_COUNT));
         if heads.len() < 2 {
             return Ok(heads.first().copied());
         }
         let is_landed_or_deleted =
             |header: &ManifestHeader| header.get_landed_source().is_some() || is_deletion(header);
+        let mut numbers = Vec::new();
+        for &head in &heads {
+            let manifest = self.read_manifest(head)?;
+            let header = manifest.header();
+            numbers.push(is_landed_or_deleted(header).then(|| header.get_landing_number()));
+        }
+        // Several heads have the highest number if one landing or deletion closed them all.
+        let highest = numbers.iter().copied().max().flatten();
+        let mut numbers = numbers.into_iter();
+        heads.retain(|_| {
+            numbers
+                .next()
+                .flatten()
+                .is_none_or(|number| Some(number) == highest)
+        });
         let is_kept_by_git = |header: &ManifestHeader| {
             (header.extensions.get(REF_EXTENSION)).is_none_or(|value| value == DELETED_REF_VALUE)
         };

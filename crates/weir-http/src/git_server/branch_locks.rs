@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use weir_format::Id;
+use weir_format::{Id, LandingNumber};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_protocol::{
     BranchRequest, BranchResponse, LOCK_LEASE_SECONDS, LockAction, LockOutcome, LockRequest,
@@ -68,6 +68,16 @@ impl<'a> BranchLocks<'a> {
         Ok(())
     }
 
+    /// Returns the number for this push's deletions, or `None` until the cluster is finalized.
+    pub(super) fn allocate_number(&self) -> ApiResult<Option<LandingNumber>> {
+        match self.send_request(LockAction::AllocateNumber, &[], &BTreeMap::new()) {
+            Ok(LockOutcome::Numbered(number)) => Ok(Some(number)),
+            Ok(outcome) => unreachable!("a request for a number was answered with {outcome:?}"),
+            Err(error) if error.code == ErrorCode::Incompatible => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Records the `heads` that were written. Fails if another push has taken a lock, and so may not have seen them.
     pub(super) fn release(&self, heads: &BTreeMap<String, Id>) -> ApiResult<()> {
         self.apply_action(LockAction::Release, heads)
@@ -104,6 +114,7 @@ impl<'a> BranchLocks<'a> {
 fn convert_outcome(outcome: LockOutcome) -> ApiResult<Vec<Id>> {
     let message = match outcome {
         LockOutcome::Applied(heads) => return Ok(heads),
+        LockOutcome::Numbered(_) => unreachable!("a request for locks was answered with a number"),
         LockOutcome::Taken(branch) => format!("another push has the lock of the branch {branch}"),
         LockOutcome::Protected(branch) => format!("the branch {branch} has become protected"),
     };

@@ -89,9 +89,15 @@ fn store_commits(
     branches.extend(directories.iter().map(|(directory, _)| directory.clone()));
     let (locks, earlier_heads) = BranchLocks::acquire(session, branches)?;
     let sink = HubSink::new(session, leaf, Some(&locks));
-    let result = leaf
-        .wait_until_visible(&earlier_heads)
-        .and_then(|()| Ok(mirror.import_push(&leaf.get_bridge(), request, &objects, &sink)?));
+    let result = leaf.wait_until_visible(&earlier_heads).and_then(|()| {
+        let has_deletion = updates.iter().any(|update| update.new_id.is_none());
+        let number = if has_deletion {
+            locks.allocate_number()?
+        } else {
+            None
+        };
+        Ok(mirror.import_push(&leaf.get_bridge(), request, &objects, number, &sink)?)
+    });
     match &result {
         Ok(push) => {
             let mut heads = push.heads.clone();

@@ -60,42 +60,41 @@ pub(super) async fn post_landing(
         MAX_MESSAGE_BYTES,
     )?;
     wait_for_source(&context, source).await?;
-    match request_landing(
+    let outcome = request_landing(
         &context,
         LandingRequest {
             source,
-            branch,
+            branch: branch.clone(),
             message,
             requested_by: Some(caller.name),
             kind: LandingKind::Explicit,
         },
         LANDING_TIMEOUT,
     )
-    .await?
-    {
+    .await?;
+    if let Some((tip, conflicts)) = outcome.find_conflicts() {
+        let message = format!(
+            "{source:.12} conflicts with the tip of {} in {}",
+            branch,
+            format_count(conflicts.len(), "file")
+        );
+        let conflicts: Vec<_> = conflicts
+            .iter()
+            .map(|conflict| json!({"path": escape_path(&conflict.path), "kind": conflict.kind}))
+            .collect();
+        return Err(ApiError::new(ErrorCode::MergeConflict, message)
+            .with_hint("store a merge of the source and `tip` that resolves them, and land that")
+            .with_detail("tip", tip)
+            .with_detail("conflicts", conflicts)
+            .into());
+    }
+    match outcome {
         LandingOutcome::Landed {
             id, already_landed, ..
         } => Ok(create_json_response(
             &json!({"id": id, "already_landed": already_landed, "conflicts": []}),
         )),
-        LandingOutcome::Conflicted { conflicts, record } => {
-            let message = format!(
-                "{source:.12} conflicts with the tip of {} in {}",
-                record.branch,
-                format_count(conflicts.len(), "file")
-            );
-            let conflicts: Vec<_> = conflicts
-                .iter()
-                .map(|conflict| json!({"path": escape_path(&conflict.path), "kind": conflict.kind}))
-                .collect();
-            Err(ApiError::new(ErrorCode::MergeConflict, message)
-                .with_hint(
-                    "store a merge of the source and `tip` that resolves them, and land that",
-                )
-                .with_detail("tip", record.get_tip())
-                .with_detail("conflicts", conflicts)
-                .into())
-        }
+        LandingOutcome::Conflicted { .. } => unreachable!("the record of a conflict has a tip"),
         LandingOutcome::Refused { reason, message } => {
             Err(build_refusal_error(reason, message).into())
         }
@@ -239,6 +238,56 @@ pub(super) async fn land_written_manifests(
         ));
     }
     Ok(records)
+}
+
+/// Cancels the forks of protected branches that acknowledged `manifests` close. Returns for each such manifest whether
+/// the fork is cancelled, or `None` if that is unknown. The result is empty until the cluster is finalized.
+pub(super) async fn cancel_closed_forks(
+    context: &ServerContext,
+    manifests: &[WrittenManifest],
+    caller: &Caller,
+) -> ApiResult<HashMap<Id, Option<bool>>> {
+    let closings = manifests.iter().filter(|manifest| manifest.closed);
+    let closings = Vec::from_iter(closings.map(|manifest| (manifest.id, manifest.branch.clone())));
+    if closings.is_empty() || !context.hub().shared().get_membership().is_finalized() {
+        return Ok(HashMap::new());
+    }
+    let select_forks = move |queries: &LocalQueries| {
+        let mut forks = Vec::new();
+        for (id, branch) in closings {
+            if queries.is_protected(&branch)? {
+                forks.push((id, branch, queries.store().is_visible(id)?));
+            }
+        }
+        Ok(forks)
+    };
+    let deadline = Instant::now() + LANDING_TIMEOUT;
+    let cancel = |(source, branch, is_visible): (Id, String, bool)| async move {
+        if !is_visible {
+            return (source, None);
+        }
+        let request = LandingRequest {
+            source,
+            branch,
+            message: None,
+            requested_by: Some(caller.name.clone()),
+            kind: LandingKind::Cancellation,
+        };
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let result = request_landing(context, request, timeout).await;
+        (
+            source,
+            result
+                .and_then(weir_lib::operations::close::is_cancelled)
+                .ok(),
+        )
+    };
+    let forks = context.run_blocking(select_forks).await?;
+    Ok(stream::iter(forks)
+        .map(cancel)
+        .buffered(PIPELINE_DEPTH)
+        .collect()
+        .await)
 }
 
 /// Returns the confirmed tip for each of `manifests` that its branch contains. The failure of a descendant's landing

@@ -1,5 +1,6 @@
 //! The ledgers of tags and check results, as of one commit of the tip log (journal/design/ledgers.md).
 
+mod cancellation;
 mod lock;
 mod page;
 mod queue;
@@ -59,6 +60,16 @@ impl LedgerHeads {
         id: Id,
     ) -> Result<Vec<CheckResult>, StoreError> {
         Ok(select_latest_results(&self.read_check_history(store, id)?))
+    }
+
+    /// Returns whether the cancellation of the commit `id` has committed.
+    pub(crate) fn is_cancelled(&self, store: &Store, id: Id) -> Result<bool, StoreError> {
+        let Some(head) = self.checks else {
+            return Ok(false);
+        };
+        Ok(store
+            .find_last_ledger_value(head, &cancellation::compute_key(id))?
+            .is_some())
     }
 
     /// Returns every result on the manifest `id`, oldest first.

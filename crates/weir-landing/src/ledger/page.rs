@@ -13,6 +13,7 @@ use weir_protocol::{
 };
 use weir_store::{HeadQuery, Store, StoreError, VerifiedRecords};
 
+use super::cancellation::{self, MAX_CANCELLATION_BYTES, list_cancelled_commits};
 use super::lock::{BranchLock, MAX_LOCK_ENTRY_BYTES};
 use super::tag_names::{TagNames, has_prefix_conflict};
 use super::{LedgerHeads, select_latest_results};
@@ -35,13 +36,22 @@ pub enum LedgerTask {
     ListChecks(Id),
     /// Answered by [`Answer::Lock`].
     Lock(LockRequest),
+    /// Answered by [`Answer::Cancelled`].
+    Cancel {
+        /// The manifest that closes the fork.
+        closing_id: Id,
+        /// The committed tip of its branch.
+        tip: Option<Id>,
+    },
 }
 
 impl LedgerTask {
     pub(crate) fn get_ledger(&self) -> Ledger {
         match self {
             Self::CreateTags(_) | Self::CreateTag(_) => Ledger::Tags,
-            Self::SetCheck(..) | Self::ListChecks(_) | Self::Lock(_) => Ledger::Checks,
+            Self::SetCheck(..) | Self::ListChecks(_) | Self::Lock(_) | Self::Cancel { .. } => {
+                Ledger::Checks
+            }
         }
     }
 
@@ -59,6 +69,7 @@ impl LedgerTask {
                 self.get_tags().iter().map(Tag::get_max_bytes).sum()
             }
             Self::SetCheck(..) | Self::ListChecks(_) => MAX_CHECK_ENTRY_BYTES,
+            Self::Cancel { .. } => MAX_CANCELLATION_BYTES,
             Self::Lock(request) => request.branches.len() * MAX_LOCK_ENTRY_BYTES,
         }
     }
@@ -130,6 +141,7 @@ impl PageBuilder {
                     .map_err(make_storage_error),
                 LedgerTask::SetCheck(id, result) => self.update_checks(id, Some(result)),
                 LedgerTask::ListChecks(id) => self.update_checks(id, None),
+                LedgerTask::Cancel { closing_id, tip } => self.cancel_fork(closing_id, tip),
                 LedgerTask::Lock(request) => self
                     .update_locks(request)
                     .map(Answer::Lock)
@@ -171,6 +183,27 @@ impl PageBuilder {
                 TagOutcome::Created
             }
         })
+    }
+
+    fn cancel_fork(&mut self, closing_id: Id, tip: Option<Id>) -> Result<Answer, SyncError> {
+        let ids =
+            list_cancelled_commits(&self.store, closing_id, tip).map_err(make_storage_error)?;
+        let Some(&fork) = ids.first() else {
+            let message =
+                format!("{closing_id:.12} is not a manifest that closes one head of its branch");
+            return Err(SyncError::new(ErrorCode::InvalidInput, message));
+        };
+        for id in ids {
+            if !self
+                .heads
+                .is_cancelled(&self.store, id)
+                .map_err(make_storage_error)?
+            {
+                self.entries
+                    .push((cancellation::compute_key(id), closing_id.0.to_vec()));
+            }
+        }
+        Ok(Answer::Cancelled(fork))
     }
 
     fn has_open_head(&self, branch: &str) -> Result<bool, StoreError> {

@@ -26,6 +26,7 @@ impl Graph {
         let store = writer.store().clone();
         Self {
             context: JobContext {
+                next_sequence: Default::default(),
                 history: History::new(Arc::new(store.clone())),
                 store,
                 term: LandingTerm { epoch: 1, term: 1 },

@@ -1,6 +1,9 @@
 //! The results of landings that differ between a finalized cluster and one that may have hubs of 0.5.0.
 
 use weir_format::Id;
+use weir_landing::{Answer, LedgerTask};
+use weir_protocol::{LandingKind, LandingOutcome};
+use weir_store::HeadQuery;
 
 use crate::support::Fixture;
 
@@ -60,4 +63,61 @@ fn landing_into_another_branch_closes_only_its_source() {
     fixture.land(source, "release");
     let expected = [root, included, fixture.get_tip("release")];
     assert_eq!(fixture.list_open_heads(), expected);
+}
+
+#[test]
+fn name_means_the_last_landing_and_a_new_leader_closes_no_source_again() {
+    let (mut fixture, root) = start_fixture(true);
+    let older = fixture.commit("task", &[root], &[("older", "1")]);
+    let newer = fixture.commit("task", &[root], &[("newer", "1")]);
+    fixture.land_cleanly(newer);
+    fixture.submit(older, "main");
+    fixture.drain();
+    for _ in 0..2 {
+        fixture.elect_leader();
+        fixture.run_until_idle();
+        fixture.land(newer, "main");
+        let query = HeadQuery {
+            branch: Some("task"),
+            ..HeadQuery::default()
+        };
+        let heads = fixture.store.list_heads(query, usize::MAX).unwrap();
+        assert_eq!(heads.len(), 2);
+        let last = fixture
+            .history
+            .select_last_closed_head(heads.iter().map(|head| head.id));
+        assert_eq!(
+            fixture
+                .read_header(last.unwrap().unwrap())
+                .get_landed_source(),
+            Some(older)
+        );
+    }
+}
+
+#[test]
+fn cancellation_covers_the_ancestors_that_no_other_fork_contains() {
+    let (mut fixture, root) = start_fixture(true);
+    let shared = fixture.commit("main", &[root], &[("shared", "1")]);
+    fixture.commit("main", &[shared], &[("sibling", "1")]);
+    let parent = fixture.commit("main", &[shared], &[("parent", "1")]);
+    let fork = fixture.commit("main", &[parent], &[("fork", "1")]);
+    let closing_id = fixture.close_head(fork);
+    let answer = fixture.run_ledger_task(LedgerTask::Cancel {
+        closing_id,
+        tip: Some(root),
+    });
+    assert_eq!(answer, Ok(Answer::Cancelled(fork)));
+    // With this child, only the ledger says that they are cancelled.
+    fixture.commit("main", &[fork], &[("child", "1")]);
+    fixture.elect_leader();
+    for (source, expected) in [(fork, false), (parent, false), (shared, true)] {
+        let ticket = fixture.submit_kind(source, "main", LandingKind::Delayed);
+        fixture.run_until_idle();
+        assert_eq!(
+            matches!(fixture.get_outcome(ticket), LandingOutcome::Landed { .. }),
+            expected
+        );
+    }
+    fixture.land_cleanly(fork);
 }

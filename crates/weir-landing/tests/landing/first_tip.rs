@@ -223,13 +223,14 @@ fn a_branch_whose_heads_are_closed_is_not_reported_as_unknown() {
 #[test]
 fn conflicting_landing_does_not_protect_its_branch() {
     let (mut fixture, root) = Fixture::with_root(&[("file", "1")]);
+    fixture.host.is_finalized = true;
     let head = fixture.commit("release", &[root], &[("file", "2")]);
     let conflicting = fixture.commit("task", &[root], &[("file", "3")]);
     let ticket = fixture.land(conflicting, "release");
-    let outcome = fixture.get_outcome(ticket);
-    assert!(
-        matches!(&outcome, LandingOutcome::Refused { message, .. } if message.contains("such as file")),
-        "{outcome:?}"
+    let (other, conflicts) = fixture.get_outcome(ticket).find_conflicts().unwrap();
+    assert_eq!(
+        (other, &conflicts[0].path[..], conflicts.len()),
+        (head, &b"file"[..], 1)
     );
     assert!(!fixture.records.contains_key("release"));
 

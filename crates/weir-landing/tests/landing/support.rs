@@ -265,7 +265,7 @@ impl Fixture {
     }
 
     /// Abandons `head`, as `weir close` does.
-    pub fn close_head(&mut self, head: Id) {
+    pub fn close_head(&mut self, head: Id) -> Id {
         let header = ManifestHeader {
             parents: vec![head],
             closed: true,
@@ -273,7 +273,7 @@ impl Fixture {
             ..ManifestHeader::default()
         };
         let manifest = self.history.build_manifest(header, Some(head), []).unwrap();
-        self.write_manifest(Vec::new(), manifest);
+        self.write_manifest(Vec::new(), manifest)
     }
 
     pub fn write_manifest(&mut self, mut records: Vec<Record>, manifest: Manifest) -> Id {
@@ -355,13 +355,17 @@ impl Fixture {
     }
 
     pub fn submit(&mut self, source: Id, branch: &str) -> u64 {
+        self.submit_kind(source, branch, LandingKind::Explicit)
+    }
+
+    pub fn submit_kind(&mut self, source: Id, branch: &str, kind: LandingKind) -> u64 {
         self.last_ticket += 1;
         let request = LandingRequest {
             source,
             branch: branch.to_owned(),
             message: None,
             requested_by: self.token_name.map(str::to_owned),
-            kind: LandingKind::Explicit,
+            kind,
         };
         self.leader.land(self.last_ticket, request);
         self.last_ticket

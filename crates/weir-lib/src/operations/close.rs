@@ -5,14 +5,16 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, ManifestHeader};
 use weir_history::RecordSink;
+use weir_protocol::{LandingKind, LandingOutcome, LandingRequest, RefusalReason};
 use weir_sync::is_landing_head;
 
 use super::branch::refresh_branch;
+use super::land::build_refusal_error;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::{Access, Operation};
 use crate::context::Context;
 use crate::history::revision::{CURRENT_REVISION, wait_for_revision};
-use crate::leaf::Session;
+use crate::leaf::{Session, WithoutMajority};
 use crate::tree_state::record::OperationRecord;
 use crate::tree_state::saved::Durability;
 use crate::{ApiError, ApiResult, ErrorCode, Revision};
@@ -28,9 +30,20 @@ pub struct CloseRequest {
     pub push: bool,
 }
 
+/// The closing manifest, and whether a requested landing can still take the closed head.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseResult {
+    /// The closing manifest.
+    #[serde(flatten)]
+    pub commit: CommitResult,
+    /// For a fork of a protected branch, with `push`: true if no delayed landing will land it, and false if it has landed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cancelled: Option<bool>,
+}
+
 impl Operation for CloseRequest {
     const NAME: &str = "close";
-    type Output = CommitResult;
+    type Output = CloseResult;
 
     fn get_access(&self) -> Access {
         // Any revision but `HEAD` may have to be fetched.
@@ -45,24 +58,87 @@ impl Operation for CloseRequest {
         true
     }
 
-    fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<CloseResult> {
         let record = &OperationRecord::locate(self, session.tree_root, context);
         session.check_named_revision(&self.revision, context)?;
         let revision = select_head(&self.revision, self.push, record, session, context)?;
         if self.revision == CURRENT_REVISION {
             require_own_commit(revision.id, session, context)?;
         }
-        let start_time = Instant::now();
+        let (head_id, start_time) = (revision.id, Instant::now());
         let id = record.run_attempt(&[revision.id], session, context, |attempt| {
             close_head(revision, attempt.time_microseconds, session, context)
         })?;
-        CommitOutcome {
+        let commit = CommitOutcome {
             id,
             changed_file_count: 0,
             is_merge_input: false,
             start_time,
         }
-        .finish(self.push, session, context)
+        .finish(self.push, session, context)?;
+        let mut cancelled = None;
+        if self.push && session.leaf.is_protected(&commit.branch, context)? {
+            cancelled = cancel_fork(head_id, &commit, session, context)?;
+        }
+        Ok(CloseResult { commit, cancelled })
+    }
+}
+
+/// Returns whether the `outcome` of a [`LandingKind::Cancellation`] says that the fork is cancelled, and has not landed.
+pub fn is_cancelled(outcome: LandingOutcome) -> ApiResult<bool> {
+    match outcome {
+        LandingOutcome::Landed { .. } => Ok(false),
+        LandingOutcome::Refused {
+            reason: RefusalReason::Abandoned | RefusalReason::NotProtected,
+            ..
+        } => Ok(true),
+        LandingOutcome::Refused { reason, message } => Err(build_refusal_error(reason, message)),
+        LandingOutcome::Conflicted { .. } => Err(ApiError::new(
+            ErrorCode::Incompatible,
+            "the leader answered a cancellation with a conflict",
+        )),
+    }
+}
+
+/// Has the leader order the cancellation of `fork`, which `closing` closes. Returns `None` until the cluster is finalized.
+fn cancel_fork(
+    fork: Id,
+    closing: &CommitResult,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<bool>> {
+    let request = LandingRequest {
+        source: closing.id,
+        branch: closing.branch.clone(),
+        message: None,
+        requested_by: None,
+        kind: LandingKind::Cancellation,
+    };
+    match session
+        .leaf
+        .land(request, WithoutMajority::Fail, context)
+        .and_then(is_cancelled)
+    {
+        Ok(cancelled) => Ok(Some(cancelled)),
+        Err(error) if error.code == ErrorCode::Incompatible => {
+            context.report_notice("a landing that was requested earlier may still take the closed commit: cancellations need `weir cluster finalize`");
+            Ok(None)
+        }
+        Err(error) => {
+            let message = format!(
+                "the closing manifest {:.12} is pushed, but no majority of the hubs has confirmed the cancellation: {error}",
+                closing.id
+            );
+            let code = if error.retryable {
+                ErrorCode::OutcomeUnknown
+            } else {
+                error.code
+            };
+            Err(ApiError::new(code, message)
+                .with_hint(format!("run `weir close {fork:.12} --push` again"))
+                .with_detail("id", closing.id)
+                .with_detail("cancelled", None::<bool>))
+        }
     }
 }
 

@@ -324,6 +324,7 @@ pub(super) fn land_or_merge(
         if report_unneeded_landing(request.source, &outcome, context) {
             return Ok(None);
         }
+        let conflicting_id = outcome.find_conflicts().map(|(id, _)| id);
         let tip = match outcome {
             LandingOutcome::Landed {
                 id,
@@ -346,7 +347,7 @@ pub(super) fn land_or_merge(
                 }));
             }
             LandingOutcome::Refused { reason, message } => {
-                return Err(build_refusal_error(reason, message));
+                conflicting_id.ok_or_else(|| build_refusal_error(reason, message))?
             }
             LandingOutcome::Conflicted { record, .. } => require_tip(&record)?,
         };

@@ -1,6 +1,11 @@
 //! A sample of each variant that 0.6.0 adds. Append new ones.
 
-use weir_protocol::{AdminChange, Capabilities, Hello, Message, OrderingMessage, Release, Welcome};
+use weir_format::{Id, LandingNumber, LandingTerm};
+use weir_protocol::{
+    AdminChange, BranchMessage, BranchRequest, BranchResponse, Capabilities, Hello, LandingKind,
+    LandingRequest, LockAction, LockOutcome, LockRequest, Message, OrderingMessage, Release,
+    Welcome,
+};
 
 use crate::previous::{create_hello, create_welcome};
 
@@ -18,7 +23,33 @@ pub(crate) fn list_messages() -> Vec<Message> {
             release: RELEASE,
             ..create_welcome()
         }),
+        create_request(BranchRequest::Land(LandingRequest {
+            source: Id([1; 32]),
+            branch: "main".into(),
+            message: None,
+            requested_by: None,
+            kind: LandingKind::Cancellation,
+        })),
+        create_request(BranchRequest::Lock(LockRequest {
+            owner: 1,
+            action: LockAction::AllocateNumber,
+            branches: Vec::new(),
+        })),
+        Message::Branch(BranchMessage::Response {
+            request_id: 1,
+            response: BranchResponse::Lock(LockOutcome::Numbered(LandingNumber {
+                term: LandingTerm { epoch: 1, term: 2 },
+                sequence: 3,
+            })),
+        }),
     ]
+}
+
+fn create_request(request: BranchRequest) -> Message {
+    Message::Branch(BranchMessage::Request {
+        request_id: 1,
+        request,
+    })
 }
 
 pub(crate) fn list_ordering_messages() -> Vec<OrderingMessage> {

@@ -29,6 +29,11 @@ pub(crate) fn run_close(
         push: arguments.push,
     };
     context.print_output(&client.run(&request)?, |result| {
-        format_commit("Closed with", result)
+        format_commit("Closed with", &result.commit)
+            + match result.cancelled {
+                Some(true) => "Its landing is cancelled.\n",
+                Some(false) => "It had already landed. To undo it, run `weir revert`.\n",
+                None => "",
+            }
     })
 }

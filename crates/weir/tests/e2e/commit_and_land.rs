@@ -95,6 +95,8 @@ fn resolution_lands_on_the_target_of_the_conflicted_command() {
     bob.write_file("library.txt", "fix\n");
     let outcome = bob.try_json(&["commit", "-m", "Fix", "--land", "--into", "release"]);
     outcome.expect_error(3, "merge_conflict");
+    let branches = bob.run_json(&["branch", "list"]);
+    assert_eq!(branches["branches"].as_array().unwrap().len(), 1);
     bob.write_file("library.txt", "both\n");
     assert_landed(&bob, &bob.run_json(&["commit", "--land"]), "release");
     assert_eq!(read_tip(&alice), main_tip);

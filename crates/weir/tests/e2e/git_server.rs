@@ -5,6 +5,7 @@ mod credentials;
 mod landed_branches;
 mod lfs;
 mod mirror;
+mod name_order;
 mod tags;
 mod trees;
 

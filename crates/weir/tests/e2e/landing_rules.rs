@@ -1,7 +1,7 @@
-//! What one landing consists of, and which branch names select its target.
+//! What one landing consists of, which branch names select its target, and how it is cancelled.
 
-use crate::landing::{list_main_files, start_repository};
-use crate::support::{Agent, Cluster, get_string};
+use crate::landing::{commit_task, list_main_files, start_repository};
+use crate::support::{Agent, Cluster, collect_field, get_string};
 
 fn commit_file(agent: &Agent, path: &str) -> String {
     agent.write_file(path, path);
@@ -17,4 +17,46 @@ fn revert_of_a_landing_id_undoes_every_commit_of_the_push() {
     let landing_id = get_string(&agent.run_json(&["push"]), "landing_id");
     agent.run_json(&["revert", &landing_id, "--push"]);
     assert_eq!(list_main_files(&agent), ["config"]);
+}
+
+#[test]
+fn glob_is_refused_as_the_name_of_a_branch() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    commit_task(&agent, "stable/1", "version", "1");
+    for outcome in [
+        cluster.run_admin_command(&["branch", "protect", "stable/*"]),
+        cluster.run_admin_command(&["branch", "unprotect", "stable/*"]),
+        agent.try_json(&["heads", "--branch", "stable/*"]),
+        agent.try_json(&["land", "--into", "stable/?"]),
+    ] {
+        assert_ne!(outcome.exit_status, Some(0));
+        let text = outcome.get_text() + &outcome.stderr;
+        assert!(text.contains("globs are not supported"), "{text}");
+    }
+    let branches = agent.run_json(&["branch", "list"]);
+    assert_eq!(collect_field(&branches["branches"], "name"), ["main"]);
+}
+
+#[test]
+fn close_of_a_fork_reports_its_cancellation_only_with_a_majority() {
+    let cluster = Cluster::start(5);
+    let agent = start_repository(&cluster);
+    let fork = commit_file(&agent, "fork");
+    assert_eq!(
+        agent.run_json(&["close", &fork, "--push"])["cancelled"],
+        true
+    );
+    agent.run_json(&["checkout", "main"]);
+    let fork = commit_file(&agent, "other");
+    for hub in ["hub-3", "hub-4", "hub-5"] {
+        cluster.kill_hub(hub);
+    }
+    let outcome = agent.try_json(&["close", &fork, "--push"]);
+    assert_eq!(outcome.exit_status, Some(4), "{}", outcome.stderr);
+    let text = outcome.get_text() + &outcome.stderr;
+    assert!(
+        text.replace(' ', "").contains(r#""cancelled":null"#),
+        "{text}"
+    );
 }

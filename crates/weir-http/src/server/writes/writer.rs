@@ -15,7 +15,7 @@ use super::PIPELINE_DEPTH;
 use super::documents::EncodedPush;
 use crate::server::access::Caller;
 use crate::server::context::ServerContext;
-use crate::server::landings::land_written_manifests;
+use crate::server::landings::{cancel_closed_forks, land_written_manifests};
 
 /// The records of a request go to the hub in groups of about this size.
 const GROUP_BYTES: usize = 4 << 20;
@@ -29,6 +29,9 @@ pub(crate) struct ManifestResult {
     state: &'static str,
     /// `None` if the reports of earlier manifests have filled the response.
     missing: Option<Vec<MissingRecord>>,
+    /// Present if it closes a fork of a protected branch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cancelled: Option<Option<bool>>,
     #[serde(flatten)]
     landing: Option<ManifestLanding>,
 }
@@ -55,6 +58,7 @@ impl ManifestResult {
             state: "visible",
             missing: Some(Vec::new()),
             landing: None,
+            cancelled: None,
         }
     }
 
@@ -90,12 +94,14 @@ impl Writer {
     pub(crate) async fn store_and_land(&self, push: EncodedPush) -> ApiResult<StoredPush> {
         let written = push.list_manifests();
         let (mut manifests, acknowledged_by) = self.store_push(push).await?;
+        let cancellations = cancel_closed_forks(&self.context, &written, &self.caller).await?;
         let records = land_written_manifests(&self.context, written, &self.caller).await?;
         let records_by_id: HashMap<_, _> = records
             .iter()
             .map(|record| (record.source, record))
             .collect();
         for manifest in &mut manifests {
+            manifest.cancelled = cancellations.get(&manifest.id).copied();
             manifest.landing = records_by_id
                 .get(&manifest.id)
                 .map(|record| ManifestLanding {
@@ -181,6 +187,7 @@ fn describe_manifests(queries: &LocalQueries, ids: &[Id]) -> ApiResult<Vec<Manif
             _ => return Ok(ManifestResult::create_visible(id)),
         };
         Ok(ManifestResult {
+            cancelled: None,
             id,
             state: "deferred",
             landing: None,

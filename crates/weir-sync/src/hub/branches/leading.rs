@@ -12,7 +12,7 @@ use weir_history::History;
 use weir_landing::{Answer, Leader, LedgerTask};
 use weir_protocol::{
     BranchRecord, BranchRequest, BranchResponse, Fence, LandingKind, LandingOutcome,
-    LandingRequest, OrderingMessage, Policy, RefusalReason,
+    LandingRequest, LockAction, LockOutcome, OrderingMessage, Policy, RefusalReason,
 };
 
 use self::fences::Fences;
@@ -214,6 +214,13 @@ impl Leading {
             BranchRequest::ListChecks(id) => {
                 self.add_ledger_task(replica, origin, Vec::new(), LedgerTask::ListChecks(id))
             }
+            BranchRequest::Lock(request) if request.action == LockAction::AllocateNumber => {
+                let outcome = LockOutcome::Numbered(self.leader.allocate_number());
+                self.unstarted_reads.push(PendingRead {
+                    origin,
+                    answer: Some(Answer::Lock(outcome)),
+                });
+            }
             BranchRequest::Lock(request) => {
                 let heads = request.branches.iter().filter_map(|(_, head)| *head);
                 self.add_ledger_task(replica, origin, heads.collect(), LedgerTask::Lock(request))
@@ -369,6 +376,7 @@ impl Leading {
                     record: get_record(Ledger::Checks),
                 },
                 Some(Answer::Lock(outcome)) => BranchResponse::Lock(outcome),
+                Some(Answer::Cancelled(_)) => unreachable!("a landing follows each cancellation"),
                 Some(Answer::Protection(_)) | None => {
                     BranchResponse::ConfirmedTips(consensus.list_records())
                 }
@@ -411,6 +419,7 @@ impl Leading {
     /// Whether `request` may make one of its branch's heads the tip. A delayed landing protects no branch.
     fn may_choose_head(&self, consensus: &Consensus, request: &LandingRequest) -> bool {
         match request.kind {
+            LandingKind::Cancellation => false,
             LandingKind::Delayed => self.held_adoptions.contains(&request.branch),
             _ => self.is_decided_by_heads(consensus, &request.branch),
         }
@@ -460,6 +469,10 @@ impl Leading {
             request.requested_by.as_deref(),
             self.landings[&ticket].get_revocation_count(),
         ) {
+            Ok(()) if request.kind == LandingKind::Cancellation => {
+                self.leader
+                    .cancel_fork(ticket, &request.branch, request.source)
+            }
             Ok(()) => self.leader.land(ticket, request),
             Err(error) => self.answers.push((ticket, Err(error))),
         }
@@ -471,7 +484,7 @@ impl Leading {
             LedgerTask::CreateTag(tag) => Some(&tag.created_by),
             LedgerTask::CreateTags(tags) => tags.first().map(|tag| &tag.created_by),
             LedgerTask::SetCheck(_, result) => Some(&result.set_by),
-            LedgerTask::ListChecks(_) | LedgerTask::Lock(_) => None,
+            LedgerTask::ListChecks(_) | LedgerTask::Lock(_) | LedgerTask::Cancel { .. } => None,
         };
         match self.revoked_names.check_name(
             replica,
@@ -560,6 +573,24 @@ impl Leading {
             origin.answer(replica, mesh, Ok(BranchResponse::Fence(fence)));
         }
         for (ticket, result) in std::mem::take(&mut self.answers) {
+            if let Ok(Answer::Cancelled(source)) = result {
+                // In the branch's queue it follows every landing that was decided without the entry.
+                let request = self.landings[&ticket]
+                    .request
+                    .clone()
+                    .expect("it is a landing");
+                let kind = LandingKind::Delayed;
+                self.leader.land(
+                    ticket,
+                    LandingRequest {
+                        source,
+                        kind,
+                        ..request
+                    },
+                );
+                replica.wake_at(replica.now);
+                continue;
+            }
             let mut landing = self
                 .landings
                 .remove(&ticket)

@@ -147,30 +147,105 @@ fn delayed_landing_is_refused_for_an_acknowledged_close_that_the_leader_lacks() 
     }
 }
 
-/// The living hubs cannot tell this run from that of `delayed_landing_does_not_wait_for_dead_hubs`.
+fn start_finalized_cluster(hub_count: u8) -> (Cluster, Id) {
+    let (mut cluster, root) = Cluster::start_with_root(hub_count);
+    let release = weir_protocol::Release::FORMAT;
+    crate::administration::apply_change(
+        &mut cluster,
+        "hub-a",
+        &weir_sync::AdminChange::Finalize { release },
+    );
+    cluster.run_for(seconds(1.0));
+    (cluster, root)
+}
+
+fn make_cancellation(closing_id: Id) -> Request {
+    Request::Branch(BranchRequest::Land(LandingRequest {
+        source: closing_id,
+        branch: "main".to_owned(),
+        message: None,
+        requested_by: None,
+        kind: LandingKind::Cancellation,
+    }))
+}
+
+/// Returns whether `result` says that the source has landed, or `None` if its outcome is unknown.
+fn is_landed(result: Result<Response, weir_sync::SyncError>) -> Option<bool> {
+    match result.ok()? {
+        Response::Branch(BranchResponse::Landing(LandingOutcome::Landed { .. })) => Some(true),
+        Response::Branch(BranchResponse::Landing(LandingOutcome::Refused {
+            reason: RefusalReason::Abandoned,
+            ..
+        })) => Some(false),
+        response => panic!("the request ended with {response:?}"),
+    }
+}
+
 #[test]
-#[should_panic(expected = "known issue: the closed commit has landed")]
-fn delayed_landing_does_not_land_a_commit_that_only_dead_hubs_know_to_be_closed() {
-    let (mut cluster, root) = Cluster::start_with_root(5);
+fn close_that_only_a_minority_holds_is_not_reported_as_a_cancellation() {
+    let (mut cluster, root) = start_finalized_cluster(5);
     let (leader, followers) = cluster.find_roles("hub-a");
-    let (closing, request) = prepare_close(&mut cluster, &leader, root);
+    let (closing, _) = prepare_close(&mut cluster, &leader, root);
+    let cancellation = make_cancellation(closing.id);
     for hub in &followers[..2] {
         cluster.partition(hub, &[&leader, &followers[2], &followers[3]]);
     }
     cluster.push_to_hub(&followers[0], &[closing]).unwrap();
-    for hub in &followers[..2] {
-        cluster.network.kill(hub);
+    let error = cluster.request(&followers[0], cancellation).unwrap_err();
+    assert!(error.code.is_retryable(), "{error}");
+}
+
+#[test]
+fn cancellation_and_concurrent_delayed_landing_agree_also_after_a_failover() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for head_start_steps in 0..20 {
+        let (mut cluster, root) = start_finalized_cluster(5);
+        let (leader, followers) = cluster.find_roles("hub-a");
+        let (closing, _) = prepare_close(&mut cluster, &leader, root);
+        let source = Manifest::parse(closing.decode(&[]).unwrap().content().clone())
+            .unwrap()
+            .header()
+            .parents[0];
+        let make_landing = || {
+            Request::Branch(BranchRequest::Land(LandingRequest {
+                source,
+                branch: "main".to_owned(),
+                message: None,
+                requested_by: None,
+                kind: LandingKind::Delayed,
+            }))
+        };
+        let cancellation = make_cancellation(closing.id);
+        let landing_id =
+            (head_start_steps > 0).then(|| cluster.begin_request(&followers[0], make_landing()));
+        cluster.run_for(seconds(0.0005) * head_start_steps);
+        cluster.push_to_hub(&followers[1], &[closing]).unwrap();
+        let has_landed = is_landed(cluster.request(&followers[1], cancellation)).unwrap();
+        outcomes.insert(has_landed);
+        if let Some(request_id) = landing_id {
+            assert_eq!(
+                is_landed(cluster.wait_for_reply(&followers[0], request_id)),
+                Some(has_landed)
+            );
+        }
+        cluster.network.kill(&leader);
+        cluster.network.kill(&followers[1]);
+        cluster.run_for(seconds(5.0));
+        assert_eq!(
+            is_landed(cluster.request(&followers[0], make_landing())),
+            Some(has_landed)
+        );
     }
-    cluster.run_for(seconds(10.0));
-    assert!(
-        !matches!(
-            cluster.request(&leader, request),
-            Ok(Response::Branch(BranchResponse::Landing(
-                LandingOutcome::Landed { .. }
-            )))
-        ),
-        "known issue: the closed commit has landed"
-    );
+    assert_eq!(outcomes.len(), 2);
+}
+
+#[test]
+fn cancellation_is_refused_until_the_cluster_is_finalized() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let error = cluster
+        .request("hub-a", make_cancellation(root))
+        .unwrap_err();
+    assert_eq!(error.code, weir_protocol::ErrorCode::UnsupportedVersion);
 }
 
 #[test]

@@ -256,7 +256,12 @@ fn a_repeated_push_restores_branches_that_the_hubs_have_lost() {
     assert_eq!(reader.read_file("first"), "first");
 }
 
-fn push_commit_with_time(person: &Person, path: &str, seconds: u32, parent: &str) -> String {
+pub(super) fn push_commit_with_time(
+    person: &Person,
+    path: &str,
+    seconds: u32,
+    parent: &str,
+) -> String {
     let stream = format!(
         "commit refs/heads/task\ncommitter A <a> {seconds} +0000\ndata 0\nfrom {parent}\nM 644 inline {path}\ndata 0\n"
     );
@@ -450,7 +455,6 @@ fn imported_branch_that_landed_does_not_mean_an_earlier_deletion_of_a_newer_comm
 }
 
 #[test]
-#[should_panic(expected = "the branch means the deleted commit")]
 fn branch_that_a_scoped_leaf_imported_does_not_mean_an_earlier_deletion() {
     check_import_after_deletion(&["--branch", "main"]);
 }
@@ -524,7 +528,6 @@ fn parent_of_a_rewound_branch_lacks_its_commit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a reused name means its earlier landing")]
 fn reused_branch_name_means_the_commit_that_landed_last() {
     let (_cluster, agent, server, person) = start_repository(2);
     let parent = person.run_git(&["rev-parse", "main"]);
@@ -535,11 +538,7 @@ fn reused_branch_name_means_the_commit_that_landed_last() {
         person.run_git(&["fetch", "origin", "task"]);
         commit
     });
-    assert_eq!(
-        person.run_git(&["rev-parse", "FETCH_HEAD"]),
-        expected,
-        "known issue: a reused name means its earlier landing"
-    );
+    assert_eq!(person.run_git(&["rev-parse", "FETCH_HEAD"]), expected);
 }
 
 #[test]

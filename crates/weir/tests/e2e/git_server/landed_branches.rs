@@ -206,7 +206,6 @@ fn landed_branch_does_not_return_after_an_agents_branch_has_displaced_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rewound branch means its first landing")]
 fn rewound_branch_means_the_commit_that_landed_last() {
     let (_cluster, agent, server, person) = start_repository(2);
     person.commit_file("work", "landed");
@@ -221,8 +220,5 @@ fn rewound_branch_means_the_commit_that_landed_last() {
     };
     assert!(!has_work(), "the push has not rewound the branch");
     land_task(&agent, &server);
-    assert!(
-        !has_work(),
-        "known issue: a rewound branch means its first landing"
-    );
+    assert!(!has_work(), "the name means its first landing");
 }

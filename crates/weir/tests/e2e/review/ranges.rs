@@ -15,9 +15,9 @@ fn commit_file(agent: &Agent, path: &str, message: &str) {
 
 fn extend_main(agent: &Agent, prefix: &str, commit_count: usize) {
     for index in 0..commit_count {
-        commit_file(agent, "counter", &format!("{prefix} {index}"));
+        agent.write_file("counter", format!("{prefix} {index}"));
+        agent.commit_and_push(&format!("{prefix} {index}"));
     }
-    agent.run_json(&["push"]);
 }
 
 fn list_messages(agent: &Agent, arguments: &[&str]) -> Vec<String> {
