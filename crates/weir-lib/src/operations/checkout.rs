@@ -59,6 +59,10 @@ impl Operation for CheckoutRequest {
         self.revision.as_deref().is_some_and(is_relative_to_current)
     }
 
+    fn get_timings(output: &mut CheckoutResult) -> Option<&mut Timings> {
+        output.timings.as_mut()
+    }
+
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CheckoutResult> {
         let record = &OperationRecord::locate(self, session.tree_root, context);
         let new_branch = self.new_branch.as_deref();

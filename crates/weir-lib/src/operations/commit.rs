@@ -120,6 +120,10 @@ impl Operation for CommitRequest {
         true
     }
 
+    fn get_timings(output: &mut CommitResult) -> Option<&mut crate::Timings> {
+        Some(&mut output.timings)
+    }
+
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
         check_message(self.message.as_deref())?;
         let record = &OperationRecord::locate(self, session.tree_root, context);

@@ -92,6 +92,13 @@ impl Operation for MergeRequest {
         true
     }
 
+    fn get_timings(output: &mut MergeResult) -> Option<&mut crate::Timings> {
+        match output {
+            MergeResult::Committed { commit, .. } => Some(&mut commit.timings),
+            MergeResult::Uncommitted(_) => None,
+        }
+    }
+
     fn run(&self, session: &Session, context: &Context) -> ApiResult<MergeResult> {
         let record = &OperationRecord::locate(self, session.tree_root, context);
         if self.revisions.is_empty() && !self.all_heads {

@@ -81,6 +81,11 @@ pub trait Operation: Serialize + DeserializeOwned {
         &[]
     }
 
+    /// Returns the timings of `output` to which [`run_operation`] adds the stage `git`, if it has any.
+    fn get_timings(_output: &mut Self::Output) -> Option<&mut crate::Timings> {
+        None
+    }
+
     /// Makes one attempt. Callers use [`run_operation`].
     fn run(&self, session: &Session, context: &Context) -> ApiResult<Self::Output>;
 }
@@ -102,13 +107,20 @@ pub fn run_operation<R: Operation>(
     session: &Session,
     context: &Context,
 ) -> ApiResult<R::Output> {
-    let result = run_with_repairs(request, session, context);
+    let mut result = run_with_repairs(request, session, context);
     if let Some(id) = session.sink.get_last_manifest_id()
         && let Err(error) = CommitMarker(session).remove_marker(id)
     {
         tracing::warn!(%error, "cannot delete the marker of a finished commit");
     }
+    let start_time = Instant::now();
     crate::leaf::finish_command(session, request.get_access() != Access::Query, context);
+    if let Some(timings) = result.as_mut().ok().and_then(R::get_timings) {
+        timings.insert(
+            "git".to_owned(),
+            crate::to_microseconds(start_time.elapsed()),
+        );
+    }
     result
 }
 

@@ -158,10 +158,12 @@ pub(crate) fn apply_update(
     }
     drop(cursor);
     let paths = steps.iter().map(|step| step.path);
-    check_is_unmasked(
-        tree.create_scanner().0,
-        paths.filter(|path| !update.emptied_volumes.contains(path)),
-    )?;
+    context.measure("masks", || {
+        check_is_unmasked(
+            tree.create_scanner().0,
+            paths.filter(|path| !update.emptied_volumes.contains(path)),
+        )
+    })?;
     let (plan, prefetched) = context.measure("plan", || -> Result<_> {
         let dirty_paths = tree.kind.list_dirty_paths(tree)?;
         let plan = create_planner(tree, &history)?.plan_update(&steps, &dirty_paths)?;

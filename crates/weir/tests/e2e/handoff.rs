@@ -34,7 +34,7 @@ fn handoff_takes_one_command_on_each_side() {
     let commit = alice.run_json(&["commit", "-m", "Start", "--push"]);
     assert_eq!(commit["acknowledged_by"].as_array().unwrap().len(), 2);
     assert!(
-        ["scan", "durable", "acknowledged"]
+        ["scan", "durable", "acknowledged", "git"]
             .iter()
             .all(|stage| commit["timings"][stage].is_u64())
     );
@@ -46,7 +46,7 @@ fn handoff_takes_one_command_on_each_side() {
         (&commit["id"], &6.into())
     );
     assert!(
-        ["wait", "write"]
+        ["wait", "write", "git", "tree_masks"]
             .iter()
             .all(|stage| checkout["timings"][stage].is_u64())
     );
