@@ -14,7 +14,7 @@ p99 46 ms. That run could not separate the product's cost from the machine's loa
 
 The baseline alternated with `ff30d66eea915fbeb28152ef0d242ef9b96e691f`, 90 commits later, with no warm-up, a new cluster for
 each run and a new seed for each pair. Both were built with `CARGO_PROFILE_RELEASE_LTO=off`. The workload and the machine
-are those of [one-machine.md](../../docs/performance/one-machine.md), but with 60,000 files and 60 s of load. Each commit ran
+are those of `git show f3860ee7:docs/performance/one-machine.md`, but with 60,000 files and 60 s of load. Each commit ran
 its own load generator; the workload is the same in both. Cells are p50 / p99 / maximum, in the order of the runs.
 
 | Commit | Seed | Handoffs | Handoff, ms | Acknowledgement, ms | Propagation bound, ms | Files in a checkout |
@@ -63,7 +63,7 @@ This comparison does not separate the 90 commits. The single changes are in [fin
 The baseline alternated with `cbe4a3f`, "State which commit the working-loop figures measure", three times each, with no warm-up.
 Both were built with thin LTO and one codegen unit, and ran with `fs.inotify.max_user_watches=4194304`. Only the later commit
 logged at `debug`. The trees had 60,000 files, and the load lasted 60 s. Replicated git ran between the runs; its figures are in
-[one-machine.md](../../docs/performance/one-machine.md). The later commit's, with the cores 85–90% busy:
+`git show f3860ee7:docs/performance/one-machine.md`. The later commit's, with the cores 85–90% busy:
 
 | Measure | Seed 8301 | Seed 8302 | Seed 8303 |
 |---|---|---|---|
@@ -122,7 +122,7 @@ time limit ended its deletion, and git's third idle run was skipped for time.
 
 The baseline alternated with `e311500`, "Claim file watches in few blocks, and continue after the last claim"
 ([finding-changes.md](finding-changes.md) has the design), three times each, with no warm-up. Both had the build, the watch limit
-and the command of [one-machine.md](../../docs/performance/one-machine.md), which has the later commit's figures. No run had a failure
+and the command of `git show f3860ee7:docs/performance/one-machine.md`, which has the later commit's figures. No run had a failure
 or a violation. The baseline's:
 
 | Seed | Handoffs | Handoff, ms | Its worst 10 s, p99 | Acknowledgement, ms | Propagation bound, ms | Files in a checkout |
@@ -160,7 +160,7 @@ were not profiled. Waits for the host's CPUs were similar: 8–27 s a run over 3
 
 ### At full size again
 
-Three later runs of the fixed code at 60,000 files, not alternated with anything, are in [one-machine.md](../../docs/performance/one-machine.md). With seed 8301
+Three later runs of the fixed code at 60,000 files, not alternated with anything, are in `git show f3860ee7:docs/performance/one-machine.md`. With seed 8301
 on a quiet machine the handoff's p99 was 297 ms, where the unfixed code had 109 s, and a checkout's wait for its lock had a p99 of 0.4 ms instead of 3,577. So
 the quota was the cause. But the other two runs collapsed as well, for another reason: the lock waits stayed short, and every fsync took about 70 ms. One shared
 the machine with builds and the other had a contended host. We did not find out whether weir's own writes contribute; the baseline also collapsed in some runs.

@@ -19,6 +19,6 @@ stale peer, and answered without manifests that it had shown.
 first replacement, and a failed write was only logged. Now a start gives the file a header, each flush syncs the header and, after a rename, the directory, and a failure restarts the hub.
 `position_is_not_recorded_unless_its_fsync_succeeds` and `absent_empty_or_old_file_records_the_first_flush` in weir-node test that. No test cuts a real machine's power.
 
-**Cost.** One `pwrite` of 16 bytes and a second `fdatasync` in each flush. It was measured only [together with the other fixes](../../../docs/performance.md#050-beside-040): a lone push was 5% slower than in 0.4.0 before, and 21% after. A position file on a slow disk now delays the log's flushes. The simulator does not model the header's updates.
+**Cost.** One `pwrite` of 16 bytes and a second `fdatasync` in each flush. It was measured only [together with the other fixes](../testing/cost-of-all-fixes.md): a lone push was 5% slower than in 0.4.0 before, and 21% after. A position file on a slow disk now delays the log's flushes. The simulator does not model the header's updates.
 
 **Test.** `hub_notices_the_rollback_of_the_push_that_it_acknowledged_last`, in crates/weir/tests/e2e/recovery.rs, failed in three runs of three without the fix. The checker's fault has its old timing again.

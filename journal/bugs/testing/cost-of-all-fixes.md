@@ -1,6 +1,6 @@
 # The cost of all fixes together
 
-Each row is the change of the median against `c3cb4a4`, over three alternated runs of [the same commands](../../../docs/performance.md#050-beside-040).
+Each row is the change of the median against `c3cb4a4`, over three alternated runs of the commands of [small pushes](../../../docs/performance/small-pushes.md) and [landing](../../../docs/performance/landing.md).
 
 | Commit | A lone push, p50 | Pushes a second | Landings a second, of 2,160 offered |
 |---|---|---|---|
