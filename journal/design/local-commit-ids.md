@@ -37,3 +37,11 @@ default, so `.git/config` has the remote `weir`, whose helper is an alias that p
 It skips a git command that applies a gap commit, for which plain git has no counterpart. It also skips a rebase onto an ancestor that lacks landings: plain git flattens those into the task, which
 then lands a deleted file again, and the tree's linear history needs no rebase. Without a hub, a scoped leaf's rebase onto an *older* commit replays no landing where git replays them all. That loses nothing,
 since the task then starts before those landings, so outages rebase only onto the tip.
+
+## Results
+
+| Seeds | Differences | Cause |
+|---|---|---|
+| 100 to 399 | 6 | The oracle: five kept a file that a hook had edited before a refused commit, and one flattened landings |
+| 1,000 to 1,599 | 0 | |
+| 10,000 to 11,999 | 1 | After `git commit --amend` of a landing, weir commits a child of that landing and the twin committed a sibling, so a later `HEAD~1` differed. weir's parent is deliberate, and the twin records it too |

@@ -389,12 +389,14 @@ impl Episode {
         if has_same_conflict {
             self.resolve_conflicts();
         } else if successes != [true; 2] {
-            for (agent, old_id) in trees.iter().zip(old_ids) {
+            for (agent, old_id) in trees.iter().zip(&old_ids) {
                 for command in ["rebase", "cherry-pick"] {
                     agent.try_git(&format!("{command} --abort"));
                 }
                 agent.run_git(&format!("reset --hard {old_id}"));
             }
+        } else if template.contains("--amend") {
+            self.twin.record_amendment(&old_ids[1]);
         }
         self.commit_privately();
         let event = match successes {

@@ -1,6 +1,6 @@
 //! The plain git repository, and git's equivalent of what weir records.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
 
 use crate::git_directory::GitUser;
@@ -21,6 +21,8 @@ pub(super) struct Twin {
     pub tip_id: String,
     /// The commits that stand for manifests. All others are private.
     published_ids: HashSet<String>,
+    /// Each landing, and each amendment of one, with that landing.
+    landing_ids: HashMap<String, String>,
 }
 
 impl Twin {
@@ -31,6 +33,7 @@ impl Twin {
             tree: Agent::new(directory.to_owned(), "twin"),
             tip_id: String::new(),
             published_ids: HashSet::new(),
+            landing_ids: HashMap::new(),
         };
         twin.tip_id = twin.write_commit(&twin.write_tree(source), &[], "Root");
         twin
@@ -55,6 +58,20 @@ impl Twin {
         id
     }
 
+    fn write_landing(&mut self, tree_id: &str, parent_ids: &[String], message: &str) {
+        self.tip_id = self.write_commit(tree_id, parent_ids, message);
+        self.landing_ids
+            .insert(self.tip_id.clone(), self.tip_id.clone());
+    }
+
+    /// Notes that `HEAD` amends `old_id`. A landing cannot be rewritten, so its amendment is committed as its child.
+    pub(super) fn record_amendment(&mut self, old_id: &str) {
+        if let Some(landing_id) = self.landing_ids.get(old_id).cloned() {
+            self.landing_ids
+                .insert(self.tree.run_git("rev-parse HEAD"), landing_id);
+        }
+    }
+
     /// Moves the branch to `id`, and `main` to the newest landing in it.
     pub(super) fn move_head(&self, id: &str) {
         self.tree.run_git(&format!("reset --hard {id}"));
@@ -71,6 +88,7 @@ impl Twin {
             let line = self.tree.run_git(&format!("rev-list --parents -1 {id}"));
             let ids = Vec::from_iter(line.split(' ').map(str::to_owned));
             if !self.published_ids.contains(&ids[0]) {
+                stack.extend(self.landing_ids.get(&ids[0]).cloned());
                 stack.extend(ids.into_iter().skip(1).rev());
             } else if !parent_ids.contains(&ids[0]) {
                 parent_ids.push(ids[0].clone());
@@ -90,7 +108,7 @@ impl Twin {
     pub(super) fn land_files(&mut self, source: &Agent, message: &str) {
         let (tree_id, tip_id) = (self.write_tree(source), self.tip_id.clone());
         let id = self.write_commit(&tree_id, std::slice::from_ref(&tip_id), message);
-        self.tip_id = self.write_commit(&tree_id, &[tip_id, id], message);
+        self.write_landing(&tree_id, &[tip_id, id], message);
     }
 
     /// Lands `HEAD`, and returns false if that conflicts.
@@ -98,7 +116,7 @@ impl Twin {
         let parent_ids = [self.tip_id.clone(), self.tree.run_git("rev-parse HEAD")];
         let outcome = (self.tree).try_git(&format!("merge-tree {}", parent_ids.join(" ")));
         if outcome.exit_status == Some(0) {
-            self.tip_id = self.write_commit(outcome.get_text().trim(), &parent_ids, message);
+            self.write_landing(outcome.get_text().trim(), &parent_ids, message);
         }
         outcome.exit_status == Some(0)
     }
