@@ -35,3 +35,8 @@ search for each source that is still open. A source on `main` itself leaves no s
 
 `branch protect 'stable/*'` protected a branch of that name. Honouring the glob would need a record that hubs match against later branches, which 0.5.0 would ignore. It is refused. `unprotect` still
 ends a protection that 0.5.0 stored under such a name.
+
+## Forks that a protection leaves
+
+The leader only logged why it left a head, and for a push to 0.4.0 it blamed a revoked token although the name's valid one may have pushed. 0.4.0 recorded only the name, so no rule can land that head safely.
+The branch's queue keeps each cause, and `branch protect` asks for them after the adoption. Repeating each landing with the administrator's token would have needed no new request, but would land what the policy had refused.

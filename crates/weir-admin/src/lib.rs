@@ -11,6 +11,7 @@ mod consensus;
 mod directory;
 mod drain;
 mod finalize;
+mod forks;
 mod group_report;
 mod hub;
 mod membership;

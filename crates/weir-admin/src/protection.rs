@@ -13,6 +13,7 @@ use weir_node::NodeError;
 use weir_protocol::{BranchRequest, BranchResponse, LandingOutcome, Policy};
 
 use super::directory::{ClusterDirectory, DirectoryOption};
+use super::forks::list_forks;
 use super::membership::{call_hub_while_reachable, list_pending_hubs};
 use super::status::ClusterStatus;
 use super::token::report_pending_hubs;
@@ -124,10 +125,25 @@ pub fn set_protection(
     if record.is_none() {
         validate_literal_branch(&name)?;
     }
-    let tip = record.as_ref().and_then(|record| record.get_tip());
+    let mut tip = record.as_ref().and_then(|record| record.get_tip());
     let is_protected = policy.is_some();
     let policy = record.map(|record| record.policy).unwrap_or_default();
     let (allowed_tokens, required_checks) = (policy.allowed_tokens(), policy.required_checks());
+    let mut forks = None;
+    if is_protected {
+        // The protection has committed, so this is no failure of the command.
+        match list_forks(
+            &cluster,
+            hub,
+            &name,
+            timeout.saturating_sub(start_time.elapsed()),
+        ) {
+            Ok((new_tip, list)) => (tip, forks) = (new_tip, Some(list)),
+            Err(error) => context.report_notice(&format!(
+                "cannot list the forks, so run the command again: {error}"
+            )),
+        }
+    }
     // Each hub decides by its own record whether a write requests a landing.
     let hubs = Vec::from_iter(hubs.into_values().cloned());
     let pending_hubs = list_pending_hubs(&cluster, &hubs, |client| {
@@ -140,6 +156,9 @@ pub fn set_protection(
     });
     report_pending_hubs(&pending_hubs, context);
     let mut document = json!({ "name": name, "protected": is_protected, "tip": tip, "pending_hubs": pending_hubs });
+    if is_protected && forks.as_ref().is_none_or(|forks| !forks.is_empty()) {
+        document["forks"] = json!(forks);
+    }
     for (key, names) in [
         ("allowed_tokens", allowed_tokens),
         ("required_checks", required_checks),
@@ -150,7 +169,14 @@ pub fn set_protection(
     }
     context.print_result(&document, || {
         let name = escape_text(&name);
-        let policy = format_policy(allowed_tokens, required_checks);
+        let mut policy = format_policy(allowed_tokens, required_checks);
+        for fork in forks.iter().flatten() {
+            let reason = fork
+                .reason
+                .as_deref()
+                .unwrap_or("the leader's log says why");
+            policy += &format!("\n{} stays a fork: {}", fork.id, escape_text(reason));
+        }
         match tip {
             _ if !is_protected => format!("{name} is not protected"),
             Some(tip) => format!("{name} is protected, at {tip}{policy}"),

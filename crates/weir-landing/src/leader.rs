@@ -96,6 +96,19 @@ impl Leader {
         self.add_ledger_task(ticket, LedgerTask::Cancel { closing_id, tip });
     }
 
+    /// Says why the head `id` of `branch` is a fork.
+    pub fn describe_fork(&self, branch: &str, id: Id) -> String {
+        let cause = self
+            .queues
+            .get(branch)
+            .and_then(|(queue, _)| queue.find_fork_cause(id));
+        cause
+            .unwrap_or(
+                "the leader has no result for it; `weir land` lands it, or says why it cannot",
+            )
+            .to_owned()
+    }
+
     /// Queues a request to a ledger.
     pub fn add_ledger_task(&mut self, ticket: u64, task: LedgerTask) {
         self.ledger_queues[task.get_ledger() as usize].add_task(ticket, task);

@@ -75,6 +75,8 @@ pub(crate) struct Queue {
     merged_ids: Vec<Id>,
     /// The forks whose second landings have ended since [`Self::take_recovered_forks`].
     recovered_forks: Vec<RecoveredFork>,
+    /// Why each head that the leader has tried to land since the last adoption began stays a fork.
+    fork_causes: BTreeMap<Id, String>,
 }
 
 impl Queue {
@@ -97,6 +99,7 @@ impl Queue {
             landed_sources: Vec::new(),
             merged_ids: Vec::new(),
             recovered_forks: Vec::new(),
+            fork_causes: BTreeMap::new(),
         }
     }
 
@@ -138,6 +141,7 @@ impl Queue {
     pub(crate) fn begin_adoption(&mut self) {
         if matches!(self.adoption, Adoption::Inactive | Adoption::Interrupted) {
             self.adoption = Adoption::Changing;
+            self.fork_causes.clear();
             self.tasks.push_back(Task::BeginAdoption);
         }
     }
@@ -146,6 +150,10 @@ impl Queue {
         if self.adoption == Adoption::Interrupted {
             self.begin_adoption();
         }
+    }
+
+    pub(crate) fn find_fork_cause(&self, id: Id) -> Option<&str> {
+        self.fork_causes.get(&id).map(String::as_str)
     }
 
     pub(crate) fn is_adopting(&self) -> bool {
@@ -380,7 +388,11 @@ impl Queue {
                 && (host.is_name_revoked(name, landing.requester.get_ticket())
                     || matches!(landing.requester, Requester::Adoption(_, Some(count)) if count < host.count_revocations(name)))
             {
-                let message = format!("the token {name:?} is revoked");
+                let mut message = format!("the token {name:?} is revoked");
+                if matches!(landing.requester, Requester::Adoption(..)) {
+                    message +=
+                        ", or an earlier token of that name is, which may have pushed this head";
+                }
                 landing.failure = Some(LandingError::Refused(RefusalReason::Forbidden, message));
             }
         }
@@ -543,6 +555,7 @@ impl Queue {
                 "the head {source} of {} was not landed: {cause}",
                 self.branch
             ));
+            self.fork_causes.insert(source, cause);
         }
         if let (
             Requester::Adoption(..),

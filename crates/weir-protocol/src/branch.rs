@@ -83,6 +83,8 @@ pub enum LandingKind {
     /// The source is a closing manifest. The leader records that its parent is cancelled, and then answers as for a
     /// `Delayed` landing of that parent: it has landed already, or it is refused for good.
     Cancellation = 3,
+    /// Lands nothing. The answer is a refusal whose message says why the leader has left the source as a fork.
+    ForkQuery = 4,
 }
 
 impl LandingKind {
@@ -92,6 +94,7 @@ impl LandingKind {
             1 => Ok(Self::Implied),
             2 => Ok(Self::Delayed),
             3 => Ok(Self::Cancellation),
+            4 => Ok(Self::ForkQuery),
             tag => Err(make_tag_error("landing kind", tag)),
         }
     }

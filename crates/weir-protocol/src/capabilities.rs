@@ -188,7 +188,7 @@ impl BranchRequest {
                 LandingKind::Explicit | LandingKind::Implied | LandingKind::Delayed => {
                     Capabilities::NONE
                 }
-                LandingKind::Cancellation => Capabilities::RELEASE_0_6,
+                LandingKind::Cancellation | LandingKind::ForkQuery => Capabilities::RELEASE_0_6,
             },
             Self::Lock(request) => match request.action {
                 LockAction::Acquire | LockAction::Renew | LockAction::Release => Capabilities::NONE,

@@ -224,18 +224,15 @@ fn an_adoption_lands_the_checked_heads_that_landings_of_an_earlier_epoch_retired
 }
 
 #[test]
-#[should_panic(expected = "known issue: a push to 0.4.0 counts as that of the name's first token")]
-fn an_adoption_lands_a_head_that_a_rotated_token_pushed_to_the_previous_release() {
+fn an_adoption_says_why_it_leaves_a_head_that_a_rotated_token_pushed_to_0_4_0() {
     let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
     // The name has one revoked token and a valid one. The fixture's batches record only the name, as those of 0.4.0 do.
     fixture.token_name = Some(crate::support::REVOKED_TOKEN_NAME);
-    fixture.commit("main", &[root], &[("head", "head")]);
+    let head = fixture.commit("main", &[root], &[("head", "head")]);
     fixture.adopting_branches.push("main".to_owned());
     fixture.elect_leader();
     fixture.run_until_idle();
-    assert_eq!(
-        fixture.list_paths("main"),
-        ["base", "head"],
-        "known issue: a push to 0.4.0 counts as that of the name's first token"
-    );
+    assert_eq!(fixture.list_paths("main"), ["base"]);
+    let cause = fixture.leader.describe_fork("main", head);
+    assert!(cause.contains("an earlier token of that name"), "{cause}");
 }

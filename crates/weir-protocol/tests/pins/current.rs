@@ -42,6 +42,13 @@ pub(crate) fn list_messages() -> Vec<Message> {
                 sequence: 3,
             })),
         }),
+        create_request(BranchRequest::Land(LandingRequest {
+            source: Id([1; 32]),
+            branch: "main".into(),
+            message: None,
+            requested_by: None,
+            kind: LandingKind::ForkQuery,
+        })),
     ]
 }
 

@@ -60,3 +60,24 @@ fn close_of_a_fork_reports_its_cancellation_only_with_a_majority() {
         "{text}"
     );
 }
+
+#[test]
+fn protect_lists_each_head_that_stays_a_fork_with_its_reason() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    let base = commit_task(&agent, "release", "version", "0");
+    let heads = [("other", "1"), ("version", "1"), ("version", "2")].map(|(path, content)| {
+        agent.run_json(&["checkout", &base]);
+        agent.write_file(path, content);
+        agent.commit_and_push(content)
+    });
+    let result = cluster
+        .run_admin_command(&["branch", "protect", "release"])
+        .expect_json();
+    assert_eq!(collect_field(&result["forks"], "id"), heads[1..2]);
+    let reason = get_string(&result["forks"][0], "reason");
+    assert!(
+        reason.contains("conflicts") && reason.contains("version"),
+        "{reason}"
+    );
+}

@@ -419,7 +419,7 @@ impl Leading {
     /// Whether `request` may make one of its branch's heads the tip. A delayed landing protects no branch.
     fn may_choose_head(&self, consensus: &Consensus, request: &LandingRequest) -> bool {
         match request.kind {
-            LandingKind::Cancellation => false,
+            LandingKind::Cancellation | LandingKind::ForkQuery => false,
             LandingKind::Delayed => self.held_adoptions.contains(&request.branch),
             _ => self.is_decided_by_heads(consensus, &request.branch),
         }
@@ -472,6 +472,13 @@ impl Leading {
             Ok(()) if request.kind == LandingKind::Cancellation => {
                 self.leader
                     .cancel_fork(ticket, &request.branch, request.source)
+            }
+            Ok(()) if request.kind == LandingKind::ForkQuery => {
+                let outcome = LandingOutcome::Refused {
+                    reason: RefusalReason::InvalidResult,
+                    message: self.leader.describe_fork(&request.branch, request.source),
+                };
+                self.answers.push((ticket, Ok(Answer::Landing(outcome))));
             }
             Ok(()) => self.leader.land(ticket, request),
             Err(error) => self.answers.push((ticket, Err(error))),
