@@ -305,7 +305,8 @@ fn leaf_that_is_ahead_of_a_restored_cluster_keeps_working() {
     agent.commit_and_push("new");
     let other_agent = cluster.clone_agent("other", &[]);
     assert_eq!(other_agent.read_file("lost"), "only on the leaf");
-    assert_eq!(other_agent.run_json(&["status"])["visible_count"], 3);
+    // The two commits that the restored tip lacks get a landing manifest.
+    assert_eq!(other_agent.run_json(&["status"])["visible_count"], 4);
 }
 
 #[test]

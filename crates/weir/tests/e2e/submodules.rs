@@ -172,9 +172,8 @@ fn a_scoped_leaf_reverts_offline_if_gitmodules_describes_no_submodule() {
             agent.write_file("file", index.to_string());
             // Only the revert of a new file needs the list of submodules.
             agent.write_file(format!("new-{index}"), "");
-            agent.run_json(&["commit", "-m", "Count"]);
+            agent.commit_and_push("Count");
         }
-        agent.run_json(&["push"]);
         let scoped = cluster.clone_agent("scoped", &["--branch", "main", "--depth", "3"]);
         cluster.stop();
         scoped.run_json(&["--timeout", "10", "revert", "main"]);
