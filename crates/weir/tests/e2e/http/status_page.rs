@@ -43,6 +43,10 @@ fn push_history(api: &Api) {
     let paths = [MARKUP, "src/a.rs", "src/b.rs"];
     let entries = paths.map(|path| json!({"path": path, "mode": "file", "id": hash_blob(path)}));
     api.push_manifest(&build_manifest(&[&merge], "Deferred", json!(entries)));
+    wait_until("the leader has closed the merged branch", || {
+        let page = String::from_utf8(api.get("/").expect_bytes()).unwrap();
+        page.contains("Close the landed")
+    });
 }
 
 #[track_caller]
@@ -52,7 +56,7 @@ fn check_page(page: &str) {
         "{page}"
     );
     assert_eq!(page.matches(ESCAPED_MARKUP).count(), 4, "{page}");
-    assert_eq!(page.matches("<circle").count(), 6, "{page}");
+    assert_eq!(page.matches("<circle").count(), 7, "{page}");
     for expected in [
         "<title>hub-1 - weir</title>",
         "<td>hub-2</td>",
