@@ -60,3 +60,6 @@ into a tag's position. The error must name the value that was written. The pinne
 ## Cost
 
 Three bytes in each handshake, one match for each sent message, and one fsync in a hub's life. A command without a daemon tries to open one more file. Nothing is added to a handoff.
+
+In five runs of `weir-check upgrade` on a quiet machine, the slowest handoffs took 189, 231, 283, 308 and 191 ms, and the slowest landings 240, 216, 271, 231 and 167 ms. A stopping leader
+already handed over its leadership in 0.5.0, so that needed no change. Building 0.5.0 adds 134 s to CI with 8 jobs on a busy machine, and the tests about 50 s.
