@@ -45,3 +45,4 @@ since the task then starts before those landings, so outages rebase only onto th
 | 100 to 399 | 6 | The oracle: five kept a file that a hook had edited before a refused commit, and one flattened landings |
 | 1,000 to 1,599 | 0 | |
 | 10,000 to 11,999 | 1 | After `git commit --amend` of a landing, weir commits a child of that landing and the twin committed a sibling, so a later `HEAD~1` differed. weir's parent is deliberate, and the twin records it too |
+| 20,000 to 21,999 | 1, and a crash of the oracle on an amended root | Open. After `git pull --rebase` from another tree, whose result weir refuses, a rebase onto an own branch replays the foreign commits without their headers. They then look like cherry-picks |

@@ -361,8 +361,10 @@ impl Episode {
         let is_ancestor = |left, right| {
             is_success(&twin.try_git(&format!("merge-base --is-ancestor {left} {right}")))
         };
-        let fork_id = twin.run_git(&format!("merge-base HEAD {}", self.twin.tip_id));
-        is_ancestor(base, "HEAD") && !is_ancestor(&fork_id, base)
+        let fork_id = twin
+            .try_git(&format!("merge-base HEAD {}", self.twin.tip_id))
+            .get_text();
+        is_ancestor(base, "HEAD") && !is_ancestor(fork_id.trim(), base)
     }
 
     /// A command that fails in either is undone in both, except for a conflict of `git merge` in both.
