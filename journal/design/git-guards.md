@@ -25,7 +25,7 @@ The common cause is that "weir found no guard" was taken for "there is none".
 
 weir follows every include, whatever its condition, and marks the entries behind a condition as uncertain. So is a path that only git can expand, and a file that weir cannot parse.
 If no setting that a commit uses is uncertain, no condition can change the answer, and no process starts. An `includeIf` that selects an identity is such a case.
-Otherwise the command line asks git. A process that cannot ask, which is the daemon or one without git, gets an error for that setting, and the commit fails if it needs it.
+Otherwise the command line asks git. Without git it gets an error for that setting, and the commit fails if it needs it. The daemon tries every value that git could choose, and fails unless they agree on the commit.
 weir evaluates no condition, so a future one is safe too.
 
 ## Cost
@@ -50,7 +50,16 @@ With the rules for [hooks](hooks-during-merges.md) and [resets](resets-by-conten
 - **The command line says `caller.runs_hooks`, and not `no_verify`.** The parameters identify a repeated command, and a daemon of 0.5.0 refuses unknown ones.
 - **`prepare-commit-msg` runs too,** since it can stop `git commit`. So do the hooks of a `.git` that weir did not make.
 
-## A wrong guess
+## Wrong guesses
+
+The daemon first refused every new file if `core.excludesFile` or `core.ignoreCase` was behind a condition, and every commit if `core.hooksPath` was. One `includeIf "gitdir:~/work/"` in a global file so stopped
+each socket client of that user, in trees to which no guard applied. Evaluating `gitdir:` does not help, since git also matches the caller's `PWD`, through any symlink. So the daemon scans with the rules that all values share,
+and tests the new files against each value: one that all ignore is left out, and one that only some ignore fails the commit. Plain settings have one value, and cost nothing more.
+
+gitoxide was trusted to locate the global files. It takes an empty `XDG_CONFIG_HOME` as a relative path, where git uses `~/.config`, so a globally ignored file was committed.
+Of about 50 configurations that were compared with `git ls-files --others`, that one and an empty `core.excludesFile`, which turns the default file off, gave other files than git.
+
+git runs a hook without a `#!` line in the shell. weir first failed on it with `ENOEXEC`.
 
 The system file is not always `/etc/gitconfig`. A git in `/usr/local` or from conda reads its own `etc`, which 0.5.0 never opened. weir reads the one of the first `git` on the `PATH`, and takes `/etc/gitconfig` as uncertain.
 A build with a third location is seen only when git is asked for another reason, or through `GIT_CONFIG_SYSTEM`.

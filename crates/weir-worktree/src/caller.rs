@@ -42,10 +42,11 @@ impl Caller {
     pub fn read(tree_root: &Path) -> Result<Self> {
         let read_settings = || -> io::Result<Self> {
             let config = GitConfig::resolve(tree_root)?;
-            let global_excludes = read_global_excludes(&config)?;
+            let excludes = read_global_excludes(&config, None)?;
+            let is_known = !excludes.is_unreadable && excludes.variants.is_empty();
             Ok(Self {
-                has_unreadable_excludes: global_excludes.is_none(),
-                global_excludes: Some(global_excludes.unwrap_or_default()),
+                has_unreadable_excludes: !is_known,
+                global_excludes: Some(excludes.text),
                 ignores_file_modes: config.ignores_file_modes().ok(),
                 ignores_case: config.ignores_case().ok(),
                 is_sparse_checkout: config.is_sparse_checkout().ok(),

@@ -12,9 +12,10 @@ use weir_format::normalize_encoding;
 use weir_gitdir::settings::{self, GitConfig};
 use weir_os::files::allow_absence;
 
-use crate::Result;
 use crate::error::IoContext;
 use crate::git_presence::{has_git_mask, has_mount_at, record_git_presence};
+use crate::scan::GlobalExcludes;
+use crate::{Caller, Result};
 
 /// An empty repository in a git directory that weir made. Unlike a link to the enclosing one, a link to it also keeps
 /// `git stash --all` from copying `.weir`, but git must be told to ignore `.weir`.
@@ -29,11 +30,28 @@ pub(crate) fn query_config<T>(
     result.at_path("read git's configuration for", tree_root)
 }
 
-/// Returns the text of git's global excludes, or `None` if a permission, a mask or an unknown setting hides it.
-pub(crate) fn read_global_excludes(config: &GitConfig) -> io::Result<Option<String>> {
-    let (Ok(path), Ok(_)) = (config.find_global_excludes(), config.ignores_case()) else {
-        return Ok(None);
+/// Returns the rules of git's configuration, with those that `caller` gives in their place.
+pub(crate) fn read_global_excludes(
+    config: &GitConfig,
+    caller: Option<&Caller>,
+) -> io::Result<GlobalExcludes> {
+    let texts = match caller.and_then(|caller| caller.global_excludes.clone()) {
+        Some(text) => Some(vec![text]),
+        None => match config.list_global_excludes() {
+            Ok(paths) => paths
+                .into_iter()
+                .map(read_excludes_file)
+                .collect::<io::Result<_>>()?,
+            Err(_) => None,
+        },
     };
+    let ignores_case = caller.and_then(|caller| caller.ignores_case);
+    let ignores_case = ignores_case.or_else(|| config.ignores_case().ok());
+    Ok(GlobalExcludes::new(texts, ignores_case))
+}
+
+/// Returns `None` if a permission or a mask hides the file.
+fn read_excludes_file(path: Option<PathBuf>) -> io::Result<Option<String>> {
     let mut text = Vec::new();
     if let Some(path) = path {
         let content = settings::read_optional_file(&path)?;

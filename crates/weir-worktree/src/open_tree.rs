@@ -6,6 +6,7 @@ use std::sync::Arc;
 use weir_format::{Id, validate_branch};
 use weir_history::{Change, History};
 
+use crate::Caller;
 use crate::disk::{Disk, FileSystem, Fingerprint};
 use crate::flush::UnsyncedFiles;
 use crate::git::{protect_metadata_directory, query_config, read_global_excludes};
@@ -146,21 +147,14 @@ impl OpenTree {
 
     /// Makes scans apply the global excludes of the caller of `context`.
     pub(crate) fn load_global_excludes(&mut self, context: TreeContext<'_>) -> Result<()> {
-        let text = context
-            .caller
-            .and_then(|caller| caller.global_excludes.clone());
-        let ignores_case = context.caller.and_then(|caller| caller.ignores_case);
-        let excludes = match (text, ignores_case) {
-            (Some(text), Some(ignores_case)) => GlobalExcludes { text, ignores_case },
-            (text, ignores_case) => query_config(&self.disk.root_path, |config| {
-                Ok(GlobalExcludes {
-                    text: match text {
-                        Some(text) => text,
-                        None => read_global_excludes(config)?.unwrap_or_default(),
-                    },
-                    // An unknown setting fails the commit of a new file.
-                    ignores_case: ignores_case.or(config.ignores_case().ok()) == Some(true),
-                })
+        let excludes = match context.caller {
+            Some(Caller {
+                global_excludes: Some(text),
+                ignores_case: ignores_case @ Some(_),
+                ..
+            }) => GlobalExcludes::new(Some(vec![text.clone()]), *ignores_case),
+            caller => query_config(&self.disk.root_path, |config| {
+                read_global_excludes(config, caller)
             })?,
         };
         if excludes != self.global_excludes {

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 
 use bstr::ByteSlice;
 
-use super::config_files::{Entry, UNKNOWN_KEY, list_entries};
+use super::config_files::{Entry, UNKNOWN_KEY, list_entries, read_location_variable};
 use super::layout::find_common_directory;
 use crate::error::convert_error;
 
@@ -60,9 +60,12 @@ impl GitConfig {
         Ok(config)
     }
 
-    /// Returns the path of the global excludes, which need not exist.
-    pub fn find_global_excludes(&self) -> io::Result<Option<PathBuf>> {
-        self.find_global_file("core.excludesfile", "ignore")
+    /// Returns each path that git may choose for the global excludes. It need not exist.
+    pub fn list_global_excludes(&self) -> io::Result<Vec<Option<PathBuf>>> {
+        let entries = self.list_possible_entries("core.excludesfile")?.into_iter();
+        Ok(Vec::from_iter(
+            entries.map(|entry| self.locate_global_file(entry, "ignore")),
+        ))
     }
 
     /// Whether `core.ignoreCase` is true.
@@ -87,19 +90,27 @@ impl GitConfig {
         Ok(format.is_some_and(|format| format.eq_ignore_ascii_case(b"sha256")))
     }
 
-    pub(super) fn find_global_file(
+    /// Returns the file that `entry` names, which is none for an empty value, or else git's default file.
+    pub(super) fn locate_global_file(
         &self,
-        key: &str,
+        entry: Option<&Entry>,
         default_name: &str,
-    ) -> io::Result<Option<PathBuf>> {
-        let path = self.find_path(key)?;
-        Ok(path.or_else(|| gix_path::env::xdg_config(default_name, &mut gix_path::env::var)))
+    ) -> Option<PathBuf> {
+        match entry {
+            Some(entry) => self.locate_path(entry),
+            None => gix_path::env::xdg_config(default_name, &mut read_location_variable),
+        }
     }
 
     pub(super) fn find_path(&self, key: &str) -> io::Result<Option<PathBuf>> {
-        let path = self.find_entry(key)?.and_then(Entry::expand_path);
-        let path = path.filter(|path| !path.as_os_str().is_empty());
-        Ok(path.map(|path| self.tree_root.join(path)))
+        Ok(self
+            .find_entry(key)?
+            .and_then(|entry| self.locate_path(entry)))
+    }
+
+    pub(super) fn locate_path(&self, entry: &Entry) -> Option<PathBuf> {
+        let path = entry.expand_path().filter(|path| path != "")?;
+        Some(self.tree_root.join(path))
     }
 
     pub(super) fn find_boolean(&self, key: &str) -> io::Result<Option<bool>> {
@@ -107,19 +118,41 @@ impl GitConfig {
     }
 
     pub(super) fn find_entry(&self, key: &str) -> io::Result<Option<&Entry>> {
-        let mut entries = self.entries.iter();
-        match entries.rfind(|entry| entry.key == key || entry.key == UNKNOWN_KEY) {
-            Some(entry) if !entry.is_certain => Err(convert_error(format!(
-                "only git can evaluate {}, and {}",
-                if key == UNKNOWN_KEY {
-                    "its configuration"
-                } else {
-                    key
-                },
-                self.unknown_cause
-            ))),
-            entry => Ok(entry),
+        match self.list_possible_entries(key)?[..] {
+            [entry] => Ok(entry),
+            _ => Err(self.create_unknown_error(key)),
         }
+    }
+
+    /// Returns each entry of `key` that git may choose. `None` stands for its default.
+    pub(super) fn list_possible_entries(&self, key: &str) -> io::Result<Vec<Option<&Entry>>> {
+        let mut entries = Vec::new();
+        for entry in self.entries.iter().rev() {
+            if entry.key == UNKNOWN_KEY
+                || entry.key == key && PATH_KEYS.contains(&key) && entry.expand_path().is_none()
+            {
+                return Err(self.create_unknown_error(key));
+            }
+            if entry.key == key {
+                entries.push(Some(entry));
+                if entry.is_certain {
+                    return Ok(entries);
+                }
+            }
+        }
+        entries.push(None);
+        Ok(entries)
+    }
+
+    pub(super) fn create_unknown_error(&self, key: &str) -> io::Error {
+        let subject = match key {
+            UNKNOWN_KEY => "its configuration",
+            key => key,
+        };
+        convert_error(format!(
+            "only git can evaluate {subject}, and {}",
+            self.unknown_cause
+        ))
     }
 }
 

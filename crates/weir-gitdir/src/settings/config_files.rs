@@ -1,6 +1,7 @@
 //! Lists every entry that git may read for a working tree. It evaluates no condition and starts no process.
 
 use std::env;
+use std::ffi::OsString;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
@@ -103,6 +104,11 @@ pub(super) fn parse_entries(text: &[u8]) -> io::Result<Vec<Entry>> {
     Ok(entries)
 }
 
+/// Returns a variable that locates git's files. git takes an empty `XDG_CONFIG_HOME` as unset, and gitoxide does not.
+pub(super) fn read_location_variable(name: &str) -> Option<OsString> {
+    gix_path::env::var(name).filter(|value| name != "XDG_CONFIG_HOME" || !value.is_empty())
+}
+
 /// Returns the directory above the `bin` with the first `git` on the `PATH`.
 pub(super) fn find_git_prefix() -> Option<PathBuf> {
     let path = env::split_paths(&env::var_os("PATH")?)
@@ -113,7 +119,7 @@ pub(super) fn find_git_prefix() -> Option<PathBuf> {
 
 /// Returns the entries in the order in which git reads them, with those of every included file.
 pub(super) fn list_entries(tree_root: &Path) -> io::Result<Vec<Entry>> {
-    let locate = |source: Source| source.storage_location(&mut gix_path::env::var);
+    let locate = |source: Source| source.storage_location(&mut read_location_variable);
     let mut files = Vec::new();
     if let Some(path) = locate(Source::System) {
         // By default, a git outside `/usr` reads its own `etc`. A wrapper or a build option changes that.

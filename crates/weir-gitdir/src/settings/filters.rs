@@ -43,7 +43,8 @@ impl GitConfig {
         }
         if !filters.names.is_empty() {
             filters.ignores_case = self.ignores_case()?;
-            if let Some(path) = self.find_global_file("core.attributesfile", "attributes")? {
+            let entry = self.find_entry("core.attributesfile")?;
+            if let Some(path) = self.locate_global_file(entry, "attributes") {
                 let text = read_optional_file(&path)?.unwrap_or_default();
                 filters.global_attributes = text.to_str_lossy().into_owned();
             }

@@ -13,6 +13,8 @@ use super::layout::{add_path, find_common_directory};
 /// The hooks that can stop `git commit`, in its order.
 pub const COMMIT_HOOK_NAMES: [&str; 3] = ["pre-commit", "prepare-commit-msg", "commit-msg"];
 
+const HOOKS_PATH_KEY: &str = "core.hookspath";
+
 /// One way in which git runs a hook.
 pub enum Hook {
     /// An executable file.
@@ -28,13 +30,20 @@ impl GitConfig {
         if !is_executable(&common_directory.join("objects"))? {
             return Ok(Vec::new());
         }
-        let directory = self.find_path("core.hookspath")?;
-        let directory = directory.unwrap_or_else(|| common_directory.join("hooks"));
-        let path = locate_hook(&self.tree_root, &directory, name);
         let is_configured = self.has_configured_hook(name)?;
         let mut hooks = Vec::from_iter(is_configured.then_some(Hook::Configured));
-        if (!is_configured || path != directory.join(name)) && is_executable(&path)? {
-            hooks.push(Hook::File(path));
+        let entries = self.list_possible_entries(HOOKS_PATH_KEY)?;
+        for entry in &entries {
+            let directory = entry.and_then(|entry| self.locate_path(entry));
+            let directory = directory.unwrap_or_else(|| common_directory.join("hooks"));
+            let path = locate_hook(&self.tree_root, &directory, name);
+            if (!is_configured || path != directory.join(name)) && is_executable(&path)? {
+                hooks.push(Hook::File(path));
+            }
+        }
+        // git's choice of a directory does not matter if none has the hook.
+        if entries.len() > 1 && !hooks.is_empty() {
+            return Err(self.create_unknown_error(HOOKS_PATH_KEY));
         }
         Ok(hooks)
     }

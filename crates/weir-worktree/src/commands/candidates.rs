@@ -10,7 +10,7 @@ use weir_format::validate_path;
 use weir_gitdir::settings::{has_stash, has_submodule_path};
 
 use super::git_checks::{list_forced_files, remove_hidden_files};
-use super::hidden_rules::apply_masked_rules;
+use super::hidden_rules::{apply_conditional_rules, apply_masked_rules};
 use crate::disk::list_subtree;
 use crate::git::{find_git_directory, read_submodule_declarations};
 use crate::open_tree::OpenTree;
@@ -52,6 +52,7 @@ pub(crate) fn find_candidates(
     let (scanner, _) = tree.create_scanner();
 
     apply_masked_rules(scanner, context.history, &mut candidates)?;
+    apply_conditional_rules(scanner, &mut candidates, allowed)?;
     remove_submodule_files(scanner, &mut candidates, allowed)?;
     let mut masked_paths = list_masked_paths(scanner, &candidates)?;
     masked_paths.retain(|path| !allowed.contains(path));

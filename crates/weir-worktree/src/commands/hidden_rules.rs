@@ -1,4 +1,4 @@
-//! Ignore files that a mask or a permission hides from a scan, which then reports ignored files as new.
+//! Ignore files that a mask, a permission or a condition hides from a scan, which then reports ignored files as new.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
@@ -8,7 +8,7 @@ use weir_format::Kind;
 use weir_format::path::{IGNORE_FILE_NAMES, iterate_ancestors, to_prefix};
 use weir_history::History;
 
-use crate::git::{has_inaccessible_excludes, query_config, read_global_excludes};
+use crate::git::has_inaccessible_excludes;
 use crate::git_presence::{had_git_directory, had_own_git_directory, has_git_mask};
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scanner, Scope, is_mask};
@@ -44,6 +44,41 @@ pub(super) fn apply_masked_rules(
     Ok(())
 }
 
+/// Removes the untracked `candidates` outside `allowed` that are ignored whichever global excludes git chooses.
+pub(super) fn apply_conditional_rules(
+    scanner: Scanner<'_>,
+    candidates: &mut Vec<Candidate>,
+    allowed: &Scope,
+) -> Result<()> {
+    let new_files = (candidates.iter())
+        .filter(|file| scanner.index.get(&file.path).is_none() && !allowed.contains(&file.path));
+    let counts = count_ignoring_variants(scanner, new_files)?;
+    let variant_count = scanner.global_excludes.variants.len();
+    candidates.retain(|file| counts.get(&file.path) != Some(&variant_count));
+    Ok(())
+}
+
+/// Returns the paths of the `files` that a variant of the global excludes ignores, each with the number that do.
+fn count_ignoring_variants<'a>(
+    scanner: Scanner<'_>,
+    files: impl Iterator<Item = &'a Candidate> + Clone,
+) -> Result<HashMap<Vec<u8>, usize>> {
+    let mut counts = HashMap::new();
+    for global_excludes in &scanner.global_excludes.variants {
+        let mut matcher = Scanner {
+            global_excludes,
+            ..scanner
+        }
+        .create_matcher();
+        for file in files.clone() {
+            if matcher.is_ignored(&file.path, false)? {
+                *counts.entry(file.path.clone()).or_default() += 1;
+            }
+        }
+    }
+    Ok(counts)
+}
+
 /// Fails if rules that this process cannot read may ignore one of the untracked `candidates` outside `allowed`, or may
 /// hide a deleted one.
 pub(super) fn check_rules_are_known(
@@ -64,13 +99,15 @@ pub(super) fn check_rules_are_known(
     let root = &scanner.disk.root_path;
     let mut paths =
         find_hidden_rules(scanner, context.history, files.iter().copied())?.unknown_paths;
-    if files
-        .iter()
-        .any(|file| scanner.index.get(&file.path).is_none())
-        && match context.caller {
-            Some(caller) if caller.global_excludes.is_some() => caller.has_unreadable_excludes,
-            _ => query_config(root, read_global_excludes)?.is_none(),
-        }
+    let is_unreadable = match context.caller {
+        Some(caller) if caller.global_excludes.is_some() => caller.has_unreadable_excludes,
+        _ => scanner.global_excludes.is_unreadable,
+    };
+    let new_files = (files.iter().copied()).filter(|file| scanner.index.get(&file.path).is_none());
+    if is_unreadable && new_files.clone().next().is_some()
+        || count_ignoring_variants(scanner, new_files)?
+            .values()
+            .any(|&count| count < scanner.global_excludes.variants.len())
     {
         paths.push(b"core.excludesFile".to_vec());
     }

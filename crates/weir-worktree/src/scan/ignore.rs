@@ -154,6 +154,33 @@ pub(crate) struct GlobalExcludes {
     pub text: String,
     /// `core.ignoreCase`, which applies to all rules.
     pub ignores_case: bool,
+    /// Whether `text` stands for a file that this process cannot find or read.
+    pub is_unreadable: bool,
+    /// What git may choose, if that depends on a condition. The other fields then ignore no more than any of them.
+    pub variants: Vec<GlobalExcludes>,
+}
+
+impl GlobalExcludes {
+    /// `texts` has each text that git may choose. A parameter is `None` if it is unknown.
+    pub(crate) fn new(texts: Option<Vec<String>>, ignores_case: Option<bool>) -> Self {
+        let is_unreadable = texts.is_none();
+        let mut texts = texts.unwrap_or_default();
+        texts.dedup();
+        let mut variants = Vec::new();
+        if texts.len() > 1 || ignores_case.is_none() {
+            for text in &texts {
+                for case in ignores_case.map_or(vec![false, true], |case| vec![case]) {
+                    variants.push(Self::new(Some(vec![text.clone()]), Some(case)));
+                }
+            }
+        }
+        Self {
+            text: <[String; 1]>::try_from(texts).map_or(String::new(), |[text]| text),
+            ignores_case: ignores_case == Some(true),
+            is_unreadable,
+            variants,
+        }
+    }
 }
 
 /// Which rules a matcher applies.

@@ -4,9 +4,10 @@ use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use rustix::fs::Access;
+use rustix::io::Errno;
 use weir_gitdir::settings::Hook;
 use weir_lib::{ApiError, ApiResult, ErrorCode, PathContext};
 
@@ -104,19 +105,7 @@ impl<'a> HookRunner<'a> {
         input: &[u8],
         max_status: i32,
     ) -> ApiResult<()> {
-        command
-            .current_dir(self.tree_root)
-            .env_remove("GIT_DIR")
-            .env_remove("GIT_WORK_TREE")
-            .env("GIT_INDEX_FILE", &self.index_path)
-            .envs(
-                self.object_directory
-                    .iter()
-                    .map(|path| ("GIT_OBJECT_DIRECTORY", path)),
-            )
-            .env("GIT_EDITOR", ":")
-            .stdin(Stdio::piped());
-        let result = command.spawn().and_then(|mut child| {
+        let result = self.spawn_program(command).and_then(|mut child| {
             let written = child.stdin.take().expect("stdin is piped").write_all(input);
             let status = child.wait()?;
             if status.success() {
@@ -131,5 +120,28 @@ impl<'a> HookRunner<'a> {
             Err(error) => format!("cannot run {description}: {error}"),
         };
         Err(ApiError::new(ErrorCode::HookFailed, message).with_hint(SKIP_HINT))
+    }
+
+    /// As git does, it passes a script without a `#!` line to the shell.
+    fn spawn_program(&self, command: &mut Command) -> io::Result<Child> {
+        let spawn = |command: &mut Command| {
+            command
+                .current_dir(self.tree_root)
+                .env_remove("GIT_DIR")
+                .env_remove("GIT_WORK_TREE")
+                .env("GIT_INDEX_FILE", &self.index_path)
+                .envs((self.object_directory.iter()).map(|path| ("GIT_OBJECT_DIRECTORY", path)))
+                .env("GIT_EDITOR", ":")
+                .stdin(Stdio::piped())
+                .spawn()
+        };
+        match spawn(command) {
+            Err(error) if error.raw_os_error() == Some(Errno::NOEXEC.raw_os_error()) => {
+                let mut shell = Command::new("/bin/sh");
+                shell.arg(command.get_program()).args(command.get_args());
+                spawn(shell.stdout(io::stderr()))
+            }
+            result => result,
+        }
     }
 }

@@ -291,3 +291,79 @@ fn settings_of_an_enclosing_git_command_apply_without_a_daemon() {
     command.run().expect_success();
     assert!(!is_committed(&agent, "local.env") && !is_committed(&agent, "library.txt"));
 }
+
+#[test]
+fn socket_commit_under_a_condition_fails_only_for_a_file_that_the_condition_decides() {
+    let (_cluster, agent) = start_project();
+    agent.write_file("../common", "*.swp\n*.pem\n");
+    agent.run_git("config core.excludesFile ../common");
+    include_excludes(&agent, "gitdir:/nonexistent/");
+    agent.write_file("../excludes", "*.swp\n*.env\n");
+    agent.write_file("new.txt", "");
+    agent.write_file("new.swp", "");
+    // Only the conditional file ignores the first, and only the other file the second.
+    for path in ["local.env", "local.pem"] {
+        agent.write_file(path, "private");
+        let reply = commit_through_socket(&agent, json!({}));
+        assert_eq!(reply["error"]["code"], "invalid_state", "{reply}");
+        fs::remove_file(agent.directory.join(path)).unwrap();
+    }
+    assert!(commit_through_socket(&agent, json!({}))["result"].is_object());
+    assert!(is_committed(&agent, "new.txt") && !is_committed(&agent, "new.swp"));
+
+    agent.write_file("../included", "[core]\nignoreCase = true\n");
+    agent.write_file("second.txt", "");
+    assert!(commit_through_socket(&agent, json!({}))["result"].is_object());
+    agent.write_file("KEY.PEM", "private");
+    let reply = commit_through_socket(&agent, json!({}));
+    assert_eq!(reply["error"]["code"], "invalid_state", "{reply}");
+}
+
+#[test]
+fn socket_commit_under_a_condition_fails_only_if_a_possible_directory_has_a_hook() {
+    let (_cluster, agent) = start_project();
+    agent.write_file("../included", "[core]\nhooksPath = ../hooks\n");
+    agent.run_git("config includeIf.gitdir:/nonexistent/.path ../../included");
+    write_hook(&agent, "../hooks/pre-push", "exit 1");
+    agent.write_file("library.txt", "edited");
+    for path in ["../hooks/commit-msg", ".git/hooks/pre-commit"] {
+        write_hook(&agent, path, "exit 1");
+        let reply = commit_through_socket(&agent, json!({}));
+        assert_eq!(reply["error"]["code"], "hook_failed", "{reply}");
+        fs::remove_file(agent.directory.join(path)).unwrap();
+    }
+    assert!(commit_through_socket(&agent, json!({}))["result"].is_object());
+}
+
+#[test]
+fn empty_values_select_the_global_files_that_git_selects() {
+    let (cluster, agent) = start_project();
+    agent.write_file("../home/.config/git/ignore", "*.env\n");
+    let commit_files = |name: &str| {
+        agent.write_file(name, "");
+        agent.write_file("local.env", "private");
+        let mut command = agent.build_command(&["commit", "-m", "Add"]);
+        command
+            .env("HOME", cluster.get_root().join("home"))
+            .env("XDG_CONFIG_HOME", "")
+            .env_remove("GIT_CONFIG_GLOBAL");
+        command.run().expect_success();
+        is_committed(&agent, "local.env")
+    };
+    assert!(!commit_files("first"));
+    agent.write_file("../home/.config/git/config", "[core]\nexcludesFile =\n");
+    assert!(commit_files("second"));
+}
+
+#[test]
+fn hook_without_an_interpreter_line_runs_in_the_shell() {
+    let (_cluster, agent) = start_project();
+    write_hook(&agent, ".git/hooks/commit-msg", "");
+    let script = "echo checking; grep -q Ticket \"$1\"\n";
+    fs::write(agent.directory.join(".git/hooks/commit-msg"), script).unwrap();
+    agent.write_file("library.txt", "edited");
+    agent
+        .try_json(&["commit", "-m", "Edit"])
+        .expect_error(1, "hook_failed");
+    agent.run_json(&["commit", "-m", "Ticket"]);
+}
