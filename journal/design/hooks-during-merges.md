@@ -19,6 +19,11 @@ A stash can then reset only the resolution. The markers return, and they stop th
 The prototype repeated the merge with `git merge-tree`, whose result can differ from weir's, and which knows no revert. git's index does not serve either: it lacks the markers, and `git reset PATH` puts our side in it.
 So the operation `merged_files` returns weir's own result, with content only for the files that have been edited since. `git merge-tree` remains for a merge that git made.
 
+## A conflict that a hook leaves
+
+"The markers stop the commit" held only for the files in which the merge had a conflict. If a hook's `git stash pop` conflicted in another file, the conflict was in the hooks' own index, which weir discards, and the markers were committed.
+0.5.0 did that outside a merge, and its inference happened to refuse it inside one. `git commit` cannot write a tree from such an index, so weir fails too, in a merge or not. That is one more git process in a commit with a hook.
+
 ## Crashes
 
 The first plan had a recovery file and a lock. Neither is needed. The temporary commit has the merge's parents, so it is the state after `git commit` of the merge, which weir already takes as still pending.

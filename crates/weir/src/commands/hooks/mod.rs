@@ -97,9 +97,9 @@ fn run_hooks(
         let is_merging = preview.merge_message.is_some();
         apply_index_changes([&original, runner], is_merging, request, client)?;
     }
-    if prepare_message.is_empty() && check_message.is_empty() {
-        return Ok(());
+    if !prepare_message.is_empty() || !check_message.is_empty() {
+        let hooks = [&prepare_message[..], check_message];
+        run_message_hooks(hooks, runner, preview.merge_message, request)?;
     }
-    let hooks = [&prepare_message[..], check_message];
-    run_message_hooks(hooks, runner, preview.merge_message, request)
+    runner.require_no_conflicts()
 }

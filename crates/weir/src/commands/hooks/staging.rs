@@ -116,6 +116,20 @@ impl HookRunner<'_> {
         Ok(())
     }
 
+    /// Fails, as `git commit` does, if a hook has left a conflict in the index. The file then has markers.
+    pub(super) fn require_no_conflicts(&self) -> ApiResult<()> {
+        let paths = self.list_changed_paths(&["--cached", "--diff-filter=U"])?;
+        let Some(path) = paths.first() else {
+            return Ok(());
+        };
+        let message = format!(
+            "a hook has left a conflict in {}, so nothing was committed",
+            escape_path(path)
+        );
+        Err(ApiError::new(ErrorCode::HookFailed, message)
+            .with_hint("remove the markers, and commit again; `git stash list` shows what the hook has stashed"))
+    }
+
     fn update_index(&self, option: &str, input: &[u8]) -> ApiResult<()> {
         let arguments = [
             "update-index",

@@ -179,6 +179,36 @@ fn hook_that_replaces_the_resolution_keeps_the_other_side_of_a_merge() {
 }
 
 #[test]
+fn commit_fails_if_a_hook_leaves_a_conflict() {
+    for (name, path, is_merging) in [
+        ("pre-commit", "library.txt", true),
+        ("pre-commit", "source/main.txt", true),
+        ("pre-commit", "source/main.txt", false),
+        ("commit-msg", "source/main.txt", false),
+    ] {
+        let (_cluster, agent) = match is_merging {
+            true => resolve_merge_of_main(),
+            false => start_project(),
+        };
+        agent.write_file("source/main.txt", "edited\n");
+        let script =
+            format!("git stash -q; echo formatted >{path}; git add -u; git stash pop -q; true");
+        write_hook(&agent, &format!(".git/hooks/{name}"), &script);
+        let outcome = agent.try_json(&["commit", "-m", "Edit"]);
+        outcome.expect_error(1, "hook_failed");
+        assert!(
+            outcome
+                .get_text()
+                .contains(&format!("a conflict in {path}"))
+        );
+        agent.write_file(path, "resolved\n");
+        agent.run_json(&["commit", "-m", "Edit", "--no-verify"]);
+        let parent_count = agent.run_git("log -1 --format=%P").split(' ').count();
+        assert_eq!(parent_count, 1 + usize::from(is_merging));
+    }
+}
+
+#[test]
 fn landing_stays_pending_if_weir_is_killed_in_a_hook() {
     let script = "git stash -q -- other.txt; kill -KILL $PPID";
     let (_cluster, bob) = resolve_conflict_with_hook("pre-commit", script);

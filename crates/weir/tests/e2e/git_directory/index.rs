@@ -494,12 +494,16 @@ fn edit_after_a_hard_reset_needs_allow_only_if_it_replaces_the_newer_lines() {
         let (_cluster, alice) = start_diverged_task("task.txt");
         alice.run_git("reset --hard newest");
         alice.write_file("library.txt", alice.read_file("library.txt") + "appended\n");
+        let stash_and_pop = || {
+            if is_stashed {
+                alice.run_git("stash");
+                alice.run_git("stash pop");
+            }
+        };
+        stash_and_pop();
         alice.run_json(&["commit", "--dry-run"]);
         alice.write_file("library.txt", "changed again\n");
-        if is_stashed {
-            alice.run_git("stash");
-            alice.run_git("stash pop");
-        }
+        stash_and_pop();
         expect_refusal(&alice, &["commit", "-m", "Edit"], "library.txt");
         alice.run_json(&["commit", "-m", "Edit", "--allow", "library.txt"]);
     }

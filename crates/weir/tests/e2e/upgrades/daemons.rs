@@ -1,6 +1,7 @@
 //! Command lines, daemons, mount servers and git servers of two releases on one leaf.
 
 use std::io::{BufRead, BufReader, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
 use serde_json::json;
@@ -275,4 +276,24 @@ fn an_older_git_server_works_with_the_new_daemon_and_its_successor_continues_its
     for name in ["base", "before", "during", "after"] {
         assert_eq!(reader.read_file(name), name);
     }
+}
+
+#[test]
+fn previous_command_line_runs_its_hook_and_commits_through_the_current_daemon() {
+    let Some(previous) = PreviousRelease::find() else {
+        return;
+    };
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("alice", &[]);
+    let hook_path = ".git/hooks/pre-commit";
+    agent.write_file(hook_path, "#!/bin/sh\n! grep -q PASSWORD settings.txt\n");
+    let permissions = PermissionsExt::from_mode(0o755);
+    std::fs::set_permissions(agent.directory.join(hook_path), permissions).unwrap();
+    agent.write_file("settings.txt", "PASSWORD=sample");
+    let command = agent.build_command(&["--json", "commit", "-m", "Edit"]);
+    let outcome = previous.convert_command(&command).run();
+    outcome.expect_error(1, "hook_failed");
+    agent.write_file("settings.txt", "");
+    previous.run_json(&agent, &["commit", "-m", "Edit"]);
+    assert_eq!(get_daemon_version(&agent), CURRENT_VERSION);
 }
