@@ -22,6 +22,7 @@ use crate::error::{IoContext, NodeError};
 use crate::feed_socket::{bind_feed_socket, serve_feed};
 use crate::files::create_private_directory;
 use crate::storage::{open_read_only_store, open_store};
+use crate::store_replacement::{finish_store_replacement, locate_leaf_store};
 use crate::tls::{WIRE_PROTOCOL, build_client_config};
 
 /// The name of a leaf's directory inside its first working tree.
@@ -115,10 +116,11 @@ impl LeafHandle {
         if let Some(token) = token_override {
             token.trim().clone_into(&mut config.token);
         }
-        let (store_directory, options) = (
-            directory.join(LEAF_STORE_DIRECTORY),
-            StoreOptions::for_leaf(),
-        );
+        if !is_read_only {
+            finish_store_replacement(directory)
+                .with_operation(|| format!("replace the store of {}", directory.display()))?;
+        }
+        let (store_directory, options) = (locate_leaf_store(directory), StoreOptions::for_leaf());
         let (writer, _) = if is_read_only {
             open_read_only_store(&store_directory, &config.repository, options)?
         } else {

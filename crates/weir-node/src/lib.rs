@@ -22,6 +22,7 @@ mod leaf;
 mod metrics;
 pub mod provision;
 mod storage;
+mod store_replacement;
 mod tcp;
 pub mod tls;
 mod unix_socket;
@@ -42,3 +43,4 @@ pub use hub::{
 };
 pub use leaf::{Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
 pub use storage::lock_directory;
+pub use store_replacement::{locate_leaf_store, replace_leaf_store};

@@ -1,7 +1,7 @@
 //! `reclone`. It is no [`super::Operation`], since its last step needs the leaf to itself.
 //!
-//! The new store is downloaded as a leaf of its own, while the old one stays in use. One atomic
-//! exchange of their directories then replaces it, so a crash leaves one or the other, whole.
+//! The new store is downloaded as a leaf of its own, while the old one stays in use. It then
+//! replaces the old one atomically, so a crash leaves one or the other, whole.
 
 mod lost_manifests;
 mod own_commits;
@@ -11,11 +11,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Kind, Origin, Record, Reference, parse_records};
 use weir_node::{
     ClientConfig, Connectivity, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, LeafHandle, ScopeConfig,
+    replace_leaf_store,
 };
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_protocol::BranchState;
@@ -105,18 +105,13 @@ impl StagedStore {
         save_learned_hubs(old_leaf)?;
         let leaf_directory = &old_leaf.directory;
         let directory = leaf_directory.join(RETIRED_DIRECTORY);
-        fs::rename(&self.leaf.directory, &directory).with_path(&directory)?;
+        retire_staging_directory(&self.leaf.directory, &directory)?;
         sync_directory(leaf_directory).with_path(leaf_directory)?;
         let [old_path, new_path] =
             [leaf_directory, &directory].map(|parent| parent.join(LEAF_STORE_DIRECTORY));
         let old_bytes = measure_disk_usage(&old_path).with_path(&old_path)?;
         let store_bytes = measure_disk_usage(&new_path).with_path(&new_path)?;
-        renameat_with(CWD, &new_path, CWD, &old_path, RenameFlags::EXCHANGE)
-            .map_err(io::Error::from)
-            .with_path(&old_path)?;
-        for parent in [leaf_directory, &directory] {
-            sync_directory(parent).with_path(parent)?;
-        }
+        replace_leaf_store(leaf_directory, &directory).with_path(&old_path)?;
         let result = RecloneResult {
             freed_bytes: old_bytes.saturating_sub(store_bytes),
             store_bytes,
@@ -139,6 +134,18 @@ impl RetiredStore {
             error.with_context("the store is replaced, but the old one remains")
         })?;
         Ok(self.result)
+    }
+}
+
+/// Renames `staging_directory`. One that an interrupted reclone left in a lower layer of an overlay can only be deleted.
+fn retire_staging_directory(staging_directory: &Path, retired_directory: &Path) -> ApiResult<()> {
+    match fs::rename(staging_directory, retired_directory) {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+            remove_directory(staging_directory)?;
+            let message = "the download of an earlier reclone was in a lower layer of an overlay, and is discarded";
+            Err(ApiError::new(ErrorCode::Unavailable, message).with_hint("run the command again"))
+        }
+        result => result.with_path(retired_directory),
     }
 }
 

@@ -11,7 +11,7 @@ use weir_console::output::{PathContext, format_count};
 use weir_format::Id;
 use weir_lib::location::Location;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
-use weir_node::{LEAF_DIRECTORY, LEAF_STORE_DIRECTORY};
+use weir_node::{LEAF_DIRECTORY, locate_leaf_store};
 use weir_store::disk::FileDisk;
 
 /// The most violations in the error's message. Its `violations` field has all of them.
@@ -95,8 +95,8 @@ fn find_store_directory(
         None => Location::find(&context.environment.working_directory)?.leaf_directory,
     };
     let candidates = [
-        directory.join(LEAF_DIRECTORY).join(LEAF_STORE_DIRECTORY),
-        directory.join(LEAF_STORE_DIRECTORY),
+        locate_leaf_store(&directory.join(LEAF_DIRECTORY)),
+        locate_leaf_store(&directory),
         directory,
     ];
     for candidate in &candidates {

@@ -1,6 +1,7 @@
 //! Replacing a leaf's store, and resuming downloads.
 
 mod lost_landings;
+mod overlays;
 pub mod restored_hubs;
 
 use std::sync::atomic::{AtomicBool, Ordering};

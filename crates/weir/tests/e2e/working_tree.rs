@@ -1,6 +1,6 @@
 //! The working tree's guarantees with real processes. weir-worktree's own tests cover every crash point.
 
-mod environments;
+pub mod environments;
 mod mounts;
 
 use std::fs;

@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::support::{Agent, Cluster, CommandExt, Outcome, collect_field, run_git};
 
 /// Runs a shell script in the tree of `agent`, under the command `wrapper`. `$WEIR` is the executable.
-fn run_script(agent: &Agent, wrapper: &[&str], script: &str) -> Outcome {
+pub fn run_script(agent: &Agent, wrapper: &[&str], script: &str) -> Outcome {
     let mut command = Command::new("env");
     command.args(wrapper).args(["sh", "-ec", script]);
     command
@@ -18,12 +18,12 @@ fn run_script(agent: &Agent, wrapper: &[&str], script: &str) -> Outcome {
         .run()
 }
 
-const MOUNT_NAMESPACE: [&str; 2] = ["unshare", "-rm"];
+pub const MOUNT_NAMESPACE: [&str; 2] = ["unshare", "-rm"];
 /// A user namespace in which the process is not root, and so overrides no permission.
 const NO_CAPABILITIES: [&str; 3] = ["unshare", "--map-user=1000", "--map-group=1000"];
 
 /// Returns a cluster, and a leaf without a daemon whose commit has `files`.
-fn create_leaf(files: &[(&str, &str)]) -> (Cluster, Agent) {
+pub fn create_leaf(files: &[(&str, &str)]) -> (Cluster, Agent) {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("parent/leaf", &["--no-daemon"]);
     for (path, text) in files {
