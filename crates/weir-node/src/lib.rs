@@ -31,7 +31,7 @@ pub use certificates::{CertifiedKey, validate_certificate_name};
 pub use client::{WireClient, WireReceiver, WireSender};
 pub use config::{
     AdminConfig, ClientConfig, HubConfig, ScopeConfig, keep_known_addresses,
-    update_configured_hubs, validate_hubs,
+    remove_configured_token, update_configured_hubs, validate_hubs,
 };
 pub use driver::frame_memory;
 pub use driver::{PendingRequest, StopReason, get_unix_time};

@@ -408,6 +408,7 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
     if leaf.write_access.is_err() {
         return;
     }
+    leaf.restore_token_file();
     if may_write {
         protect_unpushed_commits(leaf);
     }

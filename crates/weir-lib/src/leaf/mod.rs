@@ -10,6 +10,7 @@ mod link_location;
 mod session;
 mod sink;
 mod store_links;
+mod stored_token;
 mod trees;
 mod wait;
 
@@ -32,7 +33,8 @@ pub(crate) use self::git_sync::{
 pub(crate) use self::git_update::{FETCH_TIMEOUT, convert_git_error, find_merge_bases};
 pub use self::session::Session;
 use self::sink::OutboxSink;
-pub(crate) use self::store_links::restore_deleted_leaf;
+pub(crate) use self::store_links::{require_store_links, restore_deleted_leaf};
+pub(crate) use self::stored_token::StoredToken;
 use self::trees::TreeCache;
 pub(crate) use self::wait::WithoutMajority;
 use crate::context::Context;
@@ -59,6 +61,7 @@ pub struct Leaf {
     pub node: LeafHandle,
     /// The error of every operation but a query, if this process may only read the leaf.
     pub(crate) write_access: ApiResult<()>,
+    stored_token: StoredToken,
     is_stopping: AtomicBool,
 }
 
@@ -102,8 +105,15 @@ impl Leaf {
             return Err(ApiError::new(ErrorCode::Forbidden, message)
                 .with_hint("unset WEIR_TOKEN, or run the command as that user"));
         }
-        let token = context.environment.token.as_deref();
+        let stored_token = StoredToken::read(&directory)?;
+        let token = (context.environment.token.as_deref()).or(stored_token.secret.as_deref());
         let write_access = lock.check_is_writable();
+        // A full disk must not keep the leaf from opening.
+        if write_access.is_ok()
+            && let Err(error) = stored_token.move_token()
+        {
+            tracing::warn!(%error, "cannot move the token into .git");
+        }
         let mut node = match write_access {
             Ok(()) => LeafHandle::open(&directory, connectivity, token)?,
             Err(_) => LeafHandle::open_read_only(&directory, token)?,
@@ -139,6 +149,7 @@ impl Leaf {
             queries: LocalQueries::new(node.store().clone(), history, node.shared().clone()),
             catalog: StoreCatalog(node.store().clone()),
             node,
+            stored_token,
             is_stopping: AtomicBool::new(false),
         };
         // An earlier release, or a process that was killed, has made no links.
@@ -187,6 +198,15 @@ impl Leaf {
             .map_or(branch == DEFAULT_BRANCH, BranchRecord::is_protected))
     }
 
+    /// Follows a creation or a deletion of `.git`, which holds the token.
+    pub(crate) fn restore_token_file(&self) {
+        if self.write_access.is_ok()
+            && let Err(error) = self.stored_token.restore_absent_file()
+        {
+            tracing::warn!(%error, "cannot store the token");
+        }
+    }
+
     /// Makes every wait for the network end with a retryable error.
     pub fn interrupt_waits(&self) {
         self.is_stopping.store(true, Ordering::Relaxed);
@@ -205,6 +225,7 @@ impl Leaf {
     /// on this: it spares the next process a recovery and a repeated push.
     pub fn close(&self) {
         self.git_directories.close_all(self);
+        self.restore_token_file();
         self.trees.release_all();
         if let Err(error) = self.wait_until_durable(self.node.begin_request(Request::Flush)) {
             tracing::warn!(%error, "cannot flush the store before closing it");

@@ -1,7 +1,7 @@
 //! Keeps the commits that no hub has acknowledged through `git clean -ffdx`, which deletes everything but `.git`.
 //!
 //! While a leaf has such commits, its [`LinkLocation`] has hard links to the store's log. A command that finds those and no
-//! `.weir` makes a leaf of them. The token is left out, since a `.git` is copied where a `.weir` is not.
+//! `.weir` makes a leaf of them.
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirEntry, File};
@@ -13,6 +13,7 @@ use weir_gitdir::GitDirectory;
 use weir_node::{ClientConfig, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_worktree::WorkingTree;
+use weir_worktree::mount::is_mounted_tree;
 
 use super::Leaf;
 use super::git_update::convert_git_error;
@@ -20,7 +21,7 @@ use super::link_location::{LinkLocation, is_trusted_directory};
 use crate::location::is_trusted_user;
 use crate::operations::DEFAULT_BRANCH;
 use crate::secrets::exclude_from_commits;
-use crate::{ApiResult, PathContext};
+use crate::{ApiError, ApiResult, ErrorCode, PathContext};
 
 /// The links, in a [`LinkLocation`]. A lock on the location guards this and the next directory.
 pub(super) const LINK_DIRECTORY: &str = "leaf";
@@ -51,26 +52,53 @@ fn update_store_links(leaf: &Leaf) -> ApiResult<()> {
         return Ok(());
     };
     let locations = LinkLocation::list(root);
-    let mut result = Ok(());
-    for location in &locations {
-        result = update_location(location, root, leaf);
-        if result.is_ok() && !location.is_in_repository {
-            // A restoration must not find outdated links.
-            for other in locations.iter().filter(|other| other.path != location.path) {
-                if is_trusted_directory(&other.path) {
-                    delete_links(other).with_path(&other.path)?;
-                }
-            }
-            break;
-        }
+    let Some((location, old_locations)) = locations.split_first() else {
+        return Ok(());
+    };
+    update_location(location, leaf)?;
+    // A restoration must not find outdated links.
+    for old in old_locations
+        .iter()
+        .filter(|old| is_trusted_directory(&old.path))
+    {
+        delete_links(old).with_path(&old.path)?;
     }
-    result
+    Ok(())
 }
 
-fn update_location(location: &LinkLocation, root: &Path, leaf: &Leaf) -> ApiResult<()> {
+/// Fails if the leaf is in another's git repository that cannot hold the links, so that only a push protects a commit.
+pub(crate) fn require_store_links(leaf: &Leaf) -> ApiResult<()> {
+    let root = leaf.directory.with_file_name("");
+    let location = LinkLocation::list(&root).into_iter().next();
+    let Some(LinkLocation {
+        path,
+        is_external: true,
+    }) = location
+    else {
+        return Ok(());
+    };
+    if is_mounted_tree(&root)? {
+        return Ok(());
+    }
+    let directory = path.with_file_name("");
+    let probe_path = path.with_extension(format!("{:016x}", rand::random::<u64>()));
+    let result = create_directory(&directory, 0o700)
+        .and_then(|()| fs::hard_link(leaf.directory.join(LEAF_CONFIG_FILE), &probe_path))
+        .and_then(|()| fs::remove_file(&probe_path));
+    result.map_err(|error| {
+        let message = format!(
+            "`git clean -ffdx` would delete an unpushed commit, since {} cannot hold links to the store: {error}",
+            directory.display()
+        );
+        ApiError::new(ErrorCode::InvalidState, message)
+            .with_hint("commit with `--push`, or move the leaf out of that git repository")
+    })
+}
+
+fn update_location(location: &LinkLocation, leaf: &Leaf) -> ApiResult<()> {
     let has_unpushed_writes = || ApiResult::Ok(leaf.node.get_status()?.unacknowledged_count > 0);
     if location.is_external && has_unpushed_writes()? {
-        location.create_external(root).with_path(&location.path)?;
+        create_directory(&location.path, 0o700).with_path(&location.path)?;
     }
     let directory = location.path.join(LINK_DIRECTORY);
     let Some(_lock) = lock_directory(&location.path).with_path(&directory)? else {

@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use weir_format::{Id, Reference};
-use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, NodeError, PendingRequest};
+use weir_node::{Connectivity, LEAF_CONFIG_FILE, NodeError, PendingRequest};
 use weir_protocol::{BranchRecord, BranchRequest, BranchResponse, LandingOutcome, LandingRequest};
 use weir_sync::{NodeState, Request, Response, Scope};
 
-use super::Leaf;
+use super::{Leaf, StoredToken};
 use crate::context::{Context, DEFAULT_TIMEOUT};
 use crate::progress::{Progress, ProgressDeadline};
 use crate::text::escape_text;
@@ -342,17 +342,23 @@ impl Leaf {
     /// A daemon keeps the token that it started with, which the configuration may have replaced since.
     fn describe_refusal(&self, error: ApiError, context: &Context) -> ApiError {
         let config_path = self.directory.join(LEAF_CONFIG_FILE);
-        let is_replaced = |config: ClientConfig| {
-            !config.token.is_empty() && config.token != self.node.get_config().token
-        };
+        let token = self.node.get_config().token;
+        let is_replaced = |stored: StoredToken| stored.secret.is_some_and(|secret| secret != token);
+        if token.is_empty() && error.code == ErrorCode::Unauthenticated {
+            return error.with_hint(format!(
+                "this leaf has no token, as after a deletion of its .git; set WEIR_TOKEN, or add the line `token = \"…\"` \
+                 of client.toml at the top of {}; then run `weir daemon stop`",
+                config_path.display()
+            ));
+        }
         if matches!(
             error.code,
             ErrorCode::Unauthenticated | ErrorCode::Forbidden
         ) && context.environment.token.is_none()
-            && ClientConfig::load(&config_path).is_ok_and(is_replaced)
+            && StoredToken::read(&self.directory).is_ok_and(is_replaced)
         {
             error.with_hint(format!(
-                "the daemon started with another token than that of {}; \
+                "the daemon started with another token than the stored one, or that of {}; \
                  run `weir daemon stop`, then `weir daemon start`",
                 config_path.display()
             ))

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
-use weir_node::{ClientConfig, LEAF_CONFIG_FILE, LeafHandle, ScopeConfig};
+use weir_node::{ClientConfig, LEAF_CONFIG_FILE, ScopeConfig};
 use weir_worktree::mount::{check_mounting_is_permitted, is_mounted_tree};
 use weir_worktree::{StagedCheckout, WorkingTree};
 
@@ -17,7 +17,7 @@ use super::staging::{ExpectedManifest, stage_during_download};
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
 use crate::error::PathContext;
-use crate::leaf::{Leaf, Session, create_git_directory};
+use crate::leaf::{Leaf, Session, StoredToken, create_git_directory};
 use crate::location::Location;
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
 
@@ -148,7 +148,7 @@ fn create_leaf(location: &Location, config: &ClientConfig) -> ApiResult<()> {
             Default::default(),
         )?;
     }
-    Ok(LeafHandle::create(&location.leaf_directory, config)?)
+    StoredToken::create_leaf(&location.leaf_directory, config)
 }
 
 /// Returns `main`, unless the scope names other branches: then the first that is not a pattern.

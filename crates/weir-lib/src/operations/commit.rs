@@ -135,6 +135,9 @@ impl Operation for CommitRequest {
         if let Some(result) = delivery.resume_landing(record, session, context)? {
             return Ok(result);
         }
+        if !self.push && !self.land {
+            crate::leaf::require_store_links(session.leaf)?;
+        }
         let start_time = Instant::now();
         let state = session.get_tree_state(context)?;
         match &self.branch {

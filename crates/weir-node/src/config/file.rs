@@ -66,13 +66,7 @@ pub fn update_configured_hubs(path: &Path, members: &[HubAddress]) -> Result<(),
         hubs: Vec<HubAddress>,
     }
     let configured: Configured = load_toml(path, |_| Ok(()))?;
-    let mut document: DocumentMut =
-        read_text(path)?
-            .parse()
-            .map_err(|error: toml_edit::TomlError| NodeError::InvalidConfig {
-                path: path.to_owned(),
-                reason: error.message().to_owned(),
-            })?;
+    let mut document = read_document(path)?;
     let build_table =
         |hub: HubAddress| Table::from_iter([("name", hub.name), ("address", hub.address)]);
     let hubs = keep_known_addresses(members.to_vec(), &configured.hubs);
@@ -82,6 +76,25 @@ pub fn update_configured_hubs(path: &Path, members: &[HubAddress]) -> Result<(),
     }
     document["hubs"] = Item::ArrayOfTables(hubs.into_iter().map(build_table).collect());
     rewrite_file(path, document.to_string().as_bytes())
+}
+
+/// Removes `token` from the client configuration at `path`, if that has it. The rest of the file stays as it was written.
+pub fn remove_configured_token(path: &Path, token: &str) -> Result<(), NodeError> {
+    let mut document = read_document(path)?;
+    if document.get("token").and_then(Item::as_str).map(str::trim) != Some(token) {
+        return Ok(());
+    }
+    document.remove("token");
+    rewrite_file(path, document.to_string().as_bytes())
+}
+
+fn read_document(path: &Path) -> Result<DocumentMut, NodeError> {
+    read_text(path)?
+        .parse()
+        .map_err(|error: toml_edit::TomlError| NodeError::InvalidConfig {
+            path: path.to_owned(),
+            reason: error.message().to_owned(),
+        })
 }
 
 /// Deserializes text without blank lines and without the whitespace around each line.

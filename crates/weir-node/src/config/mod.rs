@@ -17,7 +17,7 @@ use weir_sync::{HubAddress, Scope, Token};
 
 pub(crate) use address::parse_address;
 pub use address::{keep_known_addresses, validate_hubs};
-pub use file::update_configured_hubs;
+pub use file::{remove_configured_token, update_configured_hubs};
 
 use crate::certificates::{CertifiedKey, parse_hub_name};
 use crate::error::{IoContext, NodeError};

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
-use weir_os::files::{create_directory, sync_directory};
+use weir_os::files::{allow_absence, create_directory, sync_directory};
 
 use super::pacer::Pacer;
 use super::read_policy::prepare_read;
@@ -93,9 +93,10 @@ impl FileDisk {
         Ok(file)
     }
 
-    fn wrap_file(&self, file: File) -> Arc<dyn DiskFile> {
+    fn wrap_file(&self, name: &str, file: File) -> Arc<dyn DiskFile> {
         Arc::new(OpenFile {
             file,
+            path: self.directory.join(name),
             pacer: self.pacer.clone(),
             residency: Residency::default(),
             is_read_randomly: AtomicBool::new(false),
@@ -147,7 +148,7 @@ fn add_path(error: io::Error, path: &Path) -> io::Error {
 
 impl Disk for FileDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(self.wrap_file(self.create_file(name)?))
+        Ok(self.wrap_file(name, self.create_file(name)?))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -156,7 +157,7 @@ impl Disk for FileDisk {
             .get_open_options()
             .open(&path)
             .map_err(|error| add_path(error, &path))?;
-        Ok(self.wrap_file(file))
+        Ok(self.wrap_file(name, file))
     }
 
     fn get_size(&self, name: &str) -> io::Result<u64> {
@@ -209,6 +210,7 @@ impl Disk for FileDisk {
 #[derive(Debug)]
 struct OpenFile {
     file: File,
+    path: PathBuf,
     pacer: Arc<Pacer>,
     residency: Residency,
     is_read_randomly: AtomicBool,
@@ -256,6 +258,15 @@ impl DiskFile for OpenFile {
 
     fn sync_data(&self) -> io::Result<()> {
         self.file.sync_data()
+    }
+
+    fn is_replaced(&self) -> io::Result<bool> {
+        let metadata = self.file.metadata()?;
+        // Without a file at the path, it may have moved with its directory.
+        Ok(match allow_absence(fs::metadata(&self.path))? {
+            Some(named) => (named.dev(), named.ino()) != (metadata.dev(), metadata.ino()),
+            None => metadata.nlink() == 0,
+        })
     }
 
     fn get_size(&self) -> io::Result<u64> {

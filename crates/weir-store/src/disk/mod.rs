@@ -98,6 +98,11 @@ pub trait DiskFile: Debug + Send + Sync {
     /// After an error, the unsynced writes may be lost even if a later call succeeds.
     fn sync_data(&self) -> io::Result<()>;
 
+    /// Returns whether another program has replaced the file under the name by which it was opened, as `sed -i` does.
+    fn is_replaced(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Returns the size in bytes.
     fn get_size(&self) -> io::Result<u64>;
 

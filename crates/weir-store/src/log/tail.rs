@@ -267,6 +267,14 @@ impl FlushJob {
         log_file
             .sync_data()
             .map_err(|error| make_failure("fsync", segment, error))?;
+        // The next start reads the file that has the name.
+        let is_replaced = log_file.is_replaced();
+        if is_replaced.map_err(|error| make_failure("stat", segment, error))? {
+            let error = io::Error::other(
+                "another program has replaced its file; exclude .weir from tools that edit files",
+            );
+            return Err(make_failure("append to", segment, error));
+        }
         frame
             .write_summary(&self.segments)
             .map_err(make_write_error)?;

@@ -47,6 +47,7 @@ mod snapshots;
 mod socket_api;
 mod stale_membership;
 mod stalls;
+mod stored_token;
 mod stores;
 mod submodules;
 mod support;

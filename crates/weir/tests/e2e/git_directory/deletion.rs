@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::process::Command;
 
 use super::{GitUser, land_task, list_changed_paths, read_from_main, start_project};
@@ -14,11 +13,7 @@ fn unpushed_commit_survives_a_clean_that_deletes_nested_repositories() {
     let bob = cluster.clone_agent("bob", &["--no-daemon"]);
     bob.run_json(&["worktree", "add", "../carol"]);
     let carol = Agent::new(cluster.get_root().join("carol"), "carol");
-    let config = bob.read_file(".weir/config.toml");
-    let token = config
-        .lines()
-        .find(|line| line.starts_with("token"))
-        .unwrap();
+    let token = &cluster.read_client_setting("token");
     bob.write_file("library.txt", "unpushed\n");
     let id = get_string(&bob.run_json(&["commit", "-m", "Unpushed"]), "id");
     bob.write_file("source/main.txt", "uncommitted\n");
@@ -35,7 +30,6 @@ fn unpushed_commit_survives_a_clean_that_deletes_nested_repositories() {
         assert_eq!(bob.run_json(&["status"])["id"], *id);
         assert_eq!(list_changed_paths(&bob), ["source/main.txt"]);
     }
-    bob.write_file(".weir/config.toml", config);
     bob.run_json(&["daemon", "stop"]);
     bob.run_json(&["push"]);
     assert_eq!(read_from_main(&alice, "library.txt"), "unpushed\n");
@@ -163,7 +157,7 @@ fn unpushed_commit_survives_a_clean_in_a_repository_that_weir_did_not_make() {
     let (cluster, alice) = start_project();
     let bob = cluster.clone_agent("bob", &["--no-git", "--no-daemon"]);
     bob.run_git("init");
-    let config = bob.read_file(".weir/config.toml");
+    let config = fs::read(cluster.get_client_config()).unwrap();
     bob.write_file("library.txt", "unpushed\n");
     let id = get_string(&bob.run_json(&["commit", "-m", "Unpushed"]), "id");
     bob.write_file("source/main.txt", "uncommitted\n");
@@ -192,88 +186,83 @@ fn opening_a_leaf_links_the_unpushed_commits_of_an_earlier_release() {
 }
 
 #[test]
-fn deleted_leaf_is_not_restored_in_a_directory_that_gets_its_inode() {
+fn deleted_leaf_is_not_restored_in_a_new_directory_of_the_tree_around_it() {
     let (cluster, alice) = start_project();
-    let state_directory = cluster.get_root().join("state");
     let scratch = cluster.clone_agent("alice/scratch", &["--no-git", "--no-daemon"]);
     scratch.write_file("experiment.txt", "");
-    run_with_state_directory(&scratch, &state_directory, &["commit", "-m", "Unpushed"]);
-    let feature = Agent::new(alice.directory.join("feature"), "alice");
-    feature.write_file("new.txt", "");
-
-    // No file system is sure to reuse an inode, so the links are renamed as if it had.
-    let [old_prefix, new_prefix] =
-        [&scratch, &feature].map(|agent| format!("{}-", agent.directory.metadata().unwrap().ino()));
-    let link_directory = state_directory.join("weir/unpushed");
-    let name = fs::read_dir(&link_directory)
-        .unwrap()
-        .map(|entry| entry.unwrap().file_name().into_string().unwrap())
-        .find(|name| name.starts_with(&old_prefix))
-        .unwrap();
-    let new_name = name.replacen(&old_prefix, &new_prefix, 1);
-    fs::rename(link_directory.join(name), link_directory.join(new_name)).unwrap();
+    scratch.run_json(&["commit", "-m", "Unpushed"]);
+    assert!(alice.directory.join(".git/weir-unpushed").exists());
     fs::remove_dir_all(&scratch.directory).unwrap();
-
-    run_with_state_directory(&feature, &state_directory, &["status"]);
-    assert_eq!(list_changed_paths(&feature), ["feature/new.txt"]);
+    scratch.write_file("new.txt", "");
+    assert_eq!(list_changed_paths(&scratch), ["scratch/new.txt"]);
 }
 
 #[test]
-fn links_in_a_state_directory_inside_the_tree_are_not_committed() {
+fn links_move_with_another_repository_and_are_not_committed() {
     let (cluster, _alice) = start_project();
     let bob = cluster.clone_agent("bob", &["--no-git", "--no-daemon"]);
     bob.run_git("init");
     bob.write_file("library.txt", "unpushed\n");
-    let state_directory = bob.directory.join("state");
-    run_with_state_directory(&bob, &state_directory, &["commit", "-m", "Unpushed"]);
-    assert!(state_directory.exists());
+    bob.run_json(&["commit", "-m", "Unpushed"]);
     assert_eq!(list_changed_paths(&bob), [""; 0]);
-    assert_eq!(bob.run_git("status --short state"), "");
+    // A copy has other inodes and birth times, as a directory of an image's layer does after its first write.
+    let copy = Agent::new(cluster.get_root().join("copy"), "bob");
+    let mut command = std::process::Command::new("cp");
+    command
+        .arg("-a")
+        .args([&bob.directory, &copy.directory])
+        .run()
+        .expect_success();
+    copy.run_git("clean -ffdx");
+    assert_eq!(
+        copy.run(&["cat", "HEAD", "library.txt"]).expect_success(),
+        "unpushed\n"
+    );
 }
 
 #[test]
-fn links_of_deleted_trees_do_not_accumulate_and_those_of_a_moved_tree_stay() {
+fn links_that_the_previous_release_made_beside_the_repository_are_restored() {
     let (cluster, _alice) = start_project();
-    let state_directory = cluster.get_root().join("state");
-    let commit_in_new_tree = |name: &str| {
-        let agent = cluster.clone_agent(name, &["--no-git", "--no-daemon"]);
-        agent.run_git("init");
-        agent.write_file("library.txt", name);
-        run_with_state_directory(&agent, &state_directory, &["commit", "-m", name]);
-        agent.directory.clone()
-    };
-    let moved = Agent::new(cluster.get_root().join("moved"), "moved");
-    fs::rename(commit_in_new_tree("original"), &moved.directory).unwrap();
-    for index in 0..8 {
-        fs::remove_dir_all(commit_in_new_tree(&format!("deleted-{index}"))).unwrap();
-    }
-    let list_locations = || {
-        let entries = fs::read_dir(state_directory.join("weir/unpushed")).unwrap();
-        let paths = entries.map(|entry| entry.unwrap().path());
-        Vec::from_iter(paths.filter(|path| path.is_dir()))
-    };
-    assert_eq!(list_locations().len(), 9, "each may be moved and cleaned");
-    let old_time = std::time::SystemTime::now() - std::time::Duration::from_secs(2 * 24 * 3600);
-    for path in list_locations() {
-        fs::File::open(path)
+    let bob = cluster.clone_agent("bob", &["--no-git", "--no-daemon"]);
+    bob.run_git("init");
+    bob.write_file("library.txt", "unpushed\n");
+    bob.run_json(&["commit", "-m", "Unpushed"]);
+    let [root, git] = ["", ".git"].map(|name| bob.directory.join(name).metadata().unwrap());
+    let [root_time, git_time] = [&root, &git].map(|metadata| {
+        let birth_time = metadata.created().unwrap();
+        birth_time
+            .duration_since(std::time::UNIX_EPOCH)
             .unwrap()
-            .set_modified(old_time)
-            .unwrap();
-    }
-    commit_in_new_tree("last");
+            .as_nanos()
+    });
+    let old_name = format!(".weir-unpushed-{}-{root_time}-{git_time}", root.ino());
+    let mut entries = bob.directory.join(".git/weir-unpushed").read_dir().unwrap();
+    fs::rename(
+        entries.next().unwrap().unwrap().path(),
+        cluster.get_root().join(&old_name),
+    )
+    .unwrap();
+    bob.run_git("clean -ffdx");
     assert_eq!(
-        list_locations().len(),
-        6,
-        "two live trees and four deleted ones"
+        bob.run(&["cat", "HEAD", "library.txt"]).expect_success(),
+        "unpushed\n"
     );
-    moved.run_git("clean -ffdx");
-    run_with_state_directory(&moved, &state_directory, &["cat", "HEAD", "library.txt"]);
+    assert!(!cluster.get_root().join(old_name).exists());
 }
 
-fn run_with_state_directory(agent: &Agent, state_directory: &Path, arguments: &[&str]) {
-    let mut command = agent.build_command(arguments);
-    command.env("XDG_STATE_HOME", state_directory);
-    command.run().expect_success();
+#[test]
+fn commit_needs_a_push_if_another_repository_cannot_hold_the_links() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-git", "--no-daemon"]);
+    bob.run_git("init");
+    bob.write_file(".git/weir-unpushed", "");
+    bob.write_file("library.txt", "pushed\n");
+    let error = bob
+        .try_json(&["commit", "-m", "Work"])
+        .expect_error(1, "invalid_state");
+    assert!(get_string(&error, "hint").contains("--push"), "{error}");
+    bob.commit_and_push("Work");
+    assert_eq!(read_from_main(&alice, "library.txt"), "pushed\n");
 }
 
 #[test]

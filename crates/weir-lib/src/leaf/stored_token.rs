@@ -1,0 +1,124 @@
+//! Keeps a leaf's token where archivers, packagers and searches do not look: in a directory called `.git`
+//! (journal/design/token-location.md).
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::{Path, PathBuf};
+
+use weir_node::{
+    ClientConfig, LEAF_CONFIG_FILE, LeafHandle, remove_configured_token, write_private_file,
+};
+use weir_os::files::{allow_absence, create_directory, sync_directory};
+use weir_worktree::mount::is_mounted_tree;
+
+use crate::{ApiResult, PathContext};
+
+/// Relative to the root of the tree that `clone` created.
+const GIT_TOKEN_FILE: &str = ".git/weir/token";
+/// Relative to the leaf's directory. It is for a tree without a `.git` of weir's on disk.
+const FALLBACK_TOKEN_FILE: &str = "secret/.git/token";
+
+/// The token that a leaf has on disk, which `WEIR_TOKEN` overrides.
+pub(crate) struct StoredToken {
+    leaf_directory: PathBuf,
+    pub secret: Option<String>,
+}
+
+impl StoredToken {
+    /// Makes `leaf_directory` a leaf with `config`, whose file does not get the token.
+    pub(crate) fn create_leaf(leaf_directory: &Path, config: &ClientConfig) -> ApiResult<()> {
+        let mut config = config.clone();
+        let token = std::mem::take(&mut config.token);
+        LeafHandle::create(leaf_directory, &config)?;
+        if token.is_empty() {
+            return Ok(());
+        }
+        write_token(
+            &leaf_directory.join(FALLBACK_TOKEN_FILE),
+            &token,
+            leaf_directory,
+        )
+    }
+
+    /// A token in the configuration is the newest, since a user or 0.5.0 has written it.
+    pub(crate) fn read(leaf_directory: &Path) -> ApiResult<Self> {
+        let mut stored = Self {
+            leaf_directory: leaf_directory.to_owned(),
+            secret: Some(ClientConfig::load(&leaf_directory.join(LEAF_CONFIG_FILE))?.token)
+                .filter(|token| !token.is_empty()),
+        };
+        for path in [
+            leaf_directory.join(FALLBACK_TOKEN_FILE),
+            stored.get_git_path(),
+        ] {
+            if stored.secret.is_none() {
+                let text = allow_absence(fs::read_to_string(&path)).with_path(&path)?;
+                stored.secret = text.map(|text| text.trim().to_owned());
+            }
+        }
+        Ok(stored)
+    }
+
+    /// Moves the token to its best location, and out of the configuration. Each old copy outlasts the fsync of the new.
+    pub(crate) fn move_token(&self) -> ApiResult<()> {
+        let Some(secret) = &self.secret else {
+            return Ok(());
+        };
+        let path = self.choose_path()?;
+        if fs::read_to_string(&path).ok().as_deref().map(str::trim) != Some(secret) {
+            write_token(&path, secret, &self.leaf_directory)?;
+        }
+        let fallback_path = self.leaf_directory.join(FALLBACK_TOKEN_FILE);
+        if path != fallback_path && fallback_path.exists() {
+            let directory = fallback_path
+                .ancestors()
+                .nth(2)
+                .expect("the file is two levels deep");
+            fs::remove_dir_all(directory).with_path(directory)?;
+            sync_directory(&self.leaf_directory).with_path(&self.leaf_directory)?;
+        }
+        Ok(remove_configured_token(
+            &self.leaf_directory.join(LEAF_CONFIG_FILE),
+            secret,
+        )?)
+    }
+
+    /// Writes the token again if `.git` was created or deleted since the leaf was opened.
+    pub(crate) fn restore_absent_file(&self) -> ApiResult<()> {
+        if self.secret.is_none() || self.choose_path()?.exists() {
+            return Ok(());
+        }
+        self.move_token()
+    }
+
+    fn get_git_path(&self) -> PathBuf {
+        self.leaf_directory.with_file_name(GIT_TOKEN_FILE)
+    }
+
+    /// A mounted tree's `.git` needs the daemon, which needs the token.
+    fn choose_path(&self) -> ApiResult<PathBuf> {
+        let (root, path) = (self.leaf_directory.with_file_name(""), self.get_git_path());
+        let is_directory = |path: &Path| {
+            path.symlink_metadata()
+                .is_ok_and(|metadata| metadata.is_dir())
+        };
+        if !is_mounted_tree(&root)? && path.ancestors().skip(1).take(2).all(is_directory) {
+            return Ok(path);
+        }
+        Ok(self.leaf_directory.join(FALLBACK_TOKEN_FILE))
+    }
+}
+
+/// Root gives the file to the owner of `leaf_directory`, whose commands could not read it otherwise.
+fn write_token(path: &Path, token: &str, leaf_directory: &Path) -> ApiResult<()> {
+    let directory = path.parent().expect("the file has a directory");
+    create_directory(directory, 0o700).with_path(directory)?;
+    write_private_file(path, format!("{token}\n").as_bytes())?;
+    let metadata = leaf_directory.metadata().with_path(leaf_directory)?;
+    if rustix::process::geteuid().is_root() && metadata.uid() != 0 {
+        for path in path.ancestors().take(3) {
+            chown(path, Some(metadata.uid()), Some(metadata.gid())).with_path(path)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,133 @@
+//! `.weir` under tools that skip only `.git`.
+
+use std::fs;
+use std::process::Command;
+
+use crate::support::{Agent, Cluster, CommandExt, can_mount_trees, get_string};
+
+/// Lists the files that contain the token of `cluster`, outside the directories that `grep_option` excludes.
+fn list_token_files(cluster: &Cluster, agent: &Agent, grep_option: &str) -> String {
+    let token = cluster.read_client_setting("token");
+    Command::new("grep")
+        .args(["-rlF", "--devices=skip", grep_option, &token, ".weir"])
+        .current_dir(&agent.directory)
+        .run()
+        .get_text()
+}
+
+fn push_change(agent: &Agent, content: &str) {
+    agent.write_file("file", content);
+    agent.commit_and_push(content);
+}
+
+#[test]
+fn token_is_only_below_a_git_directory_and_survives_a_move_and_a_copy() {
+    let cluster = Cluster::start(2);
+    for (name, options) in [
+        ("plain", &[][..]),
+        ("direct", &["--no-daemon"]),
+        ("bare", &["--no-git"]),
+    ] {
+        let agent = cluster.clone_agent(name, options);
+        // Some tools skip only the `.git` at the root.
+        let grep_option = if name == "bare" {
+            "--exclude-dir=.git"
+        } else {
+            "--text"
+        };
+        assert_eq!(
+            list_token_files(&cluster, &agent, grep_option),
+            "",
+            "{name}"
+        );
+        push_change(&agent, name);
+        agent.run_json(&["reclone"]);
+        assert_eq!(
+            list_token_files(&cluster, &agent, grep_option),
+            "",
+            "{name}"
+        );
+        agent.run_json(&["daemon", "stop"]);
+        let copy = Agent::new(cluster.get_root().join(format!("{name}-copy")), name);
+        Command::new("cp")
+            .arg("-a")
+            .args([&agent.directory, &copy.directory])
+            .run()
+            .expect_success();
+        fs::remove_dir_all(&agent.directory).unwrap();
+        push_change(&copy, "copied");
+    }
+}
+
+#[test]
+fn mounted_tree_keeps_its_token_across_an_unmount() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--mount"]);
+    assert_eq!(list_token_files(&cluster, &agent, "--exclude-dir=.git"), "");
+    agent.run_json(&["worktree", "unmount"]);
+    agent.run_json(&["daemon", "stop"]);
+    agent.run_json(&["worktree", "mount"]);
+    push_change(&agent, "remounted");
+}
+
+#[test]
+fn token_survives_a_deletion_of_git_or_the_error_says_how_to_supply_it() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let delete_git_directory = || fs::remove_dir_all(agent.directory.join(".git")).unwrap();
+    delete_git_directory();
+    agent.run_json(&["git", "init"]);
+    agent.kill_daemon();
+    push_change(&agent, "first");
+
+    agent.run_json(&["daemon", "stop"]);
+    delete_git_directory();
+    let error = agent.try_json(&["push"]).expect_error(1, "unauthenticated");
+    assert!(
+        get_string(&error, "hint").contains("set WEIR_TOKEN"),
+        "{error}"
+    );
+    // 0.5.0 wrote the same line.
+    let line = format!("token = \"{}\"\n", cluster.read_client_setting("token"));
+    agent.write_file(
+        ".weir/config.toml",
+        line + &agent.read_file(".weir/config.toml"),
+    );
+    agent.run_json(&["daemon", "stop"]);
+    agent.run_json(&["git", "init"]);
+    assert_eq!(list_token_files(&cluster, &agent, "--text"), "");
+    push_change(&agent, "second");
+}
+
+#[test]
+fn commit_is_not_reported_durable_in_a_log_file_that_was_replaced() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    push_change(&agent, "first");
+    cluster.stop();
+    agent.write_file("file", "second");
+    agent.run_json(&["commit", "-m", "Second"]);
+    for entry in agent.directory.join(".weir/store").read_dir().unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "log") {
+            let copy_path = cluster.get_root().join("copy");
+            fs::copy(&path, &copy_path).unwrap();
+            fs::rename(copy_path, path).unwrap();
+        }
+    }
+    agent.write_file("file", "third");
+    let outcome = agent.run(&["commit", "-m", "Third"]);
+    assert!(
+        outcome.stderr.contains("has replaced its file"),
+        "{}",
+        outcome.stderr
+    );
+    agent.run_json(&["daemon", "stop"]);
+    cluster.restart();
+    agent.commit_and_push("Third");
+    let reader = cluster.clone_agent("reader", &[]);
+    assert_eq!(reader.read_file("file"), "third");
+}

@@ -1,0 +1,31 @@
+# Where a leaf keeps its token, and a log file that another program replaced
+
+## Problem
+
+Tools skip `.git` by name, and not `.weir`. hatchling's source distribution, `tar --exclude-vcs` and `zip -x '.git/*'` all included `.weir/config.toml`, with the write token.
+For the same reason `grep -rl --exclude-dir=.git | xargs sed -i` replaced the store's log file. The daemon went on appending to the old inode, and reported later commits as durable.
+
+## Options for the token
+
+None was timed.
+
+| Option | |
+|---|---|
+| The user's state directory | It survives `rm -rf .git`. But a tree that is mounted into a sandbox, or copied into an image, loses it, and a deleted tree leaves its token behind |
+| That and `.git` | The same leftovers |
+| Only a directory called `.git` inside `.weir` | It always travels with the tree, but `zip -x '.git/*'` and a container's ignore file skip only the one at the root |
+| The root's `.git/weir/token`, and the inner directory where there is none on disk (chosen) | It travels with the tree, as credentials in `.git/config` do |
+
+A mounted tree uses the inner directory, since its `.git` needs the daemon, which needs the token; the mount does not list `.weir`. The first try named it `.weir/.git`, which is already the link that makes git skip `.weir`.
+
+A token in `config.toml` wins, and is moved when the leaf opens: the new copy is fsynced first. That one rule migrates 0.5.0's leaves, replaces a token, and repairs a deleted `.git`.
+A daemon holds the token in memory, and writes it again after the next command, which costs a few `stat` calls. Without a daemon, `rm -rf .git` loses it, and the error says how to supply it.
+
+**Left:** in a `--no-git` tree, a tool that skips only the root's `.git` still finds it. Archives still include the store.
+
+## The replaced log
+
+After each fsync of a frame, the store compares the open file with the one at its path. If they differ the flush fails, as after a failed fsync. The link count alone cannot tell, since a leaf with unpushed
+commits has [hard links](links-in-git.md) to its log. It costs two `stat` calls for each flush.
+
+**Tests.** `stored_token.rs` in the end-to-end tests.
