@@ -21,4 +21,18 @@ command's own rules for repeats apply.
 
 The JSON of `commit` and of `land` both have `id`. `--land` keeps the commit's, as `--push` does, and has the landing in `landing_id`, so a program can change one option and read the same fields.
 
-The target is `main`, as for `land`, also on another protected branch. The exception is the resolution of a conflicted `land --into`, whose hint could otherwise land a release fix on `main`.
+That first covered every clean tree in the target, whether or not the commit had landed. After a failed check, a fix on `task` and `weir checkout main`, `weir merge task --land` requested the old
+merge again at every run. Deleting the record at a refusal, as `land` does, would make a repeat of `revert HEAD --land` revert the revert. So a command with revisions is resumed this way only if its commit is in the target.
+Otherwise it fails once if a revision has changed its meaning, also when the tree is back at the commit where the attempt started.
+
+## The target
+
+It is `main`, as for `land`. The resolution of a conflicted `land --into` keeps that target, and so does its repeat, which finds the tree on the target already.
+
+The first version also chose `main` on another protected branch. There `commit --land` landed all of `release` on `main`, and `revert HEAD --land` left `release` unchanged, both with exit status 0.
+
+| Option on `release` | Result |
+|---|---|
+| Land on `main` | Whoever replaces `--push` with `--land`, as the guide advises on `main`, merges the release branch |
+| Land on `release` | `commit --land` and `commit` followed by `land` would change different branches |
+| **Require `--into`** | Chosen. The check precedes the commit |

@@ -152,6 +152,11 @@ impl Operation for CommitRequest {
                 session.check_replaced_branch(branch)?;
             }
         }
+        if let Err(error) = delivery.check_target(self.branch.as_deref(), session, context)
+            && find_repeated_commit(self, Vec::new(), session, context)?.is_none()
+        {
+            return Err(error);
+        }
         if let Some(merge) = &state.merge {
             load_merge_bases(&merge.parents, session, context)?;
         }
@@ -183,7 +188,11 @@ impl Operation for CommitRequest {
                         return Ok((id, load_outcome(earlier, id, session)?.changed_file_count));
                     }
                     if self.land && error.code == ErrorCode::NothingToCommit {
-                        return Err(error.with_hint("`weir land` lands the checked-out commit"));
+                        let into = self.into.as_ref().map(|branch| format!(" --into {branch}"));
+                        return Err(error.with_hint(format!(
+                            "`weir land{}` lands the checked-out commit",
+                            into.unwrap_or_default()
+                        )));
                     }
                     Err(error)
                 }

@@ -2,6 +2,8 @@
 
 use std::time::Instant;
 
+use weir_format::Id;
+
 use super::branch::{check_branch_name, is_in_protected_branch};
 use super::land::LandRequest;
 use super::outcome::{CommitOutcome, CommitResult};
@@ -24,7 +26,7 @@ impl Delivery<'_> {
     /// Returns the options of the `weir commit` that does the same after conflicts.
     pub(super) fn format_options(self) -> String {
         match self.into {
-            Some(branch) if branch != DEFAULT_BRANCH => format!(" --land --into {branch}"),
+            Some(branch) => format!(" --land --into {branch}"),
             _ if self.land => " --land".to_owned(),
             _ if self.push => " --push".to_owned(),
             _ => String::new(),
@@ -69,6 +71,8 @@ impl Delivery<'_> {
         if current_id == id
             || !status.changes.is_empty()
             || !is_target
+            // If no landing has moved the tree, a command with revisions may be a new one.
+            || !attempt.target_ids.is_empty() && !is_in_protected_branch(id, branch, session, context)?
             || !is_in_protected_branch(current_id, branch, session, context)?
         {
             return Ok(None);
@@ -83,6 +87,56 @@ impl Delivery<'_> {
         land_commit(outcome.describe(session)?, &request, session, context).map(Some)
     }
 
+    /// Fails if `land` has no target, and the commit is for a protected `branch` other than `main`. `push` would land it
+    /// on `branch`, and a `land` command on `main`, together with all of `branch`.
+    pub(super) fn check_target(
+        self,
+        branch: Option<&str>,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<()> {
+        if !self.land || self.into.is_some() {
+            return Ok(());
+        }
+        let state = session.get_tree_state(context)?;
+        let branch = branch.unwrap_or(&state.branch);
+        if branch == DEFAULT_BRANCH
+            || state.landing_branch.is_some()
+            || !session.leaf.is_protected(branch, context)?
+        {
+            return Ok(());
+        }
+        let message = format!("{branch:?} is a protected branch, so `land` requires `into`");
+        Err(build_usage_error(&message).with_hint(format!(
+            "pass `--into {branch}`, or `--into {DEFAULT_BRANCH}` to land all of {branch} there"
+        )))
+    }
+
+    /// Returns the target for the commit `id`, or `None` for `main`.
+    fn select_target(
+        self,
+        id: Id,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<Option<String>> {
+        let state = session.get_tree_state(context)?;
+        if let Some(branch) = self.into.map(str::to_owned).or(state.landing_branch) {
+            return Ok(Some(branch));
+        }
+        let Err(error) = self.check_target(None, session, context) else {
+            return Ok(None);
+        };
+        // The first run has landed this resolution of a conflicted `land`, and has checked out its target.
+        let manifest = session.leaf.queries.history().read_manifest(id)?;
+        if manifest.header().parents.len() > 1
+            && is_in_protected_branch(id, &state.branch, session, context)?
+        {
+            return Ok(Some(state.branch));
+        }
+        let error = error.with_context(format!("{id:.12} is committed"));
+        Err(error.with_detail("id", id))
+    }
+
     /// Pushes or lands the commit of `outcome`, and returns the command's result.
     pub(super) fn finish(
         self,
@@ -94,9 +148,8 @@ impl Delivery<'_> {
             return outcome.finish(self.push, session, context);
         }
         let commit = outcome.finish(false, session, context)?;
-        let into = self.into.map(str::to_owned);
         let request = LandRequest {
-            into: into.or(session.get_tree_state(context)?.landing_branch),
+            into: self.select_target(commit.id, session, context)?,
             ..LandRequest::default()
         };
         land_commit(commit, &request, session, context)

@@ -118,6 +118,7 @@ impl Operation for MergeRequest {
                 already_merged: false,
             });
         }
+        delivery.check_target(None, session, context)?;
         if let Some(outcome) = find_pending_outcome(record, true, session, context)? {
             return self.build_result(outcome, None, &[], Instant::now(), session, context);
         }

@@ -72,6 +72,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
         if let Some(result) = delivery.resume_landing(record, session, context)? {
             return Ok(result);
         }
+        delivery.check_target(None, session, context)?;
 
         // This comes first, so that if `REV` already means an earlier attempt's commit, that attempt's record exists.
         let named_id = wait_for_revision(&self.revision, session, context)?.id;

@@ -42,7 +42,13 @@ pub(crate) fn classify_repeat(
         return Ok(Repeat::New);
     };
     let state = session.get_tree_state(context)?;
+    let has_same_targets = attempt.target_ids.starts_with(command.named_ids);
     let Some(current_id) = state.id.filter(|&id| Some(id) != attempt.start_id) else {
+        // The tree has left the attempt's commit for the one at which it started.
+        if !has_same_targets && attempt.result_id.is_some_and(|id| Some(id) != state.id) {
+            record.remove_attempt()?;
+            return Err(build_ambiguity_error(&attempt, attempt.result_id));
+        }
         return Ok(Repeat::Resume(attempt));
     };
     let history = session.leaf.queries.history();
@@ -57,7 +63,6 @@ pub(crate) fn classify_repeat(
     let result_id = attempt
         .result_id
         .or(is_unrecorded_result.then_some(current_id));
-    let has_same_targets = attempt.target_ids.starts_with(command.named_ids);
     if let Some(id) = result_id {
         let has_committed_since = attempt.has_later_commit
             || header.parents.len() == 1

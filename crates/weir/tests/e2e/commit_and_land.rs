@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::git_directory::{land_task, start_project, start_task};
 use crate::support::socket::SocketClient;
-use crate::support::{Agent, get_string};
+use crate::support::{Agent, Cluster, get_string};
 
 /// Asserts that `result` has a landing, which `agent` has checked out.
 #[track_caller]
@@ -152,4 +152,95 @@ fn refused_landing_is_an_error_that_names_the_commit() {
     let runner = cluster.clone_with_token("runner", &["--check", "test"]);
     runner.run_json(&["check", "set", &id, "test", "passed"]);
     assert_landed(&alice, &alice.run_json(&arguments), "main");
+}
+
+/// Makes `release` a protected branch on which `library.txt` differs from `main`, and checks it out.
+fn start_release(cluster: &Cluster, agent: &Agent) {
+    start_task(agent, "release");
+    agent.write_file("library.txt", "release\n");
+    agent.commit_and_push("Release");
+    let arguments = ["branch", "protect", "release"];
+    cluster.run_admin_command(&arguments).expect_success();
+    agent.run_json(&["pull"]);
+}
+
+#[test]
+fn command_on_another_protected_branch_must_name_its_target() {
+    let (cluster, alice) = start_project();
+    let main_tip = read_tip(&alice);
+    start_task(&alice, "task");
+    alice.write_file("task.txt", "text");
+    alice.commit_and_push("Task");
+    start_release(&cluster, &alice);
+    let release_tip = alice.run_json(&["status"])["id"].take();
+    for arguments in [
+        &["revert", "HEAD", "--land"][..],
+        &["merge", "task", "--land"],
+        &["cherry-pick", "task", "--land"],
+        &["commit", "-m", "Fix", "--land"],
+    ] {
+        if arguments[0] == "commit" {
+            alice.write_file("fix.txt", "text");
+        }
+        let error = alice.try_json(arguments).expect_error(2, "usage");
+        assert!(get_string(&error, "hint").contains("`--into release`"));
+        assert_eq!(alice.run_json(&["status"])["id"], release_tip);
+    }
+    let result = alice.run_json(&["commit", "-m", "Fix", "--land", "--into", "release"]);
+    assert_landed(&alice, &result, "release");
+    assert_eq!(read_tip(&alice), main_tip);
+
+    land_task(&alice, "other", &["library.txt"]);
+    alice.run_json(&["checkout", "release"]);
+    let outcome = alice.try_json(&["merge", "main", "--land", "--into", "main"]);
+    let error = outcome.expect_error(3, "merge_conflict");
+    assert!(get_string(&error, "hint").contains("`weir commit --land --into main`"));
+}
+
+#[test]
+fn repeat_of_a_landed_resolution_keeps_its_target() {
+    for branch in ["fix", "release"] {
+        let (cluster, alice) = start_project();
+        let main_tip = read_tip(&alice);
+        start_release(&cluster, &alice);
+        let bob = cluster.clone_agent("bob", &[]);
+        bob.run_json(&["checkout", "release"]);
+        alice.write_file("library.txt", "other\n");
+        alice.commit_and_push("Other");
+        bob.write_file("library.txt", "fix\n");
+        bob.run_json(&["commit", "-m", "Fix", "--branch", branch]);
+        let outcome = bob.try_json(&["land", "--into", "release"]);
+        outcome.expect_error(3, "merge_conflict");
+        bob.write_file("library.txt", "both\n");
+        let [first, second] = [(); 2].map(|()| bob.run_json(&["commit", "--land"]));
+        assert_eq!(read_tip(&alice), main_tip);
+        assert_landed(&bob, &second, "release");
+        assert_eq!(second["landing_id"], first["landing_id"]);
+    }
+}
+
+#[test]
+fn command_after_a_refused_landing_takes_the_new_head_of_its_revision() {
+    let (cluster, alice) = start_project();
+    let policy = ["branch", "protect", "main", "--require-check", "test"];
+    cluster.run_admin_command(&policy).expect_success();
+    let runner = cluster.clone_with_token("runner", &["--check", "test"]);
+    for command in ["merge", "cherry-pick"] {
+        let bob = cluster.clone_agent(command, &[]);
+        start_task(&alice, command);
+        alice.write_file("first", command);
+        alice.commit_and_push("First");
+        start_task(&bob, &format!("{command}-target"));
+        let arguments = [command, command, "--land"];
+        let error = bob.try_json(&arguments).expect_error(4, "checks_pending");
+        runner.run_json(&["check", "set", &get_string(&error, "id"), "test", "failed"]);
+        alice.write_file("second", command);
+        alice.commit_and_push("Second");
+        bob.run_json(&["pull"]);
+        bob.run_json(&["checkout", "main"]);
+        // A retry and a new command leave the same state.
+        bob.try_json(&arguments).expect_error(1, "invalid_state");
+        bob.try_json(&arguments).expect_error(4, "checks_pending");
+        assert_eq!(bob.read_file("second"), command);
+    }
 }
