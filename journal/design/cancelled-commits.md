@@ -16,11 +16,22 @@ The first two were rejected by working through the sequences below, which are te
 | **Compare each ref with the value that weir wrote, and save the result just before weir rewrites the refs** | Chosen |
 
 A commit that the written value contains and the current one lacks is cancelled. A recorded commit at which git has put the ref is pending. A deleted or renamed ref contains nothing.
-Between updates the answer is computed and not stored, so only the last state counts, however git reached it.
+Between updates the answer is computed afresh, so only the last state counts, however git reached it.
 
 A cancelled commit is also pending while it is checked out on its branch. That is not saved: looking at a dropped commit must not land it later.
 
 The reflog also told whether git had fast-forwarded `main` to a task. No weir command can put a protected branch at a task's commit any more, so that state alone is the evidence.
+
+## When the refs cannot be compared
+
+An update deletes git's loose refs, saves the values that it writes, and then publishes `packed-refs`. After a kill between the last two steps, the old `packed-refs` differed from the saved values, and looked like
+a move by git back to the dropped commit. `push` landed that commit in each of 5 runs of random kills, after 3 to 26 kills. git cannot change a ref while an update is pending, and its moves are saved before the update starts.
+So the update creates a marker file, unsynced, and no comparison is made until the next barrier finds a real `packed-refs` and deletes the marker.
+
+The same window lost the ref of a private branch that weir replaced: its loose ref was deleted, and `refs/weir/replaced/ID` was only in the unpublished file. That ref is written first, as a loose one.
+
+After `git reset`, `weir status` and `rm -rf .git`, `push` landed the commit that `status` had reported as cancelled. 0.5.0 did not. The result of each comparison is therefore kept beside the statuses, and counts only when there are no refs to compare.
+It is written only when it changes, so a command after which git has moved nothing writes nothing.
 
 ## What changed
 

@@ -41,5 +41,6 @@ With `strace` on the daemon over 20 runs of `commit --push`, 0.5.0 and this desi
 
 The code did not shrink. With the comparison of git's refs, which replaced the reflog's parser in the same change, it has about 75 more lines, of which 85 read and delete the separate files.
 
-Heads on unprotected branches are kept in case their branch turns out to be protected. They accumulated until a `push`, which cost nothing as symlinks. The record keeps the newest 64.
-An older one stays a fork, as another tree's commit does.
+Heads on unprotected branches are kept in case their branch turns out to be protected. The first version kept the newest 64. After more tasks during an outage, `push` then exited with 0
+and left an earlier fix on `release` as a fork, where 0.5.0 landed it. The list has no bound. Each commit removes the entries that are no heads any more, so it has about 110 bytes for each of the tree's open tasks.
+With 1,000 of them, the median `commit --push` took 30.8 ms, and 28.0 ms with the bound; with up to 50, 16.0 and 16.4 ms. That is one run of each, side by side, with test builds on a busy machine.

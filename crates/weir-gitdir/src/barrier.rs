@@ -18,6 +18,8 @@ use crate::files::{Files, PRIVATE_DIRECTORY, delete_file, link_or_copy_file};
 /// Exists while an update is pending. A copy of the directory may have it beside files that are no placeholders.
 /// Once the tree has moved, it has the text of the next `HEAD`, with which weir-worktree evaluates `includeIf`.
 const PENDING_MARKER: &str = "weir/pending";
+/// Exists from the start of an update until the next barrier saves a real `packed-refs`.
+const UPDATE_MARKER: &str = "weir/update-started";
 
 /// A file that a barrier replaces. No reader learns what is checked out without opening one of them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -120,6 +122,9 @@ impl Barrier {
         for guarded in GuardedFile::ALL {
             let path = files.join(guarded.get_name());
             if !guarded.is_placeholder(files)? {
+                if guarded == GuardedFile::PackedRefs {
+                    delete_file(&files.join(UPDATE_MARKER))?;
+                }
                 let saved = link_or_copy_file(&path, &guarded.get_saved_path(files));
                 has_saved_file |= allow_absence(saved)?.is_some();
             } else if guarded.is_placeholder_at(&guarded.get_saved_path(files))? {
@@ -171,6 +176,16 @@ impl Barrier {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Records that the refs are about to change. Until [`Self::publish`] they are a mix of git's and weir's.
+    pub(crate) fn start_update(&self) -> io::Result<()> {
+        self.files.replace_without_sync(UPDATE_MARKER, b"")
+    }
+
+    /// Whether an update has started, in any process, since git could last change a ref.
+    pub(crate) fn has_started_update(&self) -> io::Result<bool> {
+        self.files.join(UPDATE_MARKER).try_exists()
     }
 
     pub(crate) fn has_leases(&self) -> bool {

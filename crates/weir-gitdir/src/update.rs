@@ -90,6 +90,7 @@ pub(crate) fn prepare_update(
     let head = choose_head(record, target, &old, &mut history.written, has_moved);
     let mut changes = list_ref_changes(record, &old, &history.written.refs, has_moved);
     refs.preserve_linked_heads(&mut changes)?;
+    write_replaced_refs(files, &mut changes)?;
 
     let (new_index, index, index_time);
     if let Some(metadata) = old_index_metadata {
@@ -303,6 +304,17 @@ fn list_ref_changes(
         }
     }
     changes
+}
+
+/// Takes the refs under [`REPLACED_PREFIX`] out of `changes`, and writes them as loose refs. The branches that they
+/// preserve are deleted before `packed-refs` is written, and the update may be killed in between.
+fn write_replaced_refs(files: &Files, changes: &mut RefChanges) -> Result<()> {
+    for (name, id) in changes.extract_if(.., |name, _| name.starts_with(REPLACED_PREFIX)) {
+        files.create_directory("refs/weir")?;
+        files.create_directory(REPLACED_PREFIX)?;
+        files.replace_file(name, &encode_id_lines(id))?;
+    }
+    Ok(())
 }
 
 /// Ends the git commands that a move of the tree has made void, and records the move.

@@ -7,7 +7,7 @@ use gix_hash::ObjectId;
 use weir_format::Id;
 
 use super::GitDirectory;
-use crate::barrier::GuardedFile;
+use crate::barrier::{Barrier, GuardedFile};
 use crate::graph::CommitGraph;
 use crate::refs::{BRANCH_PREFIX, Refs, is_valid_ref_name};
 use crate::{Error, MAIN_BRANCH, Result};
@@ -76,12 +76,14 @@ impl GitDirectory {
         self.record.refs.contains_key(&name)
     }
 
-    /// Compares the branches that the last update wrote with git's refs.
-    pub fn list_branch_moves(&self) -> Result<Vec<BranchMove>> {
-        let mut moves = Vec::new();
-        if self.record.refs.is_empty() {
-            return Ok(moves);
+    /// Compares the branches that the last update wrote with git's refs. Returns `None` if there is nothing to compare:
+    /// no update has written a ref, or an interrupted one has begun to replace them.
+    pub fn list_branch_moves(&self) -> Result<Option<Vec<BranchMove>>> {
+        let has_started_update = self.barrier.as_ref().map(Barrier::has_started_update);
+        if self.record.refs.is_empty() || has_started_update.transpose()? == Some(true) {
+            return Ok(None);
         }
+        let mut moves = Vec::new();
         let refs = self.open_refs()?;
         for (name, &old_id) in &self.record.refs {
             if let Some(branch) = name.strip_prefix(BRANCH_PREFIX)
@@ -102,7 +104,7 @@ impl GitDirectory {
                 });
             }
         }
-        Ok(moves)
+        Ok(Some(moves))
     }
 
     /// Returns git's current branch and its manifest, if weir wrote that branch and no merge is pending.

@@ -250,12 +250,9 @@ fn record_unlanded(
         if status == Some(CommitStatus::Pending) {
             state.prune_commits(session)?;
         }
+        state.prune_provisional_commits(session)?;
         for &parent_id in &header.parents {
             match state.find_commit(parent_id) {
-                // A child on another branch leaves its parent a head.
-                Some((CommitStatus::Provisional, _)) if !queries.store().is_head(parent_id)? => {
-                    state.remove_commit(parent_id)
-                }
                 Some((CommitStatus::Pending | CommitStatus::Cancelled, parent))
                     if target_branch == Some(&parent.branch) =>
                 {

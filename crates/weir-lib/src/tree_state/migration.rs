@@ -39,6 +39,7 @@ pub(super) fn read_separate_files(directory: &Path) -> ApiResult<SavedTreeState>
     let names = names.unwrap_or_default();
     let mut state = SavedTreeState {
         commits: Vec::new(),
+        git_statuses: Vec::new(),
         imports: read_commits(&directory.join(IMPORT_DIRECTORY))?,
         own_branches: Vec::from_iter(String::from_utf8_lossy(&names).lines().map(str::to_owned)),
         pick: read_json(&pick)?,

@@ -22,6 +22,8 @@ pub(crate) const STATE_DIRECTORY: &str = "state";
 pub(crate) struct SavedTreeState {
     /// The tree's commits that may have to land, oldest first. An id has one entry.
     pub commits: Vec<(CommitStatus, UnlandedCommit)>,
+    /// The statuses in which the last comparison with git's refs differed from `commits`. They count once those refs are gone.
+    pub git_statuses: Vec<(Id, CommitStatus)>,
     /// In the tree that `clone` made, the imported heads that a `push` in any of the leaf's trees lands.
     pub imports: Option<BTreeSet<UnlandedCommit>>,
     /// The latest names that the tree chose for new branches, newest first.

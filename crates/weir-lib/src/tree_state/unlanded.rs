@@ -2,7 +2,7 @@
 //!
 //! `push` lands these and no others: a fork that another agent made must stay a fork.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,6 @@ use crate::leaf::convert_git_error;
 use crate::operations::branch::{find_known_tip, has_name_collision};
 use crate::{ApiResult, Context, HubClient, LandingStatus, Session};
 
-/// How many [`CommitStatus::Provisional`] commits a tree keeps. Each commit rewrites the list.
-const MAX_PROVISIONAL_COUNT: usize = 64;
 /// How many of a landed source's nearest ancestors are searched for commits that landed with it.
 const SEARCHED_ANCESTOR_COUNT: usize = 1024;
 /// How long a scoped leaf waits for hubs, in all, before it lists commits without their answer.
@@ -118,19 +116,27 @@ impl SavedTreeState {
     }
 
     pub(crate) fn insert_commit(&mut self, status: CommitStatus, commit: UnlandedCommit) {
+        self.git_statuses.retain(|&(id, _)| id != commit.id);
         if self.find_commit(commit.id) == Some((status, commit.clone())) {
             return;
         }
         self.remove_commit(commit.id);
         self.commits.push((status, commit));
-        let provisional_commits = self.list_commits(CommitStatus::Provisional);
-        if provisional_commits.len() > MAX_PROVISIONAL_COUNT {
-            self.remove_commit(provisional_commits[0].id);
-        }
     }
 
     pub(crate) fn remove_commit(&mut self, id: Id) {
         self.commits.retain(|(_, commit)| commit.id != id);
+    }
+
+    /// Removes the provisional commits that are no heads any more, so that only the tree's open tasks take space.
+    pub(crate) fn prune_provisional_commits(&mut self, session: &Session) -> ApiResult<()> {
+        let store = session.leaf.queries.store();
+        for UnlandedCommit { id, .. } in self.list_commits(CommitStatus::Provisional) {
+            if !store.is_head(id)? && store.is_visible(id)? {
+                self.remove_commit(id);
+            }
+        }
+        Ok(())
     }
 
     /// Removes `source`, which has landed on `branch`, and its recent ancestors that were meant for that branch.
@@ -186,17 +192,25 @@ impl SavedTreeState {
     }
 
     /// Compares git's ref of each commit's branch with what weir wrote. A commit that git took off is cancelled, and
-    /// one at which git has put the ref is pending.
+    /// one at which git has put the ref is pending. Without refs to compare, the result of the last comparison applies.
     fn apply_git_moves(
         &mut self,
-        directory: &GitDirectory,
+        directory: Option<&GitDirectory>,
         session: &Session,
     ) -> weir_gitdir::Result<()> {
-        if self.commits.is_empty() {
+        let directory = directory.filter(|_| !self.commits.is_empty());
+        let branch_moves = directory.map_or(Ok(None), GitDirectory::list_branch_moves)?;
+        let git_statuses = std::mem::take(&mut self.git_statuses);
+        let Some(branch_moves) = branch_moves else {
+            for (id, status) in git_statuses {
+                if let Some((_, commit)) = self.find_commit(id) {
+                    self.insert_commit(status, commit);
+                }
+            }
             return Ok(());
-        }
+        };
         let history = session.leaf.queries.history();
-        for branch_move in directory.list_branch_moves()? {
+        for branch_move in branch_moves {
             self.commits.retain_mut(|(status, commit)| {
                 let is_dropped = branch_move.dropped_ids.contains(&commit.id);
                 let is_target = branch_move.target_ids.contains(&commit.id);
@@ -222,7 +236,7 @@ impl SavedTreeState {
 pub(crate) fn save_git_moves(directory: &GitDirectory, session: &Session) -> ApiResult<()> {
     let apply_moves = |state: &mut SavedTreeState| {
         // A forced checkout must be able to replace damaged refs.
-        if let Err(error) = state.apply_git_moves(directory, session) {
+        if let Err(error) = state.apply_git_moves(Some(directory), session) {
             tracing::warn!(%error, "cannot read git's branches");
         }
         Ok(())
@@ -234,6 +248,28 @@ pub(crate) fn save_git_moves(directory: &GitDirectory, session: &Session) -> Api
         return Ok(());
     }
     session.update_saved_state(Durability::Synced, apply_moves)
+}
+
+/// Saves the statuses that git's moves have changed from `old_state` to `state`, since `.git` may be deleted before
+/// its next update.
+fn save_git_statuses(old_state: &SavedTreeState, state: &SavedTreeState, session: &Session) {
+    let old_statuses = old_state.commits.iter();
+    let old_statuses: HashMap<_, _> =
+        HashMap::from_iter(old_statuses.map(|(status, commit)| (commit.id, *status)));
+    let statuses = state.commits.iter();
+    let mut statuses = Vec::from_iter(statuses.map(|(status, commit)| (commit.id, *status)));
+    statuses.retain(|(id, status)| old_statuses.get(id) != Some(status));
+    if statuses == old_state.git_statuses || session.leaf.write_access.is_err() {
+        return;
+    }
+    let result = session.update_saved_state(Durability::Synced, |saved| {
+        saved.git_statuses = statuses;
+        Ok(())
+    });
+    // `status` and `push` must work on a full disk.
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot save git's moves");
+    }
 }
 
 /// Lists the commits that an import on the leaf made on protected branches.
@@ -285,12 +321,12 @@ pub(crate) fn list_landing_candidates(
 ) -> ApiResult<Vec<(CommitStatus, UnlandedCommit)>> {
     let load_state = |directory: Option<&GitDirectory>| {
         let old_state = session.load_saved_state()?;
-        let (mut state, mut checked_out) = (old_state.clone(), None);
-        if let Some(directory) = directory {
-            let result = state.apply_git_moves(directory, session);
-            let result = result.and_then(|()| directory.find_checked_out_commit());
-            checked_out = result.map_err(|error| convert_git_error(error, session.tree_root))?;
-        }
+        let mut state = old_state.clone();
+        let checked_out = state
+            .apply_git_moves(directory, session)
+            .and_then(|()| directory.map_or(Ok(None), GitDirectory::find_checked_out_commit))
+            .map_err(|error| convert_git_error(error, session.tree_root))?;
+        save_git_statuses(&old_state, &state, session);
         Ok((old_state, state, checked_out))
     };
     // An update of `.git` changes the refs and the state under this lock.

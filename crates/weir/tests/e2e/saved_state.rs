@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 
 use serde_json::json;
 
-use crate::git_directory::{land_task, start_project};
+use crate::git_directory::{GitUser, land_task, start_project};
 use crate::support::{Agent, collect_field, get_string};
 
 /// Writes the files that 0.5.0 has for the commit `unlanded_id` on `main`, and a conflicted revert on top of it.
@@ -52,4 +52,28 @@ fn unlanded_commit_and_pending_revert_survive_an_interrupted_migration() {
         assert_eq!(bob.run_json(&["push"])["landed"], true);
         assert!(list_unlanded_ids().is_empty());
     }
+}
+
+#[test]
+fn commit_on_a_branch_that_turns_out_to_be_protected_lands_after_many_other_tasks() {
+    let (cluster, alice) = start_project();
+    alice.write_file("version", "1");
+    alice.run_json(&["commit", "-m", "Release", "--branch", "release", "--push"]);
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    bob.run_json(&["checkout", "release"]);
+    let arguments = ["branch", "protect", "release"];
+    cluster.run_admin_command(&arguments).expect_success();
+    cluster.stop();
+    bob.write_file("fix", "text");
+    let id = get_string(&bob.run_json(&["commit", "-m", "Fix"]), "id");
+    for index in 0..70 {
+        bob.run_git(&format!("switch --create task-{index} main"));
+        bob.write_file("task", index.to_string());
+        bob.run_json(&["commit", "-m", "Task"]);
+    }
+    cluster.restart();
+    bob.run_json(&["pull"]);
+    let result = bob.run_json(&["push"]);
+    assert_eq!(result["landings"][0]["source"], id, "{result}");
+    assert_eq!(result["landed"], true);
 }

@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod cache;
+mod cancellations;
 mod configuration;
 mod conflicts;
 mod deletion;
