@@ -1,6 +1,6 @@
 //! Makes the files of finished transitions durable, off the path of any command, and then forgets the transitions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,7 +14,6 @@ use crate::error::IoContext;
 use crate::index::IndexWrite;
 use crate::journal::Readiness;
 use crate::open_tree::OpenTree;
-use crate::scan::Candidate;
 use crate::{Error, Result};
 
 /// Up to this many paths are always synced one by one.
@@ -32,8 +31,8 @@ const DIRTY_BYTES_PER_FSYNC: u64 = 32 << 10;
 const CONCURRENT_FSYNC_COUNT: u64 = 64;
 /// Each holds a descriptor, and all of them together get a sixteenth of the limit.
 const DESCRIPTOR_LIMIT_PER_FSYNC: u64 = 16;
-/// weir sets mtimes from the precise clock, which is ahead of the file system's by less than this.
-const MAX_CLOCK_LAG: Timestamp = 1_000_000_000;
+/// No file has this inode number, so it stands for one that an earlier process did not record.
+pub(crate) const UNKNOWN_INODE: u64 = 0;
 
 /// A path of a transition in the journal.
 pub(crate) struct UnsyncedFile {
@@ -42,6 +41,16 @@ pub(crate) struct UnsyncedFile {
     pub is_entry_changed: bool,
     /// What the path holds unless its ctime has reached the timestamp.
     pub expected: Option<(FileState, Timestamp)>,
+    pub inodes: InodeChange,
+}
+
+/// The inode numbers of the regular files at a path before and after a transition.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct InodeChange {
+    /// The transition has itself overwritten or deleted this one, so that it needs no sync for an earlier transition.
+    pub old: Option<u64>,
+    /// It must be synced, wherever it has been renamed to.
+    pub new: Option<u64>,
 }
 
 /// The files of the journal's transitions.
@@ -87,6 +96,9 @@ pub(crate) enum FlushPriority {
     Background,
     /// Speed matters more than other processes' I/O.
     Awaited,
+    /// As `Awaited`, for a daemon that stops. Instead of a slow `syncfs` for displaced inodes, the flush fails with
+    /// [`Error::Interrupted`], and the next process takes over the transitions.
+    Stopping,
     /// The flush fails with [`Error::Interrupted`].
     Canceled,
 }
@@ -152,56 +164,6 @@ impl FlushJob {
     }
 }
 
-/// If an unsynced file is newly absent among `candidates`, syncs those to which it may have been renamed. No recovery
-/// examines them. `candidates` must be those of the whole tree.
-pub(crate) fn sync_moved_files(tree: &mut OpenTree, candidates: &[Candidate]) -> Result<()> {
-    let Some(transition) = tree.journal.transitions().last() else {
-        return Ok(());
-    };
-    let absent_paths = BTreeSet::from_iter(
-        candidates
-            .iter()
-            .filter(|candidate| {
-                candidate.stat.is_none()
-                    && transition.find_listed_state(&candidate.path) != Some(None)
-            })
-            .map(|candidate| &*candidate.path),
-    );
-    if absent_paths.is_empty() {
-        return Ok(());
-    }
-    let files = tree
-        .unsynced_files
-        .batches
-        .iter()
-        .flat_map(|batch| batch.iter());
-    let absent_files = files.filter(|file| absent_paths.contains(&*file.path));
-    let Some(write_time) = absent_files.filter_map(|file| Some(file.expected?.1)).max() else {
-        return Ok(());
-    };
-    // A rename keeps the mtime.
-    let moved_files = Vec::from_iter(
-        candidates
-            .iter()
-            .filter(|candidate| {
-                candidate
-                    .stat
-                    .is_some_and(|stat| stat.modified <= write_time.saturating_add(MAX_CLOCK_LAG))
-            })
-            .map(|candidate| UnsyncedFile {
-                path: candidate.path.as_slice().into(),
-                is_entry_changed: false,
-                expected: None,
-            }),
-    );
-    let outcome = sync_files(&tree.disk, moved_files.iter(), || FlushPriority::Awaited)?;
-    if let SyncOutcome::Failed(error) = outcome {
-        tree.journal.record_failed_sync()?;
-        return Err(error);
-    }
-    Ok(())
-}
-
 /// Makes `files` durable without filling the device's queue, unless the flush is awaited
 /// (journal/design/working-tree-durability.md).
 pub(crate) fn sync_files<'a>(
@@ -210,8 +172,14 @@ pub(crate) fn sync_files<'a>(
     get_priority: impl Fn() -> FlushPriority,
 ) -> Result<SyncOutcome> {
     let mut paths = BTreeMap::new();
+    let mut inodes = HashMap::new();
+    let mut has_displaced_inode = false;
     for file in files {
         paths.insert(&*file.path, file.expected);
+        let InodeChange { old, new } = file.inodes;
+        let earlier = inodes.remove(&*file.path);
+        has_displaced_inode |= earlier.is_some() && earlier != old && earlier != new;
+        inodes.extend(new.map(|inode| (&*file.path, inode)));
         if file.is_entry_changed {
             for directory in iterate_ancestors(&file.path).chain([&b""[..]]) {
                 paths.entry(directory).or_default();
@@ -236,11 +204,12 @@ pub(crate) fn sync_files<'a>(
     while !remaining_paths.is_empty() {
         let max_group_size = match get_priority() {
             FlushPriority::Canceled => return Err(Error::Interrupted),
-            FlushPriority::Awaited if is_file_system_sync_faster(disk, remaining_paths.len()) => {
+            FlushPriority::Background => 1,
+            _ if is_file_system_sync_faster(disk, remaining_paths.len()) => {
                 return Ok(sync_file_system(disk));
             }
-            FlushPriority::Awaited if is_large => max_fsync_count as usize,
-            FlushPriority::Awaited | FlushPriority::Background => 1,
+            _ if is_large => max_fsync_count as usize,
+            _ => 1,
         };
         // A directory comes after its files: a later command may have replaced one of them before it was synced.
         let mut group: Vec<(&[u8], _)> = Vec::new();
@@ -250,9 +219,8 @@ pub(crate) fn sync_files<'a>(
         {
             group.push(entry);
         }
-        if !is_synced
-            && let Some(outcome) = sync_paths(&mut cursor, group.iter().map(|&(path, _)| path))?
-        {
+        let group_paths = group.iter().map(|&(path, _)| path);
+        if !is_synced && let Some(outcome) = sync_paths(&mut cursor, group_paths, &mut inodes)? {
             return Ok(outcome);
         }
         for (path, expected) in group {
@@ -263,18 +231,27 @@ pub(crate) fn sync_files<'a>(
             }
         }
     }
+    if !is_synced && (has_displaced_inode || !inodes.is_empty()) {
+        return sync_displaced_inodes(disk, get_priority);
+    }
     Ok(SyncOutcome::Durable)
 }
 
-/// Fsyncs `paths` concurrently. Returns an outcome if the flush ends with them.
+/// Fsyncs `paths` concurrently, and removes those from `unsynced_inodes` that still have their inode. Returns an
+/// outcome if the flush ends with them.
 fn sync_paths<'a>(
     cursor: &mut DirectoryCursor<'_>,
     paths: impl Iterator<Item = &'a [u8]>,
+    unsynced_inodes: &mut HashMap<&[u8], u64>,
 ) -> Result<Option<SyncOutcome>> {
     let (mut opened_paths, mut files) = (Vec::new(), Vec::new());
     for path in paths {
         match open_path(cursor, path) {
             Ok(Some(file)) => {
+                let stat = cursor.disk.system.stat(file.as_fd());
+                if unsynced_inodes.get(path) == Some(&stat.in_operation("stat", path)?.inode) {
+                    unsynced_inodes.remove(path);
+                }
                 opened_paths.push(path);
                 files.push(file);
             }
@@ -347,17 +324,35 @@ fn sync_in_bulk(
             return Ok(Some(SyncOutcome::Failed(error)));
         }
     }
+    Ok(wait_for_low_dirty_data(disk, get_priority).then(|| sync_file_system(disk)))
+}
+
+/// Returns whether a `syncfs` would write at most [`MAX_OTHER_DIRTY_BYTES`]. Only a background flush waits for that.
+fn wait_for_low_dirty_data(disk: &Disk, get_priority: impl Fn() -> FlushPriority) -> bool {
     let deadline = Instant::now() + DIRTY_DATA_TIMEOUT;
     while let Some(dirty_bytes) = disk.system.read_dirty_bytes() {
         if dirty_bytes <= MAX_OTHER_DIRTY_BYTES {
-            return Ok(Some(sync_file_system(disk)));
+            return true;
         }
         if Instant::now() >= deadline || get_priority() != FlushPriority::Background {
             break;
         }
         std::thread::sleep(DIRTY_DATA_POLL_INTERVAL);
     }
-    Ok(None)
+    false
+}
+
+/// Syncs the inodes that have left their paths. They may have been renamed, and only `syncfs` needs no name.
+fn sync_displaced_inodes(
+    disk: &Disk,
+    get_priority: impl Fn() -> FlushPriority,
+) -> Result<SyncOutcome> {
+    let is_cheap = wait_for_low_dirty_data(disk, &get_priority);
+    match get_priority() {
+        FlushPriority::Canceled => Err(Error::Interrupted),
+        FlushPriority::Stopping if !is_cheap => Err(Error::Interrupted),
+        _ => Ok(sync_file_system(disk)),
+    }
 }
 
 /// Returns `None` for a removal or a symlink, which are synced with their directory.

@@ -146,7 +146,7 @@ pub(crate) fn run_maintenance(shared: &Shared) {
     });
 }
 
-fn log_failure(result: Result<()>) {
+pub(crate) fn log_failure(result: Result<()>) {
     match result {
         Ok(()) | Err(Error::Interrupted) => {}
         Err(error) => tracing::warn!(%error, "working tree maintenance failed"),

@@ -1,5 +1,7 @@
 //! What differs between the kinds of working tree. The commands, the plan of an update and the journal are shared.
 
+use std::collections::HashMap;
+
 use weir_format::{Id, Manifest, Reference};
 use weir_history::Change;
 
@@ -16,6 +18,8 @@ pub(crate) struct PreparedCommit<'a> {
     pub changes: &'a [Change],
     /// One for each of `changes`.
     pub fingerprints: &'a [Option<Fingerprint>],
+    /// The regular files that the scan found at the paths of `changes`, among others.
+    pub inodes: &'a HashMap<Vec<u8>, u64>,
     /// A reading of the file system's clock from before any file was read.
     pub read_time: Timestamp,
 }

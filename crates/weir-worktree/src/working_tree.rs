@@ -15,7 +15,7 @@ use crate::disk::{FileSystem, open_file};
 use crate::error::IoContext;
 use crate::flush::{FlushJob, FlushPriority};
 use crate::journal::{Journal, Phase};
-use crate::maintenance::{Schedule, run_maintenance};
+use crate::maintenance::{Schedule, log_failure, run_maintenance};
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
 use crate::state_directory::STATE_DIRECTORY;
@@ -48,6 +48,8 @@ pub struct WorkingTree {
 
 pub(crate) struct Shared {
     pub tree: Mutex<OpenTree>,
+    /// See [`Options::background`].
+    is_background: bool,
     /// How many commands wait for `tree`. A background scan stops when it is not zero.
     pub waiting_count: AtomicUsize,
     /// The journal's count at the start of the last command.
@@ -75,6 +77,9 @@ impl Shared {
             Schedule {
                 is_discarded: true, ..
             } => FlushPriority::Canceled,
+            Schedule {
+                is_stopping: true, ..
+            } if self.is_background => FlushPriority::Stopping,
             Schedule {
                 is_stopping: true, ..
             } => FlushPriority::Awaited,
@@ -116,6 +121,7 @@ impl WorkingTree {
         let last_state = Mutex::new(tree.state().clone());
         let shared = Arc::new(Shared {
             tree: Mutex::new(tree),
+            is_background: options.background,
             waiting_count: AtomicUsize::new(0),
             repaired_file_count: AtomicUsize::new(0),
             last_state,
@@ -382,7 +388,7 @@ impl WorkingTree {
         let mut guard = CommandGuard(context.measure("lock", || self.shared.tree.lock()));
         self.shared.waiting_count.fetch_sub(1, Ordering::Relaxed);
         let tree = &mut *guard.0;
-        let is_background = self.maintenance_thread.is_some();
+        let is_background = self.shared.is_background;
         let result = tree.prepare(context);
         self.shared
             .repaired_file_count
@@ -420,8 +426,8 @@ impl Drop for WorkingTree {
             let _ = thread.join();
         }
         let is_discarded = self.shared.schedule.lock().is_discarded;
-        if !is_discarded && let Err(error) = self.shared.flush() {
-            tracing::warn!(%error, "cannot sync the working tree");
+        if !is_discarded {
+            log_failure(self.shared.flush());
         }
     }
 }

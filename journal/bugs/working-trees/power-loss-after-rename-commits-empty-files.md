@@ -6,7 +6,7 @@
 
 **Cause.** A scan journaled the old paths as deleted, and the flush skipped them. Nothing synced or examined the new paths.
 
-**Fix.** Before a scan journals the absence of an unsynced file, it syncs the changed files that are old enough to be that file. A scan of only some paths journals no absence.
+**First fix.** Before a scan journals the absence of an unsynced file, it syncs the changed files that are old enough to be that file. A scan of only some paths journals no absence.
 
 **Tried and undone.** Syncing the file system in such a scan, and in a flush that found an absence which no scan had seen. A tester (a model) showed that `diff -- PATH`, and `daemon stop` after `git switch`, then called `syncfs`.
 
@@ -15,7 +15,8 @@
 
 **Cost.** Those fsyncs, under the tree's lock, after a file that weir wrote or committed in the last 20 s is deleted or renamed. Not measured.
 
-**Open** if the old path is filled again or the file is touched, as that tester found: syncing after every edit of a recent file was rejected on paper. It is also open if the flush or the power loss comes before the next scan. In the last case, if weir had created the file, its old path is `possibly_damaged`. If it had overwritten it, nothing is: the journal does not hold the inode, and no scan saw the new path.
-`a_lost_write_of_a_file_whose_rename_no_scan_has_seen_is_not_committed` and `a_renamed_file_is_synced_if_its_old_path_is_filled_again` are expected to fail.
+**That left it open** if the old path is filled again or the file is touched, as that tester found: syncing after every edit of a recent file was rejected on paper. It is also open if the flush or the power loss comes before the next scan. In the last case, if weir had created the file, its old path is `possibly_damaged`. If it had overwritten it, nothing is: the journal does not hold the inode, and no scan saw the new path.
 
-**Tests.** `a_renamed_file_is_synced_before_its_absence_is_journaled` and `an_absent_file_causes_no_sync_of_the_file_system` in `crates/weir-worktree/src/tests/ambiguous_edits.rs`.
+**Fix.** [Distrust by event](../../design/lost-pages.md) replaced the first fix.
+
+**Tests.** `crates/weir-worktree/src/tests/renames.rs`.

@@ -2,7 +2,7 @@
 
 use super::candidates::find_candidates;
 use crate::disk::{Timestamp, hash_path};
-use crate::flush::{FlushPriority, SyncOutcome, UnsyncedFile, sync_files};
+use crate::flush::{FlushPriority, InodeChange, SyncOutcome, UnsyncedFile, sync_files};
 use crate::git::protect_metadata_directory;
 use crate::git_presence::{clear_git_deletion, has_git_deletion};
 use crate::open_tree::OpenTree;
@@ -60,6 +60,7 @@ fn unmark_restored_files(tree: &mut OpenTree) -> Result<()> {
                 path: path.as_slice().into(),
                 is_entry_changed: true,
                 expected: None,
+                inodes: InodeChange::default(),
             });
         }
     }

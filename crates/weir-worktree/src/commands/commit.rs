@@ -17,6 +17,7 @@ use super::git_submodules::{
     apply_submodule_changes, check_submodules_are_kept, select_submodule_changes,
 };
 use super::hidden_rules::check_rules_are_known;
+use super::lost_pages::unmark_files;
 use super::status::{classify_candidates, get_cached_file_state, record_observations};
 use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, read_path};
 use crate::open_tree::OpenTree;
@@ -112,6 +113,10 @@ pub(crate) fn commit(
     let (candidates, submodule_changes) =
         select_candidates(tree, context, request.paths, &mut allowed)?;
     apply_submodule_changes(tree, context, &submodule_changes, &mut header)?;
+    let inodes = candidates
+        .iter()
+        .filter_map(|file| Some((file.path.clone(), file.stat?.get_regular_inode()?)))
+        .collect();
     let (changes, fingerprints) = context.measure("read", || {
         store_candidates(tree, context, candidates, &allowed, start_time)
     })?;
@@ -132,11 +137,16 @@ pub(crate) fn commit(
         manifest: &manifest,
         changes: &changes,
         fingerprints: &fingerprints,
+        inodes: &inodes,
         read_time: start_time,
     };
     Arc::clone(&tree.kind).apply_commit(tree, context, commit)?;
     if request.paths.is_empty() {
         tree.unsynced_files.clean_time = Some(start_time);
+        // The commit exists, so the command must not fail.
+        if let Err(error) = unmark_files(tree, |_, _| true) {
+            tracing::warn!(%error, "cannot clear the marks of possibly damaged files");
+        }
     }
     let changes = changes.into_iter().map(PathChange::from).collect();
     Ok(Commit {
@@ -157,7 +167,7 @@ pub(crate) fn preview_commit(
     let (candidates, submodule_changes) = select_candidates(tree, context, paths, &mut allowed)?;
     ContentChecker::new(tree, context.history, &candidates, &allowed)
         .check_candidates(tree, &candidates)?;
-    let changes = classify_candidates(tree, candidates, paths.is_empty())?;
+    let changes = classify_candidates(tree, candidates)?;
     check_is_not_empty(tree, changes.len() + submodule_changes.len())?;
     Ok(changes)
 }
@@ -188,11 +198,6 @@ fn select_candidates<'a>(
         scope.insert(path);
     }
     update_ambiguous_deletions(tree, context)?;
-    let mut ambiguous_paths = list_ambiguous_paths(tree, context)?;
-    ambiguous_paths.retain(|path| scope.contains(path) && !allowed.contains(path));
-    if !ambiguous_paths.is_empty() {
-        return Err(Error::PossiblyDamaged(ambiguous_paths));
-    }
 
     let moved_paths = Mutex::new(Vec::new());
     let report_warning = |warning: Warning| match warning.kind {
@@ -206,6 +211,11 @@ fn select_candidates<'a>(
     let candidates = context.measure("detect", || {
         find_candidates(tree, scan_context, &scope, allowed)
     })?;
+    let mut ambiguous_paths = list_ambiguous_paths(tree, context, &candidates)?;
+    ambiguous_paths.retain(|path| scope.contains(path) && !allowed.contains(path));
+    if !ambiguous_paths.is_empty() {
+        return Err(Error::PossiblyDamaged(ambiguous_paths));
+    }
     let moved_paths = moved_paths.into_inner();
     if !moved_paths.is_empty() {
         return Err(Error::IgnoredAfterMove(moved_paths));

@@ -195,19 +195,25 @@ fn refuse_problems<'a>(problems: impl Iterator<Item = (&'a [u8], Option<Problem>
     }
 }
 
-/// Returns the paths at which a recovery could not tell damage from an edit, and where that is still so.
+/// Returns the paths at which a recovery could not tell damage from an edit, and where that is still so. An
+/// untracked file counts only among the sorted `candidates`, since no commit takes another.
 pub(crate) fn list_ambiguous_paths(
     tree: &OpenTree,
     context: crate::TreeContext<'_>,
+    candidates: &[Candidate],
 ) -> Result<Vec<Vec<u8>>> {
     let mut paths = Vec::new();
     let mut cursor = tree.disk.create_cursor();
     for (path, &ambiguous) in tree.journal.ambiguous_files() {
-        let index = tree.cache.index();
-        let expected = match &tree.state().merge {
-            Some(merge) => merge.find_result(path, index),
-            None => Some(index.get_file(path)),
-        };
+        let expected = tree.state().find_expected_file(path, tree.cache.index());
+        if expected == Some(None)
+            && tree.cache.index().get(path).is_none()
+            && candidates
+                .binary_search_by(|file| file.path.cmp(path))
+                .is_err()
+        {
+            continue;
+        }
         let found = hash_path(&mut cursor, path, Timestamp::MIN)?.map(|(file, _)| file);
         let is_ambiguous = match expected {
             Some(expected) if found == expected => false,

@@ -7,7 +7,6 @@ use super::ambiguous_deletions::update_ambiguous_deletions;
 use super::candidates::find_candidates;
 use super::content_check::list_ambiguous_paths;
 use crate::disk::{DirectoryCursor, Fingerprint, hash_path};
-use crate::flush::sync_moved_files;
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scope};
 use crate::{Result, TreeContext, TreeState, WarningKind};
@@ -77,10 +76,10 @@ pub(super) type Observation = Option<(FileState, Option<Fingerprint>)>;
 pub(crate) fn get_status(tree: &mut OpenTree, context: TreeContext<'_>) -> Result<Status> {
     let candidates = find_candidates(tree, context, &Scope::all(), &Scope::default())?;
     update_ambiguous_deletions(tree, context)?;
-    for path in list_ambiguous_paths(tree, context)? {
+    for path in list_ambiguous_paths(tree, context, &candidates)? {
         context.warn(WarningKind::PossiblyDamaged, &path);
     }
-    let changes = classify_candidates(tree, candidates, true)?;
+    let changes = classify_candidates(tree, candidates)?;
     // A merged or restored file that the agent has reset is no change, and differs from what was written.
     let overrides = tree
         .journal
@@ -114,7 +113,6 @@ pub(crate) fn record_recent_edits(
     tree: &mut OpenTree,
     mut candidates: Vec<Candidate>,
 ) -> Result<()> {
-    sync_moved_files(tree, &candidates)?;
     candidates.retain(|candidate| {
         let is_small = candidate
             .stat
@@ -127,7 +125,7 @@ pub(crate) fn record_recent_edits(
         file_count += usize::from(candidate.stat.is_some());
         candidate.stat.is_none() || file_count <= MAX_BACKGROUND_FILE_COUNT
     });
-    hash_candidates(tree, unsynced, true).map(drop)
+    hash_candidates(tree, unsynced).map(drop)
 }
 
 /// Returns the candidates that a recovery would check, and the others.
@@ -159,10 +157,7 @@ pub(crate) fn list_changes(
         &Scope::from_arguments(paths),
         &Scope::default(),
     )?;
-    if paths.is_empty() {
-        sync_moved_files(tree, &candidates)?;
-    }
-    hash_candidates(tree, candidates, paths.is_empty())
+    hash_candidates(tree, candidates)
 }
 
 /// Returns the candidates that are changes. Untracked files are not read, unless an update has just
@@ -170,17 +165,13 @@ pub(crate) fn list_changes(
 pub(super) fn classify_candidates(
     tree: &mut OpenTree,
     candidates: Vec<Candidate>,
-    is_whole_tree: bool,
 ) -> Result<Vec<PathChange>> {
-    if is_whole_tree {
-        sync_moved_files(tree, &candidates)?;
-    }
     let (mut tracked, untracked): (Vec<_>, Vec<_>) = candidates
         .into_iter()
         .partition(|candidate| tree.cache.index().get(&candidate.path).is_some());
     let (unsynced, untracked) = partition_unsynced(tree, untracked);
     tracked.extend(unsynced);
-    let mut changes: Vec<PathChange> = hash_candidates(tree, tracked, is_whole_tree)?
+    let mut changes: Vec<PathChange> = hash_candidates(tree, tracked)?
         .into_iter()
         .map(PathChange::from)
         .collect();
@@ -192,12 +183,7 @@ pub(super) fn classify_candidates(
     Ok(changes)
 }
 
-/// It journals the absence of a file only if `has_synced_moves`, since the file may have been renamed.
-fn hash_candidates(
-    tree: &mut OpenTree,
-    candidates: Vec<Candidate>,
-    has_synced_moves: bool,
-) -> Result<Vec<Change>> {
+fn hash_candidates(tree: &mut OpenTree, candidates: Vec<Candidate>) -> Result<Vec<Change>> {
     if candidates.is_empty() {
         return Ok(Vec::new());
     }
@@ -215,10 +201,7 @@ fn hash_candidates(
     let (changes, _) = record_observations(tree, candidates, observations);
     record_edits(
         tree,
-        changes
-            .iter()
-            .filter(|change| has_synced_moves || change.new.is_some())
-            .map(|change| (&*change.path, change.new)),
+        changes.iter().map(|change| (&*change.path, change.new)),
     )?;
     Ok(changes)
 }

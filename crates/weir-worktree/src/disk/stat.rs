@@ -60,6 +60,11 @@ impl FileStat {
         }
     }
 
+    /// Returns the inode number of a regular file. Only such a file has pages to lose.
+    pub(crate) fn get_regular_inode(&self) -> Option<u64> {
+        (FileType::from_raw_mode(self.raw_mode) == FileType::RegularFile).then_some(self.inode)
+    }
+
     pub(crate) fn is_directory(&self) -> bool {
         FileType::from_raw_mode(self.raw_mode) == FileType::Directory
     }

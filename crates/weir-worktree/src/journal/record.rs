@@ -35,6 +35,18 @@ impl TreeState {
             landing_branch: None,
         }
     }
+
+    /// Returns what `path` holds without an edit, if that is known. `index` lists the checked-out manifest.
+    pub(crate) fn find_expected_file(
+        &self,
+        path: &[u8],
+        index: &Index,
+    ) -> Option<Option<FileState>> {
+        match &self.merge {
+            Some(merge) => merge.find_result(path, index),
+            None => Some(index.get_file(path)),
+        }
+    }
 }
 
 /// A merge or revert whose result is in the working tree and is not committed yet.

@@ -15,7 +15,7 @@ use weir_os::threads::run_concurrently;
 use super::connection::ServerConnection;
 use super::protocol::{ControlRequest, ExpectedFile, FileChange, Marker, NewFile, UpdateRequest};
 use crate::disk::{CacheIdentity, CacheState, Disk, Timestamp, hash_path};
-use crate::flush::{FlushPriority, SyncOutcome, UnsyncedFile, sync_files};
+use crate::flush::{FlushPriority, InodeChange, SyncOutcome, UnsyncedFile, sync_files};
 use crate::index::Index;
 use crate::journal::{Findings, Phase, Transition, WriteProgress};
 use crate::open_tree::OpenTree;
@@ -239,6 +239,7 @@ impl MountedFiles {
                 path: (*path).into(),
                 is_entry_changed: true,
                 expected: None,
+                inodes: InodeChange::default(),
             });
         }
         match sync_files(&tree.disk, kept_files.iter(), || FlushPriority::Background)? {

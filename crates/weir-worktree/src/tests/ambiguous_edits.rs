@@ -29,7 +29,7 @@ fn read_report(fixture: &Fixture) -> BTreeMap<Vec<u8>, String> {
 }
 
 /// Returns a tree whose `a` and `b` a checkout has just overwritten.
-fn create_overwritten_tree(should_watch: bool) -> Fixture {
+pub(super) fn create_overwritten_tree(should_watch: bool) -> Fixture {
     let mut fixture = Fixture::with_files(should_watch, &[("a", "old"), ("b", "old")]);
     fixture.flush();
     let id = fixture.store_files(None, &make_files(&[("a", "new"), ("b", "new")]));
@@ -96,89 +96,19 @@ fn edits_that_the_background_thread_saw_survive_a_power_loss() {
 
 #[test]
 fn a_lost_write_is_not_taken_for_an_edit_after_a_chmod_or_an_append() {
-    for (mode, content, is_suspected) in [
-        (Mode::Executable, "", true),
-        (Mode::Executable, "old", true),
-        (Mode::File, "old\0\0", true),
-        (Mode::Executable, "new", false),
-        (Mode::Executable, "edited", false),
+    for (mode, content) in [
+        (Mode::Executable, ""),
+        (Mode::Executable, "old"),
+        (Mode::File, "old\0\0"),
+        (Mode::Executable, "new"),
+        (Mode::Executable, "edited"),
     ] {
         let mut fixture = create_overwritten_tree(false);
         fixture.put(b"a", &(mode, content.into()));
         fixture.reboot();
         assert_eq!(fixture.get_status_lines(), ["modified a"]);
-        assert_eq!(fixture.commit(&[]).is_err(), is_suspected, "{content:?}");
+        assert!(fixture.commit(&[]).is_err(), "{content:?}");
     }
-}
-
-/// Returns how many files, and how many file systems, `function` syncs.
-fn count_syncs(function: impl FnOnce()) -> (usize, usize) {
-    FAULTS
-        .with_borrow_mut(|faults| (faults.file_sync_count, faults.file_system_sync_count) = (0, 0));
-    function();
-    FAULTS.with_borrow(|faults| (faults.file_sync_count, faults.file_system_sync_count))
-}
-
-#[test]
-fn a_renamed_file_is_synced_before_its_absence_is_journaled() {
-    for is_in_background in [false, true] {
-        let mut fixture = create_overwritten_tree(true);
-        fs::rename(fixture.get_path("a"), fixture.get_path("moved")).unwrap();
-        let mut scan = || {
-            if is_in_background {
-                let (scanner, watcher) = fixture.tree.create_scanner();
-                let candidates = watcher.scan(scanner).unwrap().candidates;
-                crate::commands::record_recent_edits(&mut fixture.tree, candidates).unwrap();
-            } else {
-                fixture.get_status_lines();
-            }
-        };
-        assert_eq!(count_syncs(&mut scan), (1, 0));
-        assert_eq!(count_syncs(&mut scan), (0, 0));
-        assert_eq!(count_syncs(|| fixture.flush()).1, 0);
-    }
-}
-
-#[test]
-fn an_absent_file_causes_no_sync_of_the_file_system() {
-    let mut fixture = create_overwritten_tree(false);
-    fs::rename(fixture.get_path("a"), fixture.get_path("moved")).unwrap();
-    let list_changes = || {
-        let paths = [b"a".to_vec()];
-        fixture
-            .run(|tree, context| crate::commands::list_changes(tree, context, &paths))
-            .unwrap();
-    };
-    assert_eq!(count_syncs(list_changes), (0, 0));
-    assert_eq!(count_syncs(|| drop(fixture.get_status_lines())), (1, 0));
-    fixture.remove(b"b");
-    assert_eq!(count_syncs(|| fixture.flush()).1, 0);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a lost write at a new path is committed")]
-fn a_lost_write_of_a_file_whose_rename_no_scan_has_seen_is_not_committed() {
-    let mut fixture = create_overwritten_tree(false);
-    fs::rename(fixture.get_path("a"), fixture.get_path("moved")).unwrap();
-    fixture.damage("moved", "old");
-    fixture.reboot();
-    assert!(
-        fixture.commit(&[]).is_err(),
-        "known issue: a lost write at a new path is committed"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a renamed file whose old path is filled is not synced")]
-fn a_renamed_file_is_synced_if_its_old_path_is_filled_again() {
-    let mut fixture = create_overwritten_tree(false);
-    fs::rename(fixture.get_path("a"), fixture.get_path("moved")).unwrap();
-    fs::write(fixture.get_path("a"), "replacement").unwrap();
-    assert_ne!(
-        count_syncs(|| drop(fixture.get_status_lines())),
-        (0, 0),
-        "known issue: a renamed file whose old path is filled is not synced"
-    );
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod model;
 pub(crate) mod mounted;
 mod operation;
 mod other_processes;
+mod renames;
 mod silent_writes;
 mod simulation;
 mod staging;

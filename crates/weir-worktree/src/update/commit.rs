@@ -3,7 +3,7 @@
 use weir_format::path::{iterate_ancestors, split_path};
 use weir_history::Change;
 
-use crate::flush::UnsyncedFile;
+use crate::flush::{InodeChange, UnsyncedFile};
 use crate::journal::{Phase, ReplacedPaths, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
 use crate::tree_kind::PreparedCommit;
@@ -38,6 +38,10 @@ pub(crate) fn apply_commit(
             path: change.path.as_slice().into(),
             is_entry_changed: true,
             expected: change.new.map(|file| (file, read_time)),
+            inodes: InodeChange {
+                old: None,
+                new: commit.inodes.get(&change.path).copied(),
+            },
         }));
     let replaced_paths = list_replaced_paths(tree, changes);
     let transition = Transition {

@@ -43,7 +43,7 @@ pub(crate) struct Exposure {
 }
 
 impl Exposure {
-    fn is_loss_known(self) -> bool {
+    pub(crate) fn is_loss_known(self) -> bool {
         self.cache_state == CacheState::Lost || self.has_failed_sync
     }
 }
@@ -142,7 +142,16 @@ impl DamageDetector<'_> {
         }
         // An inode can reach the disk without its data, so no fingerprint is trusted.
         let found = inspect_path(cursor, path, self.planner.read_time, |_| None)?;
-        Ok((found, self.classify(cursor, path, found, history)?))
+        let mut verdict = self.classify(cursor, path, found, history)?;
+        // The file may be another unsynced one, which was renamed to `path` and has lost its pages.
+        if verdict == Verdict::Edited
+            && self.exposure.is_loss_known()
+            && found.get_file().is_some()
+            && history.edit != Some(found.get_file())
+        {
+            verdict = Verdict::Ambiguous;
+        }
+        Ok((found, verdict))
     }
 
     fn classify(

@@ -257,13 +257,11 @@ pub(crate) fn write_update(
             .compact_transition(list_overrides(&update.changes, plan));
     }
     context.measure("index", || update_index(tree, update, plan, &outcomes));
-    let files = plan.actions.iter().zip(&outcomes).map(|(action, outcome)| {
-        (
-            &*action.path,
-            action.new,
-            !matches!(outcome, Outcome::Overwritten(_)),
-        )
-    });
+    let files = plan
+        .actions
+        .iter()
+        .zip(outcomes)
+        .map(|(action, outcome)| (&*action.path, action.found, action.new, outcome));
     finish_update(tree, tag, files, |path| plan.find_action(path).is_some())
 }
 
@@ -290,11 +288,11 @@ fn write_files(
     Ok(outcomes)
 }
 
-/// Ends the update with `tag`. Each of `files` is a path, its content, and whether its directory entry changed.
+/// Ends the update with `tag`. Each of `files` is a path, what was found there, its content, and how that was written.
 fn finish_update<'a>(
     tree: &mut OpenTree,
     tag: UpdateTag,
-    files: impl Iterator<Item = (&'a [u8], Option<FileState>, bool)>,
+    files: impl Iterator<Item = (&'a [u8], PathState, Option<FileState>, Outcome)>,
     is_updated: impl Fn(&[u8]) -> bool,
 ) -> Result<()> {
     let to_incomplete = |error| Error::UpdateIncomplete(Box::new(error));
@@ -304,9 +302,10 @@ fn finish_update<'a>(
         .or_else(|_| tree.state_directory.read_clock())
         .map_err(to_incomplete)?;
     tree.unsynced_files
-        .extend(files.map(|(path, file, is_entry_changed)| UnsyncedFile {
+        .extend(files.map(|(path, found, file, outcome)| UnsyncedFile {
             path: path.into(),
-            is_entry_changed,
+            is_entry_changed: !matches!(outcome, Outcome::Overwritten(_)),
+            inodes: outcome.get_inodes(found),
             expected: file.map(|file| (file, end_time)),
         }));
     if matches!(tree.journal.phase(), Phase::Updating { previous } if previous.id.is_none()) {

@@ -2,6 +2,7 @@
 //!
 //! Recovery is idempotent, and keeps every transition in the journal.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::ErrorKind;
 
@@ -16,9 +17,12 @@ use super::plan::{Action, PathState, Plan, Planner};
 use super::report::report_repairs;
 use super::write::Writer;
 use super::write_log::{LoggedStates, WriteLog};
-use crate::disk::{CacheIdentity, CacheState, DirectoryCursor, mark_pages_dirty};
+use crate::commands::{list_changed_files, read_marks};
+use crate::disk::{CacheIdentity, CacheState, DirectoryCursor, Timestamp, mark_pages_dirty};
 use crate::error::IoContext;
-use crate::flush::{FlushPriority, SyncOutcome, UnsyncedFile, sync_files};
+use crate::flush::{
+    FlushPriority, InodeChange, SyncOutcome, UNKNOWN_INODE, UnsyncedFile, sync_files,
+};
 use crate::journal::{Findings, Phase, Readiness};
 use crate::open_tree::OpenTree;
 use crate::{Error, Result, TreeContext};
@@ -44,7 +48,9 @@ pub(crate) fn recover(tree: &mut OpenTree, context: TreeContext<'_>) -> Result<(
         recovery.tree.journal.begin_undo()?;
         result = recovery.repair_files();
     }
-    result.map_err(|error| Error::UpdateIncomplete(Box::new(error)))?;
+    result
+        .and_then(|repair| recovery.finish(repair))
+        .map_err(|error| Error::UpdateIncomplete(Box::new(error)))?;
     recovery.tree.has_recovered_abort = is_abort && recovery.tree.state().merge.is_none();
     match undo_cause {
         // A killed update never reported success. One whose end was lost with the power may have.
@@ -71,6 +77,7 @@ pub(crate) fn undo_failed_update(
         .journal
         .begin_undo()
         .and_then(|()| recovery.repair_files())
+        .and_then(|repair| recovery.finish(repair))
     {
         Ok(()) => error,
         Err(_) => Error::UpdateIncomplete(Box::new(error)),
@@ -86,6 +93,14 @@ struct Recovery<'a> {
     should_verify: bool,
     /// A path that another process is known to have written, whatever it looks like.
     edited_path: Option<&'a [u8]>,
+}
+
+/// The result of repairing the files of the transitions.
+struct Repair {
+    exposure: Exposure,
+    /// The paths that were examined, sorted.
+    paths: Vec<Vec<u8>>,
+    end_time: Timestamp,
 }
 
 /// The verdicts on all paths.
@@ -134,7 +149,7 @@ impl<'a> Recovery<'a> {
         Ok(())
     }
 
-    fn repair_files(&mut self) -> Result<()> {
+    fn repair_files(&mut self) -> Result<Repair> {
         let transitions = self.tree.journal.transitions();
         // The log of a finished update must not be taken for that of the repairs.
         if transitions
@@ -212,7 +227,9 @@ impl<'a> Recovery<'a> {
         );
 
         self.tree.catch_up_index(self.context.history)?;
+        let mut inodes = HashMap::new();
         for (action, outcome) in plan.actions.iter().zip(outcomes) {
+            inodes.insert(&*action.path, outcome.get_inodes(action.found));
             if let Some(file) = action.new {
                 self.tree
                     .cache
@@ -220,18 +237,54 @@ impl<'a> Recovery<'a> {
             }
         }
         let end_time = self.tree.state_directory.read_clock()?;
+        // The journal does not say which inodes an earlier process has left in the cache.
+        let has_unknown_inodes = self.should_verify && self.cache_state != CacheState::Lost;
         self.tree
             .unsynced_files
             .extend(histories.iter().map(|(path, _)| {
+                let mut inodes = inodes.get(&**path).copied().unwrap_or_default();
+                if has_unknown_inodes {
+                    inodes.new = Some(UNKNOWN_INODE);
+                }
                 UnsyncedFile {
                     path: path.as_slice().into(),
                     is_entry_changed: true,
+                    inodes,
                     expected: plan
                         .find_action(path)
                         .and_then(|action| Some((action.new?, end_time))),
                 }
             }));
-        self.tree.journal.finish_recovery(self.identity, end_time)
+        let paths = histories.iter().map(|(path, _)| path.clone()).collect();
+        Ok(Repair {
+            exposure,
+            paths,
+            end_time,
+        })
+    }
+
+    /// Ends the recovery. After lost pages, it marks every other changed or new file: a damaged one may have been
+    /// renamed or copied to any path.
+    fn finish(&mut self, repair: Repair) -> Result<()> {
+        if repair.exposure.is_loss_known() {
+            let files = list_changed_files(self.tree, self.context)?.into_iter();
+            let paths = files
+                .map(|file| file.path)
+                .filter(|path| repair.paths.binary_search(path).is_err());
+            let mut ambiguous_files = read_marks(self.tree, paths.collect())?;
+            let (state, index) = (self.tree.state(), self.tree.cache.index());
+            ambiguous_files.retain(|(path, file)| {
+                *file != index.get_file(path)
+                    && Some(*file) != state.find_expected_file(path, index)
+            });
+            self.tree.journal.add_findings(Findings {
+                ambiguous_files,
+                ..Findings::default()
+            });
+        }
+        self.tree
+            .journal
+            .finish_recovery(self.identity, repair.end_time)
     }
 
     /// Writes back what is still in the cache, so that the files can be read from the device.
@@ -244,6 +297,7 @@ impl<'a> Recovery<'a> {
                 path: path.as_slice().into(),
                 is_entry_changed: false,
                 expected: None,
+                inodes: InodeChange::default(),
             })
             .collect();
         if let SyncOutcome::Failed(error) =

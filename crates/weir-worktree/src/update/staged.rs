@@ -13,7 +13,7 @@ use weir_format::path::is_reserved;
 use weir_history::{Change, HistoryError};
 
 use super::plan::{Action, PathState, Plan};
-use super::write::Writer;
+use super::write::{Outcome, Writer};
 use super::{finish_update, recover};
 use crate::disk::Disk;
 use crate::error::IoContext;
@@ -32,6 +32,8 @@ pub struct StagedCheckout {
     state: TreeState,
     index: Index,
     changes: Vec<Change>,
+    /// One for each of `changes`.
+    outcomes: Vec<Outcome>,
 }
 
 impl StagedCheckout {
@@ -65,7 +67,7 @@ impl StagedCheckout {
         )?;
         let entries = changes
             .iter()
-            .zip(outcomes)
+            .zip(&outcomes)
             .filter_map(|(change, outcome)| {
                 Some((
                     change.path.as_slice(),
@@ -81,6 +83,7 @@ impl StagedCheckout {
             state: TreeState::new(Some(id), branch),
             index,
             changes,
+            outcomes,
         })
     }
 }
@@ -142,6 +145,7 @@ pub(crate) fn adopt_checkout(
         state,
         index,
         changes,
+        outcomes,
     } = staged;
     let is_visible =
         |id| Ok::<_, HistoryError>(context.history.repository().get_graph_node(id)?.is_some());
@@ -179,7 +183,8 @@ pub(crate) fn adopt_checkout(
     tree.detector.mark_dirty(b"");
     let files = changes
         .iter()
-        .map(|change| (&*change.path, change.new, true));
+        .zip(outcomes)
+        .map(|(change, outcome)| (&*change.path, PathState::Absent, change.new, outcome));
     finish_update(tree, tag, files, |_| true)?;
     Ok(Some(changes.len()))
 }

@@ -23,6 +23,7 @@ use crate::disk::{
     try_take_write_lease,
 };
 use crate::error::IoContext;
+use crate::flush::InodeChange;
 use crate::system::System;
 use crate::{Error, Result, TreeContext};
 
@@ -34,23 +35,46 @@ const REPLACEMENT_PATH: &[u8] = b".weir/worktree/replacement";
 const PAGE_BYTES: usize = 4096;
 const MAX_PREFETCH_BYTES: usize = 32 << 20;
 
-/// What an action left on disk. A fingerprint is one that proves the content.
+/// What is known of the file that an action left, if it left one.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct WrittenFile {
+    /// One that proves the content.
+    fingerprint: Option<Fingerprint>,
+    /// That of a regular file.
+    inode: Option<u64>,
+}
+
+/// What an action left on disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Outcome {
     /// The file was written in place, so its directory did not change.
-    Overwritten(Option<Fingerprint>),
+    Overwritten(WrittenFile),
     /// The file was created, replaced or deleted, or already was as it must be.
-    Done(Option<Fingerprint>),
+    Done(WrittenFile),
     /// Nothing was done: the file was to be overwritten, and another process may have it open or mapped.
     InUse,
 }
 
 impl Outcome {
-    pub(crate) fn get_fingerprint(self) -> Option<Fingerprint> {
+    fn get_file(self) -> WrittenFile {
         match self {
-            Self::Overwritten(fingerprint) | Self::Done(fingerprint) => fingerprint,
-            Self::InUse => None,
+            Self::Overwritten(file) | Self::Done(file) => file,
+            Self::InUse => WrittenFile::default(),
         }
+    }
+
+    pub(crate) fn get_fingerprint(self) -> Option<Fingerprint> {
+        self.get_file().fingerprint
+    }
+
+    /// Returns the inodes that the path held when its action `found` it, and afterwards.
+    pub(crate) fn get_inodes(self, found: PathState) -> InodeChange {
+        let old = match found {
+            PathState::File { stat, .. } => stat.get_regular_inode(),
+            _ => None,
+        };
+        let new = self.get_file().inode;
+        InodeChange { old, new }
     }
 }
 
@@ -147,7 +171,7 @@ impl<'a> Writer<'a> {
                     if let Some(directory) = cursor.find(split_path(&action.path).0)? {
                         self.unlink_found_file(directory, action)?;
                     }
-                    Ok(Outcome::Done(None))
+                    Ok(Outcome::Done(WrittenFile::default()))
                 })
             })?;
         self.remove_directories(plan)?;
@@ -161,7 +185,7 @@ impl<'a> Writer<'a> {
                 report_progress();
                 self.drain_events_if_due(index);
                 if action.new.is_none() {
-                    return Ok(Outcome::Done(None));
+                    return Ok(Outcome::Done(WrittenFile::default()));
                 }
                 let blob = prefetched.get(index).cloned().flatten();
                 self.run_logged(action, || self.write_file(cursor, action, blob))
@@ -191,7 +215,12 @@ impl<'a> Writer<'a> {
             old: None,
             new: action.new,
         };
-        self.replace_file(&mut cursor, &temporary, blob.clone())?;
+        let outcome = self.replace_file(&mut cursor, &temporary, blob.clone())?;
+        // The rename changes the ctime.
+        let file = WrittenFile {
+            fingerprint: None,
+            ..outcome.get_file()
+        };
         let (prefix, name) = split_path(path);
         if let PathState::File { stat: planned, .. } = action.found
             && let Some(current) = cursor.stat(path)?
@@ -207,7 +236,7 @@ impl<'a> Writer<'a> {
             // The file is on another mount than the root.
             Err(Errno::XDEV) => self.replace_file(&mut cursor, action, blob),
             result => result
-                .map(|()| Outcome::Done(None))
+                .map(|()| Outcome::Done(file))
                 .in_operation("replace", path),
         }
     }
@@ -270,10 +299,13 @@ impl<'a> Writer<'a> {
         action: &Action<'_>,
         mut blob: Option<Bytes>,
     ) -> Result<Outcome> {
-        if let PathState::File { fingerprint, .. } = action.found
+        if let PathState::File {
+            fingerprint, stat, ..
+        } = action.found
             && !action.is_needed()
         {
-            return Ok(Outcome::Done(fingerprint));
+            let inode = stat.get_regular_inode();
+            return Ok(Outcome::Done(WrittenFile { fingerprint, inode }));
         }
         if let PathState::File { stat, .. } = action.found
             && action.is_in_place()
@@ -375,7 +407,12 @@ impl<'a> Writer<'a> {
         if let (Mode::Symlink, Some(target)) = (file.mode, &blob) {
             return self
                 .create_symlink(directory, path, target)
-                .map(Outcome::Done);
+                .map(|fingerprint| {
+                    Outcome::Done(WrittenFile {
+                        fingerprint,
+                        inode: None,
+                    })
+                });
         }
         let mode = self.umask.apply(if file.mode == Mode::Executable {
             0o777
@@ -418,22 +455,21 @@ impl<'a> Writer<'a> {
     }
 
     /// Sets an explicit mtime, so that [`FileStat::get_fingerprint_after_write`] can trust the fingerprint at once.
-    fn finish_file(&self, output: File, path: &[u8]) -> Result<Option<Fingerprint>> {
-        let mut fingerprint = None;
+    fn finish_file(&self, output: File, path: &[u8]) -> Result<WrittenFile> {
         // Without the time, the next status hashes the file.
-        if self
+        let has_set_time = self
             .system
             .set_times(&output, &get_precise_timestamps())
-            .is_ok()
-        {
-            let stat = self
-                .system
-                .stat(output.as_fd())
-                .in_operation("stat", path)?;
-            fingerprint = stat.get_fingerprint_after_write();
-        }
+            .is_ok();
+        let stat = self
+            .system
+            .stat(output.as_fd())
+            .in_operation("stat", path)?;
         close_file(output).in_operation("write", path)?;
-        Ok(fingerprint)
+        Ok(WrittenFile {
+            fingerprint: stat.get_fingerprint_after_write().filter(|_| has_set_time),
+            inode: Some(stat.inode),
+        })
     }
 
     fn create_symlink(
