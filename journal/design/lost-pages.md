@@ -44,3 +44,26 @@ A mark names a path and a content, so it ends if the file is changed or renamed 
 The `syncfs` is that of the root's file system, and does not cover a volume that is mounted inside the tree.
 
 The tests are in `crates/weir-worktree/src/tests/renames.rs`. They simulate the power loss.
+
+## Stores through a mapping
+
+The kernel drops the dirty pages of a killed mount server, and [no mode of FUSE prevents that](../bugs/working-trees/mapped-write-lost-when-mount-server-is-killed.md). Nothing recorded which files were mapped, so the next commit took
+their old content. The same rule applies: the event is the unclean exit, and the suspects are the files that were open for reading and writing.
+
+The server keeps their ids in the slots of a file, and deletes it on a clean exit. The next server turns a leftover into a report of ids and paths. The next command marks the tracked paths and every changed file with
+one of those inode numbers, which follows renames and hard links, and then deletes the report.
+
+| Option | Why not |
+|---|---|
+| A new operation in the node log | A server of 0.5.0 could not read that log after a downgrade, and each `open` would lengthen it |
+| A new request to the server | A server of 0.5.0 closes the connection on it. With a file, either side may be the old release |
+| Mark every edit after an unclean exit | It misses the worst case, below, and questions writes that were not lost |
+| Refuse shared mappings | It breaks SQLite's WAL mode and linkers |
+
+The existing mark did not suffice, as had been assumed: it never applied to a file that equals the checked-out one, and that is just what the loss of a file's only store leaves. A commit of other files would have
+succeeded without the edit. So a mark also holds for an unchanged file, and `restore`, `checkout --force` and `commit --allow` clear it although they write nothing.
+
+The cost is one 8-byte `pwrite` at a file's first read-write `open` and one at its last release, without an fsync, and one directory listing when a tree is opened. It was not measured. On a full disk such an `open` can fail
+with `ENOSPC`, and so can the mount that must write a report. A server of 0.5.0 logs nothing, so a tree has this protection from its next mount.
+
+The tests kill real servers: `store_through_a_mapping_is_not_lost_silently_with_a_killed_server` and the one after it, in `crates/weir/tests/e2e/working_tree/mounts.rs`.

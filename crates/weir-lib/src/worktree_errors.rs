@@ -255,7 +255,7 @@ pub(crate) fn format_warnings(warnings: &[Warning]) -> String {
         }
         WarningKind::PossiblyDamaged => {
             format!(
-                "the removal of a sparse checkout's .git, a power loss or a failed write may have damaged {paths}; {DAMAGE_HINT}"
+                "the removal of a sparse checkout's .git, a power loss, a failed write or a killed mount server may have damaged {paths}; {DAMAGE_HINT}"
             )
         }
     }

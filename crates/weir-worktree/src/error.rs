@@ -42,7 +42,7 @@ pub enum Error {
     #[error("the commit would publish credentials: {}", describe_credentials(.0))]
     Credentials(Vec<(Vec<u8>, &'static str)>),
     /// A lost write, or a sparse checkout whose `.git` is gone, may be the cause of the changes at these paths.
-    #[error("the removal of a sparse checkout's .git, a power loss or a failed write may have damaged {}", list_paths(.0))]
+    #[error("the removal of a sparse checkout's .git, a power loss, a failed write or a killed mount server may have damaged {}", list_paths(.0))]
     PossiblyDamaged(Vec<Vec<u8>>),
     /// Restoring a directory from a revision would replace the merge's result at these paths, which have no conflict.
     #[error("the restore would discard changes that merged without a conflict: {}", list_paths(.0))]

@@ -1,4 +1,4 @@
-# A killed mount server loses stores through a mapping (open)
+# A killed mount server loses stores through a mapping
 
 **Found by** an independent tester (a model).
 
@@ -10,7 +10,7 @@
 
 **Cost.** Each second, one open and one fsync of each file that is open for reading and writing. That fsync does not reach the disk. Not measured.
 
-**Open.** A store of the last second is still lost. FUSE reports no store, so no interval closes that gap. Direct I/O forbids shared mappings or caches them alike. Not built: FUSE passthrough, which
+**Limit.** A store of the last second is still lost. FUSE reports no store, so no interval closes that gap. Direct I/O forbids shared mappings or caches them alike. Not built: FUSE passthrough, which
 needs `CAP_SYS_ADMIN` in the initial user namespace, and a second process that holds the connection for the next server, which would also have to restore the kernel's node ids and unanswered requests.
 
 **Why no mode of the server helps,** from the kernel's `fuse-io.rst` and `fs/fuse/file.c`. Write-through applies only to `write` calls. The first store into a page runs `fuse_page_mkwrite`, which sends no data,
@@ -18,4 +18,4 @@ and later stores run no kernel code. Data leaves only in a writeback, which need
 programs that need one. So only the two designs above remain, and the second loses the same stores if its own process is killed.
 
 **Tests.** `store_through_a_mapping_reaches_its_backing_file_without_a_command` in crates/weir-worktree/src/tests/mounted/updates.rs.
-`store_through_a_mapping_survives_a_killed_server` in crates/weir/tests/e2e/working_tree/mounts.rs is expected to fail.
+The loss is [not silent](../../design/lost-pages.md#stores-through-a-mapping).

@@ -18,7 +18,7 @@ pub(crate) fn mark_deletions_ambiguous(
     let file_count = candidates.len();
     if file_count > 0 {
         tree.journal
-            .record_ambiguous_deletions(candidates.into_iter().map(|file| file.path))?;
+            .record_ambiguous_files(candidates.into_iter().map(|file| (file.path, None)))?;
     }
     Ok(file_count)
 }

@@ -8,6 +8,7 @@ use weir_history::Change;
 
 use super::candidates::find_candidates;
 use super::git_checks::{check_git_state, list_ignored_files};
+use super::lost_pages::unmark_files;
 use crate::open_tree::OpenTree;
 use crate::scan::{Exception, RuleSource, Scope, list_emptied_volumes};
 use crate::update::{Overwrite, Update, apply_update};
@@ -63,7 +64,11 @@ pub(crate) fn checkout(
             );
         }
     }
-    apply_update(tree, context, update)
+    let file_count = apply_update(tree, context, update)?;
+    if request.force {
+        unmark_files(tree, |_, is_unchanged| is_unchanged)?;
+    }
+    Ok(file_count)
 }
 
 pub(crate) fn set_branch(
@@ -228,7 +233,11 @@ pub(crate) fn restore(
                 .extend(conflicts.map(|conflict| conflict.path.clone()));
         }
     }
-    apply_update(tree, context, update)
+    let file_count = apply_update(tree, context, update)?;
+    unmark_files(tree, |path, is_unchanged| {
+        is_unchanged && scope.contains(path)
+    })?;
+    Ok(file_count)
 }
 
 /// Fails if `update` replaces the clean result of a pending merge at a path that is not in `named_paths`. Taking one

@@ -120,6 +120,9 @@ pub(crate) fn commit(
     let (changes, fingerprints) = context.measure("read", || {
         store_candidates(tree, context, candidates, &allowed, start_time)
     })?;
+    unmark_files(tree, |path, is_unchanged| {
+        is_unchanged && allowed.contains(path)
+    })?;
     check_is_not_empty(tree, changes.len() + submodule_changes.len())?;
     let entries = changes.iter().map(Change::to_entry);
     if header.parents.len() > 1 {

@@ -216,6 +216,8 @@ pub(crate) fn list_ambiguous_paths(
         }
         let found = hash_path(&mut cursor, path, Timestamp::MIN)?.map(|(file, _)| file);
         let is_ambiguous = match expected {
+            // A lost edit can leave the file unchanged.
+            _ if found.is_some() && found == ambiguous => true,
             Some(expected) if found == expected => false,
             _ if found.is_none() && context.is_hidden_by_git(path) => false,
             _ if found == ambiguous => true,

@@ -149,14 +149,12 @@ impl Journal {
         self.save_durably()
     }
 
-    /// Durably records that the absence of `paths` may be no deletion by the agent.
-    pub(crate) fn record_ambiguous_deletions(
+    /// Durably adds `files` to [`Self::ambiguous_files`].
+    pub(crate) fn record_ambiguous_files(
         &mut self,
-        paths: impl Iterator<Item = Vec<u8>>,
+        files: impl IntoIterator<Item = (Vec<u8>, Option<FileState>)>,
     ) -> Result<()> {
-        self.record
-            .ambiguous_files
-            .extend(paths.map(|path| (path, None)));
+        self.record.ambiguous_files.extend(files);
         self.save_durably()
     }
 

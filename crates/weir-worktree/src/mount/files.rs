@@ -13,6 +13,7 @@ use weir_os::process::get_umask;
 use weir_os::threads::run_concurrently;
 
 use super::connection::ServerConnection;
+use super::lost_stores::mark_reported_files;
 use super::protocol::{ControlRequest, ExpectedFile, FileChange, Marker, NewFile, UpdateRequest};
 use crate::disk::{CacheIdentity, CacheState, Disk, Timestamp, hash_path};
 use crate::flush::{FlushPriority, InodeChange, SyncOutcome, UnsyncedFile, sync_files};
@@ -129,31 +130,8 @@ impl TreeKind for MountedFiles {
     }
 
     fn recover(&self, tree: &mut OpenTree, context: TreeContext<'_>) -> Result<()> {
-        let identity =
-            CacheIdentity::read(&Disk::open(&tree.state_directory.path, tree.disk.system)?);
-        let mut findings = Findings::default();
-        match tree.journal.phase() {
-            Phase::Finished => {
-                tree.catch_up_index(context.history)?;
-                tree.journal.skip_recovery(identity);
-                return Ok(());
-            }
-            Phase::Updating { .. } => {
-                tree.journal.begin_recovery()?;
-                self.recover_update(tree, context)?;
-            }
-            Phase::Committing { .. } => {
-                tree.journal.begin_recovery()?;
-                let cache_state = identity.compare_with(tree.journal.cache_identity());
-                findings.ambiguous_files = self.recover_commit(tree, context, cache_state)?;
-            }
-            Phase::Undoing => {}
-        }
-        tree.detector.mark_dirty(b"");
-        tree.catch_up_index(context.history)?;
-        tree.journal.add_findings(findings);
-        let end_time = tree.state_directory.read_clock()?;
-        tree.journal.finish_recovery(identity, end_time)
+        self.recover_transition(tree, context)?;
+        mark_reported_files(tree, context).inspect_err(|_| tree.journal.mark_stale())
     }
 }
 
@@ -246,6 +224,34 @@ impl MountedFiles {
             SyncOutcome::Failed(error) => Err(error),
             _ => Ok(()),
         }
+    }
+
+    fn recover_transition(&self, tree: &mut OpenTree, context: TreeContext<'_>) -> Result<()> {
+        let identity =
+            CacheIdentity::read(&Disk::open(&tree.state_directory.path, tree.disk.system)?);
+        let mut findings = Findings::default();
+        match tree.journal.phase() {
+            Phase::Finished => {
+                tree.catch_up_index(context.history)?;
+                tree.journal.skip_recovery(identity);
+                return Ok(());
+            }
+            Phase::Updating { .. } => {
+                tree.journal.begin_recovery()?;
+                self.recover_update(tree, context)?;
+            }
+            Phase::Committing { .. } => {
+                tree.journal.begin_recovery()?;
+                let cache_state = identity.compare_with(tree.journal.cache_identity());
+                findings.ambiguous_files = self.recover_commit(tree, context, cache_state)?;
+            }
+            Phase::Undoing => {}
+        }
+        tree.detector.mark_dirty(b"");
+        tree.catch_up_index(context.history)?;
+        tree.journal.add_findings(findings);
+        let end_time = tree.state_directory.read_clock()?;
+        tree.journal.finish_recovery(identity, end_time)
     }
 
     /// Undoes the unfinished update, unless the mount has applied it and its manifest is stored.

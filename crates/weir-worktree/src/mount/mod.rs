@@ -9,6 +9,7 @@ mod connection;
 mod content;
 mod files;
 mod listener;
+mod lost_stores;
 mod protocol;
 mod server;
 

@@ -293,8 +293,10 @@ impl Filesystem for RequestHandler {
         if self.is_stale(id, flags.acc_mode() != OpenAccMode::O_RDONLY) {
             return reply.error(Errno::ESTALE);
         }
-        if flags.acc_mode() == OpenAccMode::O_RDWR {
-            self.shared.mappable_files.record_open(id.0);
+        if flags.acc_mode() == OpenAccMode::O_RDWR
+            && let Err(error) = self.shared.mappable_files.record_open(id.0)
+        {
+            return reply.error(to_errno(error));
         }
         reply.opened(
             FileHandle(0),

@@ -4,6 +4,8 @@
 //! |---|---|
 //! | `nodes`, `nodes.copy` | The [`log`] of every inode and directory entry |
 //! | `files/NUMBER` | The [`backing`] file of an edit |
+//! | `mappable` | The ids of the [`mappable`] files |
+//! | `lost-stores-NUMBER` | A [report](super::lost_stores) of those of a killed server |
 //! | `control.sock` | The socket of [`control`] |
 //! | `server.pid` | The process id of the last server |
 //! | `server.namespace` | Its mount namespace |
@@ -16,6 +18,7 @@ mod fuse;
 mod invalidation;
 mod log;
 mod lookup;
+mod mappable;
 mod mounting;
 mod native;
 mod nodes;
@@ -42,6 +45,7 @@ use weir_os::files::sync_directory;
 use self::backing::{BACKING_DIRECTORY, get_descriptor_path, to_attributes};
 use self::fuse::{RequestHandler, THREAD_COUNT};
 use self::log::NodeLog;
+use self::mappable::MappableFiles;
 use self::mounting::{StagedMount, open_path, read_mount_id, run_isolated};
 pub use self::mounting::{check_mounting_is_permitted, find_dead_mount};
 pub(super) use self::mounting::{detach_dead_mount, is_attached, read_namespace};
@@ -50,7 +54,7 @@ use self::read_ahead::ReadAhead;
 use self::state::State;
 use self::store_client::StoreClient;
 use self::volume::Volume;
-use self::writeback::{MappableFiles, collect_dirty_pages};
+use self::writeback::collect_dirty_pages;
 use super::listener::Listener;
 use super::{CONTROL_SOCKET, MOUNT_DIRECTORY, NAMESPACE_FILE, is_served};
 use crate::error::IoContext;
@@ -110,6 +114,11 @@ impl MountServer {
         check_has_no_files(root)?;
         let (state, files) = State::load(&get_descriptor_path(&directory))
             .at_path("load", &root.join(MOUNT_DIRECTORY))?;
+        let mappable_files = MappableFiles::load(&get_descriptor_path(&directory), &state.table)
+            .at_path(
+                "report the mapped files of the last server in",
+                &root.join(MOUNT_DIRECTORY),
+            )?;
         // Both files are optional, and a tree must mount on a full disk.
         let _ = fs::write(
             get_descriptor_path(&directory).join("server.pid"),
@@ -123,7 +132,7 @@ impl MountServer {
         let shared = Arc::new(Shared {
             volume: Volume::new(state, files, StoreClient::new(leaf_directory, start_daemon)),
             read_ahead: ReadAhead::default(),
-            mappable_files: MappableFiles::default(),
+            mappable_files,
             notifier: OnceLock::new(),
             update_lock: Default::default(),
             stop_sender,
@@ -196,7 +205,7 @@ impl MountServer {
         let detach = || -> io::Result<()> {
             let root = shared.find_root()?;
             // The mount may be gone already.
-            let _ = collect_dirty_pages(&shared);
+            let has_collected_pages = collect_dirty_pages(&shared).is_ok();
             run_isolated(move || {
                 let directory = open_path(&root)?;
                 if read_mount_id(&directory)? == mount_id {
@@ -209,6 +218,9 @@ impl MountServer {
                 Ok(())
             })?;
             drop(session);
+            if has_collected_pages {
+                shared.mappable_files.delete_log()?;
+            }
             volume.sync_log()
         };
         let result = detach().in_operation("unmount", b"");

@@ -1,13 +1,11 @@
 //! Collects the stores that processes have made through mappings. The server learns of one only when its page is
 //! written back. On FUSE only an fsync waits for that, and `syncfs` may even skip the page.
 
-use std::collections::HashMap;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 
 use fuser::INodeNo;
-use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
@@ -15,27 +13,9 @@ use super::Shared;
 use super::mounting::{open_path, run_isolated};
 use super::nodes::NodeId;
 
-/// How often each file is open for reading and writing, which a writable mapping needs. The kernel releases a file only
-/// after its last mapping is gone and written back.
-#[derive(Default)]
-pub(super) struct MappableFiles(Mutex<HashMap<NodeId, usize>>);
-
-impl MappableFiles {
-    pub(super) fn record_open(&self, id: NodeId) {
-        *self.0.lock().entry(id).or_default() += 1;
-    }
-
-    pub(super) fn record_release(&self, id: NodeId) {
-        let mut counts = self.0.lock();
-        if let Some(count @ 2..) = counts.remove(&id) {
-            counts.insert(id, count - 1);
-        }
-    }
-}
-
 /// Returns once the pages that are dirty now are in their backing files.
 pub(super) fn collect_dirty_pages(shared: &Shared) -> io::Result<()> {
-    let ids = Vec::from_iter(shared.mappable_files.0.lock().keys().copied());
+    let ids = shared.mappable_files.list_ids();
     let state = shared.volume.state.lock();
     let is_linked = |&id: &NodeId| state.table.get(id).is_ok_and(|node| node.link_count > 0);
     let ids = ids.into_iter().filter(is_linked);

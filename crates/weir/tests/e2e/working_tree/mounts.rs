@@ -391,36 +391,98 @@ fn sandbox_leaves_it_to_the_daemon_to_replace_a_killed_server() {
     assert_eq!(agent.read_file("file"), "new");
 }
 
+/// Stores `text`, which has the file's length, through a mapping that is not synced.
+fn store_through_mapping(agent: &Agent, path: &str, text: &str) -> MmapMut {
+    let file = File::options()
+        .read(true)
+        .write(true)
+        .open(agent.directory.join(path))
+        .unwrap();
+    // SAFETY: nothing else changes the file.
+    let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
+    mapping.copy_from_slice(text.as_bytes());
+    mapping
+}
+
+/// Waits until the tree is mounted, and returns the paths of its warnings.
+fn list_damaged_paths(agent: &Agent) -> Vec<String> {
+    wait_until("the tree is mounted", || {
+        agent.run(&["status"]).exit_status == Some(0)
+    });
+    let warnings = &agent.run_json(&["status"])["warnings"];
+    assert!(
+        collect_field(warnings, "kind")
+            .iter()
+            .all(|kind| kind == "possibly_damaged")
+    );
+    collect_field(warnings, "path")
+}
+
 #[test]
-#[should_panic(expected = "known issue: a killed server loses a store through a mapping")]
-fn store_through_a_mapping_survives_a_killed_server() {
-    const MESSAGE: &str = "known issue: a killed server loses a store through a mapping";
-    assert!(can_mount_trees(), "{MESSAGE}, which needs a mount to show");
+fn store_through_a_mapping_is_not_lost_silently_with_a_killed_server() {
+    if !can_mount_trees() {
+        return;
+    }
     let cluster = Cluster::start(2);
     let (_leaf, agent) = add_mounted_tree(&cluster);
-    // A process that another test starts can write the page back, so one round may lose nothing.
-    for text in ["001", "002", "003", "004", "005", "006", "007", "008"] {
-        let pid = agent
-            .read_file(".weir/mount/server.pid")
-            .trim()
-            .parse()
-            .unwrap();
-        let file = File::options()
-            .read(true)
-            .write(true)
-            .open(agent.directory.join("file"))
-            .unwrap();
-        // SAFETY: nothing else changes the file.
-        let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
-        drop(file);
-        mapping.copy_from_slice(text.as_bytes());
-        send_signal(pid, Signal::KILL);
-        wait_until("the server has exited", || !is_process_running(pid));
-        wait_until("the tree is mounted", || {
-            agent.run(&["status"]).exit_status == Some(0)
-        });
-        assert_eq!(agent.read_file("file"), text, "{MESSAGE}");
+    let confirmations: [&[&str]; 4] = [
+        &["restore", "file"],
+        &["checkout", "--force", "HEAD"],
+        &["commit", "-m", "Keep the file", "--allow", "file"],
+        &["commit", "-m", "Keep the file", "--allow", "."],
+    ];
+    // Whether a store is lost depends on the time of the last writeback, and the mark must not.
+    for (index, arguments) in confirmations.into_iter().cycle().take(8).enumerate() {
+        let text = format!("{index:03}");
+        agent.write_file("other", &text);
+        let _mapping = store_through_mapping(&agent, "file", &text);
+        kill_server(&agent);
+        assert_eq!(list_damaged_paths(&agent), ["file"]);
+        agent.run_json(&["daemon", "stop"]);
+        let outcome = agent.run(&["commit", "-m", "Take every change"]);
+        assert_ne!(outcome.exit_status, Some(0));
+        assert!(
+            outcome.stderr.contains("may have damaged file"),
+            "{}",
+            outcome.stderr
+        );
+        agent.run_json(arguments);
+        assert_eq!(list_damaged_paths(&agent), [""; 0]);
     }
+}
+
+#[test]
+fn mark_of_a_mapped_file_follows_a_rename_and_spares_closed_and_ignored_files() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (_leaf, agent) = add_mounted_tree(&cluster);
+    run_script(
+        &agent,
+        "echo ignored >.gitignore; for name in closed ignored new; do printf old >$name; done",
+    );
+    drop(store_through_mapping(&agent, "closed", "new"));
+    let _mappings = ["ignored", "new"].map(|path| store_through_mapping(&agent, path, "new"));
+    // The kernel releases a file after its `close` has returned.
+    wait_until("the server logs two files", || {
+        let log = fs::read(agent.directory.join(".weir/mount/mappable")).unwrap();
+        log.chunks(8).filter(|id| *id != [0; 8]).count() == 2
+    });
+    agent.run_json(&["daemon", "stop"]);
+    for _ in 0..2 {
+        kill_server(&agent);
+        agent.run_json(&["worktree", "mount"]);
+    }
+    run_script(&agent, "mv new moved");
+    assert_eq!(list_damaged_paths(&agent), ["moved"]);
+    assert_eq!(agent.read_file("closed"), "new");
+
+    agent.run_json(&["commit", "-m", "Keep the file", "--allow", "moved"]);
+    let _mapping = store_through_mapping(&agent, "moved", "end");
+    agent.run_json(&["worktree", "unmount"]);
+    assert_eq!(list_damaged_paths(&agent), [""; 0]);
+    assert_eq!(agent.read_file("moved"), "end");
 }
 
 #[test]
