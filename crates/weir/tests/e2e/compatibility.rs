@@ -209,6 +209,8 @@ fn check_release(version: &str) {
     let cluster = unpack_release(version, &LEAF_NAMES);
     let agents = LEAF_NAMES.map(|name| Agent::new(cluster.get_root().join(name), name));
     let [leaf, scoped, merging] = &agents;
+    // The daemon of these archives' `leaf` was killed before its flush, and in another boot that is a power loss.
+    let has_unsynced_transition = ["0.1.0", "0.4.0"].contains(&version);
 
     // Each node is first read without the others, so that no peer can supply what it fails to open.
     for name in HUB_NAMES {
@@ -219,11 +221,12 @@ fn check_release(version: &str) {
         );
     }
     for (agent, name) in agents.iter().zip(LEAF_NAMES) {
-        assert_contains(
-            &agent.run_json(&["status"]),
-            &read_expected(&cluster, &format!("{name}-status")),
-            name,
-        );
+        let mut expected_status = read_expected(&cluster, &format!("{name}-status"));
+        if name == "leaf" && has_unsynced_transition {
+            expected_status["warnings"] =
+                serde_json::json!([{"kind": "possibly_damaged", "path": "script"}]);
+        }
+        assert_contains(&agent.run_json(&["status"]), &expected_status, name);
         assert_same_repository(&cluster, agent, &[], name);
         agent.run_json(&["verify"]);
     }
@@ -296,7 +299,12 @@ fn check_release(version: &str) {
             .len(),
         2
     );
-    let edit_id = leaf.commit_and_push("Commit the old edit");
+    let mut arguments = vec!["commit", "-m", "Commit the old edit", "--push"];
+    if has_unsynced_transition {
+        leaf.try_json(&arguments).expect_error(1, "invalid_state");
+        arguments.extend(["--allow", "script"]);
+    }
+    let edit_id = leaf.run_json(&arguments)["id"].as_str().unwrap().to_owned();
     scoped.run_json(&["checkout", &edit_id]);
     assert_eq!(scoped.read_file("unpushed"), "unpushed\n");
     assert_eq!(scoped.read_file("script"), "#!/bin/sh\nuncommitted\n");
