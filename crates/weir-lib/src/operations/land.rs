@@ -20,7 +20,7 @@ use crate::history::fetch::merge_with_history;
 use crate::history::revision::require_current_id;
 use crate::leaf::{TreeAccess, WithoutMajority};
 use crate::tree_state::record::OperationRecord;
-use crate::tree_state::saved::{Durability, LandingMessage};
+use crate::tree_state::saved::{Durability, FirstLanding, LandingMessage};
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
 /// Pushes the checked-out commit, and has the hubs merge it into the tip of a branch, which is
@@ -325,6 +325,7 @@ pub(super) fn land_or_merge(
             return Ok(None);
         }
         let conflicting_id = outcome.find_conflicts().map(|(id, _)| id);
+        let is_unprotected = matches!(outcome, LandingOutcome::Refused { .. });
         let tip = match outcome {
             LandingOutcome::Landed {
                 id,
@@ -363,6 +364,15 @@ pub(super) fn land_or_merge(
                     request.branch
                 )),
             );
+        }
+        if is_unprotected {
+            session.update_saved_state(Durability::Synced, |state| {
+                state.first_landing = Some(FirstLanding {
+                    merge_parents: vec![request.source, tip],
+                    branch: request.branch.clone(),
+                });
+                Ok(())
+            })?;
         }
         let merge = MergeRequest {
             others: &[tip],

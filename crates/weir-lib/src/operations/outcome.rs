@@ -15,7 +15,7 @@ use crate::leaf::commit_marker::CommitMarker;
 use crate::records::to_microseconds;
 use crate::text::escape_text;
 use crate::tree_state::record::OperationRecord;
-use crate::tree_state::saved::Durability;
+use crate::tree_state::saved::{Durability, FirstLanding};
 use crate::tree_state::unlanded::{CommitStatus, UnlandedCommit, forget_commit};
 use crate::{ApiError, ApiResult, ErrorCode, Timings};
 
@@ -183,12 +183,16 @@ impl LandingTarget {
                 branch,
                 tree_branch,
             } => {
+                let kind = match FirstLanding::is_resolved_by(id, &branch, session)? {
+                    true => LandingKind::Explicit,
+                    false => LandingKind::Implied,
+                };
                 let request = LandingRequest {
                     source: id,
                     branch: branch.clone(),
                     message: None,
                     requested_by: None,
-                    kind: LandingKind::Implied,
+                    kind,
                 };
                 let Some(landing) = land_or_merge(request, &tree_branch, session, context)? else {
                     forget_commit(id, CommitStatus::Pending, session)?;

@@ -12,7 +12,7 @@ use crate::text::{escape_text, format_count};
 use crate::tree_state::landing_log::{log_landing, queue_lost_landings};
 use crate::tree_state::lost_commit::check_commit_is_stored;
 use crate::tree_state::record::OperationRecord;
-use crate::tree_state::saved::{Durability, LandingMessage};
+use crate::tree_state::saved::{Durability, FirstLanding, LandingMessage};
 use crate::tree_state::unlanded::{
     CommitStatus, UnlandedCommit, forget_commit, list_imports, list_landing_candidates,
 };
@@ -153,6 +153,14 @@ pub(super) fn push_and_land(
     let mut landings = Vec::new();
     for (status, commit) in commits {
         let is_provisional = status == CommitStatus::Provisional;
+        let mut kind = LandingKind::Delayed;
+        if FirstLanding::is_resolved_by(commit.id, &commit.branch, session)?
+            && !session.leaf.is_protected(&commit.branch, context)?
+        {
+            kind = LandingKind::Explicit;
+            // The leader takes an explicit landing's source even if it has been closed.
+            session.leaf.pull(context, || Ok(()))?;
+        }
         if commit.is_obsolete(status, session)? {
             forget_commit(commit.id, status, session)?;
             if !is_provisional {
@@ -171,7 +179,6 @@ pub(super) fn push_and_land(
                 reason,
             ));
         } else {
-            let kind = LandingKind::Delayed;
             landings.extend(land_pushed_commit(commit, kind, status, session, context)?);
         }
     }

@@ -44,6 +44,7 @@ pub(super) fn read_separate_files(directory: &Path) -> ApiResult<SavedTreeState>
         own_branches: Vec::from_iter(String::from_utf8_lossy(&names).lines().map(str::to_owned)),
         pick: read_json(&pick)?,
         landing_message: read_json(&message)?,
+        first_landing: None,
         suspended_lands: read_json(&lands)?.unwrap_or_default(),
         // A hub can be asked again.
         verified_tips: read_json(&tips).ok().flatten().unwrap_or_default(),

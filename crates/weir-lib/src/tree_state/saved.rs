@@ -32,6 +32,8 @@ pub(crate) struct SavedTreeState {
     pub pick: Option<PickDescription>,
     /// Of the latest `land` that had conflicts.
     pub landing_message: Option<LandingMessage>,
+    /// The latest `land` that conflicted with an unprotected branch, until a commit of the tree lands there.
+    pub first_landing: Option<FirstLanding>,
     /// By the branch of their source.
     pub suspended_lands: BTreeMap<String, SuspendedLand>,
     /// Each fork point in `.git` with a tip that, as a hub has said, descends from it.
@@ -56,6 +58,13 @@ pub(crate) struct LandingMessage {
     pub merge_parents: Vec<Id>,
     pub branch: String,
     pub message: String,
+}
+
+/// A `land` that conflicted with the head of `branch`, and so left it unprotected. Its resolution protects the branch.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FirstLanding {
+    pub merge_parents: Vec<Id>,
+    pub branch: String,
 }
 
 /// The target of a conflicted `land`, while git has left the private commit that resolves it.
@@ -139,11 +148,28 @@ impl LandingMessage {
         let Some(saved) = session.load_saved_state()?.landing_message else {
             return Ok(None);
         };
-        let manifest = session.leaf.queries.history().read_manifest(source)?;
-        let parents = &manifest.header().parents;
-        let is_resolution = saved.merge_parents.iter().all(|id| parents.contains(id));
+        let is_resolution = has_parents(source, &saved.merge_parents, session)?;
         Ok((is_resolution && saved.branch == branch).then_some(saved.message))
     }
+}
+
+impl FirstLanding {
+    /// Returns whether `source` resolves the saved conflicts with `branch`, so that its landing must be an explicit one.
+    pub(crate) fn is_resolved_by(source: Id, branch: &str, session: &Session) -> ApiResult<bool> {
+        match session.load_saved_state()?.first_landing {
+            Some(saved) if saved.branch == branch => {
+                has_parents(source, &saved.merge_parents, session)
+            }
+            _ => Ok(false),
+        }
+    }
+}
+
+/// Returns whether each of `parent_ids` is a parent of the commit `id`.
+fn has_parents(id: Id, parent_ids: &[Id], session: &Session) -> ApiResult<bool> {
+    let manifest = session.leaf.queries.history().read_manifest(id)?;
+    let parents = &manifest.header().parents;
+    Ok(parent_ids.iter().all(|id| parents.contains(id)))
 }
 
 impl Session<'_> {

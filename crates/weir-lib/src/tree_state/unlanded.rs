@@ -12,7 +12,7 @@ use weir_node::Connectivity;
 use weir_sync::{NodeState, is_abandoned};
 
 use super::landing_log::list_lost_landings;
-use super::saved::{Durability, SavedTreeState};
+use super::saved::{Durability, FirstLanding, SavedTreeState};
 use crate::history::hub_queries::ask_hubs;
 use crate::leaf::convert_git_error;
 use crate::operations::branch::{find_known_tip, has_name_collision};
@@ -148,6 +148,7 @@ impl SavedTreeState {
     ) -> ApiResult<()> {
         // If the source was committed on another protected branch, `land --into` has replaced that target.
         self.remove_commit(source);
+        self.first_landing.take_if(|saved| saved.branch == branch);
         let queries = &session.leaf.queries;
         let mut visited_ids = HashSet::new();
         let mut queue = VecDeque::from([source]);
@@ -408,7 +409,8 @@ pub(crate) fn list_unlanded_commits(
     for (status, commit) in candidates {
         if is_selected(&commit)
             && !commit.is_obsolete(status, session)?
-            && session.leaf.is_protected(&commit.branch, context)?
+            && (session.leaf.is_protected(&commit.branch, context)?
+                || FirstLanding::is_resolved_by(commit.id, &commit.branch, session)?)
             && commit.is_pending(session, &hub_context)?
         {
             commits.push(commit);

@@ -20,6 +20,30 @@ fn revert_of_a_landing_id_undoes_every_commit_of_the_push() {
 }
 
 #[test]
+fn push_lands_the_resolution_of_a_conflict_with_an_unprotected_branch() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    for (branch, has_separate_push) in [("stable", false), ("release", true)] {
+        commit_task(&agent, branch, "version", "1");
+        commit_task(&agent, &format!("fix-{branch}"), "version", "2");
+        let outcome = agent.try_json(&["land", "--into", branch]);
+        outcome.expect_error(3, "merge_conflict");
+        agent.write_file("version", "3");
+        let result = if has_separate_push {
+            agent.run_json(&["commit", "-m", "Resolve"]);
+            let status = agent.run_json(&["status"]);
+            assert_eq!(collect_field(&status["unlanded"], "branch"), [branch]);
+            agent.run_json(&["push"])
+        } else {
+            agent.run_json(&["commit", "-m", "Resolve", "--push"])
+        };
+        assert_eq!(result["landed"], true, "{result}");
+        agent.run_json(&["checkout", branch]);
+        assert_eq!(agent.read_file("version"), "3");
+    }
+}
+
+#[test]
 fn glob_is_refused_as_the_name_of_a_branch() {
     let cluster = Cluster::start(2);
     let agent = start_repository(&cluster);
