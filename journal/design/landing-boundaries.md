@@ -23,13 +23,18 @@ a landing that returns from a slow search needs the index that pinned it, and wo
 unprotected branch has none. The first attempt was a plain refusal, which broke the documented flow in which `land` merges the conflict into the tree. Leaves of 0.5.0 decode no new outcome, so the refusal's message
 has a fixed form with the head and the paths. An old leaf prints it, and a new one and the HTTP API treat it as a conflict.
 
+The first version broke the step after that. `commit --push` and `push` land a resolution with an implied or a delayed request, which an unprotected branch refuses, so both exited with 0 and landed nothing.
+Making every resolution explicit would protect a branch again that an administrator has unprotected since the conflict. So the tree saves that its conflict was with an unprotected branch, and only that resolution is explicit.
+
 ## Stacks
 
 A child on another branch does not retire a head, so `part-1` stayed an open task after `part-2` had landed it. The sequencer already lists the commits that a landing brings in. It passes their ids
 to the closing job, which tests each for being a head, so the serial path reads nothing more.
 
 A new leader could test every open head against the tip, but that walks back to the oldest open head at each election. Instead these heads are closed before their source, and a new leader repeats the
-search for each source that is still open. A source on `main` itself leaves no such trace: if the leader fails within about 0.1 s of that landing, the heads stay open until they are landed or closed.
+search for each source that is still open. A source on `main` itself leaves no such trace, and the first version left its heads open if the leader failed within 0.1 s. That was no rare case:
+the simulator hit it in 1 of 200 `landing` runs, and five hubs with 13 killed leaders once. So a new leader also searches each of the last 1,024 tips that is a merge and has no closable source.
+Merges from git are left out. Nothing tells a pushed one from an imported one, and an election must not close the merged branches of an import.
 
 ## Globs
 

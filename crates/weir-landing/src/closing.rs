@@ -14,6 +14,7 @@ use crate::error::make_storage_error;
 use crate::heads::{find_merged_heads, is_abandoned, list_newest_heads, list_open_heads};
 use crate::job::{JobContext, Output};
 use crate::mainline::{MainlineIndex, Relation};
+use crate::tip::is_from_git;
 use crate::{Answer, DEFAULT_BRANCH, Host, Job};
 
 /// The author of every closing or restoring manifest that a leader writes.
@@ -391,10 +392,12 @@ impl Search<'_> {
             if backlog.recovered_branches.insert((branch.clone(), true)) {
                 let landings = self.list_earlier_landings(tip)?;
                 if self.branches.is_finalized && branch == DEFAULT_BRANCH {
-                    for (landing, _) in &landings {
+                    let mut merges = self.list_merges_without_open_source(tip)?;
+                    merges.extend(landings.iter().cloned());
+                    for (landing, source) in merges {
                         backlog
                             .included_ids
-                            .extend(self.list_included_commits(landing)?);
+                            .extend(self.list_included_commits(&landing, source)?);
                     }
                 }
                 let sources = landings
@@ -571,9 +574,48 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Returns the proper ancestors of the source of `landing` that it brought into its branch, each with `landing`.
-    fn list_included_commits(&self, landing: &ManifestInfo) -> Result<Vec<(Id, Id)>, HistoryError> {
-        let [previous_tip, source] = landing.parents[..] else {
+    /// Returns the recent tips up to `tip` whose source is on a protected branch and may have brought in other branches,
+    /// each with its source. Such a source is never closed, so nothing shows whether their heads have been.
+    fn list_merges_without_open_source(
+        &self,
+        tip: Id,
+    ) -> Result<Vec<(ManifestInfo, Id)>, HistoryError> {
+        let context = self.context;
+        let mut merges = Vec::new();
+        let mut next_id = Some(tip);
+        for _ in 0..CLOSED_RUN_LENGTH {
+            let Some(id) = next_id else { break };
+            let commit = context.read_info(id)?;
+            let [_, .., source] = commit.parents[..] else {
+                next_id = commit.parents.first().copied();
+                continue;
+            };
+            let manifest = context.history.read_manifest(id)?;
+            let header = manifest.header();
+            next_id = context.history.find_first_parent(header)?;
+            if header.get_landing_number().is_some() {
+                let source_branch = context.read_info(source)?.branch;
+                if self.branches.ever_protected.contains(&source_branch) {
+                    merges.push((commit, source));
+                }
+            } else if header.get_landing_term().is_none() && !is_from_git(header) {
+                // A fast-forward is its own source. An import's merges never landed, and look like those of a git push.
+                merges.push((commit, id));
+            }
+        }
+        Ok(merges)
+    }
+
+    /// Returns the proper ancestors of `source` that `landing` brought in from branches that were never protected, each
+    /// with `landing`.
+    fn list_included_commits(
+        &self,
+        landing: &ManifestInfo,
+        source: Id,
+    ) -> Result<Vec<(Id, Id)>, HistoryError> {
+        let history = &self.context.history;
+        let manifest = history.read_manifest(landing.id)?;
+        let [previous_tip, _, ..] = history.order_parents(manifest.header())?[..] else {
             return Ok(Vec::new());
         };
         Ok(
@@ -581,6 +623,7 @@ impl Search<'_> {
                 Relation::Diverged(divergence) => Vec::from_iter(
                     divergence.commits[1..]
                         .iter()
+                        .filter(|commit| !self.branches.ever_protected.contains(&commit.branch))
                         .map(|commit| (commit.id, landing.id)),
                 ),
                 Relation::Landed(_) => Vec::new(),

@@ -1,6 +1,6 @@
 //! The results of landings that differ between a finalized cluster and one that may have hubs of 0.5.0.
 
-use weir_format::Id;
+use weir_format::{Id, ManifestHeader};
 use weir_landing::{Answer, LedgerTask};
 use weir_protocol::{LandingKind, LandingOutcome};
 use weir_store::HeadQuery;
@@ -52,6 +52,50 @@ fn landing_into_main_closes_the_heads_that_it_includes() {
         expected.retain(|&id| id != included || !is_finalized);
         assert_eq!(fixture.list_open_heads(), expected);
     }
+}
+
+#[test]
+fn new_leader_closes_the_heads_that_a_source_on_main_includes() {
+    for is_fast_forward in [false, true] {
+        let (mut fixture, root) = start_fixture(true);
+        let included = fixture.commit("part-1", &[root], &[("one", "1")]);
+        let mut source = fixture.commit("main", &[root, included], &[("one", "1")]);
+        if !is_fast_forward {
+            source = fixture.commit("main", &[source], &[("two", "1")]);
+        }
+        fixture.submit(source, "main");
+        fixture.drain();
+        assert_eq!(fixture.get_tip("main") == source, is_fast_forward);
+        assert!(fixture.list_open_heads().contains(&included));
+        fixture.elect_leader();
+        fixture.run_until_idle();
+        assert_eq!(fixture.list_open_heads(), [fixture.get_tip("main")]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the merged branch is open")]
+fn new_leader_closes_the_heads_that_a_merge_from_git_includes() {
+    let (mut fixture, root) = start_fixture(true);
+    let included = fixture.commit("part-1", &[root], &[("one", "1")]);
+    let mut header = ManifestHeader {
+        parents: vec![root, included],
+        branch: "main".to_owned(),
+        ..ManifestHeader::default()
+    };
+    let extension = ManifestHeader::GIT_ID_EXTENSION.to_owned();
+    header.extensions.insert(extension, vec![b'a'; 40]);
+    let manifest = fixture.history.build_manifest(header, Some(included), []);
+    let source = fixture.write_manifest(Vec::new(), manifest.unwrap());
+    fixture.submit(source, "main");
+    fixture.drain();
+    assert_eq!(fixture.get_tip("main"), source);
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert!(
+        !fixture.list_open_heads().contains(&included),
+        "known issue: the merged branch is open"
+    );
 }
 
 #[test]
