@@ -185,7 +185,7 @@ fn is_landed(result: Result<Response, weir_sync::SyncError>) -> Option<bool> {
 fn close_that_only_a_minority_holds_is_not_reported_as_a_cancellation() {
     let (mut cluster, root) = start_finalized_cluster(5);
     let (leader, followers) = cluster.find_roles("hub-a");
-    let (closing, _) = prepare_close(&mut cluster, &leader, root);
+    let (closing, landing) = prepare_close(&mut cluster, &leader, root);
     let cancellation = make_cancellation(closing.id);
     for hub in &followers[..2] {
         cluster.partition(hub, &[&leader, &followers[2], &followers[3]]);
@@ -193,6 +193,12 @@ fn close_that_only_a_minority_holds_is_not_reported_as_a_cancellation() {
     cluster.push_to_hub(&followers[0], &[closing]).unwrap();
     let error = cluster.request(&followers[0], cancellation).unwrap_err();
     assert!(error.code.is_retryable(), "{error}");
+    for hub in &followers[..2] {
+        cluster.network.kill(hub);
+    }
+    cluster.run_for(seconds(10.0));
+    // The living hubs cannot tell this run from one without a close.
+    assert_eq!(is_landed(cluster.request(&leader, landing)), Some(true));
 }
 
 #[test]
@@ -246,6 +252,31 @@ fn cancellation_is_refused_until_the_cluster_is_finalized() {
         .request("hub-a", make_cancellation(root))
         .unwrap_err();
     assert_eq!(error.code, weir_protocol::ErrorCode::UnsupportedVersion);
+    assert!(error.message.contains("`weir cluster finalize`"), "{error}");
+}
+
+/// Only the leader and two followers have the closing manifest and the entry when two hubs fail.
+#[test]
+fn confirmed_cancellation_survives_the_loss_of_two_of_five_hubs() {
+    for indexes in [[0, 1], [0, 4], [3, 4]] {
+        let (mut cluster, root) = start_finalized_cluster(5);
+        let (leader, followers) = cluster.find_roles("hub-a");
+        let (closing, landing) = prepare_close(&mut cluster, &leader, root);
+        let cancellation = make_cancellation(closing.id);
+        for hub in &followers[2..] {
+            cluster.partition(hub, &[&leader, &followers[0], &followers[1]]);
+        }
+        cluster.push_to_hub(&followers[0], &[closing]).unwrap();
+        let result = cluster.request(&followers[0], cancellation);
+        assert_eq!(is_landed(result), Some(false));
+        let mut hubs = [followers, vec![leader]].concat();
+        for index in indexes.into_iter().rev() {
+            cluster.network.kill(&hubs.remove(index));
+        }
+        cluster.network.blocked.clear();
+        cluster.run_for(seconds(10.0));
+        assert_eq!(is_landed(cluster.request(&hubs[1], landing)), Some(false));
+    }
 }
 
 #[test]

@@ -96,12 +96,24 @@ fn finalize_needs_every_hub_on_this_release_and_older_leaves_keep_working() {
     assert!(get_string(&error, "message").contains("hub-3 is stopped"));
     cluster.restart();
     assert_eq!(get_status(&cluster)["finalized"], false);
+    let agent = cluster.clone_agent("closer", &[]);
+    agent.write_file("fork", "fork");
+    let fork = get_string(&agent.run_json(&["commit", "-m", "Fork"]), "id");
+    let outcome = agent.try_json(&["close", &fork, "--push"]);
+    assert_eq!(outcome.expect_json().get("cancelled"), None);
+    assert!(outcome.stderr.contains("`weir cluster finalize`"));
     for _ in 0..2 {
         assert_eq!(
             cluster.run_cluster_command(&["finalize"]).expect_json()["finalized"],
             true
         );
     }
+
+    assert_eq!(
+        agent.run_json(&["close", &fork, "--push"])["cancelled"],
+        true
+    );
+    agent.run_json(&["daemon", "stop"]);
 
     old_leaf.write_file("after", "after");
     previous.run_json(&old_leaf, &["commit", "-m", "After", "--push"]);
