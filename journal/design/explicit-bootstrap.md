@@ -19,7 +19,7 @@ has its history. Three known issues remained, of which two lost data.
 ## The rule
 
 A group forms only while the signed least epoch is above every epoch in a member's store or position file. `cluster bootstrap`, `cluster up` and
-`cluster rebuild` sign it, with the record that 0.4.0 already had, so no message or record is new. Each later group is then an operator's decision, and there is
+`cluster rebuild` sign it, as does a forced removal in one case (below), with the record that 0.4.0 already had, so no message or record is new. Each later group is then an operator's decision, and there is
 nothing for a lineage to detect.
 
 | Option | Verdict |
@@ -41,6 +41,27 @@ nothing for a lineage to detect.
 - **The first start took 100 ms longer** in virtual time, since a hub now needs each peer's report and probed on a timer. It probes when the peer connects.
 - **Two voters, of which one loses its disk before the other has flushed a commit index,** re-formed by themselves if only the founding record was stored. They now wait for a command,
   as two voters do after any later loss. The simulator found that at seed 97 of its data-loss profile.
+
+## What an independent tester (a model) found
+
+**A forced removal must sometimes rebuild.** The first version never did, and printed a notice instead. Of three hubs, two held eight landings. One died, and the other was rolled back to
+before them. After `remove-hub --force` the two that remained continued in the old epoch, and gave new landings the positions of lost ones. A leaf that had seen the lost tip kept it, with
+`tips_confirmed: true` and even after its own next landing, while another leaf confirmed the hubs' tip. An intact position file did not help, since it gets a commit up to a second late.
+
+| Option | Verdict |
+|---|---|
+| The removal signs a least epoch, in the push that revokes the voter | **Chosen.** It is atomic, and works on members of 0.5.0. The reason to drop it was that a backup took that rebuild for the operator's, and a backup accepts no epoch by itself |
+| A hub that has lost data discards its log when a voter is revoked | Landings would wait for `cluster rebuild`. It needs a new durable step in the hub, and does not cover members of 0.5.0 |
+| Rebuild at every forced removal without a leader | A restart beside a silent voter is common and loses nothing, and would cost an `--accept-epoch` |
+
+It is narrower than 0.5.0's: an emptied hub has a new Raft id, so the voters stop by themselves and wait for `cluster rebuild`. It is decided just before the revocation, when every member has answered,
+and also for `--revoke-now`. That waits for no member, so a silent voter counts as rolled back. Beside one, the revocation comes up to 7 s later.
+
+**A backup can hold an unused command.** If a hub stops just after `cluster rebuild`, no group forms until it returns, and `backup create` succeeds meanwhile. Hubs that were restored from that backup
+formed a group by themselves, with the least epoch of the lost one. `bootstrap` then changed nothing, so a token that was revoked after the backup stayed valid, and the new epoch was below the lost one half of the time.
+A hub now records such a command in its store's metadata at its first start, and reports it as used. A lost frame can erase the metadata that shows an earlier start, so a store with one does not count as restored; the simulator found that at seed 108. Refusing the backup was rejected: an interrupted rebuild is when one is needed.
+
+A command can still be used twice if every hub is rolled back to between the command and its group's first record. After snapshots of several hubs, the runbook has `cluster rebuild --force`.
 
 ## Compatibility
 

@@ -94,6 +94,7 @@ pub(super) fn run_backup_command(
             backup_directory,
             accept_epoch,
         } => {
+            refuse_remote_path(&backup_directory)?;
             let config = ClientConfig::load(&context.resolve_path(&client_config))?;
             create_backup(
                 config,
@@ -107,6 +108,23 @@ pub(super) fn run_backup_command(
             hub,
         } => restore_backup(&context.resolve_path(&backup_directory), &hub, context),
     }
+}
+
+/// Fails if `directory` has the form `HOST:/PATH` or `USER@HOST:PATH`, by which scp and rsync name another machine.
+fn refuse_remote_path(directory: &Path) -> ApiResult<()> {
+    let text = directory.to_string_lossy();
+    let is_remote = text.split_once(':').is_some_and(|(host, path)| {
+        !host.contains('/') && (host.contains('@') || path.starts_with('/'))
+    });
+    if is_remote {
+        let message = format!("{text} names another machine, and weir writes no remote storage");
+        return Err(
+            ApiError::new(ErrorCode::InvalidInput, message).with_hint(format!(
+                "name a local directory; for one with this name, pass ./{text}"
+            )),
+        );
+    }
+    Ok(())
 }
 
 fn create_backup(

@@ -1,4 +1,4 @@
-//! `weir cluster bootstrap` and `rebuild`: the only ways to start a group that orders landings.
+//! `weir cluster bootstrap` and `rebuild`, which start a group that orders landings.
 //!
 //! Both sign a least epoch, which lets the hubs form one group. journal/design/explicit-bootstrap.md has the reasons.
 
@@ -84,10 +84,19 @@ pub(super) fn rebuild_group(
         return ClusterStatus::collect(&cluster);
     }
     check_every_hub_answers(&cluster, &view, &status)?;
-    let known_epoch = find_known_epoch(&status).max(view.membership.get_min_epoch());
-    let min_epoch = allocate_epoch(&cluster, known_epoch)?;
+    let min_epoch = allocate_rebuild_epoch(&cluster, &view.membership, &status)?;
     publish_start(&cluster, &view, &status, min_epoch, context)?;
     wait_until_stable(&cluster, context)
+}
+
+/// Returns a `min_epoch` that replaces every group in `status`, and any that `membership` has requested.
+pub(super) fn allocate_rebuild_epoch(
+    cluster: &ClusterDirectory,
+    membership: &Membership,
+    status: &ClusterStatus,
+) -> ApiResult<u64> {
+    let known_epoch = find_known_epoch(status).max(membership.get_min_epoch());
+    allocate_epoch(cluster, known_epoch)
 }
 
 /// Polls the hubs until one has a tip log, all have reported that they have none, or the timeout has passed.

@@ -156,13 +156,6 @@ pub(super) fn plan_voter_removal(
     {
         return Ok(VoterRemoval::Revoke);
     }
-    let mut awaited_peers = status.hubs.iter().flat_map(|hub| &hub.awaited_peers);
-    if force && awaited_peers.any(|peer| peer == name) {
-        context.print_notice(
-            "Another hub may have lost data too. If it has, run `weir cluster rebuild --force` once the hubs serve",
-        );
-        return Ok(VoterRemoval::Revoke);
-    }
     // Two voters can commit nothing without both, so one that knows itself intact replaces a revoked one alone.
     let is_intact_voter_of_two = |group: &ConsensusStatus| {
         group.voters.len() == MIN_VOTER_COUNT
@@ -181,6 +174,41 @@ pub(super) fn plan_voter_removal(
             "start the absent hubs; if {name} is lost permanently, add `--force`, which gives up any landing that only it has"
         )),
     )
+}
+
+/// Returns the status of `members` if revoking the hubs `names` could let the voters continue in their epoch without a
+/// committed entry. A revocation waives a voter's report (I12), which is safe only if the other voters' logs are intact.
+pub(super) fn detect_unsafe_waiver(
+    cluster: &ClusterDirectory,
+    members: &[HubAddress],
+    names: &[String],
+    context: &CommandContext,
+) -> ApiResult<Option<ClusterStatus>> {
+    let collect_unsafe_status = || -> ApiResult<Option<ClusterStatus>> {
+        let status = ClusterStatus::collect_from(cluster, members)?;
+        Ok(has_unverified_voter(&status, names).then_some(status))
+    };
+    // A leader has every committed entry. The wait for one also lets an intact hub end its recovery.
+    if collect_unsafe_status()?.is_none() || has_majority(cluster, context)? {
+        return Ok(None);
+    }
+    collect_unsafe_status()
+}
+
+/// Whether one of the hubs `names` is a voter, beside one that may have been rolled back: that one does not answer, or
+/// cannot end its recovery without them. A hub without a log has a new Raft id, so the voters count it as lost themselves.
+fn has_unverified_voter(status: &ClusterStatus, names: &[String]) -> bool {
+    let is_voter = |name: &String| {
+        let mut groups = status.list_groups();
+        groups.any(|group| is_required_reporter(group, name))
+    };
+    let is_unverified = |hub: &HubReport| {
+        hub.consensus.as_ref().is_none_or(|group| {
+            group.epoch > 0 && hub.awaited_peers.iter().any(|peer| names.contains(peer))
+        })
+    };
+    let mut hubs = status.hubs.iter();
+    names.iter().any(is_voter) && hubs.any(|hub| is_voter(&hub.name) && is_unverified(hub))
 }
 
 /// Returns once no restart would wait for the removed hub `name`. With `force` it gives up after a few seconds.

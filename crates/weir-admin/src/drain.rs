@@ -57,7 +57,7 @@ pub(super) fn publish_removal(
                 pending_names.join(" or ")
             );
             return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(format!(
-                "start or reconnect {}, or remove it too; then run the same command again. If the key of {} has leaked, add `--revoke-now`",
+                "start or reconnect {}, free its disk, or remove it too; then run the same command again. If the key of {} has leaked, add `--revoke-now`",
                 pending_names.join(" and "),
                 names[0]
             )));

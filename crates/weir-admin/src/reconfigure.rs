@@ -8,11 +8,13 @@ use std::slice;
 
 use weir_console::context::CommandContext;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
-use weir_sync::{HubAddress, NodeState, Removal};
+use weir_sync::{AdminChange, HubAddress, NodeState, Removal};
 
+use super::bootstrap::allocate_rebuild_epoch;
 use super::cluster::{parse_hub, spawn_stopped_hubs, stop_hubs, wait_until_serving};
 use super::consensus::{
-    VoterRemoval, plan_voter_removal, wait_for_leader, wait_until_voter_removed,
+    VoterRemoval, detect_unsafe_waiver, plan_voter_removal, wait_for_leader,
+    wait_until_voter_removed,
 };
 use super::directory::{ClusterDirectory, check_file_name, is_present};
 use super::drain::{publish_removal, wait_until_drained, wait_until_replicated};
@@ -268,8 +270,8 @@ impl Reconfiguration {
         context: &CommandContext,
     ) -> ApiResult<()> {
         let membership = &view.membership;
-        let is_guarded =
-            !self.revokes_at_once && membership.get_removal(name) != Some(Removal::Revoked);
+        let is_revoked = membership.get_removal(name) == Some(Removal::Revoked);
+        let is_guarded = !self.revokes_at_once && !is_revoked;
         let mut names = vec![name.to_owned()];
         let mut changes = plan.changes.clone();
         if self.force {
@@ -306,6 +308,15 @@ impl Reconfiguration {
         }
         if voter_removal == VoterRemoval::Commit {
             wait_until_voter_removed(cluster, name, &plan.members, self.force, context)?;
+        }
+        // One push has both, so the voters never commit another entry at the position of a lost one.
+        if self.force
+            && !is_revoked
+            && let Some(status) = detect_unsafe_waiver(cluster, &plan.members, &names, context)?
+        {
+            context.print_notice("Another voter may have lost data too, so the voters are rebuilt");
+            let min_epoch = allocate_rebuild_epoch(cluster, membership, &status)?;
+            changes.push(AdminChange::RebuildGroup { min_epoch });
         }
         changes.extend(
             names

@@ -154,8 +154,12 @@ impl Hub {
             &hub.replica.repository,
         )
         .unwrap_or_default();
-        hub.branches.set_recorded_commit(recorded.last_commit);
-        hub.recovery.set_last_commit(recorded.last_commit);
+        let last_commit = recorded.last_commit.max(recovery::load_restored_commit(
+            &mut hub.replica,
+            hub.branches.get_unused_min_epoch(),
+        ));
+        hub.branches.set_recorded_commit(last_commit);
+        hub.recovery.set_last_commit(last_commit);
         if let Err(error) = hub.apply_signed_records(&recorded.hub_records) {
             let message = format!("ignoring the hubs in the position file: {error}");
             hub.replica.log_warning(message);

@@ -7,6 +7,7 @@ mod arguments;
 mod backups;
 mod branch_names;
 mod cluster_commands;
+mod cluster_epochs;
 mod commit_and_land;
 mod compatibility;
 mod concurrency;

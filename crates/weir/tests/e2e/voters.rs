@@ -342,7 +342,7 @@ fn restart_beside_a_dead_voter_stops_landings_until_its_removal_is_forced() {
 }
 
 #[test]
-fn removing_a_dead_voter_beside_a_rolled_back_one_needs_force_and_starts_no_group() {
+fn removing_a_dead_voter_beside_a_rolled_back_one_needs_force_and_starts_a_new_epoch() {
     let fixture = Fixture::start(3);
     let epoch = fixture.get_group()["epoch"].as_u64();
     let copy = fixture.copy_disk("hub-2");
@@ -361,16 +361,7 @@ fn removing_a_dead_voter_beside_a_rolled_back_one_needs_force_and_starts_no_grou
         .run_cluster_command(&["remove-hub", "hub-3"])
         .expect_error(4, "recovering");
     assert_eq!(fixture.get_group()["epoch"].as_u64(), epoch);
-    let outcome = fixture
-        .cluster
-        .run_cluster_command(&["remove-hub", "hub-3", "--force"]);
-    assert!(
-        outcome.stderr.contains("weir cluster rebuild --force"),
-        "{}",
-        outcome.stderr
-    );
-    assert_eq!(outcome.expect_json()["consensus"]["epoch"].as_u64(), epoch);
-    assert!(fixture.run_command(&["rebuild", "--force"])["epoch"].as_u64() > epoch);
+    assert!(fixture.run_command(&["remove-hub", "hub-3", "--force"])["epoch"].as_u64() > epoch);
     fixture.assert_landings_continue();
 }
 

@@ -287,6 +287,11 @@ impl Branches {
         self.last_commit.max(self.recorded_commit)
     }
 
+    /// Returns the signed least epoch, unless a record shows that its group has formed.
+    pub(super) fn get_unused_min_epoch(&self) -> Option<u64> {
+        (self.min_epoch > self.get_last_commit().epoch).then_some(self.min_epoch)
+    }
+
     /// As [`Consensus::is_group_started`].
     pub(super) fn is_group_started(&self, replica: &Replica) -> bool {
         self.consensus.is_group_started(&ConsensusHost {

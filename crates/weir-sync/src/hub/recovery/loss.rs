@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_format::{FormatError, VersionVector};
+use weir_protocol::TipPosition;
 use weir_store::RecoveryReport;
 
 use super::position::RecordedPosition;
@@ -14,6 +15,8 @@ use crate::replica::Replica;
 pub(super) const METADATA_KEY: &str = "recovery";
 pub(super) const COMPLETE: &[u8] = b"complete";
 pub(super) const INCOMPLETE: &[u8] = b"incomplete";
+/// The metadata with the least epoch that the store had signed, and had no record of, when it was restored.
+const RESTORED_EPOCH_KEY: &str = "restored-min-epoch";
 
 /// The evidence that a hub lacks something that it may have confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,6 +56,29 @@ pub(super) fn detect_local_loss(
         _ if is_behind => Some(Loss::BehindRecordedPosition),
         _ => None,
     }
+}
+
+/// Returns a position that a group may have reached after the backup from which the store was restored, or the default.
+///
+/// A backup that was made during a rebuild has the command, `unused_min_epoch`, and no record of its group. That group
+/// may have formed since, so the command counts as used. Call it before the first start records its loss.
+pub(crate) fn load_restored_commit(
+    replica: &mut Replica,
+    unused_min_epoch: Option<u64>,
+) -> TipPosition {
+    // A lost frame can take the metadata with it. A restore checks every frame.
+    let is_first_start =
+        replica.store.get_metadata(METADATA_KEY).is_none() && !replica.store.has_lost_frames();
+    let epoch = match unused_min_epoch {
+        Some(epoch) if is_first_start => {
+            replica.set_metadata(RESTORED_EPOCH_KEY, epoch.to_le_bytes().to_vec());
+            epoch
+        }
+        _ => (replica.store.get_metadata(RESTORED_EPOCH_KEY))
+            .and_then(|value| value[..].try_into().ok())
+            .map_or(0, u64::from_le_bytes),
+    };
+    TipPosition { epoch, index: 0 }
 }
 
 /// Compares what peers remember of this hub with what it holds.

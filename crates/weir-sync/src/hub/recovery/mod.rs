@@ -16,6 +16,7 @@ use weir_format::{Lane, Origin, VersionVector};
 use weir_protocol::TipPosition;
 use weir_store::{LogPosition, RecoveryReport};
 
+pub(super) use self::loss::load_restored_commit;
 use self::loss::{COMPLETE, INCOMPLETE, Loss, METADATA_KEY, RollbackDetector};
 pub(super) use self::position::RecordedCluster;
 use self::position::{PositionRecorder, RecordedPosition};
