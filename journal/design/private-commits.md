@@ -33,7 +33,12 @@ The states that `weir commit` itself refuses, such as a stopped rebase, are repo
 may undo the files that a reset left behind: `commit` refuses those, and names `restore`.
 
 A detached `HEAD` could have meant the branch of its commit. That makes a second head of the task, or on `main` lands an experiment, so it means no branch.
+At first only `.git` recorded that. Deleting it, or just its index, attached the tree's last branch at the older commit, and `land` then landed half a task. So `.weir/detached` has the commit and the last branch,
+is written before the tree follows git, and decides whenever weir writes a new `HEAD`. A flag would be wrong after a kill between a commit and its removal; a position stops matching by itself. An attached tree pays a few failed `open` calls, and no write.
+
 reftable could be supported, but the barrier holds leases on `HEAD`, `index` and `packed-refs`, and a reftable stack has no such single file. `git refs migrate` undoes the migration without loss.
+git 2.56 ends that migration with a segmentation fault if its configuration has any `includeIf "onbranch:"`, also in a plain repository; removing each section of weir's configuration in turn showed that. weir's condition
+makes git quote the barrier's message, so it stays, and the hint unsets it for the migration.
 
 ## Cost
 

@@ -95,6 +95,8 @@ pub struct Target<'a> {
     pub tree_root: &'a Path,
     /// The working tree's position.
     pub position: Position,
+    /// Whether git has detached `HEAD` at that position, so that a new `HEAD` must be detached too.
+    pub is_detached: bool,
     /// The paths at which the files differed from the checked-out manifest, in a scan that began after `scan_time`.
     pub changed_paths: Vec<&'a [u8]>,
     /// A time of the file system's clock.

@@ -260,6 +260,8 @@ fn choose_head(
         if old.head.commit.is_none_or(|id| is_private(&id)) || !old.head.merge_commits.is_empty() {
             head = old.head.clone();
         }
+    } else if target.is_detached && head.commit.is_some() {
+        head.branch = None;
     }
     if let Some(name) = head.get_ref_name() {
         match head.commit.filter(|id| !is_private(id)) {
@@ -341,7 +343,7 @@ fn reset_command_state(files: &Files, record: &mut Record, target: &Target<'_>) 
         let paths = paths.chain(&target.conflicted_paths);
         paths.map(|path| TreePath(path.to_vec())).collect()
     });
-    record.has_parents_from_git = false;
+    record.has_parents_from_git = target.is_detached;
     record.last_reflog_entry = read_last_reflog_entry(files)?;
     Ok(())
 }

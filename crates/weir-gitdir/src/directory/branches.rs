@@ -57,17 +57,18 @@ impl GitDirectory {
             || self.is_pending() && !self.locate_guarded_file(GuardedFile::Index)?.try_exists()?)
     }
 
-    /// Whether git had detached `HEAD` when the working tree last followed it. weir itself detaches `HEAD` for a branch
-    /// whose name git does not allow, so there only a move counts.
-    pub fn is_detached(&self) -> Result<bool> {
-        let (head, Some(position)) = (&self.record.head, &self.record.position) else {
-            return Ok(false);
+    /// Returns whether git had detached `HEAD` when the working tree last followed it, or `None` if the next update
+    /// replaces `HEAD`. weir itself detaches `HEAD` for a branch whose name git does not allow, so there only a move counts.
+    pub fn find_detachment(&self) -> Result<Option<bool>> {
+        let (Some(position), false) = (&self.record.position, self.is_head_obsolete()?) else {
+            return Ok(None);
         };
-        Ok(head.branch.is_none()
-            && head.commit.is_some()
-            && (self.record.has_parents_from_git
-                || is_valid_ref_name(&format!("{BRANCH_PREFIX}{}", position.branch)))
-            && !self.is_head_obsolete()?)
+        Ok(Some(
+            self.record.head.branch.is_none()
+                && self.record.head.commit.is_some()
+                && (self.record.has_parents_from_git
+                    || is_valid_ref_name(&format!("{BRANCH_PREFIX}{}", position.branch))),
+        ))
     }
 
     /// Whether the last update wrote git's `branch`.

@@ -8,6 +8,7 @@ use super::git_update::{build_position, convert_git_error};
 use super::{Session, TreeAccess};
 use crate::history::revision::{CURRENT_REVISION, split_ancestor_suffix};
 use crate::text::format_count;
+use crate::tree_state::detachment::Detachment;
 use crate::{ApiError, ApiResult, Context, ErrorCode};
 
 impl Session<'_> {
@@ -123,7 +124,11 @@ impl Session<'_> {
 
     /// Returns whether git has detached `HEAD`, as of the command's last use of the tree.
     pub(crate) fn is_detached(&self) -> ApiResult<bool> {
-        self.read_git_directory(GitDirectory::is_detached)
+        if let Some(is_detached) = self.read_git_directory(GitDirectory::find_detachment)? {
+            return Ok(is_detached);
+        }
+        let state = self.leaf.trees.open_tree(self.tree_root)?.get_last_state();
+        Ok(Detachment::load(self.tree_root)?.contains(&build_position(&state)))
     }
 
     /// Fails if git had detached `HEAD` at the command's last use of the tree.
@@ -134,7 +139,7 @@ impl Session<'_> {
         self.check_git_state(context)?;
         let message = "git has detached HEAD, so the working tree has no branch";
         Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
-            "return with `git switch BRANCH`, or name a branch with `git switch -c NAME` or `weir commit --branch NAME`",
+            "return with `git switch BRANCH` or `weir checkout BRANCH`, or name a branch with `git switch -c NAME` or `weir commit --branch NAME`",
         ))
     }
 

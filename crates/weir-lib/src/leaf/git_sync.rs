@@ -22,6 +22,7 @@ use super::store_links::protect_unpushed_commits;
 use crate::operations::DEFAULT_BRANCH;
 use crate::operations::branch::check_branch_choice;
 use crate::text::escape_text;
+use crate::tree_state::detachment::Detachment;
 use crate::tree_state::saved::{Durability, SuspendedLand};
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 
@@ -113,6 +114,7 @@ pub(super) fn run_synchronized<T>(
         };
         if access != TreeAccess::Overwrite {
             follow_git(directory, tree, tree_context, session, context)?;
+            save_detachment(directory, session)?;
         }
         match directory.read_index(session.leaf.write_access.is_ok()) {
             // A forced checkout also replaces a damaged index.
@@ -161,6 +163,15 @@ pub(super) fn run_synchronized<T>(
         ..tree_context
     });
     drop(git);
+    if access.changes_tree() && result.is_ok() {
+        let detachment = Detachment::load(session.tree_root)?;
+        if attaches_head
+            || access == TreeAccess::Overwrite
+            || !detachment.contains(&build_position(&tree.get_last_state()))
+        {
+            detachment.clear()?;
+        }
+    }
     if let Some(directory) = &mut *guard
         && access.changes_tree()
         && result.is_ok()
@@ -169,7 +180,7 @@ pub(super) fn run_synchronized<T>(
             || directory.get_position() != Some(&position)
             // 0.4.0 recorded the same position with and without a pending revert or cherry-pick.
             || had_merge && position.parents.len() == 1
-            || attaches_head && directory.is_detached().unwrap_or(true)
+            || attaches_head && !matches!(directory.find_detachment(), Ok(None | Some(false)))
             || directory.has_moved())
         && let () = report_replaced_branches(directory, &position.branch, context)
         && let Err(error) = directory
@@ -180,6 +191,20 @@ pub(super) fn run_synchronized<T>(
         session.report_git_error(&error, context);
     }
     result
+}
+
+/// Copies whether `HEAD` is detached from `directory`, if that knows it, to the tree's own state.
+fn save_detachment(directory: &GitDirectory, session: &Session) -> ApiResult<()> {
+    let is_detached = directory.find_detachment();
+    let is_detached = is_detached.map_err(|error| convert_git_error(error, session.tree_root))?;
+    match (is_detached, directory.get_position()) {
+        _ if session.leaf.write_access.is_err() => Ok(()),
+        (Some(true), Some(position)) => {
+            Detachment::load(session.tree_root)?.insert(position, position)
+        }
+        (Some(false), _) => Detachment::load(session.tree_root)?.clear(),
+        _ => Ok(()),
+    }
 }
 
 /// Tells the user of the private commits on the branches that the update after a move to `branch` writes.
@@ -298,6 +323,10 @@ fn follow_git(
                 }
             },
         )?;
+    }
+    // `.git` may be deleted as soon as the tree has moved.
+    if is_writable && change.is_detached() {
+        Detachment::load(session.tree_root)?.insert(new, &old)?;
     }
     let find_private_merge = |position| {
         directory

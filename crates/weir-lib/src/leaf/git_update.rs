@@ -17,6 +17,7 @@ use weir_worktree::TreeState;
 use super::{Leaf, OutboxSink, Session};
 use crate::operations::reclone::list_latest_writes;
 use crate::operations::{DEFAULT_BRANCH, build_leaf_query_config, is_awaiting_landing};
+use crate::tree_state::detachment::Detachment;
 use crate::tree_state::saved::PickDescription;
 use crate::tree_state::unlanded::save_git_moves;
 use crate::tree_state::verified_tips::VerifiedTips;
@@ -89,6 +90,7 @@ pub(super) fn update_git_directory(
     let get_ordinal = |id| Some(leaf.node.store().get_manifest_info(id).ok()??.ordinal);
     let verified_tips = LazyLock::new(|| VerifiedTips::load(&Session::new(leaf, tree_root)));
     let current_tip = LazyLock::new(|| find_current_main_tip(deadline, leaf));
+    let position = build_position(&status.state);
     let target = Target {
         pick,
         is_unpushed: &|id, other_id| {
@@ -109,7 +111,8 @@ pub(super) fn update_git_directory(
         },
         shared_pack_directory: &leaf.directory.join(SHARED_PACK_DIRECTORY),
         tree_root,
-        position: build_position(&status.state),
+        is_detached: Detachment::load(tree_root)?.contains(&position),
+        position,
         changed_paths: status.changes.iter().map(|change| &*change.path).collect(),
         scan_time,
         merged_files: merges
@@ -270,8 +273,11 @@ pub(crate) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> 
                 "if git cannot read it either, delete .git/index; weir then writes a new one",
             )
         }
-        weir_gitdir::Error::Reftable => ApiError::new(ErrorCode::InvalidState, error.to_string())
-            .with_hint("run `git refs migrate --ref-format=files`"),
+        // git 2.56 crashes in that migration if its configuration has any `onbranch` condition.
+        weir_gitdir::Error::Reftable => ApiError::new(ErrorCode::InvalidState, error.to_string()).with_hint(
+            "run `git config --unset includeIf.onbranch:weir:none.path`, `git refs migrate --ref-format=files` \
+             and `git config includeIf.onbranch:weir:none.path weir/none`",
+        ),
         weir_gitdir::Error::LostPack => ApiError::new(ErrorCode::InvalidState, error.to_string())
             .with_hint("copy your edits out of the tree, and run `weir checkout HEAD --force`"),
         weir_gitdir::Error::Io(error) => ApiError::from(error).with_context(context),

@@ -1,5 +1,7 @@
 //! Private commits, detached and symbolic `HEAD`s, and the branch names that git chooses.
 
+use std::fs;
+
 use serde_json::json;
 
 use super::{GitUser, list_changed_paths, read_from_main, start_project, start_task};
@@ -250,6 +252,63 @@ fn commit_on_a_detached_head_must_name_its_branch() {
 }
 
 #[test]
+fn head_stays_detached_when_the_git_directory_is_deleted_or_rebuilt() {
+    let (cluster, _alice) = start_project();
+    for (name, options) in LEAF_KINDS {
+        let agent = cluster.clone_agent(name, options);
+        let git_path = agent.directory.join(".git");
+        let assert_detached = || {
+            assert_eq!(agent.run_json(&["status"])["detached"], true);
+            assert_refused(&agent, "land", "invalid_state", "weir checkout");
+            assert_refused(&agent, "commit -m 3", "invalid_state", "--branch");
+        };
+        let assert_attached = |branch: &str| {
+            assert!(agent.run_json(&["status"]).get("detached").is_none());
+            agent.run_json(&["git", "init"]);
+            assert_eq!(agent.run_git("branch --show-current"), branch);
+        };
+        let detach_and_delete = |revision: &str| {
+            agent.run_git(&format!("switch --detach {revision}"));
+            assert_detached();
+            fs::remove_dir_all(&git_path).unwrap();
+            assert_detached();
+        };
+        start_task(&agent, name);
+        for part in ["1", "2"] {
+            agent.write_file(part, name);
+            agent.commit_and_push(part);
+        }
+        detach_and_delete("HEAD~1");
+        agent.run_json(&["git", "init"]);
+        assert_detached();
+        assert_eq!(agent.run_git("branch --show-current"), "");
+        assert_eq!(agent.run_git("log -1 --format=%s"), "1");
+        fs::remove_file(git_path.join("index")).unwrap();
+        agent.run_json(&["git", "init"]);
+        assert_detached();
+        assert_eq!(agent.run_git("branch --show-current"), "");
+        agent.run_json(&["checkout", name]);
+        assert_attached(name);
+
+        // Each way of naming a branch ends the state, also at the same commit.
+        detach_and_delete("HEAD");
+        agent.run_json(&["checkout", name]);
+        assert_attached(name);
+        agent.run_git("switch --detach");
+        assert_detached();
+        agent.run_git(&format!("switch {name}"));
+        assert_attached(name);
+        fs::remove_dir_all(&git_path).unwrap();
+        assert_attached(name);
+        detach_and_delete("HEAD~1");
+        let branch = format!("{name}-experiment");
+        agent.write_file("3", name);
+        agent.run_json(&["commit", "-m", "3", "--branch", &branch]);
+        assert_attached(&branch);
+    }
+}
+
+#[test]
 fn checkout_of_a_detached_head_does_not_put_a_draft_on_main() {
     let (_cluster, alice) = start_project();
     start_task(&alice, "draft");
@@ -288,6 +347,7 @@ fn symbolic_refs_are_resolved() {
 #[test]
 fn reftable_is_refused_with_its_repair() {
     let (_cluster, alice) = start_project();
+    let conditions = alice.run_git("config --get-regexp includeif");
     let outcome = alice.try_git("refs migrate --ref-format=reftable");
     if outcome.exit_status != Some(0) {
         return crate::support::report_skip("git before 2.46 cannot migrate refs");
@@ -299,7 +359,11 @@ fn reftable_is_refused_with_its_repair() {
     }
     assert!(alice.run(&["status"]).stderr.contains("reftable"));
     assert_eq!(alice.run_git("status --porcelain"), "M library.txt");
-    alice.run_git(repair);
+    let error = alice.try_json(&["push"]).expect_error(1, "invalid_state");
+    for command in get_string(&error, "hint").split('`').skip(1).step_by(2) {
+        alice.run_git(command.strip_prefix("git ").unwrap());
+    }
+    assert_eq!(alice.run_git("config --get-regexp includeif"), conditions);
     alice.commit_and_push("Edit");
     assert_eq!(alice.run_git("status --porcelain"), "");
 }
