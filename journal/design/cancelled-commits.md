@@ -36,6 +36,8 @@ It is written only when it changes, so a command after which git has moved nothi
 ## What changed
 
 `git branch -m task` on `main` cancels its commits, where the reflog kept them. That is the safer reading, since the user has named a task: `weir land` lands it.
-A commit in a tree of 0.4.0 has no recorded ancestors, so after a reset `push` lands none of them. 0.5.0 guessed them by their author.
+A commit in a tree of 0.4.0 has no recorded ancestors. 0.5.0 guessed them by their author. Without that guess, `push` after a reset first exited with 0 and landed nothing.
+The tree's own commit and another agent's fork leave the same state, and the outbox is shared by a leaf's trees, so it cannot tell either. The target of such a reset is therefore recorded as unconfirmed, and `push` fails and names both ways out.
+Only a reset from a migrated commit does that: any later commit has its own ancestors recorded, so an unrecorded one is known to be a fork.
 
 A commit that git drops from a pushed task stays a head of that task. It is published, and another agent may have built on it, so only `weir close` retires it. Plain git also keeps it on the server until a forced push.

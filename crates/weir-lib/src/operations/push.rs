@@ -150,6 +150,8 @@ pub(super) fn push_and_land(
         );
     }
     let unresolvable_ids = session.leaf.list_unresolvable_commits()?;
+    let unconfirmed_commits =
+        Vec::from_iter(commits.extract_if(.., |(status, _)| *status == CommitStatus::Unconfirmed));
     let mut landings = Vec::new();
     for (status, commit) in commits {
         let is_provisional = status == CommitStatus::Provisional;
@@ -183,10 +185,16 @@ pub(super) fn push_and_land(
         }
     }
     create_queued_tags(session, context)?;
-    Ok(PushResult {
+    let result = PushResult {
         acknowledged_by,
         landing: LandingReport::from_records(landings),
-    })
+    };
+    for (_, commit) in unconfirmed_commits {
+        commit
+            .require_no_landing(session, context)
+            .map_err(|error| error.with_detail("pushed", &result))?;
+    }
+    Ok(result)
 }
 
 /// Requests the landing of an acknowledged commit, which has `status`, and forgets it if it lands. The push has

@@ -40,6 +40,7 @@ pub(super) fn read_separate_files(directory: &Path) -> ApiResult<SavedTreeState>
     let mut state = SavedTreeState {
         commits: Vec::new(),
         git_statuses: Vec::new(),
+        migrated_ids: BTreeSet::new(),
         imports: read_commits(&directory.join(IMPORT_DIRECTORY))?,
         own_branches: Vec::from_iter(String::from_utf8_lossy(&names).lines().map(str::to_owned)),
         pick: read_json(&pick)?,
@@ -51,6 +52,9 @@ pub(super) fn read_separate_files(directory: &Path) -> ApiResult<SavedTreeState>
     };
     for (name, status) in COMMIT_DIRECTORIES {
         for commit in read_commits(&directory.join(name))?.unwrap_or_default() {
+            if status != CommitStatus::Provisional {
+                state.migrated_ids.insert(commit.id);
+            }
             state.insert_commit(status, commit);
         }
     }

@@ -24,6 +24,8 @@ pub(crate) struct SavedTreeState {
     pub commits: Vec<(CommitStatus, UnlandedCommit)>,
     /// The statuses in which the last comparison with git's refs differed from `commits`. They count once those refs are gone.
     pub git_statuses: Vec<(Id, CommitStatus)>,
+    /// The `commits` from before the migration. 0.4.0 did not record their unlanded ancestors.
+    pub migrated_ids: BTreeSet<Id>,
     /// In the tree that `clone` made, the imported heads that a `push` in any of the leaf's trees lands.
     pub imports: Option<BTreeSet<UnlandedCommit>>,
     /// The latest names that the tree chose for new branches, newest first.

@@ -16,7 +16,8 @@ use super::saved::{Durability, FirstLanding, SavedTreeState};
 use crate::history::hub_queries::ask_hubs;
 use crate::leaf::convert_git_error;
 use crate::operations::branch::{find_known_tip, has_name_collision};
-use crate::{ApiResult, Context, HubClient, LandingStatus, Session};
+use crate::text::escape_text;
+use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, LandingStatus, Session};
 
 /// How many of a landed source's nearest ancestors are searched for commits that landed with it.
 const SEARCHED_ANCESTOR_COUNT: usize = 1024;
@@ -45,6 +46,9 @@ pub(crate) enum CommitStatus {
     Superseded,
     /// git has taken it off its branch.
     Cancelled,
+    /// git has reset the branch to it from a commit whose ancestors were not recorded, so it may be the tree's own or
+    /// another agent's fork. `push` fails until it lands or git takes it off the branch.
+    Unconfirmed,
 }
 
 impl UnlandedCommit {
@@ -79,6 +83,24 @@ impl UnlandedCommit {
             return self.is_fork(session);
         }
         Ok(self.get_landing_status(session, context)? == LandingStatus::Unlanded)
+    }
+
+    /// Fails unless the commit, which is [`CommitStatus::Unconfirmed`], needs no landing. Then it is forgotten.
+    pub(crate) fn require_no_landing(&self, session: &Session, context: &Context) -> ApiResult<()> {
+        let Self { id, branch } = self;
+        if self.is_abandoned(session)?
+            || !session.leaf.is_protected(branch, context)?
+            || !self.is_pending(session, context)?
+        {
+            return forget_commit(*id, CommitStatus::Unconfirmed, session);
+        }
+        let branch = escape_text(branch);
+        let message = format!(
+            "git has reset {branch} to {id:.12}, which is pushed but not landed: weir 0.4.0 did not record whether this tree made it"
+        );
+        Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
+            "run `weir checkout {id:.12}`, and then `weir land --into {branch}` to land it, or `git reset --keep origin/{branch}` to drop it"
+        )))
     }
 
     /// The commit must be visible. A scoped leaf asks a hub unless its own history has the answer.
@@ -202,26 +224,45 @@ impl SavedTreeState {
         let directory = directory.filter(|_| !self.commits.is_empty());
         let branch_moves = directory.map_or(Ok(None), GitDirectory::list_branch_moves)?;
         let git_statuses = std::mem::take(&mut self.git_statuses);
+        let history = session.leaf.queries.history();
+        let read_commit = |id| {
+            let branch = history.read_manifest(id).ok()?.header().branch.clone();
+            Some(UnlandedCommit { branch, id })
+        };
         let Some(branch_moves) = branch_moves else {
             for (id, status) in git_statuses {
                 if let Some((_, commit)) = self.find_commit(id) {
                     self.insert_commit(status, commit);
+                } else if status == CommitStatus::Unconfirmed {
+                    self.commits
+                        .extend(read_commit(id).map(|commit| (status, commit)));
                 }
             }
             return Ok(());
         };
-        let history = session.leaf.queries.history();
         for branch_move in branch_moves {
+            let has_unrecorded_ancestors = self.commits.iter().any(|(status, commit)| {
+                branch_move.dropped_ids.contains(&commit.id)
+                    && (*status == CommitStatus::Unconfirmed
+                        || self.migrated_ids.contains(&commit.id))
+            });
+            for &id in &branch_move.target_ids {
+                if has_unrecorded_ancestors
+                    && self.find_commit(id).is_none()
+                    && let Some(commit) = read_commit(id)
+                    && commit.branch == branch_move.branch
+                {
+                    self.commits.push((CommitStatus::Unconfirmed, commit));
+                }
+            }
             self.commits.retain_mut(|(status, commit)| {
                 let is_dropped = branch_move.dropped_ids.contains(&commit.id);
                 let is_target = branch_move.target_ids.contains(&commit.id);
                 let is_on_branch = (is_dropped || is_target)
-                    && history
-                        .read_manifest(commit.id)
-                        .is_ok_and(|manifest| manifest.header().branch == branch_move.branch);
+                    && read_commit(commit.id).is_some_and(|own| own.branch == branch_move.branch);
                 match *status {
                     _ if !is_on_branch => {}
-                    CommitStatus::Provisional => return !is_dropped,
+                    CommitStatus::Provisional | CommitStatus::Unconfirmed => return !is_dropped,
                     CommitStatus::Pending if is_dropped => *status = CommitStatus::Cancelled,
                     _ if is_target => *status = CommitStatus::Pending,
                     _ => {}
@@ -347,7 +388,11 @@ pub(crate) fn list_landing_candidates(
     }
     let imports = list_imports(session)?.into_iter();
     let mut candidates = Vec::from_iter(imports.map(|commit| (CommitStatus::Imported, commit)));
-    for status in [CommitStatus::Pending, CommitStatus::Provisional] {
+    for status in [
+        CommitStatus::Pending,
+        CommitStatus::Provisional,
+        CommitStatus::Unconfirmed,
+    ] {
         candidates.extend(
             state
                 .list_commits(status)
@@ -408,6 +453,7 @@ pub(crate) fn list_unlanded_commits(
     })?;
     for (status, commit) in candidates {
         if is_selected(&commit)
+            && status != CommitStatus::Unconfirmed
             && !commit.is_obsolete(status, session)?
             && (session.leaf.is_protected(&commit.branch, context)?
                 || FirstLanding::is_resolved_by(commit.id, &commit.branch, session)?)

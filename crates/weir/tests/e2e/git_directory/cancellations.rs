@@ -74,3 +74,65 @@ fn reported_cancellation_survives_the_deletion_of_the_git_directory() {
         assert_eq!(collect_field(&result["landings"], "source"), [kept_id]);
     }
 }
+
+/// Makes `commit_count` commits on `main`, and records only the last one, as 0.4.0 did. Returns their ids.
+fn commit_as_version_0_4_0(agent: &Agent, prefix: &str, commit_count: usize) -> Vec<String> {
+    let ids = (0..commit_count).map(|index| commit_file(agent, &format!("{prefix}-{index}")));
+    let ids = Vec::from_iter(ids);
+    agent.run_git("status");
+    fs::remove_dir_all(agent.directory.join(".weir/state")).unwrap();
+    let directory = agent.directory.join(".weir/unlanded");
+    fs::create_dir(&directory).unwrap();
+    std::os::unix::fs::symlink("main", directory.join(ids.last().unwrap())).unwrap();
+    ids
+}
+
+#[track_caller]
+fn assert_push_names_commit(agent: &Agent, id: &str) {
+    let error = agent.try_json(&["push"]).expect_error(1, "invalid_state");
+    let hint = get_string(&error, "hint");
+    assert!(hint.contains(&format!("weir checkout {id:.12}")), "{hint}");
+}
+
+#[test]
+fn push_fails_after_a_reset_to_a_commit_that_version_0_4_0_did_not_record() {
+    let (cluster, alice) = start_project();
+    for (name, options) in [
+        ("full", &[][..]),
+        ("scoped", &["--branch", "main", "--no-daemon"]),
+    ] {
+        let agent = cluster.clone_agent(name, options);
+        let ids = commit_as_version_0_4_0(&agent, name, 3);
+        agent.run_git("reset --hard HEAD~1");
+        assert_push_names_commit(&agent, &ids[1]);
+        agent.run_json(&["checkout", "HEAD", "--force"]);
+        agent.run_git("reset --hard HEAD~1");
+        assert_push_names_commit(&agent, &ids[0]);
+        agent.run_json(&["checkout", "main", "--new-branch", name]);
+        assert_push_names_commit(&agent, &ids[0]);
+
+        agent.run_json(&["checkout", &ids[0]]);
+        agent.run_json(&["land", "--into", "main"]);
+        assert!(agent.run_json(&["push"]).get("landed").is_none());
+        let path = format!("{name}-0");
+        assert_eq!(super::read_from_main(&alice, &path), path);
+        let outcome = alice.try_json(&["cat", "main", &format!("{name}-1")]);
+        outcome.expect_error(1, "not_found");
+    }
+}
+
+#[test]
+fn unrecorded_commit_survives_the_deletion_of_the_git_directory_until_git_drops_it() {
+    let (_cluster, alice) = start_project();
+    let ids = commit_as_version_0_4_0(&alice, "file", 2);
+    alice.run_git("reset --hard HEAD~1");
+    alice.run_json(&["status"]);
+    fs::remove_dir_all(alice.directory.join(".git")).unwrap();
+    assert_push_names_commit(&alice, &ids[0]);
+    alice.run_json(&["git", "init"]);
+    alice.run_json(&["checkout", &ids[0]]);
+    alice.run_git("reset --keep origin/main");
+    assert!(alice.run_json(&["push"]).get("landed").is_none());
+    let outcome = alice.try_json(&["cat", "main", "file-0"]);
+    outcome.expect_error(1, "not_found");
+}
