@@ -40,7 +40,7 @@ journal record. So an untracked file counts only while a commit would take it, a
 
 ## What remains
 
-A mark names a path and a content, so it ends if the file is changed or renamed after the recovery. A file that is outside the tree, or ignored, during the recovery is not marked.
+A mark follows its content to another path, and ends if the file is edited after the recovery. A file that is outside the tree, or ignored, during the recovery is not marked.
 The `syncfs` is that of the root's file system, and does not cover a volume that is mounted inside the tree.
 
 The tests are in `crates/weir-worktree/src/tests/renames.rs`. They simulate the power loss.

@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use weir_format::{FileState, Id};
 use weir_history::{CredentialScanner, History, find_credential};
 
+use super::lost_pages::list_copies_of_marked_files;
 use crate::disk::{DirectoryCursor, FileStat, Timestamp, hash_path, open_file};
 use crate::error::IoContext;
 use crate::flush::UnsyncedFiles;
@@ -234,5 +235,8 @@ pub(crate) fn list_ambiguous_paths(
             paths.push(path.clone());
         }
     }
+    paths.extend(list_copies_of_marked_files(tree, candidates)?);
+    paths.sort();
+    paths.dedup();
     Ok(paths)
 }

@@ -1,5 +1,7 @@
 //! Marks the files that an event may have taken pages from, as possibly damaged (journal/design/lost-pages.md).
 
+use std::collections::BTreeSet;
+
 use weir_format::FileState;
 
 use super::git_checks::list_forced_files;
@@ -48,6 +50,27 @@ pub(crate) fn read_marks(
         .zip(files)
         .filter(|(_, file)| file.is_some())
         .collect())
+}
+
+/// Returns the changed `candidates` that have the content of a marked file, which may have been renamed or copied.
+pub(super) fn list_copies_of_marked_files(
+    tree: &OpenTree,
+    candidates: &[Candidate],
+) -> Result<Vec<Vec<u8>>> {
+    let marked_files = tree.journal.ambiguous_files().values().flatten();
+    let contents = BTreeSet::from_iter(marked_files.map(|file| file.content));
+    if contents.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut files = read_marks(
+        tree,
+        candidates.iter().map(|file| file.path.clone()).collect(),
+    )?;
+    files.retain(|(path, file)| {
+        file.is_some_and(|file| contents.contains(&file.content))
+            && tree.state().find_expected_file(path, tree.cache.index()) != Some(*file)
+    });
+    Ok(files.into_iter().map(|(path, _)| path).collect())
 }
 
 /// Durably removes the marks of files, but not of absences, for which `is_confirmed` holds. It gets the path, and

@@ -57,6 +57,19 @@ fn a_lost_write_of_a_renamed_file_is_committed_only_if_it_is_allowed() {
 }
 
 #[test]
+fn a_mark_follows_a_rename_after_the_recovery() {
+    let mut fixture = create_overwritten_tree(false);
+    rename_file(&fixture, "a", "moved");
+    fixture.damage("moved", "old");
+    fixture.reboot();
+    fixture.get_state();
+    rename_file(&fixture, "moved", "moved again");
+    assert_commit_is_refused(&mut fixture, "moved again");
+    fixture.commit_allowing(&["moved again"]).unwrap();
+    assert!(fixture.tree.journal.ambiguous_files().is_empty());
+}
+
+#[test]
 fn a_reboot_without_unsynced_transitions_and_a_restart_mark_nothing() {
     let events: [fn(&mut Fixture); 2] = [Fixture::reopen, |fixture| {
         fixture.flush();

@@ -462,7 +462,8 @@ fn mark_of_a_mapped_file_follows_a_rename_and_spares_closed_and_ignored_files() 
         &agent,
         "echo ignored >.gitignore; for name in closed ignored new; do printf old >$name; done",
     );
-    drop(store_through_mapping(&agent, "closed", "new"));
+    // A mark also covers equal content, so this differs from the others.
+    drop(store_through_mapping(&agent, "closed", "own"));
     let _mappings = ["ignored", "new"].map(|path| store_through_mapping(&agent, path, "new"));
     // The kernel releases a file after its `close` has returned.
     wait_until("the server logs two files", || {
@@ -476,7 +477,7 @@ fn mark_of_a_mapped_file_follows_a_rename_and_spares_closed_and_ignored_files() 
     }
     run_script(&agent, "mv new moved");
     assert_eq!(list_damaged_paths(&agent), ["moved"]);
-    assert_eq!(agent.read_file("closed"), "new");
+    assert_eq!(agent.read_file("closed"), "own");
 
     agent.run_json(&["commit", "-m", "Keep the file", "--allow", "moved"]);
     let _mapping = store_through_mapping(&agent, "moved", "end");
