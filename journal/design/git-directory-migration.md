@@ -16,6 +16,8 @@ Both 0.4.0 and 0.5.0 also wrote commits with the ids of an export, which [local 
 The new ids are substituted in git's text files, so branches, reflogs, `ORIG_HEAD` and a stopped rebase follow. The record with the map of ids is saved first, and the substitution can be repeated. The other order fails:
 whether a parent is kept depends on a hub's answer, so a repeated migration can choose other ids.
 
+git finds a note by its commit's id, so the first version detached every note on one of weir's commits. Each ref in `refs/notes/` gets one more commit, which has those notes under the new ids too.
+
 Commits that only a reflog or a remote's ref names get no graft, since they may be a server's. `shallow` stays until `git gc` prunes it, because `git fsck` follows the real parents.
 
 ## Cost

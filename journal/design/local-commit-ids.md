@@ -27,10 +27,30 @@ that the record lacks. An import strips both headers before it compares a commit
 `git rev-parse HEAD` differs between trees and from every export. A harness must name commits by their weir ids. Packs are still shared, since they are matched by blobs. The handoff does no new work.
 `--allow-unrelated-histories`, and a squash from a copy of the same `.git`, still turn landings into edits, as copying the files would.
 
+## A rebase back from a pulled history
+
+After `git pull --rebase`, whose result weir refuses, a rebase onto one of the tree's own branches replays the pulled landings without their headers. weir took them as private commits, which undid a revert in seed 21369.
+A replay keeps the author, the author time and the subject, so weir can compare those with the pulled commits. The question is which commits count as pulled.
+
+| Option | Result |
+|---|---|
+| A `pre-rebase` hook that stops the pull | Not built: the hooks are the user's, and `core.hooksPath` or `git reset --hard FETCH_HEAD` avoids it |
+| The manifests | Not built: a scoped leaf lacks them |
+| All that `FETCH_HEAD` and remotes' refs reach | Not built: it refuses every cherry-pick from an upstream repository, and the next fetch overwrites `FETCH_HEAD` |
+| **Each unrelated history to which the reflog shows that `HEAD` moved** | Chosen. It compares the reflog's ids and reads none of its messages, so a pull, a rebase and a reset are one case |
+
+Three details came from reading the first draft. A commit that an earlier reflog entry names is the user's own, or else a second visit would refuse the task's original commits. Entries from before a migration do not count,
+since an amended private commit's original is unrelated afterwards. Another tree's root can name a manifest of this record, like an amended root, so the directory's value decides.
+
+A cherry-pick from a history that was checked out leaves the same state, and is refused too; `--no-commit` gives it a new author line. The rule lasts as long as the reflog entry, of which pruning keeps 100.
+It runs only after git has moved `HEAD` to a private commit, so the handoff does no new work.
+
 ## git's own `fetch`, `pull` and `push`
 
 Without a remote, `git fetch` exited 0 and did nothing, and `git push` suggested adding one. A remote named `origin` would break `git remote add origin`, and give tools a false URL. A sole remote of any name is git's
 default, so `.git/config` has the remote `weir`, whose helper is an alias that prints the weir commands. `url.insteadOf` sends the name `origin` there until a remote has it.
+
+Open: with a second remote that is not `origin`, git has no default, and `git fetch` exits 0 without fetching. Configuration cannot remove a remote conditionally, and git runs no weir code between `git remote add` and `git fetch`.
 
 ## What the oracle leaves out
 
@@ -45,4 +65,4 @@ since the task then starts before those landings, so outages rebase only onto th
 | 100 to 399 | 6 | The oracle: five kept a file that a hook had edited before a refused commit, and one flattened landings |
 | 1,000 to 1,599 | 0 | |
 | 10,000 to 11,999 | 1 | After `git commit --amend` of a landing, weir commits a child of that landing and the twin committed a sibling, so a later `HEAD~1` differed. weir's parent is deliberate, and the twin records it too |
-| 20,000 to 21,999 | 1, and a crash of the oracle on an amended root | Open. After `git pull --rebase` from another tree, whose result weir refuses, a rebase onto an own branch replays the foreign commits without their headers. They then look like cherry-picks |
+| 20,000 to 21,999 | 1, and a crash of the oracle on an amended root | A rebase back from a pulled history, as above |

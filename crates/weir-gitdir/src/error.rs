@@ -18,6 +18,11 @@ pub enum Error {
     /// The commit may have landed work, which the next commit would record as its own.
     #[error("git's HEAD contains {0}, which weir wrote in another tree's .git")]
     ForeignCommit(ObjectId),
+    /// As `ForeignCommit`, for a commit that a rebase or a cherry-pick has copied.
+    #[error(
+        "git's HEAD contains {0}, a copy of a commit in an unrelated history that git had checked out"
+    )]
+    ReplayedCommit(ObjectId),
     /// Without the index, it is unknown which files git hides or adds.
     #[error("cannot read git's index: {0}")]
     UnreadableIndex(String),

@@ -27,6 +27,7 @@ mod record;
 mod reflog;
 mod refs;
 mod replacements;
+mod replays;
 mod resets;
 mod reverts;
 pub mod settings;

@@ -10,20 +10,23 @@ use std::{fs, io};
 use bstr::ByteSlice;
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
-use gix_object::Kind;
+use gix_object::tree::{Entry, EntryKind};
+use gix_object::{Kind, TreeRef, WriteTo};
 use weir_os::files::{allow_absence, sync_directory};
 
 use crate::barrier::{Barrier, GuardedFile};
 use crate::commits::CommitWriter;
+use crate::error::convert_error;
 use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::objects::ObjectCache;
 use crate::prune::{iterate_hexadecimal_ids, list_state_files};
 use crate::record::{Ancestry, CommitRecord, RECORD_VERSION, Record};
+use crate::reflog::read_last_reflog_entry;
 use crate::refs::Refs;
-use crate::replacements::REPLACEMENT_PREFIX;
+use crate::replacements::{IDENTITY, REPLACEMENT_PREFIX};
 use crate::tree::TreeBuilder;
-use crate::{Result, Target};
+use crate::{HASH_KIND, Result, Target};
 
 /// Makes `git fetch`, `git pull` and `git push` print what to run. git uses a sole remote by default, whatever its name,
 /// and takes `origin` for a URL until the user adds that remote. It runs the helper of `weir::` as a git command.
@@ -102,6 +105,14 @@ pub(crate) fn migrate_commits(
             }
         }
     }
+    let refs = Refs::open(files, &barrier.locate_previous(GuardedFile::PackedRefs)?)?;
+    for (name, id) in refs.list_targets()? {
+        if name.starts_with("refs/notes/")
+            && let Some(new_id) = copy_notes(id, &graph, &mut objects, &new_ids)?
+        {
+            new_ids.insert(id, new_id);
+        }
+    }
     objects.finish()?;
     // An index from 0.4.0 lacks the SHA-256 submodules, which git would take for staged deletions.
     if record.aliased_submodule_ids.is_none()
@@ -148,6 +159,51 @@ fn rewrite_commit(
         (new.was_unlinked, new.gap_child_id) = (old.was_unlinked, old.gap_child_id);
     }
     Ok(git_id)
+}
+
+/// Returns a child of the notes commit `id` in which the notes of old commits are also those of their `new_ids`, if it
+/// has any. A note's path is the id of its commit, with or without slashes.
+fn copy_notes(
+    id: ObjectId,
+    graph: &CommitGraph<'_>,
+    objects: &mut ObjectCache<'_>,
+    new_ids: &IdMap,
+) -> io::Result<Option<ObjectId>> {
+    // A damaged ref must not block the migration.
+    let Ok(tree_id) = graph.find_tree(id) else {
+        return Ok(None);
+    };
+    let files = graph.list_files(Some(tree_id), b"")?.into_iter();
+    let notes = IdMap::from_iter(files.filter_map(|(path, file)| {
+        Some((ObjectId::from_hex(&path.replace("/", "")).ok()?, file.id))
+    }));
+    let copies = IdMap::from_iter(notes.iter().filter_map(|(old_id, &note_id)| {
+        let new_id = new_ids.get(old_id).filter(|id| !notes.contains_key(*id))?;
+        Some((*new_id, note_id))
+    }));
+    if copies.is_empty() {
+        return Ok(None);
+    }
+    let object = graph.require_object(tree_id)?;
+    let tree = TreeRef::from_bytes(&object, HASH_KIND).map_err(convert_error)?;
+    let mut tree = tree.into_owned();
+    tree.entries
+        .extend(copies.into_iter().map(|(new_id, oid)| Entry {
+            mode: EntryKind::Blob.into(),
+            filename: new_id.to_string().into(),
+            oid,
+        }));
+    tree.entries.sort();
+    let mut object = Vec::new();
+    tree.write_to(&mut object)?;
+    let tree_id = objects.write_object(Kind::Tree, &object)?;
+    let commit = format!(
+        "tree {tree_id}\nparent {id}\nauthor {IDENTITY} 0 +0000\ncommitter {IDENTITY} 0 +0000\n\n\
+         Copy notes to the migrated commits\n"
+    );
+    objects
+        .write_object(Kind::Commit, commit.as_bytes())
+        .map(Some)
 }
 
 /// Returns the commits and tags that git made, and that a ref, a stash or a `HEAD` reaches. A remote's refs do not
@@ -216,6 +272,7 @@ pub(crate) fn replace_migrated_ids(
     for id in head_ids.chain(record.refs.values_mut()) {
         *id = *new_ids.get(id).unwrap_or(id);
     }
+    record.last_migrated_reflog_entry = read_last_reflog_entry(files)?;
     if let Some(entry) = &mut record.last_reflog_entry {
         *entry = replace_ids(entry.as_bytes(), &new_ids)
             .to_str_lossy()

@@ -27,6 +27,8 @@ pub(crate) struct Record {
     pub grafts: Vec<[ObjectId; 2]>,
     /// The old and the new id of each commit, until the migration has rewritten git's files.
     pub migrated_ids: Vec<(ObjectId, ObjectId)>,
+    /// The newest entry in the reflog of `HEAD` at the migration.
+    pub last_migrated_reflog_entry: Option<String>,
     /// The working tree's position when git had `head`.
     pub position: Option<Position>,
     pub head: GitHead,

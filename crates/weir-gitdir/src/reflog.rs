@@ -10,6 +10,7 @@ use crate::record::Record;
 
 const REFLOG_FILE: &str = "logs/HEAD";
 
+#[derive(PartialEq)]
 pub(crate) struct ReflogEntry {
     pub old_id: ObjectId,
     pub new_id: ObjectId,

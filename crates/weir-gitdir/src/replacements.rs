@@ -17,7 +17,7 @@ pub(crate) const REPLACEMENT_PREFIX: &str = "refs/replace/";
 /// The header that marks a replacement as weir's, and keeps it from being any other commit.
 const REPLACEMENT_HEADER: &str = "weir-replaces";
 /// The author and committer of each commit that stands for no single manifest.
-const IDENTITY: &str = "weir <weir>";
+pub(crate) const IDENTITY: &str = "weir <weir>";
 
 /// Writes the replacement of each commit with linked parents, and returns its ref. `new_commits` are not readable yet.
 ///

@@ -268,6 +268,10 @@ pub(crate) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> 
         ),
         weir_gitdir::Error::ForeignCommit(_) => ApiError::new(ErrorCode::InvalidState, error.to_string())
             .with_hint("undo the pull with `git reset --keep ORIG_HEAD`, and run `weir pull` and `weir merge BRANCH`"),
+        weir_gitdir::Error::ReplayedCommit(_) => ApiError::new(ErrorCode::InvalidState, error.to_string()).with_hint(
+            "it may be landed work. Find the commit from before the pull in `git reflog`, and run `git reset --keep COMMIT`, \
+             `weir pull` and `weir merge BRANCH`. To take a commit on purpose, use `git cherry-pick --no-commit`",
+        ),
         weir_gitdir::Error::UnreadableIndex(_) => {
             ApiError::new(ErrorCode::InvalidState, error.to_string()).with_hint(
                 "if git cannot read it either, delete .git/index; weir then writes a new one",

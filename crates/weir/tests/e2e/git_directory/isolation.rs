@@ -46,6 +46,61 @@ fn rebase_onto_an_export_or_another_tree_is_refused_until_it_is_undone() {
 }
 
 #[test]
+fn rebase_back_from_an_export_or_another_tree_is_refused_until_it_is_undone() {
+    let (_cluster, _alice, bob) = land_beside_task();
+    bob.write_file("task.txt", "task");
+    bob.run_git("add --all");
+    bob.run_git("commit -m Private");
+    bob.run_git("branch before");
+    for source in ["../export", "../alice"] {
+        for command in ["rebase", "reset --hard"] {
+            bob.run_git(&format!("fetch {source} main"));
+            bob.run_git(&format!("{command} FETCH_HEAD"));
+            // The second move to the unrelated history must not make the task's own commit count as part of it.
+            bob.run_git("checkout main");
+            bob.run_git("checkout task");
+            bob.run_git("rebase main");
+            assert!(bob.directory.join("faulty.txt").exists());
+            let outcome = bob.try_json(&["commit", "-m", "Task"]);
+            let message = get_string(&outcome.expect_error(1, "invalid_state"), "message");
+            assert!(message.contains("a copy of a commit"), "{message}");
+            bob.run_git("reset --keep before");
+        }
+    }
+    let result = bob.run_json(&["commit", "-m", "Task"]);
+    assert_eq!(result["changed_file_count"], 1);
+    bob.run_git("cherry-pick --no-commit FETCH_HEAD");
+    let result = bob.run_json(&["commit", "-m", "Pick"]);
+    assert_eq!(result["changed_file_count"], 1);
+}
+
+#[test]
+fn rebase_back_from_a_tree_whose_history_starts_at_the_same_manifest_is_refused() {
+    let (cluster, alice) = start_project();
+    for name in ["first", "second"] {
+        land_task(&alice, name, &[name]);
+    }
+    let [bob, carol] = ["bob", "carol"].map(|name| cluster.clone_agent(name, &[]));
+    start_task(&bob, "task");
+    carol.run_git("branch kept");
+    land_task(&carol, "feature", &["faulty.txt"]);
+    bob.run_git("pull --rebase ../carol main");
+    bob.run_git("rebase main");
+    assert!(bob.directory.join("faulty.txt").exists());
+    bob.try_json(&["commit", "-m", "Task"])
+        .expect_error(1, "invalid_state");
+}
+
+#[test]
+fn cherry_pick_from_a_fetched_history_is_committed() {
+    let (_cluster, _alice, bob) = land_beside_task();
+    bob.run_git("fetch ../alice main");
+    bob.run_git("cherry-pick FETCH_HEAD");
+    let result = bob.run_json(&["commit", "-m", "Pick"]);
+    assert_eq!(result["changed_file_count"], 1);
+}
+
+#[test]
 fn merge_of_a_landing_from_a_copy_of_the_git_directory_is_refused() {
     let (cluster, _alice, bob) = land_beside_task();
     bob.run_git("branch root");
@@ -84,6 +139,18 @@ fn git_commands_that_need_a_remote_name_the_weir_command() {
     bob.run_git("remote add origin ../own.git");
     bob.run_git("push origin HEAD:refs/heads/saved");
     bob.run_git("fetch");
+}
+
+#[test]
+#[should_panic(expected = "known issue: `git fetch` ignores a remote that is not `origin`")]
+fn fetch_without_a_name_uses_the_only_remote_that_the_user_added() {
+    let (_cluster, _alice, bob) = land_beside_task();
+    bob.run_git("remote add upstream ../export");
+    let is_success = bob.try_git("fetch").exit_status == Some(0);
+    assert!(
+        !is_success || !bob.run_git("branch --remotes --list upstream/*").is_empty(),
+        "known issue: `git fetch` ignores a remote that is not `origin`"
+    );
 }
 
 #[test]

@@ -100,6 +100,38 @@ fn migration_keeps_private_commits_and_stashes_on_their_true_bases() {
 }
 
 #[test]
+fn migration_keeps_the_notes_of_commits() {
+    for version in VERSIONS {
+        let (_cluster, [_, agent, ..]) = start_release(version);
+        let names = ["start", "side"];
+        for name in names {
+            agent.run_git(&format!("notes add -m {name} {name}"));
+        }
+        agent.run_json(&["status"]);
+        agent.run_git("gc --prune=now");
+        agent.run_git("fsck --strict");
+        for name in names {
+            assert_eq!(agent.run_git(&format!("notes show {name}")), name);
+        }
+    }
+}
+
+#[test]
+fn commit_that_was_amended_before_the_migration_is_not_taken_for_a_pulled_one() {
+    let (_cluster, [_, agent, ..]) = start_release("0.5.0");
+    // Only the reflog names the original, which therefore gets no graft.
+    let original_id = agent.run_git("commit-tree -p start -m Original start^{tree}");
+    agent.run_git("stash");
+    agent.run_git(&format!("checkout -b amended {original_id}"));
+    agent.write_file("amended", "amended");
+    agent.run_git("add amended");
+    agent.run_git("commit --amend --no-edit");
+    agent.run_json(&["status"]);
+    agent.run_git("commit --allow-empty -m Later");
+    agent.run_json(&["commit", "-m", "Amended"]);
+}
+
+#[test]
 fn interrupted_migration_is_completed_by_the_next_command() {
     let (_cluster, [_, agent, ..]) = start_release("0.5.0");
     let old_id = agent.run_git("rev-parse HEAD");

@@ -71,9 +71,8 @@ fn tree_has_the_files_of_plain_git_whenever_weir_accepts() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second rebase replays the landings of a pull")]
 fn rebase_back_from_the_history_of_another_tree_replays_no_landing() {
     let seed = 21369;
     let result = Episode::start(&list_clone_options(seed, false)).run(&generate_steps(seed));
-    result.expect("known issue: a second rebase replays the landings of a pull");
+    assert_eq!(result, Ok(()));
 }

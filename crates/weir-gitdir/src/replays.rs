@@ -1,0 +1,110 @@
+//! Finds the private commits that git has replayed from an unrelated history (journal/design/local-commit-ids.md).
+//!
+//! A rebase needs no merge base and drops weir's headers, but it keeps each commit's author, author time and subject.
+
+use std::io;
+
+use bstr::BString;
+use foldhash::{HashMap, HashSet};
+use gix_hash::ObjectId;
+use gix_object::CommitRef;
+
+use crate::HASH_KIND;
+use crate::files::Files;
+use crate::graph::CommitGraph;
+use crate::record::Record;
+use crate::reflog::{Reflog, ReflogEntry, parse_reflog_entry};
+
+/// Returns a private ancestor of `start_ids` that is a copy of a commit in an unrelated history to which `HEAD` has moved.
+pub(crate) fn find_replayed_commit(
+    files: &Files,
+    record: &Record,
+    graph: &CommitGraph<'_>,
+    start_ids: &[ObjectId],
+) -> io::Result<Option<ObjectId>> {
+    let private_ids = graph.walk_private_commits(start_ids)?.1;
+    if private_ids.is_empty() {
+        return Ok(None);
+    }
+    let entries = Reflog::read(files, record)?.entries;
+    // The migration has made the commits that only earlier entries name unrelated.
+    let last_old_entry =
+        (record.last_migrated_reflog_entry.as_deref()).and_then(parse_reflog_entry);
+    let first_index = (entries.iter())
+        .position(|entry| Some(entry) == last_old_entry.as_ref())
+        .map_or(0, |index| index + 1);
+    let mut identities = HashSet::default();
+    for id in list_unrelated_commits(graph, &record.directory_id, &entries, first_index)? {
+        identities.extend(read_identity(graph, id)?);
+    }
+    for id in private_ids {
+        if !identities.is_empty()
+            && read_identity(graph, id)?.is_some_and(|identity| identities.contains(&identity))
+        {
+            return Ok(Some(id));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the commits of each unrelated history to which one of `entries[first_index..]` moved from a related one.
+/// Those that an earlier entry names are omitted, since they are either returned for that entry or the user's own.
+fn list_unrelated_commits(
+    graph: &CommitGraph<'_>,
+    directory_id: &str,
+    entries: &[ReflogEntry],
+    first_index: usize,
+) -> io::Result<HashSet<ObjectId>> {
+    let mut relations = HashMap::default();
+    let (mut unrelated_ids, mut visited_ids) = (HashSet::default(), HashSet::default());
+    for (index, entry) in entries.iter().enumerate() {
+        if index >= first_index
+            && !is_related(graph, directory_id, entry.new_id, &mut relations)?
+            && is_related(graph, directory_id, entry.old_id, &mut relations)?
+        {
+            let ancestor_ids = graph.walk_private_commits(&[entry.new_id])?.1;
+            unrelated_ids.extend(ancestor_ids.difference(&visited_ids));
+        }
+        visited_ids.insert(entry.new_id);
+    }
+    Ok(unrelated_ids)
+}
+
+/// Whether the first parents of `id` lead to a commit that weir wrote. `relations` caches the result for each of them.
+fn is_related(
+    graph: &CommitGraph<'_>,
+    directory_id: &str,
+    id: ObjectId,
+    relations: &mut HashMap<ObjectId, bool>,
+) -> io::Result<bool> {
+    let (mut next_id, mut walked_ids) = (Some(id), Vec::new());
+    let result = loop {
+        let Some(id) = next_id else { break false };
+        if graph.find_record(id).is_some() {
+            break true;
+        }
+        if let Some(&result) = relations.get(&id) {
+            break result;
+        }
+        walked_ids.push(id);
+        let object = graph.read_object(id)?.unwrap_or_default();
+        let Ok(commit) = CommitRef::from_bytes(&object, HASH_KIND) else {
+            break false;
+        };
+        next_id = commit.parents().next();
+        // An amended root has no parent, and stands for its original. Another tree's root may name the same manifest.
+        if next_id.is_none() {
+            break !graph.find_bases(&[id])?.is_empty()
+                && graph.find_foreign_commit(&[id], directory_id)?.is_none();
+        }
+    };
+    relations.extend(walked_ids.into_iter().map(|id| (id, result)));
+    Ok(result)
+}
+
+/// Returns the author line and the subject of the commit `id`, if it is present and well-formed.
+fn read_identity(graph: &CommitGraph<'_>, id: ObjectId) -> io::Result<Option<[BString; 2]>> {
+    let object = graph.read_object(id)?.unwrap_or_default();
+    let commit = CommitRef::from_bytes(&object, HASH_KIND).ok();
+    Ok(commit.map(|commit| [commit.author.into(), commit.message_summary().into_owned()]))
+}
