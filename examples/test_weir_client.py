@@ -30,6 +30,16 @@ class ClientTest(unittest.TestCase):
         for path, content in files.items():
             self.assertEqual(other_client.read_file(result["id"], path), content)
 
+    def test_only_a_new_credential_is_refused_unless_it_is_allowed(self) -> None:
+        content = b"token = ghp_" + b"a7" * 18 + b"\n"
+        with self.assertRaisesRegex(WeirError, "credentials_found: .env has"):
+            self.client.push_files({".env": content}, "credentials", "Add")
+        allowing_client = replace(self.client, allow_credentials=True)
+        allowing_client.push_files({".env": content}, "credentials", "Add")
+        content += b"debug = true\n"
+        manifest_id = self.client.push_files({".env": content}, "credentials", "Edit")["id"]
+        self.assertEqual(self.client.read_file(manifest_id, ".env"), content)
+
     def test_executable_file_keeps_its_mode(self) -> None:
         manifest_id = self.client.push_files({"a": b"1"}, "modes", "Add", frozenset("a"))["id"]
         files = self.client.list_records(f"/v1/manifests/{manifest_id}/files", "files")

@@ -1,11 +1,12 @@
 """A client of weir's HTTP API that uses only the Python standard library (3.11 or later).
 
 Usage:
-    python3 weir_client.py CLIENT_TOML push -m MESSAGE [--branch NAME] FILE...
+    python3 weir_client.py CLIENT_TOML push -m MESSAGE [--branch NAME] [--allow-credentials] FILE...
     python3 weir_client.py CLIENT_TOML follow [--from-start] [--count N]
 """
 
 import argparse
+import base64
 import http.client
 import json
 import os
@@ -50,6 +51,7 @@ class Client:
     token: str
     tls_context: ssl.SSLContext
     hub_index: int = 0
+    allow_credentials: bool = False
 
     @classmethod
     def load(cls, config_path: Path) -> "Client":
@@ -137,6 +139,22 @@ class Client:
             if self.hub_index == serving_index:
                 return head
 
+    def send_write(self, path: str, body: bytes) -> JsonObject:
+        """Posts `body`, which the hub searches for credentials unless they are allowed."""
+        query = "?allow_credentials=true" if self.allow_credentials else ""
+        return self.request_json("POST", path + query, body)
+
+    def upload_content(self, content: bytes) -> JsonObject:
+        """Returns the fields with which a manifest's entry names or carries `content`."""
+        try:
+            blob = self.send_write("/v1/blobs", content)
+        except WeirError as error:
+            if error.code != "credentials_found":
+                raise
+            # With the entry's path, the hub can tell a test's key or an earlier version's token.
+            return {"base64": base64.b64encode(content).decode()}
+        return {"id": blob["id"], "kind": blob["kind"]}
+
     def push_files(
         self,
         files: Mapping[str, bytes],
@@ -148,9 +166,8 @@ class Client:
         parent = self.resolve_on_serving_hub(branch)
         entries = []
         for path, content in files.items():
-            blob = self.request_json("POST", "/v1/blobs", content)
             mode = "executable" if path in executable_paths else "file"
-            entries.append({"path": path, "mode": mode, "id": blob["id"], "kind": blob["kind"]})
+            entries.append({"path": path, "mode": mode} | self.upload_content(content))
         manifest = {
             "parents": [] if parent is None else [parent],
             "baseline": "auto",
@@ -160,7 +177,7 @@ class Client:
             "message": message,
             "entries": entries,
         }
-        return self.request_json("POST", "/v1/manifests", json.dumps(manifest).encode())
+        return self.send_write("/v1/manifests", json.dumps(manifest).encode())
 
     def follow_events(self, cursor: str | None = None, **filters: str) -> Iterator[JsonObject]:
         """Yields each new manifest, or each new tip of `branch`, after `cursor`, at least once.
@@ -225,6 +242,7 @@ def parse_arguments() -> argparse.Namespace:
     push = commands.add_parser("push", help="push FILEs, under their relative paths")
     push.add_argument("-m", "--message", required=True)
     push.add_argument("--branch", default="main")
+    push.add_argument("--allow-credentials", action="store_true", help="push tokens and keys too")
     push.add_argument("files", nargs="+", type=Path, metavar="FILE")
     follow = commands.add_parser("follow", help="print newly visible manifests, one a line")
     follow.add_argument("--from-start", action="store_true", help="replay the timeline first")
@@ -238,6 +256,7 @@ def main() -> None:
     try:
         client = Client.load(arguments.config)
         if arguments.command == "push":
+            client.allow_credentials = arguments.allow_credentials
             files = {path.as_posix(): path.read_bytes() for path in arguments.files}
             executable_paths = frozenset(
                 path for path in files if Path(path).stat().st_mode & stat.S_IXUSR

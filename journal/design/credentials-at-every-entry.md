@@ -23,6 +23,8 @@ None of these was timed.
 - **A stream is searched as it passes.** The splitter holds up to 4 MiB back, so the chunk with the credential is not stored. Earlier chunks are, and no manifest names them.
 - **The previous versions of a push** are those of the stored commits that it continues, and not of each commit's own parent. Those trees are loaded only after a finding.
 - **Two overrides for git.** `-o allow-credentials` is what git users expect. git-lfs uploads in its `pre-push` hook and sends no push options, but it does send `http.extraHeader`.
+- **New refs are searched too.** A tag's name and message, and the name of a branch at a stored commit, are in no new commit, so the first version missed them.
+- **The example client** uploads first, and sends a refused file inline instead, so that the exemptions by path apply.
 - Imports are exempt: their history exists already, and cannot be changed without changing its ids.
 
 ## Wrong guess

@@ -34,3 +34,6 @@ A force push, an outdated clone and a second git repository with other commits a
 Cost: the search reads the mainline back to the last import, or to the root if there was none. A clone whose `main` is behind needs the option, or a `git pull`, even to import another branch.
 
 **Tests.** `git/outdated_leaves.rs` in the end-to-end tests, on full and scoped leaves, with and without a daemon.
+
+**Wrong guess.** The hint first said to import with the option, and then revert. After `git commit --amend` both commits have the change, so that revert deleted a file that git still had.
+The revert comes first, and the new commit then adds the change again. After a pure rewind nothing lands, so the option is needed until git's branch has a new commit.

@@ -21,6 +21,8 @@ A mounted tree uses the inner directory, since its `.git` needs the daemon, whic
 A token in `config.toml` wins, and is moved when the leaf opens: the new copy is fsynced first. That one rule migrates 0.5.0's leaves, replaces a token, and repairs a deleted `.git`.
 A daemon holds the token in memory, and writes it again after the next command, which costs a few `stat` calls. Without a daemon, `rm -rf .git` loses it, and the error says how to supply it.
 
+A token file that may not be read counts as absent. At first it failed every command, even a query or one with `WEIR_TOKEN`.
+
 **Left:** in a `--no-git` tree, a tool that skips only the root's `.git` still finds it. Archives still include the store.
 
 ## The replaced log

@@ -46,7 +46,7 @@ pub use blame::BlamedLine;
 pub use content::{ContentChunks, hash_file};
 pub use credentials::{
     CredentialCheckingReader, CredentialScanner, Credentials, check_header_credentials,
-    check_scanned_credentials, find_credential,
+    check_scanned_credentials, check_text_credentials, find_credential,
 };
 pub use error::{HistoryError, Result};
 pub use graph::{

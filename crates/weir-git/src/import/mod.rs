@@ -263,7 +263,7 @@ pub(crate) struct StoredCommits {
     tips: BTreeMap<String, Id>,
     /// The commit of each ref, if it names one.
     pub refs: BTreeMap<String, Option<Id>>,
-    annotations: HashMap<String, Vec<u8>>,
+    pub annotations: HashMap<String, Vec<u8>>,
     pub warnings: BTreeSet<Warning>,
 }
 

@@ -11,7 +11,7 @@ use weir_format::{Id, LandingNumber, Manifest, validate_branch};
 use weir_history::RecordSink;
 use weir_protocol::Tag;
 
-use super::push_checks::CHANGED_ID_REASON;
+use super::push_checks::{CHANGED_ID_REASON, check_new_ref_credentials};
 use super::{BRANCH_PREFIX, Mirror, PushRequest, RefOutcome, RefUpdate, read_command_output};
 use crate::import::PreparedCommits;
 use crate::process::{GitRepository, join_lines};
@@ -196,6 +196,9 @@ impl PushImporter<'_> {
 
         let accepted = updates.iter().zip(&current_refs).zip(&outcomes);
         let accepted = accepted.filter_map(|(entry, outcome)| outcome.is_ok().then_some(entry));
+        if !self.allows_credentials {
+            check_new_ref_credentials(accepted.clone(), &prepared)?;
+        }
         let mut heads = self.write_manifests(accepted, &prepared)?;
         let mut changes = Vec::new();
         for ((update, current), outcome) in updates.iter().zip(&current_refs).zip(outcomes) {

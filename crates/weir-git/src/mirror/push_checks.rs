@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bstr::ByteSlice;
 use weir_format::{validate_branch, validate_tag_name};
+use weir_history::check_text_credentials;
 use weir_protocol::is_remote_branch_name;
 
 use super::push::{CurrentRef, PushImporter};
@@ -19,6 +20,23 @@ const ABSENT_OBJECT_REASON: &str = "Git LFS objects are missing; run `git lfs pu
 const ABRIDGED_COMMIT_REASON: &str = "it has a commit from a working tree's .git that lacks its real parents; run `weir commit --push` in that tree, or rebase onto a fetched commit";
 /// Bounds the arguments of one `git for-each-ref`. The caller repeats the search for the remaining updates.
 const MAX_SEARCHED_COMMIT_COUNT: usize = 256;
+
+/// Fails if a ref that one of `updates` creates has a credential in its name or in its annotation.
+pub(super) fn check_new_ref_credentials<'a>(
+    updates: impl Iterator<Item = (&'a RefUpdate, &'a CurrentRef)>,
+    prepared: &PreparedCommits,
+) -> Result<()> {
+    for (update, current) in updates {
+        if update.new_id.is_none() || current.git_id.is_some() {
+            continue;
+        }
+        check_text_credentials("the name of a new ref", &update.name)?;
+        if let Some(annotation) = prepared.commits.annotations.get(&update.name) {
+            check_text_credentials("a tag's message", &annotation.to_str_lossy())?;
+        }
+    }
+    Ok(())
+}
 
 impl PushImporter<'_> {
     /// Checks `update` by its name and by the `current` ref. `accepted_names` are the earlier updates of the push,

@@ -64,13 +64,13 @@ impl History {
 
 /// Fails if the message or the branch name in `header` has a credential.
 pub fn check_header_credentials(header: &ManifestHeader) -> Result<()> {
-    for (subject, text) in [
-        ("a commit's message", &header.message),
-        ("the branch name", &header.branch),
-    ] {
-        refuse_credential(find_credential(text), || subject.to_owned())?;
-    }
-    Ok(())
+    check_text_credentials("a commit's message", &header.message)?;
+    check_text_credentials("the branch name", &header.branch)
+}
+
+/// Fails if `text`, which the error calls `subject`, has a credential.
+pub fn check_text_credentials(subject: &str, text: &str) -> Result<()> {
+    refuse_credential(find_credential(text), || subject.to_owned())
 }
 
 /// Fails if the bytes that `scanner` has received, of a file whose path is unknown, have a credential.

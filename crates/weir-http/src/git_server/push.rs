@@ -209,7 +209,7 @@ fn describe_error(error: ApiError) -> String {
         format!("not confirmed, so push again: {}", error.message)
     } else if error.code == ErrorCode::CredentialsFound {
         format!(
-            "{}; remove it from every pushed commit, or push with `-o allow-credentials` if it is not secret",
+            "{}; remove it from every pushed commit and ref, or push with `-o allow-credentials` if it is not secret",
             error.message
         )
     } else {

@@ -6,6 +6,7 @@ use axum::extract::{Extension, State};
 use axum::http::Uri;
 use serde::Deserialize;
 use weir_format::Id;
+use weir_lib::operations::branch::check_name_has_no_credential;
 use weir_lib::operations::check::{CheckList, build_check_request};
 use weir_lib::operations::tag::{CreateTagResult, check_tag_hides_no_branch};
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
@@ -53,6 +54,7 @@ pub(super) async fn post_tag(
     let content = body.read_json().await?;
     let parse_tag = move |queries: &LocalQueries| {
         let TagDocument { name, id } = parse_json(&content)?;
+        check_name_has_no_credential("tag", &name)?;
         let tag = Tag::new(name, id, Vec::new())?;
         check_tag_hides_no_branch(&tag.name, queries)?;
         Ok(tag)

@@ -2,6 +2,7 @@
 //! (journal/design/token-location.md).
 
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
@@ -52,7 +53,11 @@ impl StoredToken {
             stored.get_git_path(),
         ] {
             if stored.secret.is_none() {
-                let text = allow_absence(fs::read_to_string(&path)).with_path(&path)?;
+                let text = match fs::read_to_string(&path) {
+                    // A sandbox may deny `.git`. Queries need no token, and `WEIR_TOKEN` may supply it.
+                    Err(error) if error.kind() == ErrorKind::PermissionDenied => break,
+                    result => allow_absence(result).with_path(&path)?,
+                };
                 stored.secret = text.map(|text| text.trim().to_owned());
             }
         }

@@ -346,7 +346,7 @@ impl Leaf {
         let is_replaced = |stored: StoredToken| stored.secret.is_some_and(|secret| secret != token);
         if token.is_empty() && error.code == ErrorCode::Unauthenticated {
             return error.with_hint(format!(
-                "this leaf has no token, as after a deletion of its .git; set WEIR_TOKEN, or add the line `token = \"…\"` \
+                "this leaf has no token, as when its .git is deleted or unreadable; set WEIR_TOKEN, or add the line `token = \"…\"` \
                  of client.toml at the top of {}; then run `weir daemon stop`",
                 config_path.display()
             ));

@@ -340,7 +340,7 @@ pub(super) fn check_branch_name(branch: &str, session: &Session) -> ApiResult<()
 }
 
 /// Fails if `name`, of a new branch or tag as `noun` says, contains a token or a key.
-pub(super) fn check_name_has_no_credential(noun: &str, name: &str) -> ApiResult<()> {
+pub fn check_name_has_no_credential(noun: &str, name: &str) -> ApiResult<()> {
     if let Some(credential) = weir_history::find_credential(name) {
         return Err(ApiError::new(
             ErrorCode::CredentialsFound,

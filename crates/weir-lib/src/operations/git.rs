@@ -262,7 +262,7 @@ impl From<GitError> for ApiError {
         ),
         GitError::DivergedBranch { id, .. } => ApiError::new(ErrorCode::InvalidState, error.to_string())
             .with_hint(format!(
-                "no commit was imported; if the source is outdated, update it. Otherwise pass --allow-divergence, and undo what git dropped with `weir revert {id:.12}`, or with `weir close` if it has not landed"
+                "no commit was imported; if the source is outdated, update it. Otherwise first undo each commit that git dropped, starting with `weir revert {id:.12} --push`, or with `weir close` if it has not landed; then import with --allow-divergence"
             ))
             .with_detail("id", id),
         GitError::OtherObjectFormat(_) => invalid_input.with_hint("leave out --object-format, or use a new repository"),

@@ -8,7 +8,6 @@ use serde::Serialize;
 use weir_console::context::CommandContext;
 use weir_console::output::format_variant;
 use weir_git::{ImportOptions, ImportReport, Warning};
-use weir_lib::ApiResult;
 use weir_lib::operations::git::{
     ExportStreamRequest, FinishImportRequest, export_repository, import_history,
 };
@@ -17,6 +16,7 @@ use weir_lib::operations::push::PushResult;
 use weir_lib::operations::store::StoreRequest;
 use weir_lib::operations::worktree::InitializeGitRequest;
 use weir_lib::text::{escape_text, format_count};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_protocol::{BranchRequest, split_tag_requests};
 
 use super::git_serve::{ServeArguments, run_serve};
@@ -65,7 +65,7 @@ pub(crate) struct ImportArguments {
 
 #[derive(Debug, Args)]
 pub(crate) struct ExportArguments {
-    /// The git repository to update or create. Unlike a stream, it keeps signatures
+    /// The git repository to update or create, or `-` for a stream, which does not keep signatures
     #[arg(value_name = "GIT_DIR")]
     destination: Option<PathBuf>,
     /// Export only this branch; may be repeated
@@ -174,6 +174,13 @@ fn run_export(
         branches,
         object_format,
     } = arguments;
+    let destination = destination.filter(|path| path.as_os_str() != "-");
+    if destination.is_none() && object_format.is_some() {
+        let message = "--object-format needs a repository, and `-` selects a stream";
+        return Err(
+            ApiError::new(ErrorCode::Usage, message).with_hint("pass GIT_DIR instead of `-`")
+        );
+    }
     let result = match &destination {
         Some(path) => client
             .use_store(|store| export_repository(path, &branches, object_format, store, context))?

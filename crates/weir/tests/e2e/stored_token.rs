@@ -1,6 +1,7 @@
 //! `.weir` under tools that skip only `.git`.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use crate::support::{Agent, Cluster, CommandExt, can_mount_trees, get_string};
@@ -99,6 +100,43 @@ fn token_survives_a_deletion_of_git_or_the_error_says_how_to_supply_it() {
     agent.run_json(&["daemon", "stop"]);
     agent.run_json(&["git", "init"]);
     assert_eq!(list_token_files(&cluster, &agent, "--text"), "");
+    push_change(&agent, "second");
+}
+
+#[test]
+fn unreadable_token_file_blocks_neither_a_query_nor_the_token_of_the_environment() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    push_change(&agent, "first");
+    let token_path = agent.directory.join(".git/weir/token");
+    fs::set_permissions(token_path, fs::Permissions::from_mode(0o000)).unwrap();
+    let build_command = |name: &str| {
+        let mut command = Command::new("setpriv");
+        if rustix::process::geteuid().is_root() {
+            command.arg("--bounding-set=-dac_override,-dac_read_search");
+        }
+        command.args([env!("CARGO_BIN_EXE_weir"), "--json", name]);
+        command.current_dir(&agent.directory);
+        command
+    };
+    build_command("log").run().expect_json();
+    let error = build_command("pull")
+        .run()
+        .expect_error(1, "unauthenticated");
+    assert!(
+        get_string(&error, "hint").contains("set WEIR_TOKEN"),
+        "{error}"
+    );
+    build_command("pull")
+        .env("WEIR_TOKEN", cluster.read_client_setting("token"))
+        .run()
+        .expect_json();
+    // The file is intact for a process that may read it.
+    fs::set_permissions(
+        agent.directory.join(".git/weir/token"),
+        fs::Permissions::from_mode(0o600),
+    )
+    .unwrap();
     push_change(&agent, "second");
 }
 

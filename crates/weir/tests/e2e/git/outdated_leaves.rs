@@ -125,6 +125,63 @@ fn import_of_a_force_pushed_main_is_refused_until_it_is_allowed() {
 }
 
 #[test]
+fn steps_of_the_hint_keep_the_changes_that_an_amended_commit_still_has() {
+    let import_arguments = ["git", "import", "../source", "--push"];
+    let cluster = Cluster::start(2);
+    let source = create_source(&cluster);
+    commit_in_source(&cluster, None, "base");
+    commit_in_source(&cluster, Some("main"), "kept");
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.run_json(&import_arguments);
+    agent.run_json(&["checkout", "main"]);
+    let arguments = [
+        "commit-tree",
+        "-m",
+        "Amended",
+        "-p",
+        "main~1",
+        "main^{tree}",
+    ];
+    run_git(&source, &["config", "user.name", "A"], b"");
+    run_git(&source, &["config", "user.email", "a"], b"");
+    let amended_id = run_git(&source, &arguments, b"");
+    run_git(
+        &source,
+        &["branch", "--force", "main", amended_id.trim()],
+        b"",
+    );
+
+    let error = agent
+        .try_json(&import_arguments)
+        .expect_error(1, "invalid_state");
+    let (hint, dropped_id) = (get_string(&error, "hint"), get_string(&error, "id"));
+    let mut steps = [
+        ("weir revert", vec!["revert", &dropped_id, "--push"]),
+        (
+            "--allow-divergence",
+            [&import_arguments[..], &["--allow-divergence"]].concat(),
+        ),
+    ];
+    steps.sort_by_key(|(text, _)| hint.find(text).expect("the hint names each step"));
+    for (_, arguments) in steps {
+        agent.run_json(&arguments);
+        agent.run_json(&["checkout", "main"]);
+    }
+    assert_eq!(list_main_files(&agent), ["base", "kept"]);
+}
+
+#[test]
+fn export_to_a_hyphen_writes_the_stream_and_creates_no_directory() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "");
+    agent.commit_and_push("Start");
+    let stream = agent.run(&["git", "export", "-"]).get_text();
+    assert!(stream.ends_with("done\n"), "{stream}");
+    assert!(!agent.directory.join("-").exists());
+}
+
+#[test]
 fn force_push_is_refused_also_before_the_earlier_import_has_landed() {
     let cluster = Cluster::start(2);
     create_source(&cluster);

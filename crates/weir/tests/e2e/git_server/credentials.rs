@@ -39,6 +39,29 @@ fn push_with_a_new_credential_stores_nothing_unless_it_is_allowed() {
 }
 
 #[test]
+fn push_of_a_credential_in_a_new_ref_name_or_an_annotation_is_refused_unless_it_is_allowed() {
+    let (_cluster, _agent, _server, person) = start_repository(2);
+    let get_token = |character| format_token_line(character).replace("token = ", "");
+    person.run_git(&["tag", "v1", "--message", &get_token('a')]);
+    for (refspec, expected) in [
+        ("refs/tags/v1".to_owned(), "a tag's message has"),
+        (
+            format!("HEAD:refs/tags/{}", get_token('b').trim()),
+            "the name of a new ref has",
+        ),
+        (
+            format!("HEAD:refs/heads/{}", get_token('c').trim()),
+            "the name of a new ref has",
+        ),
+    ] {
+        let earlier_refs = person.run_git(&["ls-remote", "origin"]);
+        person.expect_failure(&["push", "origin", &refspec], expected);
+        assert_eq!(person.run_git(&["ls-remote", "origin"]), earlier_refs);
+        person.run_git(&["push", "-o", "allow-credentials", "origin", &refspec]);
+    }
+}
+
+#[test]
 #[ignore = "needs git-lfs"]
 fn external_tools_lfs_upload_with_a_credential_is_refused_unless_it_is_allowed() {
     let (_cluster, agent, _server, person) = start_repository(2);

@@ -42,6 +42,9 @@ fn write_with_a_new_credential_stores_nothing_unless_it_is_allowed() {
 
     let reply = api.post_json("/v1/manifests?allow_credentials=true", &root);
     let root_id = get_string(&reply.expect_json(), "id");
+    let tag = json!({"name": line.replace("token = ", "").trim(), "id": root_id});
+    api.post_json("/v1/tags", &tag)
+        .expect_error(409, "credentials_found");
     // Neither stored content nor the previous version's credential is new.
     api.send("POST", "/v1/blobs", line.as_bytes()).expect_json();
     let build_child =
