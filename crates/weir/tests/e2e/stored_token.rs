@@ -158,12 +158,20 @@ fn commit_is_not_reported_durable_in_a_log_file_that_was_replaced() {
     }
     agent.write_file("file", "third");
     let outcome = agent.run(&["commit", "-m", "Third"]);
-    assert!(
-        outcome.stderr.contains("has replaced its file"),
-        "{}",
-        outcome.stderr
-    );
     agent.run_json(&["daemon", "stop"]);
+    // A background flush may have noticed it first. The commit then goes to the new file.
+    if outcome.exit_status == Some(0) {
+        assert_eq!(
+            agent.run(&["cat", "HEAD", "file"]).expect_success(),
+            "third"
+        );
+    } else {
+        assert!(
+            outcome.stderr.contains("has replaced its file"),
+            "{}",
+            outcome.stderr
+        );
+    }
     cluster.restart();
     agent.commit_and_push("Third");
     let reader = cluster.clone_agent("reader", &[]);
