@@ -3,6 +3,7 @@
 mod build_directories;
 pub(crate) mod delayed_replies;
 mod differential;
+mod foreign_mounts;
 mod recovery;
 mod updates;
 
