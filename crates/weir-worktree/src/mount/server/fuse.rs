@@ -59,11 +59,15 @@ impl RequestHandler {
 
     /// Whether a request by path must not reach the node `id`, since an update has replaced it and so discards its edits.
     /// After `ESTALE` the kernel looks the path up again.
+    ///
+    /// A request that resolved a stale entry can arrive after the update has ended. The node then stays reachable only
+    /// while it is open, since the request of `fchmod` equals that of `chmod` and is not retried.
     fn is_stale(&self, id: INodeNo, is_edit: bool) -> bool {
         let state = self.shared.volume.state.lock();
         let node = state.table.get(id.0);
         node.is_ok_and(|node| {
-            node.is_replaced && (is_edit || node.content.get_backing_id().is_some())
+            let is_unreachable = node.is_replaced || (node.was_replaced && node.open_count == 0);
+            is_unreachable && (is_edit || node.content.get_backing_id().is_some())
         })
     }
 
@@ -298,6 +302,9 @@ impl Filesystem for RequestHandler {
         {
             return reply.error(to_errno(error));
         }
+        if let Ok(node) = self.shared.volume.state.lock().table.get_mut(id.0) {
+            node.open_count += 1;
+        }
         reply.opened(
             FileHandle(0),
             FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
@@ -316,6 +323,9 @@ impl Filesystem for RequestHandler {
     ) {
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.shared.mappable_files.record_release(id.0);
+        }
+        if let Ok(node) = self.shared.volume.state.lock().table.get_mut(id.0) {
+            node.open_count = node.open_count.saturating_sub(1);
         }
         reply.ok();
     }

@@ -101,6 +101,7 @@ impl StaleCaches {
         for &id in &self.unlinked_ids {
             if let Ok(node) = state.table.get_mut(id) {
                 node.is_replaced = is_marked && node.link_count == 0;
+                node.was_replaced |= node.is_replaced && !node.content.is_directory();
             }
         }
     }

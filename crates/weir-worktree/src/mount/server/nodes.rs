@@ -86,6 +86,10 @@ pub(super) struct Node {
     pub was_listed: bool,
     /// Whether the running update has removed its last entry.
     pub is_replaced: bool,
+    /// Whether any update has removed its last entry.
+    pub was_replaced: bool,
+    /// How many open file descriptions refer to it. `O_PATH` descriptors and those of directories are not counted.
+    pub open_count: u32,
     /// By offset in a listing, which is a hash of the name and so survives other entries' removal.
     entries: BTreeMap<(u64, Box<[u8]>), NodeId>,
 }
@@ -209,6 +213,8 @@ impl NodeTable {
                     has_cached_absence: false,
                     was_listed: false,
                     is_replaced: false,
+                    was_replaced: false,
+                    open_count: 0,
                     entries: BTreeMap::new(),
                 };
                 self.nodes.insert(id, Box::new(node));

@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
@@ -171,5 +172,34 @@ fn revalidation_that_a_checkout_overtakes_does_not_renew_the_old_entry() {
             drop(end_sender);
         });
         assert_eq!(fs::read_to_string(path).unwrap(), "new");
+    });
+}
+
+#[test]
+fn edit_that_resolved_its_path_before_a_checkout_does_not_reach_the_replaced_file() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("other", "")]);
+        let [old_id, id] = ["old", "new"].map(|text| {
+            fixture.store_files(None, &make_files(&[("resolved", text), ("open", text)]))
+        });
+        fixture.checkout(old_id).unwrap();
+        // `O_PATH` sends no open request, so it has the state of a system call that has only resolved its path.
+        let resolved_file = fs::File::options()
+            .read(true)
+            .custom_flags(libc::O_PATH)
+            .open(fixture.get_path("resolved"))
+            .unwrap();
+        let open_file = fs::File::open(fixture.get_path("open")).unwrap();
+        fixture.checkout(id).unwrap();
+
+        let path = format!("/proc/thread-self/fd/{}", resolved_file.as_raw_fd());
+        let permissions = fs::Permissions::from_mode(0o755);
+        for result in [
+            fs::set_permissions(&path, permissions.clone()),
+            fs::File::options().append(true).open(&path).map(drop),
+        ] {
+            assert_eq!(result.unwrap_err().raw_os_error(), Some(libc::ESTALE));
+        }
+        open_file.set_permissions(permissions).unwrap();
     });
 }
