@@ -1,11 +1,11 @@
-//! An operator who starts the first group, adds and removes hubs one change at a time, and rebuilds a group that asks for it.
+//! An operator who starts the first group, finalizes the cluster, adds and removes hubs one change at a time, and rebuilds a group that asks for it.
 
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use rand::Rng;
 use weir_store::disk::MemoryDisk;
-use weir_sync::{AdminChange, AdminKey, HubAddress, NodeState, Removal};
+use weir_sync::{AdminChange, AdminKey, HubAddress, NodeState, Release, Removal};
 
 use crate::node::{Node, NodeIndex, Role};
 
@@ -13,7 +13,7 @@ use crate::cluster::{Cluster, Observation};
 use crate::faults::detect_repairs;
 use crate::group::{are_hubs_settled, is_group_settled};
 use crate::report::{CheckResult, require};
-use crate::scenario::choose;
+use crate::scenario::{Finalization, choose};
 use crate::scheduler::Event;
 use crate::workload::Clients;
 
@@ -74,6 +74,17 @@ impl Operator {
             &AdminChange::RebuildGroup { min_epoch },
             delay,
         );
+    }
+
+    /// Does as `weir cluster finalize`, at the scenario's time.
+    pub(crate) fn schedule_finalization(cluster: &mut Cluster, clients: &mut Clients) {
+        let delay = match cluster.scenario.finalization {
+            Finalization::AtStart => Duration::from_millis(5),
+            Finalization::UnderLoad => cluster.scheduler.draw_delay(cluster.scenario.duration),
+            Finalization::Never => return,
+        };
+        let release = Release::FORMAT;
+        schedule_change(cluster, clients, &AdminChange::Finalize { release }, delay);
     }
 
     /// Whether no change is in progress.

@@ -66,6 +66,16 @@ pub enum ScenarioProfile {
     Upgrade,
 }
 
+/// When the operator finalizes the cluster. Until then, landings have the results of the previous release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Finalization {
+    /// Before the first group starts, as in a new cluster.
+    AtStart,
+    /// At a random time during the load and the faults.
+    UnderLoad,
+    Never,
+}
+
 /// Everything that determines a run.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -94,6 +104,7 @@ pub struct Scenario {
     pub(crate) fault_kinds: Vec<FaultKind>,
     pub(crate) fault_count: usize,
     pub(crate) membership_change_count: usize,
+    pub(crate) finalization: Finalization,
     /// Whether a hub's disk may be replaced or removed.
     pub(crate) may_lose_data: bool,
     /// Whether one hub stays down after the faults end.
@@ -155,6 +166,11 @@ impl Scenario {
             fault_kinds,
             fault_count: choose(random, &[2, 5, 10, 20]),
             membership_change_count,
+            finalization: match seed % 5 {
+                0..=2 => Finalization::AtStart,
+                3 => Finalization::UnderLoad,
+                _ => Finalization::Never,
+            },
             may_lose_data,
             has_dead_hub: hub_count > 2
                 && membership_change_count == 0

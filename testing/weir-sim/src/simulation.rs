@@ -7,7 +7,10 @@ use std::time::Duration;
 use rand::Rng;
 use weir_sync::Time;
 
-use crate::checkers::{Checkers, check_convergence, check_final_state, check_missing_reports};
+use crate::checkers::{
+    Checkers, check_convergence, check_final_state, check_included_heads, check_landing_numbers,
+    check_missing_reports,
+};
 use crate::cluster::{Cluster, Observation};
 use crate::faults::{FaultInjector, end_faults};
 use crate::group::{find_leader, has_majority, is_group_settled};
@@ -90,6 +93,7 @@ impl Simulation {
                 .scheduler
                 .schedule_within(Duration::from_millis(5), Event::Start(node_index));
         }
+        Operator::schedule_finalization(cluster, &mut self.workload.clients);
         self.operator
             .bootstrap_group(cluster, &mut self.workload.clients);
         if let Some(script) = cluster.scenario.script {
@@ -169,6 +173,13 @@ impl Simulation {
         let (branches, model) = (&self.checkers.branches, &self.cluster.model);
         branches.check_closed_heads(model, &visible, !self.is_majority_lost)?;
         branches.check_revert_refusals(model)?;
+        if let Some(tip) = branches.get_known_tips().get_tip("main") {
+            branches.cancellations.check_tip(&self.cluster, tip)?;
+            check_landing_numbers(model, tip)?;
+            if !self.is_majority_lost && self.cluster.rebuild_count == 0 {
+                check_included_heads(model, &visible, tip, &branches.get_known_tips())?;
+            }
+        }
         self.checkers.check_leader_manifests(&mut self.cluster)
     }
 
@@ -204,7 +215,10 @@ impl Simulation {
             }
             Event::Packet(direction) => cluster.deliver_packet(direction),
             Event::Start(node_index) => cluster.start_node(node_index)?,
-            Event::Workload(event) => self.workload.handle_event(cluster, &self.checkers, event)?,
+            Event::Workload(event) => {
+                self.workload
+                    .handle_event(cluster, &mut self.checkers, event)?
+            }
             Event::Fault(event) => {
                 self.faults
                     .handle_fault_event(cluster, &self.operator, event)?

@@ -83,6 +83,8 @@ fn runs_give_every_checker_work() {
         "landings: landed",
         "landings: already landed",
         "landings: conflicted",
+        "cancellations: confirmed",
+        "cancellations: already landed",
         "confirmations of tips",
         "manifests made by leaders",
         "snapshots of the tip log delivered",

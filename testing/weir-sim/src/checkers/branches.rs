@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_format::Id;
 use weir_protocol::{BranchRecord, LandingOutcome, RefusalReason, TipPosition};
 
+use super::finalized::CancellationChecker;
 use super::merges::check_conflicts;
 use super::tip_log::check_tip_is_replicated;
 use crate::cluster::Cluster;
 use crate::model::Model;
 use crate::report::{CheckResult, require};
+use crate::scenario::Finalization;
 use crate::workload::task_files::{SHARED_PATH, SLOT_COUNT, read_slots};
 
 /// The index of the records that a new group takes over from the stores.
@@ -43,6 +45,7 @@ pub(crate) struct BranchChecker {
     landings: BTreeMap<(u64, String, Id), Landing>,
     /// The branch and source of each refusal as reverted work. The leader's tip may be unknown until later.
     revert_refusals: Vec<(String, Id)>,
+    pub cancellations: CancellationChecker,
 }
 
 impl BranchChecker {
@@ -120,10 +123,22 @@ impl BranchChecker {
                 record
             }
             LandingOutcome::Refused { reason, .. } => {
-                cluster.statistics.count("landings: refused");
                 let tip = known_tips
                     .get_tip(branch)
                     .filter(|_| cluster.rebuild_count == 0);
+                if let Some((head, conflicts)) = outcome.find_conflicts() {
+                    require!(
+                        tip.is_none()
+                            && cluster.scenario.finalization != Finalization::Never
+                            && cluster.import_manifest(head)
+                            && cluster.model.get_manifest(head).header().branch == branch,
+                        P6,
+                        "landing {source:?} on {tip:?} of {branch} gave {outcome:?}"
+                    );
+                    cluster.statistics.count("landings: conflicted with a head");
+                    return check_conflicts(&cluster.model, head, source, &conflicts);
+                }
+                cluster.statistics.count("landings: refused");
                 let is_justified = match reason {
                     RefusalReason::UnknownBranch => tip.is_none(),
                     RefusalReason::UnrelatedHistories => {
@@ -132,6 +147,10 @@ impl BranchChecker {
                     RefusalReason::RevertedWork => {
                         self.revert_refusals.push((branch.to_owned(), source));
                         true
+                    }
+                    RefusalReason::Abandoned => self.cancellations.is_closed(source),
+                    RefusalReason::NotProtected => {
+                        tip.is_none() && self.cancellations.is_closed(source)
                     }
                     _ => false,
                 };

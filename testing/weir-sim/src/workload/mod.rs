@@ -23,6 +23,7 @@ use crate::checkers::Checkers;
 use crate::cluster::{Cluster, Observation};
 use crate::node::{Node, NodeIndex};
 use crate::report::{CheckResult, require};
+use crate::scenario::Finalization;
 use crate::scheduler::Event;
 
 /// The agents that fork, and then merge, in one storm.
@@ -43,6 +44,8 @@ pub(crate) enum WorkloadEvent {
     /// A client sends, or sends again, `push` to a random hub.
     ClientPush(Push),
     StartTask,
+    /// A delayed landing of a fork races with its cancellation.
+    StartCancellation,
     AdvanceTask(TaskIndex),
     StartLedgerClient,
     AdvanceLedgerClient(usize),
@@ -115,6 +118,12 @@ impl Workload {
                 burst_time = duration.mul_f64(cluster.scheduler.random.random());
             }
         }
+        if cluster.scenario.finalization != Finalization::Never {
+            for _ in 0..cluster.scenario.task_count / 4 {
+                let event = Event::Workload(WorkloadEvent::StartCancellation);
+                cluster.scheduler.schedule_within(duration, event);
+            }
+        }
         for _ in 0..cluster.scenario.ledger_client_count {
             cluster
                 .scheduler
@@ -140,7 +149,7 @@ impl Workload {
     pub(crate) fn handle_event(
         &mut self,
         cluster: &mut Cluster,
-        checkers: &Checkers,
+        checkers: &mut Checkers,
         event: WorkloadEvent,
     ) -> CheckResult {
         let visibility = &checkers.visibility;
@@ -165,6 +174,7 @@ impl Workload {
                 self.agents.run_commit(cluster, visibility, is_storm)
             }
             WorkloadEvent::StartTask => self.tasks.start_random_task(cluster, checkers),
+            WorkloadEvent::StartCancellation => self.tasks.start_cancellation(cluster, checkers),
             WorkloadEvent::StartLedgerClient => self.ledgers.start_client(cluster, checkers),
             WorkloadEvent::Merge => self.agents.run_merge(cluster),
             WorkloadEvent::Query => self.agents.run_query(cluster, visibility),

@@ -6,7 +6,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use weir_format::{Id, ManifestHeader, Reference};
-use weir_protocol::{BranchRequest, BranchResponse, LandingKind, LandingOutcome, LandingRequest};
+use weir_protocol::{
+    BranchRequest, BranchResponse, ErrorCode, LandingKind, LandingOutcome, LandingRequest,
+};
 use weir_store::Store;
 use weir_sync::{Input, Request, Response, SyncError, Time};
 
@@ -54,6 +56,10 @@ pub(crate) enum Route {
 #[derive(Clone, Debug)]
 pub(crate) struct Task {
     pub source: Id,
+    /// An earlier commit of the task, which is stored with `source`.
+    stacked_parent: Option<Id>,
+    /// For a cancellation, `source` is the closing manifest.
+    kind: LandingKind,
     pub target_branch: &'static str,
     pub route: Route,
     pub step: Step,
@@ -71,6 +77,8 @@ impl Task {
     pub(crate) fn new(source: Id, route: Route, [step, last_step]: [Step; 2]) -> Self {
         Self {
             source,
+            stacked_parent: None,
+            kind: LandingKind::Explicit,
             target_branch: "main",
             route,
             step,
@@ -137,14 +145,29 @@ pub(crate) fn make_task_commit(
     add_manifest(model, header, tree).id
 }
 
-/// Returns the content that the manifest `source` lists, and then the manifest.
-fn list_source_artifacts(model: &Model, source: Id) -> Vec<Reference> {
-    let manifest = Reference::manifest(source);
-    let references = model.get_artifact(manifest).references();
-    references
-        .filter(|reference| reference.kind != manifest.kind)
-        .chain([manifest])
-        .collect()
+/// Returns the manifest with which a client closes `fork`.
+fn make_closing_commit(model: &mut Model, fork: Id) -> Id {
+    let header = ManifestHeader {
+        parents: vec![fork],
+        baseline: Some(fork),
+        closed: true,
+        ..model.get_manifest(fork).header().clone()
+    };
+    let tree = model.get_tree(fork).clone();
+    add_manifest(model, header, tree).id
+}
+
+/// Returns, for each commit that `task` stores, the content that it lists and then its manifest.
+fn list_source_artifacts(model: &Model, task: &Task) -> Vec<Reference> {
+    let ids = task.stacked_parent.into_iter().chain([task.source]);
+    ids.flat_map(|id| {
+        let manifest = Reference::manifest(id);
+        let references = model.get_artifact(manifest).references();
+        references
+            .filter(move |reference| reference.kind != manifest.kind)
+            .chain([manifest])
+    })
+    .collect()
 }
 
 fn schedule_step(cluster: &mut Cluster, task_index: TaskIndex, max_delay: Duration) {
@@ -188,7 +211,10 @@ impl Tasks {
             .or(checkers.branches.get_known_tips().get_tip(target_branch))
             .or(untipped_parent);
         let mut branch = format!("task-{}", self.tasks.len());
-        let is_landed = |task: &&Task| matches!(task.outcome, Some(LandingOutcome::Landed { .. }));
+        let is_landed = |task: &&Task| {
+            task.kind == LandingKind::Explicit
+                && matches!(task.outcome, Some(LandingOutcome::Landed { .. }))
+        };
         if parent.is_none() || random.random_ratio(1, 5) {
             target_branch.clone_into(&mut branch);
         } else if random.random_ratio(1, 8)
@@ -201,7 +227,14 @@ impl Tasks {
         let slot = random
             .random_bool(0.7)
             .then(|| random.random_range(0..SLOT_COUNT));
-        let source = make_task_commit(model, parent.into_iter().collect(), &branch, slot);
+        // The earlier commit is a part of a stack, or makes the task a push of several commits.
+        let stacked_parent = parent.filter(|_| random.random_ratio(1, 5)).map(|parent| {
+            let part_branch = format!("part-{}", self.tasks.len());
+            let parent_branch = choose(random, &[&branch, &part_branch]);
+            make_task_commit(model, vec![parent], parent_branch, None)
+        });
+        let parents = Vec::from_iter(stacked_parent.or(parent));
+        let source = make_task_commit(model, parents, &branch, slot);
         let (route, step) = if cluster.nodes[node_index].is_hub() {
             (Route::AnyHub, Step::Store)
         } else {
@@ -213,10 +246,32 @@ impl Tasks {
         self.add_task(
             cluster,
             Task {
+                stacked_parent,
                 target_branch,
                 ..Task::new(source, route, [step, Step::ConfirmTips])
             },
         );
+    }
+
+    /// Pushes a fork of `main` and requests its delayed landing, while another client closes and cancels it.
+    pub(super) fn start_cancellation(&mut self, cluster: &mut Cluster, checkers: &mut Checkers) {
+        let Some(tip) = checkers.branches.get_known_tips().get_tip("main") else {
+            return;
+        };
+        let fork = make_task_commit(&mut cluster.model, vec![tip], "main", None);
+        let closing_id = make_closing_commit(&mut cluster.model, fork);
+        checkers.branches.cancellations.add_fork(fork);
+        for (source, stacked_parent, kind) in [
+            (fork, None, LandingKind::Delayed),
+            (closing_id, Some(fork), LandingKind::Cancellation),
+        ] {
+            self.tasks.push(Task {
+                stacked_parent,
+                kind,
+                ..Task::new(source, Route::AnyHub, [Step::Store, Step::Land])
+            });
+            schedule_step(cluster, self.tasks.len() - 1, Duration::from_millis(200));
+        }
     }
 
     /// Sends the request of a task's step.
@@ -344,7 +399,7 @@ impl Tasks {
             (Step::Store, Ok(_)) if !is_on_hub => Step::AwaitAcknowledgement,
             (Step::Store | Step::AwaitAcknowledgement, Ok(Response::Acknowledged { .. })) => {
                 let push = Push {
-                    references: list_source_artifacts(&cluster.model, task.source),
+                    references: list_source_artifacts(&cluster.model, task),
                     require_visible: true,
                     start_time: task.store_time,
                 };
@@ -354,15 +409,30 @@ impl Tasks {
                 Step::Land
             }
             (Step::Land, Ok(Response::Branch(BranchResponse::Landing(outcome)))) => {
+                let is_cancellation = task.kind == LandingKind::Cancellation;
+                let source = task.stacked_parent.filter(|_| is_cancellation);
+                let source = source.unwrap_or(task.source);
                 checkers.branches.check_outcome(
                     cluster,
                     &pending.known_tips,
-                    task.source,
+                    source,
                     task.target_branch,
                     outcome,
                 )?;
+                if is_cancellation {
+                    let cancellations = &mut checkers.branches.cancellations;
+                    cancellations.add_answer(cluster, source, outcome)?;
+                }
                 task.outcome = Some(outcome.clone());
                 handle_outcome(cluster, task, outcome)
+            }
+            // The hub does not know of the finalization yet.
+            (Step::Land, Err(error))
+                if task.kind == LandingKind::Cancellation
+                    && error.code == ErrorCode::UnsupportedVersion =>
+            {
+                self.retry_step(cluster, node_index, pending.task_index);
+                return Ok(());
             }
             (Step::ConfirmTips, Ok(Response::Branch(BranchResponse::ConfirmedTips(_)))) => {
                 Step::Done
@@ -405,7 +475,7 @@ fn build_request(
     Some(match task.step {
         Step::AwaitParent(id) => Request::WaitUntilVisible { id },
         Step::Store => {
-            let references = list_source_artifacts(&cluster.model, task.source).into_iter();
+            let references = list_source_artifacts(&cluster.model, task).into_iter();
             let records: Vec<_> = references
                 .map(|reference| encode_record(&cluster.model, reference, None))
                 .collect();
@@ -426,7 +496,7 @@ fn build_request(
             branch: task.target_branch.to_owned(),
             message: None,
             requested_by: None,
-            kind: LandingKind::Explicit,
+            kind: task.kind,
         })),
         Step::ConfirmTips => Request::Branch(BranchRequest::ConfirmTips),
         Step::Done => unreachable!("a finished task sends nothing"),
@@ -435,8 +505,7 @@ fn build_request(
 
 /// Resolves a conflict with a merge of the tip, or moves the task to any node for its confirmation. Returns the next step.
 fn handle_outcome(cluster: &mut Cluster, task: &mut Task, outcome: &LandingOutcome) -> Step {
-    if let LandingOutcome::Conflicted { record, .. } = outcome
-        && let Some(tip) = record.get_tip()
+    if let Some((tip, _)) = outcome.find_conflicts()
         && task.last_step != Step::Land
         && task.conflict_count < MAX_CONFLICT_COUNT
     {
@@ -453,6 +522,7 @@ fn handle_outcome(cluster: &mut Cluster, task: &mut Task, outcome: &LandingOutco
             &branch,
             Some(slot),
         );
+        task.stacked_parent = None;
         task.conflict_count += 1;
         return if task.route == Route::AnyHub {
             Step::Store
