@@ -34,6 +34,7 @@ to the closing job, which tests each for being a head, so the serial path reads 
 A new leader could test every open head against the tip, but that walks back to the oldest open head at each election. Instead these heads are closed before their source, and a new leader repeats the
 search for each source that is still open. A source on `main` itself leaves no such trace, and the first version left its heads open if the leader failed within 0.1 s. That was no rare case:
 the simulator hit it in 1 of 200 `landing` runs, and five hubs with 13 killed leaders once. So a new leader also searches each of the last 1,024 tips that is a merge and has no closable source.
+The simulator also found that a repeated landing could close a source while `main` was adopting its heads, before the search had run. So whatever closes an earlier leader's source searches its landing first.
 Merges from git are left out. Nothing tells a pushed one from an imported one, and an election must not close the merged branches of an import.
 
 ## Globs

@@ -392,9 +392,7 @@ impl Search<'_> {
             if backlog.recovered_branches.insert((branch.clone(), true)) {
                 let landings = self.list_earlier_landings(tip)?;
                 if self.branches.is_finalized && branch == DEFAULT_BRANCH {
-                    let mut merges = self.list_merges_without_open_source(tip)?;
-                    merges.extend(landings.iter().cloned());
-                    for (landing, source) in merges {
+                    for (landing, source) in self.list_merges_without_open_source(tip)? {
                         backlog
                             .included_ids
                             .extend(self.list_included_commits(&landing, source)?);
@@ -421,6 +419,19 @@ impl Search<'_> {
             let commit = context.read_info(id)?;
             self.close_if_fork(&commit)?;
             self.close_restoring_manifest(&commit)?;
+        }
+        // A repeated landing can close an earlier leader's source before the search above has run.
+        for &(source, landing_id, stays_open) in &backlog.landed_sources {
+            if !self.branches.is_finalized || stays_open || !self.is_earlier_landing(landing_id)? {
+                continue;
+            }
+            let landing = context.read_info(landing_id)?;
+            let closing = self.build_source_closing(&context.read_info(source)?, landing_id)?;
+            if landing.branch == DEFAULT_BRANCH && !context.store.is_visible(closing.id())? {
+                backlog
+                    .included_ids
+                    .extend(self.list_included_commits(&landing, source)?);
+            }
         }
         // These precede the sources, so a later leader finds any that are open through an open source.
         for (id, landing_id) in std::mem::take(&mut backlog.included_ids) {
