@@ -261,16 +261,17 @@ impl Tasks {
         let fork = make_task_commit(&mut cluster.model, vec![tip], "main", None);
         let closing_id = make_closing_commit(&mut cluster.model, fork);
         checkers.branches.cancellations.add_fork(fork);
-        for (source, stacked_parent, kind) in [
-            (fork, None, LandingKind::Delayed),
-            (closing_id, Some(fork), LandingKind::Cancellation),
+        for (source, stacked_parent, kind, max_delay_milliseconds) in [
+            (fork, None, LandingKind::Delayed, 20),
+            (closing_id, Some(fork), LandingKind::Cancellation, 1000),
         ] {
             self.tasks.push(Task {
                 stacked_parent,
                 kind,
                 ..Task::new(source, Route::AnyHub, [Step::Store, Step::Land])
             });
-            schedule_step(cluster, self.tasks.len() - 1, Duration::from_millis(200));
+            let max_delay = Duration::from_millis(max_delay_milliseconds);
+            schedule_step(cluster, self.tasks.len() - 1, max_delay);
         }
     }
 
