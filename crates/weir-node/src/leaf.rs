@@ -132,6 +132,7 @@ impl LeafHandle {
         if connectivity == Connectivity::Backup {
             machine.hide_new_tags()?;
             machine.accept_lagging_preferred_hub();
+            machine.ignore_lost_frames();
         }
         let dialer = Dialer {
             tls_config: build_client_config(&config.ca_certificate, WIRE_PROTOCOL, None)?,

@@ -101,7 +101,7 @@ impl<'a> LeafClient<'a> {
         let leaf = &local_leaf
             .insert(self.open_leaf(lock, Connectivity::Client)?)
             .leaf;
-        leaf.wait_until_recovered(&self.context)?;
+        leaf.require_whole_log()?;
         let session = Session::new(leaf, &self.location.tree_root);
         let result = use_session_store(&session, &self.context, work);
         // Without a daemon, nothing would fetch the good copy afterwards.

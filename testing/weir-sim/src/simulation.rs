@@ -12,7 +12,7 @@ use crate::checkers::{
     check_missing_reports,
 };
 use crate::cluster::{Cluster, Observation};
-use crate::faults::{FaultInjector, end_faults};
+use crate::faults::{FaultInjector, end_faults, reclone_damaged_leaves};
 use crate::group::{find_leader, has_majority, is_group_settled};
 use crate::operator::Operator;
 use crate::report::{CheckResult, require};
@@ -120,6 +120,7 @@ impl Simulation {
             let interval = (now - start_time) / 4 + Duration::from_millis(50);
             self.run_until(deadline.min(now + interval))?;
             self.advance_membership_change()?;
+            reclone_damaged_leaves(&mut self.cluster)?;
             match self.check_convergence() {
                 Err(violation) if self.cluster.scheduler.now < deadline => {
                     self.cluster

@@ -23,7 +23,7 @@ use weir_history::History;
 use weir_node::{Connectivity, LEAF_CONFIG_FILE, LeafHandle};
 use weir_os::files::allow_absence;
 use weir_protocol::{BranchRecord, BranchRule, find_depth};
-use weir_sync::{NodeState, Request};
+use weir_sync::Request;
 
 use self::git_directories::GitDirectories;
 pub(crate) use self::git_sync::{
@@ -77,11 +77,7 @@ impl Leaf {
         Self::recover(lock, Connectivity::Offline, context)
     }
 
-    fn recover(
-        lock: &LeafLock,
-        mut connectivity: Connectivity,
-        context: &Context,
-    ) -> ApiResult<Self> {
+    fn recover(lock: &LeafLock, connectivity: Connectivity, context: &Context) -> ApiResult<Self> {
         let directory = lock.get_leaf_directory().to_owned();
         let config_path = directory.join(LEAF_CONFIG_FILE);
         let Some(config_metadata) =
@@ -114,21 +110,10 @@ impl Leaf {
         {
             tracing::warn!(%error, "cannot move the token into .git");
         }
-        let mut node = match write_access {
+        let node = match write_access {
             Ok(()) => LeafHandle::open(&directory, connectivity, token)?,
             Err(_) => LeafHandle::open_read_only(&directory, token)?,
         };
-        if connectivity == Connectivity::Offline
-            && node.shared().get_state() == NodeState::Recovering
-        {
-            // Only a hub can supply what the log has lost.
-            lock.check_is_writable()?;
-            node.begin_request(Request::Flush)
-                .wait(context.get_timeout())?;
-            node.shutdown();
-            connectivity = Connectivity::Client;
-            node = LeafHandle::open(&directory, connectivity, token)?;
-        }
         let history = History::new(Arc::new(node.store().clone()));
         migrate_unlanded_commits(&directory, node.store())?;
         let options = weir_worktree::Options {
@@ -155,17 +140,6 @@ impl Leaf {
         // An earlier release, or a process that was killed, has made no links.
         store_links::protect_unpushed_commits(&leaf);
         Ok(leaf)
-    }
-
-    /// Waits until the leaf shows all that it did before it lost part of its log (P3).
-    pub fn wait_until_recovered(&self, context: &Context) -> ApiResult<()> {
-        while self.node.shared().get_state() == NodeState::Recovering {
-            self.pull(context, || Ok(())).map_err(|error| {
-                error
-                    .with_context("part of this leaf's store is damaged, and must be fetched again")
-            })?;
-        }
-        Ok(())
     }
 
     /// Connects to the HTTP API of the hub `hub_name`, with the caller's token if it has one.

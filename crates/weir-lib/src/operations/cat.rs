@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use serde::{Deserialize, Serialize};
 use weir_format::{escape_path, unescape_path};
 
+use super::frame_loss::is_full_id;
 use super::{Access, Operation};
 use crate::history::revision::resolve_revision;
 use crate::json_content::JsonContent;
@@ -48,6 +49,10 @@ impl Operation for CatRequest {
 
     fn get_access(&self) -> Access {
         Access::Query
+    }
+
+    fn tolerates_lost_frame(&self) -> bool {
+        is_full_id(&self.revision)
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CatResult> {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use super::branch::check_new_branch;
+use super::frame_loss::is_full_id;
 use super::{Access, Operation, build_usage_error};
 use crate::context::Context;
 use crate::history::revision::{CURRENT_REVISION, is_relative_to_current, wait_for_revision};
@@ -61,6 +62,10 @@ impl Operation for CheckoutRequest {
 
     fn get_timings(output: &mut CheckoutResult) -> Option<&mut Timings> {
         output.timings.as_mut()
+    }
+
+    fn tolerates_lost_frame(&self) -> bool {
+        self.new_branch.is_none() && self.revision.as_deref().is_some_and(is_full_id)
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CheckoutResult> {

@@ -13,6 +13,7 @@ use weir_format::path::is_within;
 use weir_format::{Id, Reference};
 use weir_history::{Change, History};
 
+use super::frame_loss::is_full_id;
 use super::merge_base::{find_merge_base, split_range};
 use super::{Access, Operation};
 use crate::history::revision::resolve_revision;
@@ -81,6 +82,12 @@ impl Operation for DiffRequest {
 
     fn get_access(&self) -> Access {
         Access::Query
+    }
+
+    fn tolerates_lost_frame(&self) -> bool {
+        [&self.old_revision, &self.new_revision]
+            .iter()
+            .all(|revision| revision.as_deref().is_some_and(is_full_id))
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<DiffResult> {

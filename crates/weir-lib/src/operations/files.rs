@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::frame_loss::is_full_id;
 use super::{Access, Operation};
 use crate::history::revision::resolve_revision;
 use crate::{ApiResult, Context, FilesPage, PageRequest, Revision, Session};
@@ -37,6 +38,10 @@ impl Operation for FilesRequest {
 
     fn get_access(&self) -> Access {
         Access::Query
+    }
+
+    fn tolerates_lost_frame(&self) -> bool {
+        is_full_id(&self.revision)
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<FilesResult> {

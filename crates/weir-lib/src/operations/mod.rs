@@ -13,6 +13,7 @@ mod commit_and_land;
 pub mod deferred;
 pub mod diff;
 pub mod files;
+mod frame_loss;
 pub mod git;
 pub mod heads;
 pub mod imported_tags;
@@ -71,6 +72,12 @@ pub trait Operation: Serialize + DeserializeOwned {
     /// Returns what the operation uses.
     fn get_access(&self) -> Access;
 
+    /// Returns whether a leaf that has lost a frame runs the operation, because its result does not depend on which
+    /// manifests the leaf shows.
+    fn tolerates_lost_frame(&self) -> bool {
+        false
+    }
+
     /// Returns whether the operation writes an [`OperationRecord`], which its caller acknowledges.
     fn keeps_record(&self) -> bool {
         false
@@ -107,7 +114,8 @@ pub fn run_operation<R: Operation>(
     session: &Session,
     context: &Context,
 ) -> ApiResult<R::Output> {
-    let mut result = run_with_repairs(request, session, context);
+    let mut result = run_with_repairs(request, session, context)
+        .map_err(|error| frame_loss::add_reclone_hint(error, session.leaf));
     if let Some(id) = session.sink.get_last_manifest_id()
         && let Err(error) = CommitMarker(session).remove_marker(id)
     {
@@ -131,15 +139,16 @@ fn run_with_repairs<R: Operation>(
     session: &Session,
     context: &Context,
 ) -> ApiResult<R::Output> {
-    // A leaf that has lost part of its log answers only `status` until it has caught up.
-    if R::NAME != status::StatusRequest::NAME {
-        session.leaf.wait_until_recovered(context)?;
+    if !request.tolerates_lost_frame() {
+        session.leaf.require_whole_log()?;
     }
     if request.get_access() != Access::Query {
         session.leaf.write_access.clone()?;
         session.leaf.wait_for_disk_space(context);
     }
-    if let Err(error) = outcome::record_interrupted_commit(session, context) {
+    if !session.leaf.has_lost_frame()
+        && let Err(error) = outcome::record_interrupted_commit(session, context)
+    {
         context.report_notice(&format!("an interrupted commit may be unlanded: {error}"));
     }
     let deadline = Instant::now() + context.get_timeout();
@@ -163,6 +172,7 @@ fn run_with_repairs<R: Operation>(
 /// Fetches the manifest of [`find_missing_tree_manifest`], and returns whether it did.
 fn fetch_tree_manifest(error: &ApiError, session: &Session, context: &Context) -> ApiResult<bool> {
     if session.leaf.connectivity != Connectivity::Offline
+        && !session.leaf.has_lost_frame()
         && let Some(id) = find_missing_tree_manifest(error, session, context)?
     {
         session.leaf.wait_until_visible(id, context)?;

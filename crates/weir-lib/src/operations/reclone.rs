@@ -3,6 +3,7 @@
 //! The new store is downloaded as a leaf of its own, while the old one stays in use. It then
 //! replaces the old one atomically, so a crash leaves one or the other, whole.
 
+mod damaged_leaf;
 mod lost_manifests;
 mod own_commits;
 
@@ -19,7 +20,7 @@ use weir_node::{
 };
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_protocol::BranchState;
-use weir_store::{Presence, Store};
+use weir_store::{Presence, Store, StoreError};
 use weir_sync::{
     EpochBoundary, NodeState, Request, Scope, list_branch_records, list_unresolvable_commits,
     read_branch_record, read_scope_rules,
@@ -27,6 +28,11 @@ use weir_sync::{
 use weir_worktree::TreeRegistry;
 use weir_worktree::mount::is_mounted_tree;
 
+pub use self::damaged_leaf::LostCommit;
+use self::damaged_leaf::{
+    CommitUse, cancel_lost_landings, describe_lost_commits, is_caused_by_loss, is_commit_lost,
+    push_surviving_writes, read_tree_state,
+};
 use self::lost_manifests::{create_lag_error, push_lost_manifests};
 use self::own_commits::OwnCommits;
 use crate::history::fetch::fetch_merge_history;
@@ -46,6 +52,9 @@ const RETIRED_DIRECTORY: &str = "reclone-retired";
 /// How many commits of each working tree's own branch are kept, beyond the scope.
 const MAX_TASK_COMMIT_COUNT: usize = 256;
 
+/// Sorts a manifest that a damaged store does not show after all others.
+const UNKNOWN_ORDINAL: u64 = u64::MAX;
+
 /// The result of a reclone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecloneResult {
@@ -55,6 +64,9 @@ pub struct RecloneResult {
     pub store_bytes: u64,
     /// Its visible manifests.
     pub visible_count: u64,
+    /// The commits that were lost with a frame of the old store.
+    #[serde(default)]
+    pub lost_commits: Vec<LostCommit>,
 }
 
 /// A new store for a leaf, which is not in use yet.
@@ -68,7 +80,6 @@ impl StagedStore {
     /// Downloads the scope of `old_leaf`, and what its working trees need. Other operations may run
     /// meanwhile.
     pub fn download(old_leaf: &Leaf, context: &Context) -> ApiResult<Self> {
-        old_leaf.wait_until_recovered(context)?;
         let directory = old_leaf.directory.join(STAGING_DIRECTORY);
         create_directory(&directory, 0o700).with_path(&directory)?;
         let Some(lock) = LeafLock::try_acquire(&directory)? else {
@@ -98,10 +109,14 @@ impl StagedStore {
     /// Fetches what has changed since the download, and replaces the store of `old_leaf`, which no
     /// operation may be using. Whatever the result, `old_leaf` is closed afterwards.
     pub fn install(mut self, old_leaf: &Leaf, context: &Context) -> ApiResult<RetiredStore> {
-        let result = catch_up(&self.leaf, old_leaf, &mut self.own_commits, context);
+        let result =
+            catch_up(&self.leaf, old_leaf, &mut self.own_commits, context).and_then(|commits| {
+                cancel_lost_landings(&commits, old_leaf)?;
+                Ok(commits)
+            });
         self.leaf.close();
         old_leaf.close();
-        result?;
+        let lost_commits = result?;
         save_learned_hubs(old_leaf)?;
         let leaf_directory = &old_leaf.directory;
         let directory = leaf_directory.join(RETIRED_DIRECTORY);
@@ -116,6 +131,7 @@ impl StagedStore {
             freed_bytes: old_bytes.saturating_sub(store_bytes),
             store_bytes,
             visible_count: self.leaf.node.store().get_visible_count(),
+            lost_commits,
         };
         Ok(RetiredStore { directory, result })
     }
@@ -176,15 +192,15 @@ fn open_new_leaf(old_leaf: &Leaf, lock: &LeafLock, context: &Context) -> ApiResu
 }
 
 /// Returns once `new_leaf` durably holds all that must survive `old_leaf`. Commits pass through the
-/// hubs, so the new outbox starts empty, and gets only their ids.
+/// hubs, so the new outbox starts empty, and gets only their ids. The result lists those that a lost frame has destroyed.
 fn catch_up(
     new_leaf: &Leaf,
     old_leaf: &Leaf,
     own_commits: &mut OwnCommits,
     context: &Context,
-) -> ApiResult<()> {
-    let retained = RetainedSet::collect(old_leaf, context)?;
-    old_leaf.push(context).map_err(|error| {
+) -> ApiResult<Vec<LostCommit>> {
+    let mut retained = RetainedSet::collect(old_leaf, context)?;
+    push_surviving_writes(old_leaf, context).map_err(|error| {
         error.with_context("the old store is kept until its commits are on the hubs")
     })?;
     let old_store = old_leaf.node.store();
@@ -192,29 +208,49 @@ fn catch_up(
         repeat_widening(new_leaf, old_store, rule, context)?;
     }
     pull_until_current(new_leaf, old_leaf, context)?;
-    for (_, id) in retained.manifests {
-        fetch_retained_manifest(new_leaf, old_leaf, id, context)?;
+    own_commits.read_new_writes(old_store)?;
+    if old_leaf.has_lost_frame() {
+        for &id in own_commits.get_ids() {
+            if !old_store.is_visible(id)? {
+                retained.manifests.insert((UNKNOWN_ORDINAL, id));
+            }
+        }
     }
+    let mut lost_ids = BTreeSet::new();
+    for (_, id) in retained.manifests {
+        if old_leaf.has_lost_frame() && is_commit_lost(id, old_leaf, new_leaf, context)? {
+            lost_ids.insert(id);
+        } else {
+            fetch_retained_manifest(new_leaf, old_leaf, id, context)?;
+        }
+    }
+    retained
+        .merges
+        .retain(|(_, base, parents)| !parents.iter().chain(base).any(|id| lost_ids.contains(id)));
     for (root, base, parents) in retained.merges {
         fetch_merge_history(&parents, base, &Session::new(new_leaf, &root), context)?;
     }
-    copy_contents(retained.contents, old_store, new_leaf)?;
-    own_commits.read_new_writes(old_store)?;
+    copy_contents(retained.contents, old_leaf, new_leaf)?;
     let ids = own_commits.select_inherited(new_leaf.node.store())?;
-    new_leaf.wait_until_durable(new_leaf.node.begin_request(Request::InheritCommits { ids }))
+    new_leaf.wait_until_durable(new_leaf.node.begin_request(Request::InheritCommits { ids }))?;
+    Ok(describe_lost_commits(&lost_ids, &retained.uses))
 }
 
 /// Stages the contents `references` in `new_leaf`. They bypass its outbox, since its token may be read-only.
 fn copy_contents(
     mut references: Vec<Reference>,
-    old_store: &Store,
+    old_leaf: &Leaf,
     new_leaf: &Leaf,
 ) -> ApiResult<()> {
     let new_store = new_leaf.node.store();
+    let read_old_artifact = |reference| match old_leaf.node.store().read_artifact(reference) {
+        Err(StoreError::Damaged(_)) if old_leaf.has_lost_frame() => Ok(None),
+        result => result,
+    };
     while let Some(reference) = references.pop() {
         if let Some(artifact) = new_store.read_artifact(reference)? {
             references.extend(artifact.references());
-        } else if let Some(artifact) = old_store.read_artifact(reference)? {
+        } else if let Some(artifact) = read_old_artifact(reference)? {
             references.extend(artifact.references());
             let records = new_store.verify_records(&[Record::from_artifact(&artifact)])?;
             let request = Request::InheritContents { records };
@@ -393,6 +429,8 @@ struct RetainedSet {
     contents: Vec<Reference>,
     /// The root, the checked-out manifest and the merge's parents of each tree with a pending merge.
     merges: Vec<(PathBuf, Option<Id>, Vec<Id>)>,
+    /// The commits that each tree is at, is merging or has yet to land.
+    uses: BTreeSet<CommitUse>,
 }
 
 impl RetainedSet {
@@ -405,25 +443,19 @@ impl RetainedSet {
         roots.extend(leaf.directory.parent().map(Path::to_owned));
         for root in &roots {
             let session = Session::new(leaf, root);
-            let state = session.get_tree_state(context)?;
-            if let Some(id) = state.id {
-                ids.push(id);
-                if !leaf.is_protected(&state.branch, context)? {
-                    ids.extend(list_task_commits(leaf, id, &state.branch)?);
-                }
+            let state = read_tree_state(&session, context)?;
+            let mut used_ids = Vec::from_iter(state.id);
+            if let Some(id) = state.id
+                && !leaf.is_protected(&state.branch, context)?
+            {
+                ids.extend(list_task_commits(leaf, id, &state.branch)?);
             }
             if is_mounted_tree(root)? {
-                let tree_context =
-                    weir_worktree::TreeContext::new(leaf.queries.history(), &session.sink);
-                retained.contents.extend(
-                    leaf.trees
-                        .open_tree(root)?
-                        .list_referenced_contents(tree_context)?,
-                );
+                retained.contents.extend(list_mounted_contents(&session)?);
             }
             if let Some(merge) = state.merge {
                 retained.contents.extend(merge.list_contents());
-                ids.extend(&merge.parents);
+                used_ids.extend(&merge.parents);
                 retained
                     .merges
                     .push((root.clone(), state.id, merge.parents));
@@ -434,18 +466,43 @@ impl RetainedSet {
             let commits = commits
                 .map(|(_, commit)| commit)
                 .chain(list_imports(&session)?);
-            ids.extend(
+            used_ids.extend(
                 commits
                     .map(|commit| commit.id)
                     .filter(|id| !unresolvable_ids.contains(id)),
             );
+            retained.uses.extend(used_ids.iter().map(|&id| CommitUse {
+                id,
+                is_checked_out: state.id == Some(id),
+                root: root.clone(),
+            }));
+            ids.extend(used_ids);
         }
         for id in ids {
             if let Some(info) = leaf.node.store().get_manifest_info(id)? {
                 retained.manifests.insert((info.ordinal, id));
+            } else if leaf.has_lost_frame() {
+                retained.manifests.insert((UNKNOWN_ORDINAL, id));
             }
         }
         Ok(retained)
+    }
+}
+
+/// Returns the stored contents that the session's mounted tree has no copy of.
+fn list_mounted_contents(session: &Session) -> ApiResult<Vec<Reference>> {
+    let leaf = session.leaf;
+    let tree_context = weir_worktree::TreeContext::new(leaf.queries.history(), &session.sink);
+    let tree = leaf.trees.open_tree(session.tree_root);
+    match tree.and_then(|tree| Ok(tree.list_referenced_contents(tree_context)?)) {
+        // The tree's commit is lost. Those of its files that survive are in the latest writes.
+        Err(error) if is_caused_by_loss(&error, leaf) => {
+            let references = list_latest_writes(leaf)?.into_iter().flatten();
+            Ok(references
+                .filter(|reference| reference.kind != Kind::Manifest)
+                .collect())
+        }
+        result => result,
     }
 }
 
@@ -464,7 +521,15 @@ pub(crate) fn list_latest_writes(leaf: &Leaf) -> ApiResult<Vec<Vec<Reference>>> 
     let last_sequence = store.get_durable_sequence(Origin::OUTBOX);
     let mut writes = Vec::new();
     for sequence in last_sequence.saturating_sub(write_count) + 1..=last_sequence {
-        if let Some(batch) = store.read_batch(Origin::OUTBOX, sequence)? {
+        let batch = match store.read_batch(Origin::OUTBOX, sequence) {
+            Err(StoreError::Damaged(_) | StoreError::UnreadableBatch { .. })
+                if leaf.has_lost_frame() =>
+            {
+                None
+            }
+            result => result?,
+        };
+        if let Some(batch) = batch {
             let records = parse_records(batch.body)?.into_iter();
             writes.push(Vec::from_iter(
                 records.map(|Record { kind, id, .. }| Reference { kind, id }),

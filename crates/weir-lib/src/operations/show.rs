@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use super::diff::{DiffOptions, DiffPrinter};
+use super::frame_loss::is_full_id;
 use super::{Access, Operation};
 use crate::history::revision::{CURRENT_REVISION, resolve_revision};
 use crate::{ApiResult, Context, DiffResult, ErrorCode, ManifestRecord, Session};
@@ -39,6 +40,10 @@ impl Operation for ShowRequest {
 
     fn get_access(&self) -> Access {
         Access::Query
+    }
+
+    fn tolerates_lost_frame(&self) -> bool {
+        self.revision.as_deref().is_some_and(is_full_id)
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<ShowResult> {

@@ -149,6 +149,10 @@ impl Operation for StatusRequest {
         Access::Query
     }
 
+    fn tolerates_lost_frame(&self) -> bool {
+        true
+    }
+
     fn run(&self, session: &Session, context: &Context) -> ApiResult<StatusResult> {
         let Status { state, changes } = read_tree_status(session, context)?;
         let node = session.leaf.node.get_status()?;
@@ -209,6 +213,10 @@ impl Operation for HubStatusRequest {
 
     fn get_access(&self) -> Access {
         Access::Query
+    }
+
+    fn tolerates_lost_frame(&self) -> bool {
+        true
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<HubStatus> {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
+use super::frame_loss::is_full_id;
 use super::{Access, Operation};
 use crate::{ApiResult, Context, ErrorCode, Session};
 
@@ -27,6 +28,10 @@ impl Operation for WaitRequest {
 
     fn get_access(&self) -> Access {
         Access::Network
+    }
+
+    fn tolerates_lost_frame(&self) -> bool {
+        is_full_id(&self.id)
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<WaitResult> {

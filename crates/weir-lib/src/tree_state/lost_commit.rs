@@ -64,7 +64,8 @@ fn find_lost_commit(session: &Session, context: &Context) -> ApiResult<Option<Id
         context.get_caller().clone(),
     );
     match session.leaf.wait_until_visible(id, &fetch_context) {
-        Err(error) if error.code == ErrorCode::Timeout => {}
+        // A commit whose parent is lost stays deferred.
+        Err(error) if matches!(error.code, ErrorCode::Timeout | ErrorCode::NotVisible) => {}
         result => return result.map(|()| None),
     }
     session.leaf.pull(context, || Ok(()))?;

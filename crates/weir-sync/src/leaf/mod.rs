@@ -5,7 +5,7 @@ mod bulk_writes;
 mod failover;
 mod feed;
 mod fetch;
-mod loss_recovery;
+mod frame_loss;
 mod metadata;
 mod outbox;
 mod own_commits;
@@ -23,7 +23,7 @@ use weir_format::{Origin, Reference};
 use weir_store::{Store, StoreError, StoreWriter};
 
 pub use self::failover::load_membership;
-use self::loss_recovery::LossRecovery;
+use self::frame_loss::FrameLoss;
 pub(crate) use self::outbox::AuditPage;
 pub(crate) use self::outbox::BlockedWrites;
 pub use self::own_commits::{list_inherited_commits, list_unresolvable_commits};
@@ -55,7 +55,7 @@ pub struct Leaf {
     feed: feed::FeedSubscription,
     feed_monitor: stalls::FeedMonitor,
     query_monitor: stalls::QueryMonitor,
-    loss_recovery: LossRecovery,
+    frame_loss: FrameLoss,
 }
 
 impl Leaf {
@@ -72,8 +72,12 @@ impl Leaf {
         );
         replica.unix_time = options.unix_time;
 
-        replica.set_state(NodeState::Isolated);
-        let loss_recovery = LossRecovery::load(&mut replica, has_lost_entries);
+        let frame_loss = FrameLoss::load(&mut replica, has_lost_entries);
+        replica.set_state(if frame_loss.is_leaf_damaged() {
+            NodeState::Recovering
+        } else {
+            NodeState::Isolated
+        });
         // As a relay, the leaf also serves what its earlier processes received.
         for (origin, sequence) in replica.storage.staged.iter() {
             replica.feed.raise_limit(origin, sequence);
@@ -95,7 +99,7 @@ impl Leaf {
             feed: feed::FeedSubscription::default(),
             feed_monitor: stalls::FeedMonitor::default(),
             query_monitor: stalls::QueryMonitor::default(),
-            loss_recovery,
+            frame_loss,
         })
     }
 
@@ -409,6 +413,11 @@ impl Leaf {
         self.hubs.accepts_lagging_preferred_hub = true;
     }
 
+    /// Keeps a lost frame from changing the leaf's state. A backup has no writes of its own, and is verified after its repair.
+    pub fn ignore_lost_frames(&mut self) {
+        self.frame_loss.is_ignored = true;
+    }
+
     fn advance_pulls(&mut self) {
         let connection = self.hubs.get_readable_connection(&self.replica);
         if let Some(id) = connection {
@@ -582,12 +591,10 @@ impl StateMachine for Leaf {
     fn poll_actions(&mut self, now: Time, actions: &mut Vec<Action>) {
         self.replication.begin_poll(&mut self.replica, now);
         self.handle_events();
-        if let Some(request_id) = self.loss_recovery.poll_pull(now) {
-            self.handle_request(request_id, Request::Pull);
-        }
+        self.frame_loss.detect_loss(&mut self.replica);
         self.update_connections();
         self.replica
-            .set_state(if self.loss_recovery != LossRecovery::Complete {
+            .set_state(if self.frame_loss.is_leaf_damaged() {
                 NodeState::Recovering
             } else if self.has_live_feed() {
                 NodeState::Serving
@@ -623,7 +630,6 @@ impl StateMachine for Leaf {
                     .is_some_and(scope::ScopedSync::has_requests),
         );
         self.replica.take_actions(actions);
-        self.loss_recovery.take_reply(&mut self.replica, actions);
     }
 
     fn get_next_timeout(&self) -> Time {

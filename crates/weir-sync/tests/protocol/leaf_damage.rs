@@ -271,23 +271,24 @@ fn a_damaged_write_fails_no_push_before_the_hub_has_answered_that_it_lacks_the_a
 }
 
 #[test]
-fn a_write_whose_frame_is_lost_fails_one_push() {
+fn a_write_whose_frame_is_lost_fails_each_push_and_blocks_no_other_write() {
     let mut cluster = Cluster::start(2);
     start_offline_leaf(&mut cluster);
     let lost_id = cluster.commit("leaf", "lost", &[]);
     let id = cluster.commit("leaf", "unrelated", &[]);
     damage_leaf(&mut cluster, &[".log", ".summary"], &lost_id.0);
-    cluster.start_leaf("leaf", "hub-a");
-    let error = cluster
-        .request("leaf", Request::WaitUntilAcknowledged)
-        .unwrap_err();
-    assert_eq!(error.code, ErrorCode::DamagedWrite);
-    assert_eq!(cluster.push("leaf").len(), 2);
+    cluster.start_leaf_with("leaf", "hub-a", |_| {});
+    for _ in 0..2 {
+        let error = cluster
+            .request("leaf", Request::WaitUntilAcknowledged)
+            .unwrap_err();
+        assert_eq!(error.code, ErrorCode::DamagedWrite);
+    }
     assert!(cluster.is_visible("hub-b", id));
 }
 
 #[test]
-fn a_leaf_that_lost_a_frame_is_recovering_across_restarts_until_it_shows_all_that_it_did() {
+fn a_leaf_that_lost_a_frame_is_recovering_across_restarts_and_pulls() {
     let mut cluster = Cluster::start(2);
     cluster.start_leaf("leaf", "hub-a");
     cluster.start_leaf("writer", "hub-b");
@@ -306,13 +307,14 @@ fn a_leaf_that_lost_a_frame_is_recovering_across_restarts_until_it_shows_all_tha
         cluster.network.kill("leaf");
     }
     cluster.start_leaf_with("leaf", "hub-a", |_| {});
-    cluster.wait_until_recovered("leaf");
+    cluster.request("leaf", Request::Pull).unwrap();
     assert!(cluster.is_visible("leaf", ids[2]));
 
     cluster.run_for(seconds(1.0));
+    assert_eq!(cluster.get_status("leaf").state, NodeState::Recovering);
     cluster.network.kill("leaf");
     start_offline_leaf(&mut cluster);
-    assert_eq!(cluster.get_status("leaf").state, NodeState::Isolated);
+    assert_eq!(cluster.get_status("leaf").state, NodeState::Recovering);
 }
 
 #[test]

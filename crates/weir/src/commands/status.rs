@@ -85,10 +85,7 @@ fn format_tree_status(status: &StatusResult) -> String {
 
 fn format_connection(node: &ConnectionStatus) -> String {
     if node.state == NodeState::Recovering {
-        return format!(
-            "Part of this leaf's store is damaged, so its counts are incomplete until `weir pull` succeeds. It is {}.",
-            format_state(node.state, node.state_age_seconds, node.detail.as_deref())
-        );
+        return "This leaf's store is damaged, so its counts are incomplete, and it answers only reads by id. Run `weir reclone`.".to_owned();
     }
     if node.daemon_pid.is_none() {
         return "No daemon is running, so nothing syncs by itself. Run `weir daemon start`."

@@ -204,13 +204,14 @@ fn a_leaf_that_lost_a_frame_lists_its_whole_history_or_fails() {
     let expected_count = agent.run_json(&["status"])["visible_count"].clone();
     damage_stored_blob(&agent.directory.join(".weir/store"), &ids[1].0, flip_bit);
     cluster.stop();
-    assert_eq!(
-        agent
-            .try_json(&["log", "--all", "--timeout", "1"])
-            .exit_status,
-        Some(4)
-    );
+    agent
+        .try_json(&["log", "--all"])
+        .expect_error(1, "invalid_state");
     cluster.restart();
+    agent
+        .try_json(&["log", "--all"])
+        .expect_error(1, "invalid_state");
+    agent.run_json(&["reclone"]);
     assert_eq!(
         agent.run_json(&["log", "--all"])["manifests"]
             .as_array()
@@ -308,14 +309,11 @@ fn leaf_whose_last_frames_are_destroyed_in_both_files_notices_the_loss() {
     .expect_success();
     run_in_root(&cluster, "verify --data-directory agent/.weir/store")
         .expect_error(1, "verification_failed");
-    assert_eq!(
-        agent.try_json(&["heads", "--timeout", "1"]).exit_status,
-        Some(4)
-    );
+    agent.try_json(&["heads"]).expect_error(1, "invalid_state");
     let status = agent.run(&["status"]).expect_success();
     assert!(status.contains("store is damaged"), "{status}");
     cluster.restart();
-    agent.run_json(&["pull"]);
+    agent.run_json(&["reclone"]);
     agent.run_json(&["show", &id]);
     agent.run_json(&["verify"]);
 }
@@ -405,7 +403,7 @@ fn scoped_leaf_recovers_from_the_loss_of_the_frame_with_its_tip() {
         if has_newer_tip {
             tip = land_file("third");
         }
-        agent.run_json(&["pull", "--timeout", "20"]);
+        agent.run_json(&["reclone", "--timeout", "20"]);
         agent.run_json(&["checkout", &tip]);
     }
 }
@@ -441,7 +439,8 @@ fn lose_unpushed_commit(branch: &str) -> (Cluster, crate::support::Agent) {
         "cp snapshot/*.log snapshot/*.summary agent/.weir/store",
     )
     .expect_success();
-    agent.run_json(&["pull"]);
+    agent.try_json(&["push"]).expect_error(1, "invalid_state");
+    agent.run_json(&["reclone"]);
     (cluster, agent)
 }
 
@@ -467,6 +466,12 @@ fn forced_checkout_leaves_a_lost_commit_and_saves_its_files() {
         "cp snapshot/*.log snapshot/*.summary agent/.weir/store",
     )
     .expect_success();
+    let output = agent.run(&["reclone"]).expect_success();
+    let expected = format!(
+        "agent has lost its commit {:.12}",
+        get_string(&commit, "id")
+    );
+    assert!(output.contains(&expected), "{output}");
     agent.run_json(&["checkout", "main", "--force", "--timeout", "10"]);
     assert_eq!(
         agent.run_json(&["status"])["changes"],
@@ -525,36 +530,41 @@ fn interrupted_creation_of_a_cluster_is_finished_by_its_repeat() {
     cluster.push_check_in("hub-1", "first");
 }
 
-/// Destroys both copies of each frame that `add_manifest` writes, and returns whether the leaf lists the manifest
-/// with the resulting id after its recovery.
-fn is_listed_after_frame_loss(
+/// Destroys both copies of each frame that `add_manifest` writes, and checks that the leaf then refuses to list
+/// manifests. Returns the id from `add_manifest`, and the result of the leaf's reclone.
+fn reclone_after_frame_loss(
     cluster: &Cluster,
     agent: &crate::support::Agent,
     add_manifest: impl FnOnce() -> String,
-) -> bool {
+) -> (String, serde_json::Value) {
     run_script(cluster, "cp -aL agent/.weir/store snapshot").expect_success();
     let id = add_manifest();
-    let is_listed =
-        || collect_field(&agent.run_json(&["log", "--all"])["manifests"], "id").contains(&id);
-    assert!(is_listed());
+    assert!(is_manifest_listed(agent, &id));
     let script = "cp snapshot/*.log snapshot/*.summary agent/.weir/store";
     run_script(cluster, script).expect_success();
     cluster.restart();
-    is_listed()
+    for _ in 0..2 {
+        agent
+            .try_json(&["log", "--all"])
+            .expect_error(1, "invalid_state");
+    }
+    (id, agent.run_json(&["reclone"]))
+}
+
+fn is_manifest_listed(agent: &crate::support::Agent, id: &str) -> bool {
+    collect_field(&agent.run_json(&["log", "--all"])["manifests"], "id").contains(&id.to_owned())
 }
 
 #[test]
-#[should_panic(expected = "known issue: the unpushed commit has disappeared")]
-fn unpushed_commit_is_listed_after_the_loss_of_its_frame() {
+fn unpushed_commit_is_reported_after_the_loss_of_its_frame() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
     cluster.stop();
     agent.write_file("file", "lost");
     let commit = || get_string(&agent.run_json(&["commit", "-m", "Lost"]), "id");
-    assert!(
-        is_listed_after_frame_loss(&cluster, &agent, commit),
-        "known issue: the unpushed commit has disappeared"
-    );
+    let (id, result) = reclone_after_frame_loss(&cluster, &agent, commit);
+    assert_eq!(collect_field(&result["lost_commits"], "id"), [id]);
+    assert_eq!(agent.read_file("file"), "lost");
 }
 
 fn is_handoff_listed_after_frame_loss(clone_options: &[&str]) -> bool {
@@ -565,11 +575,16 @@ fn is_handoff_listed_after_frame_loss(clone_options: &[&str]) -> bool {
     let agent = cluster.clone_agent("agent", clone_options);
     writer.write_file("file", "task");
     let commit = writer.run_json(&["commit", "-m", "Task", "--branch", "task", "--push"]);
-    is_listed_after_frame_loss(&cluster, &agent, || {
+    let (id, result) = reclone_after_frame_loss(&cluster, &agent, || {
         let id = get_string(&commit, "id");
         agent.run_json(&["wait", &id]);
         id
-    })
+    });
+    assert_eq!(result["lost_commits"], serde_json::json!([]));
+    let is_listed = is_manifest_listed(&agent, &id);
+    agent.run_json(&["wait", &id]);
+    assert!(is_manifest_listed(&agent, &id));
+    is_listed
 }
 
 #[test]
@@ -578,10 +593,10 @@ fn full_leaf_lists_a_handoff_after_the_loss_of_its_frame() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the fetched commit has disappeared")]
-fn scoped_leaf_lists_a_handoff_after_the_loss_of_its_frame() {
-    assert!(
-        is_handoff_listed_after_frame_loss(&["--no-daemon", "--branch", "main"]),
-        "known issue: the fetched commit has disappeared"
-    );
+fn scoped_leaf_lists_nothing_after_the_loss_of_a_handoff_until_a_reclone_drops_it() {
+    assert!(!is_handoff_listed_after_frame_loss(&[
+        "--no-daemon",
+        "--branch",
+        "main"
+    ]));
 }

@@ -15,6 +15,7 @@ use super::{FaultKind, list_file_sizes};
 use crate::cluster::{Cluster, Observation};
 use crate::group::is_group_settled;
 use crate::node::{DiskFaults, DurablePosition, FrameFlips, Node, NodeIndex, has_durable_copy};
+use crate::report::{CheckResult, require};
 
 const FRAME_MAGIC: &[u8] = b"\xf5WF1";
 
@@ -130,7 +131,7 @@ pub(super) fn destroy_frame(
     node_index: NodeIndex,
     downtime: Duration,
 ) -> bool {
-    if !cluster.nodes[node_index].is_hub() || !can_repair(cluster, node_index) {
+    if !can_repair(cluster, node_index) {
         return false;
     }
     let (node, random) = (
@@ -256,6 +257,32 @@ pub(super) fn flip_bit(cluster: &mut Cluster, node_index: NodeIndex, downtime: D
         cluster.stop_node(node_index, false, downtime / 4);
     }
     true
+}
+
+/// Gives each leaf that reports a lost frame an empty store, as `weir reclone` does. Nothing else ends that state.
+pub(crate) fn reclone_damaged_leaves(cluster: &mut Cluster) -> CheckResult {
+    let is_damaged =
+        |node: &Node| !node.is_hub() && node.get_state() == Some(NodeState::Recovering);
+    for node_index in cluster.select_nodes(is_damaged) {
+        let node = &cluster.nodes[node_index];
+        require!(
+            node.disk_faults.has_lost_frame,
+            P5,
+            "{} asks for a reclone, and has lost no frame",
+            node.name
+        );
+        replace_disk(
+            cluster,
+            FaultKind::EmptyDisk,
+            node_index,
+            &mut None,
+            Duration::ZERO,
+        );
+        cluster
+            .statistics
+            .count("reclones of leaves that lost a frame");
+    }
+    Ok(())
 }
 
 /// Gives a node an old or empty disk.

@@ -10,8 +10,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use weir_store::disk::{Disk, MemoryDisk};
 use weir_sync::{Input, NodeState};
 
-pub(crate) use self::data_loss::detect_repairs;
 use self::data_loss::{OldDisk, destroy_frame, flip_bit, replace_disk};
+pub(crate) use self::data_loss::{detect_repairs, reclone_damaged_leaves};
 use crate::cluster::Cluster;
 use crate::group::find_leader;
 use crate::node::{DurablePosition, Node, NodeIndex};
@@ -38,7 +38,7 @@ pub(crate) enum FaultKind {
     DiskErrors,
     FullDisk,
     BitFlip,
-    /// Destroys both copies of one frame of a hub's log, and sometimes its index.
+    /// Destroys both copies of one frame of a node's log, and sometimes its index.
     LostFrame,
     OldDisk,
     /// An old disk together with the position file of its time. Only [`crate::ScenarioProfile::Rollback`] has it.

@@ -26,6 +26,10 @@ impl OwnCommits {
         }
     }
 
+    pub(super) fn get_ids(&self) -> &[Id] {
+        &self.ids
+    }
+
     /// Adds the manifests that the leaf has written since the last call.
     pub(super) fn read_new_writes(&mut self, old_store: &Store) -> ApiResult<()> {
         for sequence in self.last_sequence + 1..=old_store.get_durable_sequence(Origin::OUTBOX) {

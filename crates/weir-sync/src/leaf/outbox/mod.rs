@@ -714,19 +714,9 @@ impl Outbox {
         let request_ids = self
             .waiters
             .take_requests(damaged_sequence..first_live_sequence);
-        for &request_id in &request_ids {
+        for request_id in request_ids {
             let error = SyncError::new(ErrorCode::DamagedWrite, &message);
             replica.reply(request_id, Err(error));
-        }
-        // Nothing can repair it, and the leaf shows nothing of it, so one report is all that is left to do.
-        if !request_ids.is_empty()
-            && replica
-                .store
-                .get_batch_position(Origin::OUTBOX, damaged_sequence)
-                == Ok(None)
-        {
-            self.remove_write(damaged_sequence);
-            self.record_acknowledged_prefix(replica);
         }
     }
 }

@@ -524,6 +524,8 @@ fn forced_checkout_of_a_mounted_tree_leaves_a_lost_commit() {
     leaf.run_json(&["daemon", "stop"]);
     run_script(&leaf, "cp ../snapshot/* .weir/store");
     cluster.restart();
+    let lost_commits = &leaf.run_json(&["reclone"])["lost_commits"];
+    assert_eq!(lost_commits[0]["id"], commit["id"]);
 
     let outcome = agent.run(&["checkout", "main", "--force", "--timeout", "30"]);
     assert!(
