@@ -21,8 +21,9 @@ told an explicit rebuild from the implicit one of `remove-hub --force`. A policy
 
 - The first plan had no vector in the backup at all. That fails: after an accepted loss the backup holds batches that no hub will ever have, and each later update would be refused. So
   `epoch-N.json` has the backup's vector at the acceptance, and only later batches are required. Unlike `waived-vector`, only the flag writes it. A backup of 0.5.0 moves that file's content there.
-- The same file lists the epoch's tips, policies and tags. It is written before and after each pull, not only at the acceptance, because the hubs can be rebuilt between their status and the pull.
-  The update then fails after the pull, and the old records are still readable.
+- The same file lists the epoch's tips, policies and tags. It is written before and after each pull.
+- The hubs can be rebuilt during a pull, which may take hours. The first version noticed that only afterwards: the update failed, but the new epoch's records had replaced the old ones in the store, so a restore
+  gave the tips that the error had offered to undo. An independent tester (a model) found that. The backup's leaf drops each message with a later epoch, and fails its pull.
 
 ## Cost
 

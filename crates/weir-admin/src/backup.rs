@@ -165,7 +165,7 @@ fn create_backup(
         || !IntactFrames::is_whole_log(log_files, backup.status.log_bytes)
     {
         let summary = BackupSummary::from(&backup.status);
-        verify_and_repair(directory, &config.token, &summary, context)?;
+        verify_and_repair(directory, &config.token, &summary, backup.epoch, context)?;
         backup = run_update()?;
     }
     let (store_status, hub_names) = (backup.status, backup.hub_names);
@@ -194,6 +194,7 @@ fn verify_and_repair(
     directory: &Path,
     token: &str,
     summary: &BackupSummary,
+    epoch: u64,
     context: &CommandContext,
 ) -> ApiResult<()> {
     let disk = FileDisk::open(directory.join(LEAF_STORE_DIRECTORY))?;
@@ -210,7 +211,7 @@ fn verify_and_repair(
         }
         previous_count = report.violations.len();
         report.request_repair(&disk)?;
-        let leaf = LeafHandle::open(directory, Connectivity::Backup, Some(token))?;
+        let leaf = LeafHandle::open(directory, Connectivity::Backup { epoch }, Some(token))?;
         wait_for_repairs(&leaf, context);
         pull_while_progressing(&leaf, context)?;
         leaf.begin_request(Request::Flush)

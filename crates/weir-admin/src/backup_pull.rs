@@ -82,7 +82,7 @@ pub(super) fn update_backup(
                 .wait(context.get_timeout())?;
         }
         let epoch = Baseline::update(directory, leaf.store())?.epoch;
-        // The hubs may have started a group between their status and the pull.
+        // An update by an earlier release may have stored a later epoch.
         for record in list_shown_records(leaf.store())? {
             baseline.check_epoch(record.position.epoch)?;
         }
@@ -178,7 +178,10 @@ fn pull_from_serving_hubs(
             serving_count -= 1;
         } else if can_pull == Some(true) {
             has_pulled = true;
-            let leaf = LeafHandle::open(directory, Connectivity::Backup, Some(&config.token))?;
+            let connectivity = Connectivity::Backup {
+                epoch: baseline.epoch,
+            };
+            let leaf = LeafHandle::open(directory, connectivity, Some(&config.token))?;
             pull_while_progressing(&leaf, context)?;
             // The leaf fails over by itself, and may be returning to the preferred hub as its pull ends.
             let hub = leaf.get_status()?.hub;

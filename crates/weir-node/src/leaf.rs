@@ -44,7 +44,10 @@ pub enum Connectivity {
     /// Connects to hubs, for the duration of one command.
     Client,
     /// As `Client`, but new tags stay hidden until a [`Request::ShowHiddenTags`].
-    Backup,
+    Backup {
+        /// The backup's epoch, or 0 if it has none yet. A pull fails once the hubs have a later one.
+        epoch: u64,
+    },
     /// Also serves its feed to other leaves on this machine, so any daemon can be a relay.
     Daemon,
 }
@@ -129,7 +132,10 @@ impl LeafHandle {
         let options = build_options(directory, &config, connectivity, tuning);
         config.hubs = load_membership(writer.store(), &config.hubs).list_hubs();
         let mut machine = Leaf::new(Duration::ZERO, options, writer)?;
-        if connectivity == Connectivity::Backup {
+        if let Connectivity::Backup { epoch } = connectivity {
+            if epoch > 0 {
+                machine.limit_epoch(epoch);
+            }
             machine.hide_new_tags()?;
             machine.accept_lagging_preferred_hub();
             machine.ignore_lost_frames();

@@ -2,6 +2,7 @@
 
 mod branches;
 mod bulk_writes;
+mod epoch_limit;
 mod failover;
 mod feed;
 mod fetch;
@@ -56,6 +57,7 @@ pub struct Leaf {
     feed_monitor: stalls::FeedMonitor,
     query_monitor: stalls::QueryMonitor,
     frame_loss: FrameLoss,
+    epoch_limit: epoch_limit::EpochLimit,
 }
 
 impl Leaf {
@@ -100,6 +102,7 @@ impl Leaf {
             feed_monitor: stalls::FeedMonitor::default(),
             query_monitor: stalls::QueryMonitor::default(),
             frame_loss,
+            epoch_limit: epoch_limit::EpochLimit::default(),
         })
     }
 
@@ -261,6 +264,7 @@ impl Leaf {
                     scope.handle_listing(&mut self.replica, request_id, listing);
                 }
             }
+            Message::Branch(message) if !self.epoch_limit.admit_message(&message) => {}
             Message::Branch(message) => {
                 let is_followed = |branch: &str| {
                     self.scope
@@ -408,6 +412,11 @@ impl Leaf {
         }
     }
 
+    /// Makes this process take no branch record of an epoch above `max_epoch`, and fail its pulls once a hub sends one.
+    pub fn limit_epoch(&mut self, max_epoch: u64) {
+        self.epoch_limit.max_epoch = Some(max_epoch);
+    }
+
     /// Keeps the leaf at its preferred hub although that lags. A backup needs the pushes that only such hubs hold.
     pub fn accept_lagging_preferred_hub(&mut self) {
         self.hubs.accepts_lagging_preferred_hub = true;
@@ -419,6 +428,9 @@ impl Leaf {
     }
 
     fn advance_pulls(&mut self) {
+        if let Some(error) = self.epoch_limit.get_error() {
+            self.fail_hub_requests(&error);
+        }
         let connection = self.hubs.get_readable_connection(&self.replica);
         if let Some(id) = connection {
             for request_id in self.pulls.take_unsent(self.replica.now) {

@@ -4,11 +4,13 @@ use std::fs;
 
 use serde_json::Value;
 use weir_format::Lane;
-use weir_node::{AdminConfig, WireClient};
-use weir_sync::{AdminChange, AdminKey, NodeState};
+use weir_node::{AdminConfig, LeafHandle, WireClient};
+use weir_sync::{AdminChange, AdminKey, NodeState, list_branch_records};
 
-use crate::backups::{accept_epoch, create_backup, remove_disks, run_backup, run_while_stopped};
-use crate::support::hubs::block_on;
+use crate::backups::{
+    accept_epoch, create_backup, remove_disks, run_backup, run_while_stopped, write_slow_config,
+};
+use crate::support::hubs::{block_on, generate_bytes};
 use crate::support::{Agent, Cluster, Signal, wait_until};
 
 fn get_group(cluster: &Cluster) -> Value {
@@ -153,4 +155,30 @@ fn backup_takes_no_remote_path_of_scp_for_a_local_directory() {
     for path in ["./nas:/backups", "backup-02:00"] {
         create(path).expect_success();
     }
+}
+
+#[test]
+fn rebuild_during_an_update_replaces_no_record_of_the_backup() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("writer", &["--no-daemon"]);
+    land_file(&agent, "base");
+    let epoch = create_backup(&cluster).expect_json()["epoch"].as_u64();
+    agent.write_file("large", generate_bytes("large", 16 << 20));
+    agent.run_json(&["commit", "-m", "Large", "--branch", "large", "--push"]);
+    let open_backup = || LeafHandle::open_read_only(&cluster.get_root().join("backup"), None);
+    let old_bytes = open_backup().unwrap().store().get_status().log_bytes;
+    let _proxy = write_slow_config(&cluster, 2 << 20);
+    std::thread::scope(|scope| {
+        let update = scope.spawn(|| run_backup(&cluster, &["create", "slow.toml", "backup"]));
+        wait_until("the update has begun its pull", || {
+            open_backup().is_ok_and(|leaf| leaf.store().get_status().log_bytes > old_bytes)
+        });
+        cluster
+            .run_cluster_command(&["rebuild", "--force"])
+            .expect_success();
+        update.join().unwrap().expect_error(1, "invalid_state");
+    });
+    let records = list_branch_records(open_backup().unwrap().store()).unwrap();
+    assert_eq!(Some(records[0].position.epoch), epoch);
+    accept_epoch(&cluster, "backup").expect_success();
 }
