@@ -12,19 +12,24 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 |---|---|
 | [administration](design/administration.md) | Identity, membership changes and backups |
 | [artifact-format](design/artifact-format.md) | The artifact format |
+| [backup-epochs](design/backup-epochs.md) | A backup belongs to one epoch |
 | [baseline](design/baseline.md) | The baseline commit, and what tuning gained over it |
 | [baselines](design/baselines.md) | Choosing a manifest's baseline |
 | [blame](design/blame.md) | Blame |
 | [blob-deltas](design/blob-deltas.md) | Blob deltas or whole blobs |
+| [cancelled-commits](design/cancelled-commits.md) | `push` compares git's refs with those that weir wrote, and reads no reflog |
 | [checking-landings](design/checking-landings.md) | Checking landings |
 | [checkout-writes](design/checkout-writes.md) | How a checkout writes a file |
 | [closed-heads](design/closed-heads.md) | Closed heads that cost nothing |
 | [cold-reads](design/cold-reads.md) | Reads that miss the page cache |
 | [command-line](design/command-line.md) | Where a command runs |
 | [components](design/components.md) | Splitting Hub and Replica into components |
+| [credentials-at-every-entry](design/credentials-at-every-entry.md) | The search for credentials on every path that adds new work |
+| [damaged-leaves](design/damaged-leaves.md) | A leaf that has lost a frame stays damaged until a reclone |
 | [deferred-set](design/deferred-set.md) | The deferred set |
 | [disk-pacing](design/disk-pacing.md) | Making background work yield the disk |
 | [diverging-agents](design/diverging-agents.md) | Merges and checkouts of diverging agents |
+| [explicit-bootstrap](design/explicit-bootstrap.md) | Only a signed command starts a group |
 | [failing-calls](design/failing-calls.md) | Failing each system call in turn |
 | [failover](design/failover.md) | Leaving a bad hub within a second |
 | [fairness](design/fairness.md) | Sharing a hub between clients |
@@ -38,44 +43,64 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [following](design/following.md) | How 250 leaves follow one hub |
 | [full-replica-handoff](design/full-replica-handoff.md) | The handoff between 3,000 full replicas |
 | [fuzzing](design/fuzzing.md) | Fuzzing the parsers |
+| [gap-commits](design/gap-commits.md) | Every abridged commit has a gap commit, and git's `main` needs a proof |
 | [git-bridge](design/git-bridge.md) | The git bridge |
+| [git-directory-migration](design/git-directory-migration.md) | A `.git` of an earlier release is migrated once, with grafts under its private commits |
 | [git-directory](design/git-directory.md) | A `.git` in every working tree |
+| [git-guards](design/git-guards.md) | A guard that git would apply is applied, or the commit fails |
 | [git-lfs](design/git-lfs.md) | Git LFS |
 | [git-server](design/git-server.md) | Serving stock git |
 | [handoff-tail](design/handoff-tail.md) | What is left in the handoff's tail |
+| [handoff-with-git](design/handoff-with-git.md) | The benchmark's handoff ends with git status, and runs on one host |
 | [healing](design/healing.md) | Asking again for what is missing |
 | [history-checker](design/history-checker.md) | The history checker |
+| [hooks-during-merges](design/hooks-during-merges.md) | During a merge, hooks run on a commit of its automatic result |
 | [http-cursors](design/http-cursors.md) | Cursors that cannot skip a manifest |
 | [http-writes](design/http-writes.md) | What an HTTP write promises, and how it streams |
+| [imports-see-the-whole-repository](design/imports-see-the-whole-repository.md) | An import decides from the whole repository |
+| [land-option](design/land-option.md) | `--land` is a separate option, and `--push` stays a push |
+| [landing-boundaries](design/landing-boundaries.md) | One push is one landing, a failed landing changes nothing, and a landed stack is closed |
+| [landing-numbers](design/landing-numbers.md) | The leader numbers landings and deletions, and a closed branch's name means the highest number |
 | [landing-queue](design/landing-queue.md) | The landing queue |
 | [large-pushes](design/large-pushes.md) | A 1 GB push on real links |
 | [leaf-feed-cost](design/leaf-feed-cost.md) | What a leaf spends on its feed |
 | [leaf-growth](design/leaf-growth.md) | What a following leaf stores |
 | [ledgers](design/ledgers.md) | Tags, check results and policy |
 | [line-diff](design/line-diff.md) | A diff that is not quadratic |
+| [links-in-git](design/links-in-git.md) | The links that protect unpushed commits are always in `.git` |
 | [load-generator](design/load-generator.md) | Measuring a handoff |
+| [local-commit-ids](design/local-commit-ids.md) | A tree's `.git` shares no commit id with any other repository |
 | [log-and-summaries](design/log-and-summaries.md) | The log, and a summary written after each fsync |
 | [log-at-any-age](design/log-at-any-age.md) | A log whose pages do not slow down with age |
 | [lost-batches](design/lost-batches.md) | Lost batches |
+| [lost-pages](design/lost-pages.md) | After lost pages, files are distrusted by event and not by path |
+| [mainline-on-protected-branches](design/mainline-on-protected-branches.md) | A merge on a protected branch has the checked-out commit as its first parent |
 | [merge-bases](design/merge-bases.md) | Virtual merge bases by replay |
 | [merge-storms](design/merge-storms.md) | Making a merge storm end |
 | [merges](design/merges.md) | The merge algorithm |
 | [mounted-trees](design/mounted-trees.md) | A working tree that FUSE serves |
+| [new-branch-names](design/new-branch-names.md) | A new branch never joins a protected one |
 | [node-runtime](design/node-runtime.md) | The runtime around the state machines |
+| [ordered-cancellation](design/ordered-cancellation.md) | The cancellation of a fork is an entry in the tip log |
 | [own-writes](design/own-writes.md) | Storing a leaf's own writes once |
 | [parallel-verification](design/parallel-verification.md) | Verifying a feed on several cores |
 | [prior-art](design/prior-art.md) | What weir takes from Fossil, git, Mercurial and Mononoke |
+| [private-commits](design/private-commits.md) | A command refuses while git's HEAD has work or a position that weir lacks |
 | [protocol-2](design/protocol-2.md) | Protocol 2 |
 | [pushers](design/pushers.md) | Recording which token pushed a commit |
 | [rebuilds](design/rebuilds.md) | Rebuilding and restoring a hub |
 | [reclone](design/reclone.md) | Freeing a leaf's disk without eviction |
+| [removal-before-revocation](design/removal-before-revocation.md) | Every member stores a removal before the hub is revoked |
 | [renames](design/renames.md) | Choosing among renames |
 | [replication-design](design/replication-design.md) | How hubs replicate and acknowledge |
+| [resets-by-content](design/resets-by-content.md) | After a reset or during a merge, the state decides, and not who made it |
 | [restarted-voters](design/restarted-voters.md) | What a voter may do after a restart |
 | [retrying-commands](design/retrying-commands.md) | Making exit status 4 safe to retry |
 | [reverted-landings](design/reverted-landings.md) | Landing a fix of a reverted task |
 | [rollback-detection](design/rollback-detection.md) | Noticing that a hub was rolled back |
+| [rolling-upgrades](design/rolling-upgrades.md) | A release works beside the one before it until the cluster is finalized |
 | [sandboxes](design/sandboxes.md) | Sandboxes without sockets, and read-only leaves |
+| [saved-tree-state](design/saved-tree-state.md) | A tree's state is one record in two slots |
 | [scoped-clones](design/scoped-clones.md) | A hub's CPU for a scoped clone |
 | [scoped-fetches](design/scoped-fetches.md) | What a scoped leaf fetches, and from whom |
 | [scoped-leaves](design/scoped-leaves.md) | Syncing part of a repository |
@@ -91,6 +116,8 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [synchronized-maintenance](design/synchronized-maintenance.md) | Every node doing its maintenance at once |
 | [tip-log](design/tip-log.md) | The tip log: library, file, timers and rebuilds |
 | [tips-on-leaves](design/tips-on-leaves.md) | Tips on leaves |
+| [token-location](design/token-location.md) | Where a leaf keeps its token, and a log file that another program replaced |
+| [uncertain-merge-bases](design/uncertain-merge-bases.md) | When a replay of merge bases may be trusted |
 | [what-a-commit-takes](design/what-a-commit-takes.md) | What a commit takes |
 | [working-tree-durability](design/working-tree-durability.md) | Surviving a power loss without syncing the checkout |
 | [write-path](design/write-path.md) | The store's write path |
