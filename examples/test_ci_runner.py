@@ -85,15 +85,15 @@ class RunnerTest(unittest.TestCase):
         (self.root / "agent/bad").write_text("bad")
         self.run_weir("-C", "agent", "commit", "-m", "Fail")
         (self.root / "agent/bad").rename(self.root / "agent/good")
-        tip_id = self.run_weir("-C", "agent", "commit", "-m", "Pass", "--push")["id"]
+        tip_id = self.run_weir("-C", "agent", "commit", "-m", "Pass", "--push")["landing_id"]
         self.wait_for_line(f"tip {tip_id} passed")
         self.assertEqual([line for line in self.lines if "revert" in line], [])
 
         (self.root / "agent/bad").write_text("bad")
-        failing_id = self.run_weir("-C", "agent", "commit", "-m", "Fail")["id"]
+        self.run_weir("-C", "agent", "commit", "-m", "Fail")
         (self.root / "agent/other").write_text("other")
-        self.run_weir("-C", "agent", "commit", "-m", "Still fail", "--push")
-        self.wait_for_line(f"reverted {failing_id}")
+        result = self.run_weir("-C", "agent", "commit", "-m", "Still fail", "--push")
+        self.wait_for_line(f"reverted {result['landing_id']}")
 
     def test_runner_gives_a_result_to_heads_that_are_hard_to_extract(self) -> None:
         client = Client.load(self.root / "cluster/client.toml")
