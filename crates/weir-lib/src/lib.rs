@@ -28,6 +28,7 @@ pub mod text;
 mod tree_state;
 mod worktree_errors;
 
+pub use self::leaf::stored_token::read_leaf_config;
 pub use catalog::StoreCatalog;
 pub use context::{Caller, Context, DEFAULT_TIMEOUT, Environment};
 pub use diff::{Diff, DiffFormat, DiffResult, DiffSource, FileChangeRecord, NewMode};

@@ -10,7 +10,7 @@ mod link_location;
 mod session;
 mod sink;
 mod store_links;
-mod stored_token;
+pub(crate) mod stored_token;
 mod trees;
 mod wait;
 

@@ -19,6 +19,15 @@ const GIT_TOKEN_FILE: &str = ".git/weir/token";
 /// Relative to the leaf's directory. It is for a tree without a `.git` of weir's on disk.
 const FALLBACK_TOKEN_FILE: &str = "secret/.git/token";
 
+/// Reads the configuration of the leaf in `leaf_directory`, with its stored token.
+pub fn read_leaf_config(leaf_directory: &Path) -> ApiResult<ClientConfig> {
+    let mut config = ClientConfig::load(&leaf_directory.join(LEAF_CONFIG_FILE))?;
+    config.token = StoredToken::read(leaf_directory)?
+        .secret
+        .unwrap_or_default();
+    Ok(config)
+}
+
 /// The token that a leaf has on disk, which `WEIR_TOKEN` overrides.
 pub(crate) struct StoredToken {
     leaf_directory: PathBuf,

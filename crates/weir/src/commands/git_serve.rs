@@ -20,7 +20,7 @@ use weir_lib::operations::store::StoreRequest;
 use weir_lib::operations::wait::WaitRequest;
 use weir_lib::{ApiError, ApiResult, ErrorCode, PathContext};
 use weir_node::https::{HttpsListener, generate_certificate};
-use weir_node::{CertifiedKey, ClientConfig, LEAF_CONFIG_FILE, write_private_file};
+use weir_node::{CertifiedKey, ClientConfig, write_private_file};
 use weir_os::files::create_directory;
 
 use crate::daemon::client::{DaemonClient, Dispatch};
@@ -188,7 +188,7 @@ struct DaemonLeaf {
 
 impl DaemonLeaf {
     fn new(location: &Location, context: &weir_lib::Context) -> ApiResult<Self> {
-        let config = ClientConfig::load(&location.leaf_directory.join(LEAF_CONFIG_FILE))?;
+        let config = weir_lib::read_leaf_config(&location.leaf_directory)?;
         if !config.scope.is_full() {
             let message = "git's commit ids depend on the whole history, and this leaf is scoped";
             return Err(ApiError::new(ErrorCode::HistoryMissing, message).with_hint(
