@@ -28,23 +28,10 @@ fn random_faults_break_no_promise() {
     );
 }
 
-/// The one run of the sweep that shows a known issue.
-const LOST_FRAME_RUN: (u64, ScenarioProfile) = (90, ScenarioProfile::Scoped);
-
-#[test]
-#[should_panic(expected = "answers after a restart without")]
-fn scoped_leaf_shows_no_less_after_a_restart_with_a_lost_frame() {
-    let (seed, profile) = LOST_FRAME_RUN;
-    let failures = list_failures([Scenario::from_profile_seed(seed, profile)].into_par_iter());
-    assert!(failures.is_empty(), "{failures:#?}");
-}
-
 #[test]
 fn profiled_faults_break_no_promise() {
     for &profile in &ScenarioProfile::value_variants()[1..] {
-        let seeds = (0..PROFILE_SEED_COUNT)
-            .into_par_iter()
-            .filter(|&seed| (seed, profile) != LOST_FRAME_RUN);
+        let seeds = (0..PROFILE_SEED_COUNT).into_par_iter();
         let failures = list_failures(seeds.map(|seed| Scenario::from_profile_seed(seed, profile)));
         assert!(
             failures.is_empty(),

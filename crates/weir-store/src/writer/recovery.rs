@@ -25,7 +25,8 @@ const PRELOADED_RECORD_COUNT: usize = 2048;
 impl StoreWriter {
     /// Creates or recovers the store on `disk`. The caller holds the lock that keeps other processes out.
     ///
-    /// On return, every manifest that was ever visible here is visible, unless the report counts lost entries.
+    /// On return, every manifest that was ever visible here is visible, unless the report counts lost entries or the
+    /// store [has an unreadable deferral](StoreWriter::has_unreadable_deferral).
     pub fn open(
         disk: Arc<dyn Disk>,
         options: StoreOptions,

@@ -19,7 +19,9 @@ impl FrameLoss {
             is_recorded: replica.store.get_metadata(METADATA_KEY).as_deref() == Some(INCOMPLETE),
             is_ignored: false,
         };
-        if has_lost_entries {
+        // A start replays no frame before its checkpoint, and so does not find its loss. If the checkpoint defers one of
+        // that frame's artifacts, which the previous process may have promoted since, the gate can read neither copy.
+        if has_lost_entries || replica.storage.has_unreadable_deferral() {
             loss.record_loss(replica);
         }
         loss.detect_loss(replica);

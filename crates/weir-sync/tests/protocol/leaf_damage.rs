@@ -318,6 +318,28 @@ fn a_leaf_that_lost_a_frame_is_recovering_across_restarts_and_pulls() {
 }
 
 #[test]
+fn a_leaf_that_lost_the_frame_of_a_manifest_that_its_checkpoint_defers_is_recovering() {
+    let mut cluster = Cluster::start(2);
+    cluster.store_options.checkpoint_entry_count = 64;
+    start_offline_leaf(&mut cluster);
+    let blob = make_blob(0, 100);
+    let manifest = make_manifest("task", &[], None, &[blob.reference()]);
+    cluster.write("leaf", std::slice::from_ref(&manifest));
+    // These cause a checkpoint, so the next start does not replay the manifest's frame.
+    let other_blobs = Vec::from_iter((1..=100).map(|seed| make_blob(seed, 100)));
+    cluster.write("leaf", &other_blobs);
+    cluster.run_for(seconds(1.0));
+    cluster.write("leaf", &[blob]);
+    assert!(cluster.is_visible("leaf", manifest.id));
+
+    damage_leaf(&mut cluster, &[".log", ".summary"], &manifest.id.0);
+    start_offline_leaf(&mut cluster);
+    assert!(!cluster.get_store("leaf").has_lost_frames());
+    assert!(!cluster.is_visible("leaf", manifest.id));
+    assert_eq!(cluster.get_status("leaf").state, NodeState::Recovering);
+}
+
+#[test]
 fn a_pull_does_not_succeed_on_a_store_that_failed_during_a_promotion() {
     let mut cluster = Cluster::start(2);
     cluster.store_options.promotion_step_size = 1;
