@@ -12,7 +12,7 @@ use crate::flush::UnsyncedFiles;
 use crate::git::{protect_metadata_directory, query_config, read_global_excludes};
 use crate::index::StatCache;
 use crate::journal::{Journal, Phase, Readiness, TreeState};
-use crate::mount::{MountedFiles, is_mounted_tree};
+use crate::mount::{MountedFiles, is_mounted_tree, read_monotonic_time};
 use crate::scan::{
     ChangeDetector, GlobalExcludes, IgnoreExceptions, Scanner, create_change_detector,
 };
@@ -36,6 +36,8 @@ pub(crate) struct OpenTree {
     /// Whether the last recovery finished an abort, whose command failed and is likely to be repeated.
     pub(crate) has_recovered_abort: bool,
     pub(crate) unsynced_files: UnsyncedFiles,
+    /// When the running command began, by [`read_monotonic_time`].
+    pub(crate) command_start_time: u64,
 }
 
 impl OpenTree {
@@ -97,6 +99,7 @@ impl OpenTree {
             global_excludes: GlobalExcludes::default(),
             has_recovered_abort: false,
             unsynced_files: UnsyncedFiles::default(),
+            command_start_time: 0,
             state_directory,
         })
     }
@@ -104,12 +107,14 @@ impl OpenTree {
     /// Makes the tree ready for a command: reads the state again if it is stale or its directory was replaced, and
     /// finishes whatever a failure interrupted.
     pub(crate) fn prepare(&mut self, context: TreeContext<'_>) -> Result<()> {
+        let start_time = read_monotonic_time();
         if self.journal.readiness() == Readiness::Stale
             || self.kind.is_disconnected()
             || self.state_directory.is_replaced()?
         {
             *self = Self::open(&self.disk.root_path, self.options, self.disk.system)?;
         }
+        self.command_start_time = start_time;
         if self.journal.readiness() != Readiness::Ready && self.options.is_read_only {
             if *self.journal.phase() != Phase::Finished {
                 let cause = Error::from_io(

@@ -6,15 +6,31 @@
 
 **Cause.** The server replaces its nodes, and then invalidates the kernel's entries. In between, a path still led to the unlinked node.
 
-**Fix.** `open` for writing, `truncate` and `chmod` of a node that the running update has unlinked get `ESTALE`, on which the kernel looks the path up again. So does reading such a node if it has edits. A process that opened the file
-before the update still writes to the old one, as in a plain tree.
+**First fixes.** An edit of a node that the running update had unlinked got `ESTALE`, on which the kernel looks the path up again. A request could arrive after the update, so that was extended to every replaced file that nobody had open.
+The exception kept `fchmod` and `/dev/fd` working, and left three ways to lose an edit:
 
-**Rejected.** `ESTALE` for every reader: the kernel retries only once, so two quick updates could fail a read.
+1. A late request by path, while any process had the old file open.
+2. An `open` for writing between the plan and the transaction, whose first write came after it.
+3. A `chmod` or `truncate` that passed the check, and took the lock again after the transaction (by reading).
 
-**Cost.** Each `open` takes the server's lock; not measured. `fchmod` of a replaced file, or reopening it through `/dev/fd`, can fail during the update. The first fix also failed them afterwards, which a second tester (a model) found.
+**Fix** (`mount/server/access.rs`). An edit begins with a writable `open`, a `truncate` or a `chmod`, and is counted under the lock that checks it.
 
-**A late request.** The test below lost its `chmod` once, under load. By reading, the call had resolved the old entry, and its request arrived after the update had cleared the node's mark. So a replaced file also gets `ESTALE`
-after the update, unless it is open. The request of `fchmod` equals that of `chmod`, and the kernel does not retry it, so the race remains while any process has the old file open. An `O_PATH` descriptor reproduces the late request
-in `edit_that_resolved_its_path_before_a_checkout_does_not_reach_the_replaced_file`. Counting descriptors takes the server's lock once more in `open` and in `release`; not measured.
+- One that began during the command and has not ended cancels the update, as a finished one does. The server need not see a write, so this also holds under passthrough.
+- One that begins on a replaced node gets `ESTALE`, unless it provably came through a descriptor. The kernel's retry resolves a path anew, so a thread's second request for the node is such a proof.
+  `fchmod` is not retried and its request equals that of `chmod`, so there the server reads `/proc/TID/syscall`. If it cannot, the call fails, and nothing is lost.
 
-**Test.** `edit_by_a_path_that_a_checkout_has_yet_to_invalidate_is_kept` in `crates/weir-worktree/src/tests/mounted/delayed_replies.rs`, and `a_replaced_file_is_changed_and_reopened_through_its_descriptor` in `updates.rs`.
+A process that had the file open for writing before the command still writes to the old one, as in a plain tree.
+
+**Rejected.**
+
+| Option | Why |
+|---|---|
+| `ESTALE` for every reader | The kernel retries only once, so two quick updates could fail a read |
+| `ESTALE` for every edit of a replaced file | `fchmod` and `/dev/fd` then fail where a plain tree allows them |
+| Refuse to replace any file that is open for writing | One idle editor or database would block every checkout |
+| Apply a late `chmod` to both files | An `fchmod` of the old file would edit the new one |
+
+**Cost.** `open` and `release` take the server's lock once; not measured.
+
+**Tests.** In `crates/weir-worktree/src/tests/mounted/`: `late_edit_by_path_reaches_the_new_file_while_the_replaced_one_is_open` holds a request back until the checkout has returned, and
+`a_writable_open_during_a_checkout_cancels_it_before_any_write` opens the file after the plan. Both failed before the fix.

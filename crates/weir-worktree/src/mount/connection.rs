@@ -22,6 +22,8 @@ use crate::scan::{Backlog, ChangeDetector, ScanResult, Scanner, Scope};
 
 pub(super) struct ServerConnection {
     channel: Mutex<Channel>,
+    /// That of the server's protocol, after [`Self::open_with_version`].
+    pub version: u32,
     /// Outside this scope the mount equals the index, apart from changes that the server has yet to report.
     dirty_paths: Mutex<Scope>,
 }
@@ -31,8 +33,20 @@ impl ServerConnection {
         let stream = connect_unix_socket(&root.join(MOUNT_DIRECTORY).join(CONTROL_SOCKET))?;
         Ok(Self {
             channel: Mutex::new(Channel::new(stream)),
+            version: 0,
             dirty_paths: Mutex::new(Scope::all()),
         })
+    }
+
+    pub(super) fn open_with_version(root: &Path) -> io::Result<Self> {
+        let connection = Self::open(root)?;
+        match connection.send_request(&ControlRequest::GetVersion) {
+            Ok(version) => Ok(Self {
+                version,
+                ..connection
+            }),
+            Err(_) => Self::open(root),
+        }
     }
 
     /// Whether the server has ended, or a request has lost its answer.

@@ -137,7 +137,8 @@ impl TreeKind for MountedFiles {
 
 impl MountedFiles {
     pub(crate) fn connect(root: &Path) -> Result<Self> {
-        let connection = ServerConnection::open(root).map_err(Error::MountDisconnected)?;
+        let connection =
+            ServerConnection::open_with_version(root).map_err(Error::MountDisconnected)?;
         // The directory beneath the mount is empty, so each edit would count as a deletion.
         if !super::server::is_attached(root).map_err(Error::MountDisconnected)? {
             // A stopping server closes its socket before it unmounts.
@@ -176,7 +177,10 @@ impl MountedFiles {
                 .collect(),
             ..create_update_request(tree, context)
         };
-        let request = ControlRequest::Update(request);
+        let request = match self.connection.version {
+            0 => ControlRequest::Update(request),
+            _ => ControlRequest::UpdateSince(tree.command_start_time, request),
+        };
         // No path of `changes` becomes dirty. If the server fails, the recovery moves the index back.
         let changes = update.changes.iter().map(|change| (change, None));
         let move_index = || tree.cache.apply_changes(update.state.id, changes, |_| {});

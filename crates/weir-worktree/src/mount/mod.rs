@@ -20,6 +20,7 @@ use self::connection::ServerConnection;
 pub use self::content::ContentService;
 pub(crate) use self::files::MountedFiles;
 use self::protocol::ControlRequest;
+pub(crate) use self::protocol::read_monotonic_time;
 pub use self::server::{MountServer, check_mounting_is_permitted, find_dead_mount};
 use crate::Result;
 use crate::error::IoContext;

@@ -9,10 +9,13 @@ use std::os::unix::net::UnixStream;
 
 use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::time::{ClockId, clock_gettime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id, Mode, Reference};
 
+/// A server of 0.5.0 has version 0, and closes the connection at a request of a later one.
+pub(super) const PROTOCOL_VERSION: u32 = 1;
 pub(super) const MAX_SMALL_BLOB_BYTES: u64 = 128 << 10;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -41,6 +44,17 @@ pub(super) enum ControlRequest {
     /// Serves each of these edited files from the store, if it has that content. Is answered with the other paths.
     ReleaseEdits(Marker, Vec<(Bytes, FileState)>),
     Unmount,
+    /// Is answered with the server's [`PROTOCOL_VERSION`]. This and the requests below need version 1.
+    GetVersion,
+    /// As `Update`, for a command that began at this [`read_monotonic_time`]. A file that was opened for writing since
+    /// then, and still is, is not as expected.
+    UpdateSince(u64, UpdateRequest),
+}
+
+/// Returns nanoseconds on a clock that all processes share.
+pub(crate) fn read_monotonic_time() -> u64 {
+    let now = clock_gettime(ClockId::Monotonic);
+    now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
 }
 
 #[derive(Serialize, Deserialize)]

@@ -17,7 +17,7 @@ use super::update::{UpdateError, apply_changes, write_inline_files};
 use super::volume::{Volume, to_file_mode};
 use super::writeback::collect_dirty_pages;
 use crate::mount::protocol::{
-    Channel, ControlReply, ControlRequest, Listing, Marker, UpdateRequest,
+    Channel, ControlReply, ControlRequest, Listing, Marker, PROTOCOL_VERSION, UpdateRequest,
 };
 use crate::scan::Scope;
 
@@ -36,14 +36,11 @@ pub(super) fn answer_request(shared: &Shared, channel: &mut Channel) -> io::Resu
             paths,
             opaque_paths,
         } => send_result(channel, list_files(shared, &paths, &opaque_paths)),
-        ControlRequest::Update(request) => {
-            let _guard = shared.update_lock.lock();
-            // The recovery that follows a killed daemon may have found this update missing already.
-            if channel.is_closed() {
-                return Err(io::ErrorKind::ConnectionAborted.into());
-            }
-            send_result(channel, run_update(shared, &request))
+        ControlRequest::Update(request) => answer_update(shared, channel, &request, u64::MAX),
+        ControlRequest::UpdateSince(start_time, request) => {
+            answer_update(shared, channel, &request, start_time)
         }
+        ControlRequest::GetVersion => send_result(channel, Ok(PROTOCOL_VERSION)),
         ControlRequest::ReleaseEdits(marker, files) => {
             let _guard = shared.update_lock.lock();
             if channel.is_closed() {
@@ -57,6 +54,20 @@ pub(super) fn answer_request(shared: &Shared, channel: &mut Channel) -> io::Resu
             Ok(())
         }
     }
+}
+
+fn answer_update(
+    shared: &Shared,
+    channel: &Channel,
+    request: &UpdateRequest,
+    start_time: u64,
+) -> io::Result<()> {
+    let _guard = shared.update_lock.lock();
+    // The recovery that follows a killed daemon may have found this update missing already.
+    if channel.is_closed() {
+        return Err(io::ErrorKind::ConnectionAborted.into());
+    }
+    send_result(channel, run_update(shared, request, start_time))
 }
 
 fn send_result(channel: &Channel, result: io::Result<impl Serialize>) -> io::Result<()> {
@@ -111,12 +122,16 @@ fn list_files(
 }
 
 /// Returns the path that was not as expected, if there is one.
-fn run_update(shared: &Shared, request: &UpdateRequest) -> io::Result<Option<Bytes>> {
+fn run_update(
+    shared: &Shared,
+    request: &UpdateRequest,
+    start_time: u64,
+) -> io::Result<Option<Bytes>> {
     let volume = &shared.volume;
     let inline_ids = write_inline_files(volume, request)?;
     let mut state = volume.state.lock();
     let result = state.run_transaction(|transaction| {
-        apply_changes(volume, transaction, request, &inline_ids)?;
+        apply_changes(volume, transaction, request, start_time, &inline_ids)?;
         Ok(StaleCaches::list(transaction))
     });
     let stale_caches = match result {
@@ -129,7 +144,7 @@ fn run_update(shared: &Shared, request: &UpdateRequest) -> io::Result<Option<Byt
             };
         }
     };
-    stale_caches.mark_replaced_nodes(&mut state, true);
+    stale_caches.mark_replaced_nodes(&mut state);
     let unsettled_paths = stale_caches.take_unsettled_directories(&mut state);
     drop(state);
     let (invalidated, synced) = run_concurrently(
@@ -140,8 +155,6 @@ fn run_update(shared: &Shared, request: &UpdateRequest) -> io::Result<Option<Byt
         // Only a new mount is certain to show nothing stale.
         tracing::error!(%error, "cannot invalidate the kernel's caches");
         shared.request_stop();
-    } else {
-        stale_caches.mark_replaced_nodes(&mut volume.state.lock(), false);
     }
     invalidated.and(synced).map(|()| None)
 }

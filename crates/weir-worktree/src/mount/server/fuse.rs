@@ -19,6 +19,7 @@ use fuser::{
 use rustix::fs::FileType;
 
 use super::Shared;
+use super::access::{Access, begin_access, end_access};
 use super::entries::{self, NewNode, NewNodeKind};
 use super::lookup::{list_directory, look_up_entry};
 use super::mounting::is_isolated_thread;
@@ -55,20 +56,6 @@ impl RequestHandler {
             let _ = std::thread::Builder::new().spawn(move || job(&shared, requester));
         }
         self.busy_thread_count.fetch_sub(1, Ordering::Relaxed);
-    }
-
-    /// Whether a request by path must not reach the node `id`, since an update has replaced it and so discards its edits.
-    /// After `ESTALE` the kernel looks the path up again.
-    ///
-    /// A request that resolved a stale entry can arrive after the update has ended. The node then stays reachable only
-    /// while it is open, since the request of `fchmod` equals that of `chmod` and is not retried.
-    fn is_stale(&self, id: INodeNo, is_edit: bool) -> bool {
-        let state = self.shared.volume.state.lock();
-        let node = state.table.get(id.0);
-        node.is_ok_and(|node| {
-            let is_unreachable = node.is_replaced || (node.was_replaced && node.open_count == 0);
-            is_unreachable && (is_edit || node.content.get_backing_id().is_some())
-        })
     }
 
     fn create_node(
@@ -147,10 +134,14 @@ impl Filesystem for RequestHandler {
         _: bool,
         reply: ReplyAttr,
     ) {
-        let is_edit = changes.size.is_some() || changes.mode.is_some();
-        if is_edit && handle.is_none() && self.is_stale(id, is_edit) {
-            return reply.error(Errno::ESTALE);
-        }
+        #[cfg(test)]
+        crate::tests::mounted::delayed_replies::delay_edit(request.pid());
+        let access = match (changes.size, changes.mode) {
+            _ if handle.is_some() => None,
+            (Some(_), _) => Some(Access::Write),
+            (None, Some(_)) => Some(Access::ChangeMode),
+            (None, None) => None,
+        };
         let change = AttributeChange {
             permissions: changes.mode.map(|mode| mode.bits()),
             user_id: changes.uid,
@@ -159,7 +150,15 @@ impl Filesystem for RequestHandler {
             modified: changes.mtime.map(to_nanoseconds),
         };
         self.run_job(request, move |Shared { volume, .. }, requester| {
+            if let Some(access) = access
+                && let Err(error) = begin_access(&mut volume.state.lock(), requester, id.0, access)
+            {
+                return reply.error(to_errno(error));
+            }
             let result = volume.change_attributes(requester, id.0, change);
+            if let Some(access) = access {
+                end_access(&mut volume.state.lock(), id.0, access);
+            }
             reply_with_attributes(
                 reply,
                 result.and_then(|()| volume.read_attributes(requester, id.0)),
@@ -293,17 +292,19 @@ impl Filesystem for RequestHandler {
         });
     }
 
-    fn open(&self, _: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        if self.is_stale(id, flags.acc_mode() != OpenAccMode::O_RDONLY) {
-            return reply.error(Errno::ESTALE);
+    fn open(&self, request: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        #[cfg(test)]
+        crate::tests::mounted::delayed_replies::delay_edit(request.pid());
+        let (state, access) = (&self.shared.volume.state, to_access(flags));
+        if let Err(error) = begin_access(&mut state.lock(), Requester(request.pid()), id.0, access)
+        {
+            return reply.error(to_errno(error));
         }
         if flags.acc_mode() == OpenAccMode::O_RDWR
             && let Err(error) = self.shared.mappable_files.record_open(id.0)
         {
+            end_access(&mut state.lock(), id.0, access);
             return reply.error(to_errno(error));
-        }
-        if let Ok(node) = self.shared.volume.state.lock().table.get_mut(id.0) {
-            node.open_count += 1;
         }
         reply.opened(
             FileHandle(0),
@@ -324,9 +325,7 @@ impl Filesystem for RequestHandler {
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.shared.mappable_files.record_release(id.0);
         }
-        if let Ok(node) = self.shared.volume.state.lock().table.get_mut(id.0) {
-            node.open_count = node.open_count.saturating_sub(1);
-        }
+        end_access(&mut self.shared.volume.state.lock(), id.0, to_access(flags));
         reply.ok();
     }
 
@@ -458,6 +457,13 @@ impl Filesystem for RequestHandler {
             ),
             Err(error) => reply.error(to_errno(error.into())),
         }
+    }
+}
+
+fn to_access(flags: OpenFlags) -> Access {
+    match flags.acc_mode() {
+        OpenAccMode::O_RDONLY => Access::Read,
+        _ => Access::Write,
     }
 }
 

@@ -96,12 +96,11 @@ impl StaleCaches {
         caches
     }
 
-    /// Marks, or unmarks, the nodes that only the kernel's stale entries still name.
-    pub(super) fn mark_replaced_nodes(&self, state: &mut State, is_marked: bool) {
+    /// Marks the files that only the kernel's stale entries and descriptors still name.
+    pub(super) fn mark_replaced_nodes(&self, state: &mut State) {
         for &id in &self.unlinked_ids {
             if let Ok(node) = state.table.get_mut(id) {
-                node.is_replaced = is_marked && node.link_count == 0;
-                node.was_replaced |= node.is_replaced && !node.content.is_directory();
+                node.was_replaced = node.link_count == 0 && !node.content.is_directory();
             }
         }
     }

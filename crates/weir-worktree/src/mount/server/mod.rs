@@ -11,6 +11,7 @@
 //! | `server.namespace` | Its mount namespace |
 //! | `staging` | The mount while it is being assembled |
 
+mod access;
 mod backing;
 mod control;
 mod entries;

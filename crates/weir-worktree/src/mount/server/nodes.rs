@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::FileState;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::access::Users;
 use crate::mount::protocol::Marker;
 
 /// An inode number. A file that an update replaces gets a new one, so whoever has it open keeps its content.
@@ -84,12 +85,9 @@ pub(super) struct Node {
     /// Whether the kernel may have cached that a name is absent in this directory.
     pub has_cached_absence: bool,
     pub was_listed: bool,
-    /// Whether the running update has removed its last entry.
-    pub is_replaced: bool,
-    /// Whether any update has removed its last entry.
+    /// Whether an update has removed the last entry of this file.
     pub was_replaced: bool,
-    /// How many open file descriptions refer to it. `O_PATH` descriptors and those of directories are not counted.
-    pub open_count: u32,
+    pub users: Users,
     /// By offset in a listing, which is a hash of the name and so survives other entries' removal.
     entries: BTreeMap<(u64, Box<[u8]>), NodeId>,
 }
@@ -212,9 +210,8 @@ impl NodeTable {
                     version: 0,
                     has_cached_absence: false,
                     was_listed: false,
-                    is_replaced: false,
                     was_replaced: false,
-                    open_count: 0,
+                    users: Users::default(),
                     entries: BTreeMap::new(),
                 };
                 self.nodes.insert(id, Box::new(node));

@@ -11,6 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use weir_format::path::to_prefix;
 use weir_os::files::allow_absence;
 
+use super::access::RejectedRequests;
 use super::backing::{BACKING_DIRECTORY, BackingFiles, to_nanoseconds};
 use super::invalidation::UnsettledDirectories;
 use super::log::NodeLog;
@@ -27,6 +28,7 @@ pub(super) struct State {
     /// The backing files that may be deleted once the log is durable. Until then a power loss can bring them back.
     pub unused_backing_ids: Vec<BackingId>,
     pub unsettled_directories: UnsettledDirectories,
+    pub rejected_requests: RejectedRequests,
     unreported_paths: Scope,
     unreported_change_count: usize,
 }
@@ -73,6 +75,7 @@ impl State {
             log,
             unused_backing_ids: Vec::new(),
             unsettled_directories: UnsettledDirectories::default(),
+            rejected_requests: RejectedRequests::default(),
             unreported_paths: Scope::default(),
             unreported_change_count: 0,
         };
@@ -129,9 +132,10 @@ impl State {
     }
 
     pub(super) fn release_node(&mut self, id: NodeId) {
-        let content = self.table.remove_if_unused(id);
-        self.unused_backing_ids
-            .extend(content.and_then(Content::get_backing_id));
+        if let Some(content) = self.table.remove_if_unused(id) {
+            self.unused_backing_ids.extend(content.get_backing_id());
+            self.rejected_requests.remove_node(id);
+        }
     }
 
     /// Notes that a process has changed `name` in the directory `id`, or the node `id` itself.

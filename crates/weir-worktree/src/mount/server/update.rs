@@ -67,15 +67,18 @@ fn get_permissions(mode: Mode, umask: u32) -> u16 {
     }
 }
 
+/// A file that was opened for writing at or after `start_time`, and still is, is not as expected.
 pub(super) fn apply_changes(
     volume: &Volume,
     transaction: &mut Transaction<'_>,
     request: &UpdateRequest,
+    start_time: u64,
     inline_ids: &InlineIds,
 ) -> Result<(), UpdateError> {
     let mut updater = Updater {
         volume,
         request,
+        start_time,
         directory_attributes: Attributes {
             permissions: get_permissions(Mode::Executable, request.umask),
             user_id: geteuid().as_raw(),
@@ -107,6 +110,7 @@ pub(super) fn apply_changes(
 struct Updater<'a, 'table> {
     volume: &'a Volume,
     request: &'a UpdateRequest,
+    start_time: u64,
     transaction: &'a mut Transaction<'table>,
     directory_attributes: Attributes,
     /// The prefix and the directory of the last change.
@@ -166,7 +170,11 @@ impl<'a> Updater<'a, '_> {
     }
 
     fn is_expected_file(&self, id: NodeId, expected: ExpectedFile) -> io::Result<bool> {
-        let file = match self.transaction.table.get(id)?.content {
+        let node = self.transaction.table.get(id)?;
+        if node.users.has_writer_since(self.start_time) {
+            return Ok(false);
+        }
+        let file = match node.content {
             Content::Stored(file, _) => Some(file),
             Content::Edited(backing_id) => self.volume.files.hash_file(backing_id)?,
             Content::Directory(_) | Content::Native(_) => return Ok(false),

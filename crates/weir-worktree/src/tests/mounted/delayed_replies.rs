@@ -4,12 +4,14 @@ use std::fs;
 use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags, statx};
+use weir_format::Mode;
 
 use super::run_mounted;
 use crate::tests::fixture::{Fixture, make_files};
@@ -25,6 +27,8 @@ struct ReplyDelay {
 
 static REPLY_DELAYS: Mutex<Vec<ReplyDelay>> = Mutex::new(Vec::new());
 
+static EDIT_DELAYS: Mutex<Vec<ReplyDelay>> = Mutex::new(Vec::new());
+
 static EXPIRED_REPLY_THREAD_ID: AtomicU32 = AtomicU32::new(u32::MAX);
 
 /// Whether the answer to this lookup by `thread_id` must expire at once. That is the state of an entry that was cached
@@ -37,13 +41,22 @@ pub(crate) fn take_reply_expiry(thread_id: u32) -> bool {
 
 /// The server calls this between computing and sending the answer to a lookup or a listing by `thread_id`.
 pub(crate) fn delay_reply(thread_id: u32) {
-    let delay = REPLY_DELAYS
+    apply_delay(&REPLY_DELAYS, thread_id, MAX_REPLY_DELAY);
+}
+
+/// The server calls this before it examines an `open` or a `setattr` by `thread_id`. No checkout waits for those.
+pub(crate) fn delay_edit(thread_id: u32) {
+    apply_delay(&EDIT_DELAYS, thread_id, Duration::from_secs(60));
+}
+
+fn apply_delay(delays: &Mutex<Vec<ReplyDelay>>, thread_id: u32, max_delay: Duration) {
+    let delay = delays
         .lock()
         .extract_if(.., |delay| delay.thread_id == thread_id)
         .next();
     if let Some(delay) = delay {
         delay.start_sender.send(()).unwrap();
-        let _ = delay.end_receiver.recv_timeout(MAX_REPLY_DELAY);
+        let _ = delay.end_receiver.recv_timeout(max_delay);
     }
 }
 
@@ -201,5 +214,56 @@ fn edit_that_resolved_its_path_before_a_checkout_does_not_reach_the_replaced_fil
             assert_eq!(result.unwrap_err().raw_os_error(), Some(libc::ESTALE));
         }
         open_file.set_permissions(permissions).unwrap();
+    });
+}
+
+#[test]
+fn late_edit_by_path_reaches_the_new_file_while_the_replaced_one_is_open() {
+    type Edit = fn(&Path);
+    let append: Edit = |path| {
+        let file = fs::File::options().append(true).open(path);
+        file.unwrap().write_all(b" edit").unwrap();
+    };
+    let change_mode: Edit =
+        |path| fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+    let truncate: Edit = |path| {
+        let path = std::ffi::CString::new(path.as_os_str().as_encoded_bytes()).unwrap();
+        // SAFETY: `path` is a C string.
+        assert_eq!(unsafe { libc::truncate(path.as_ptr(), 1) }, 0);
+    };
+    let cases = [
+        (append, Mode::File, "new edit"),
+        (change_mode, Mode::Executable, "new"),
+        (truncate, Mode::File, "n"),
+    ];
+    run_mounted(move || {
+        for (edit, expected_mode, expected_text) in cases {
+            let mut fixture = Fixture::with_files(false, &[("file", "old")]);
+            let id = fixture.store_files(None, &make_files(&[("file", "new")]));
+            let path = fixture.get_path("file");
+            let reader = fs::File::open(&path).unwrap();
+            let ((start_sender, start_receiver), (end_sender, end_receiver)) =
+                (channel(), channel());
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    EDIT_DELAYS.lock().push(ReplyDelay {
+                        thread_id: rustix::thread::gettid().as_raw_pid() as u32,
+                        start_sender,
+                        end_receiver,
+                    });
+                    edit(&path);
+                });
+                start_receiver
+                    .recv_timeout(Duration::from_secs(60))
+                    .unwrap();
+                fixture.checkout(id).unwrap();
+                drop(end_sender);
+            });
+            assert_eq!(
+                fixture.read_disk()[&b"file"[..]],
+                (expected_mode, expected_text.into())
+            );
+            assert_eq!(std::io::read_to_string(reader).unwrap(), "old");
+        }
     });
 }

@@ -31,7 +31,7 @@ thread_local! {
 }
 
 /// Runs `test` with fixtures whose trees are mounted.
-fn run_mounted(test: fn()) {
+fn run_mounted(test: impl FnOnce() + Send) {
     if let Err(error) = check_mounting_is_permitted() {
         return report_skip(&error.to_string());
     }

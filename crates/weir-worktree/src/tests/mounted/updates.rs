@@ -1,6 +1,7 @@
 //! What other processes see of a mount's updates and commits.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -182,6 +183,32 @@ fn an_edit_after_the_plan_is_kept_and_cancels_the_checkout() {
             files.extend(make_files(&[(path, "edit")]));
             assert_eq!((fixture.get_state(), fixture.read_disk()), (state, files));
             assert_eq!(fixture.get_status_lines().len(), 1);
+        }
+    });
+}
+
+#[test]
+fn a_writable_open_during_a_checkout_cancels_it_before_any_write() {
+    run_mounted(|| {
+        for path in ["modified", "deleted"] {
+            let mut fixture =
+                Fixture::with_files(false, &[("deleted", "old"), ("modified", "old")]);
+            let id = fixture.store_files(None, &make_files(&[("modified", "new")]));
+            let edited_path = fixture.get_path(path);
+            let (sender, receiver) = std::sync::mpsc::channel();
+            let open = Fault::Run(Box::new(move || {
+                let file = File::options().append(true).open(edited_path);
+                sender.send(file.unwrap()).unwrap();
+            }));
+            FAULTS.with_borrow_mut(|faults| faults.scheduled = Some((0, open)));
+            let result = fixture.checkout(id);
+            receiver.try_recv().unwrap().write_all(b" edit").unwrap();
+            assert!(
+                matches!(result, Err(Error::ConcurrentModification(_))),
+                "{result:?}"
+            );
+            assert_eq!(fs::read(fixture.get_path(path)).unwrap(), b"old edit");
+            assert_eq!(fixture.get_status_lines(), [format!("modified {path}")]);
         }
     });
 }

@@ -1,0 +1,103 @@
+//! Orders each edit before or after an update that replaces its file.
+//!
+//! An edit begins with a writable `open`, a `truncate` or a `chmod`. One that begins before the update's transaction
+//! and during its command cancels the update. One that begins later goes to the new file. Neither rule looks at a write.
+
+use std::collections::HashSet;
+use std::io;
+
+use parking_lot::MutexGuard;
+use rustix::io::Errno;
+
+use super::nodes::NodeId;
+use super::requester::Requester;
+use super::state::State;
+use crate::mount::protocol::read_monotonic_time;
+
+/// Who uses a node.
+#[derive(Default)]
+pub(super) struct Users {
+    /// The open file descriptions and running edits. `O_PATH` descriptors and those of directories are not counted.
+    pub count: u32,
+    /// Those of them that may edit it.
+    pub writer_count: u32,
+    /// When the last of those began, by [`read_monotonic_time`].
+    last_write_start_time: u64,
+}
+
+impl Users {
+    /// Whether an edit that began at or after `time` may still be running.
+    pub(super) fn has_writer_since(&self, time: u64) -> bool {
+        self.writer_count > 0 && self.last_write_start_time >= time
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Access {
+    Read,
+    Write,
+    ChangeMode,
+}
+
+/// The replaced nodes, each with a thread that has resolved its path again after `ESTALE`.
+#[derive(Default)]
+pub(super) struct RejectedRequests(HashSet<(NodeId, u32)>);
+
+impl RejectedRequests {
+    pub(super) fn remove_node(&mut self, id: NodeId) {
+        self.0.retain(|&(other_id, _)| other_id != id);
+    }
+}
+
+/// Counts a user of the node `id`, until [`end_access`].
+///
+/// Fails with `ESTALE` if an update has replaced the node and the request may have come by its former path. The kernel
+/// then resolves the path again, so that thread's later requests have come through a descriptor.
+pub(super) fn begin_access(
+    state: &mut MutexGuard<'_, State>,
+    requester: Requester,
+    id: NodeId,
+    access: Access,
+) -> io::Result<()> {
+    let node = state.table.get(id)?;
+    // An unedited file was at the path when the reader resolved it.
+    if node.was_replaced && (access != Access::Read || node.content.get_backing_id().is_some()) {
+        check_is_by_descriptor(state, requester, id, access)?;
+    }
+    let users = &mut state.table.get_mut(id)?.users;
+    users.count += 1;
+    if access != Access::Read {
+        users.writer_count += 1;
+        users.last_write_start_time = read_monotonic_time();
+    }
+    Ok(())
+}
+
+fn check_is_by_descriptor(
+    state: &mut MutexGuard<'_, State>,
+    requester: Requester,
+    id: NodeId,
+    access: Access,
+) -> rustix::io::Result<()> {
+    if state.table.get(id)?.users.count == 0 || !requester.is_known() {
+        return Err(Errno::STALE);
+    }
+    if access == Access::ChangeMode {
+        // The kernel does not repeat an `fchmod`, whose request equals that of `chmod`.
+        let system_call = MutexGuard::unlocked(state, || requester.read_system_call());
+        if system_call.ok_or(Errno::STALE)? == libc::SYS_fchmod {
+            return Ok(());
+        }
+    }
+    if state.rejected_requests.0.insert((id, requester.0)) {
+        return Err(Errno::STALE);
+    }
+    Ok(())
+}
+
+pub(super) fn end_access(state: &mut State, id: NodeId, access: Access) {
+    if let Ok(node) = state.table.get_mut(id) {
+        node.users.count -= 1;
+        node.users.writer_count -= u32::from(access != Access::Read);
+    }
+}
