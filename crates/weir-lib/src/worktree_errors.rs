@@ -145,6 +145,7 @@ impl From<Error> for ApiError {
                 "add its path to `.weirignore`, or move the files out of the tree",
             ),
             Error::MaskedDirectory(_) => create_error(ErrorCode::InvalidState, "run the command outside the sandbox, or unmount that directory; if it is a volume whose files you deleted, name it to `weir restore`"),
+            Error::CoveredByMount(_) => create_error(ErrorCode::InvalidState, "unmount it, or use a tree of plain files"),
             Error::UnreadableIgnoreRules(paths) => create_error(
                 ErrorCode::InvalidState,
                 "make the rules readable, or take each new file with `weir commit --allow PATH`. For core.excludesFile, `HOME` \

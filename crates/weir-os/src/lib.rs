@@ -5,6 +5,7 @@
 pub mod files;
 pub mod lease;
 pub mod memory;
+pub mod mount_table;
 pub mod process;
 pub mod tcp;
 pub mod threads;

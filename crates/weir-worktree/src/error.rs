@@ -97,6 +97,9 @@ pub enum Error {
     /// An update would change files in this directory, whose tracked files a mount hides.
     #[error("this would change files in {}, which a mount hides", escape_path(.0))]
     MaskedDirectory(Vec<u8>),
+    /// An update of a mounted tree would change files at, above or below this mount point.
+    #[error("this would change files that the mount on {} covers, which a mounted tree cannot write", escape_path(.0))]
+    CoveredByMount(Vec<u8>),
     /// The commit has new files, which these masked or forbidden ignore files may match.
     #[error("cannot tell whether the new files are ignored, since a mask, a permission or a condition that only git can evaluate hides {}", list_paths(.0))]
     UnreadableIgnoreRules(Vec<Vec<u8>>),

@@ -2,6 +2,7 @@
 
 mod cursor;
 mod file_system;
+mod mount_points;
 mod page_cache;
 mod read;
 mod stat;
@@ -15,6 +16,7 @@ use weir_os::threads::{ThreadCount, map_parallel};
 
 pub(crate) use self::cursor::{DirectoryCursor, Lookup, list_directory, open_directory};
 pub(crate) use self::file_system::{FileSystem, is_mount_point};
+use self::mount_points::MountPointCache;
 pub(crate) use self::page_cache::{
     CacheIdentity, CacheState, evict_pages, is_page_cached, mark_pages_dirty, read_superblock_id,
     write_back_pages,
@@ -35,6 +37,7 @@ pub(crate) struct Disk {
     pub(crate) device: u64,
     /// That of the root. Another may be mounted below it.
     pub file_system: FileSystem,
+    mount_point_cache: MountPointCache,
 }
 
 impl Disk {
@@ -50,6 +53,7 @@ impl Disk {
             system,
             device,
             file_system,
+            mount_point_cache: MountPointCache::default(),
         })
     }
 

@@ -16,6 +16,7 @@ use weir_os::unix_socket::connect_unix_socket;
 use super::protocol::{Channel, ControlReply, ControlRequest, Listing};
 use super::{CONTROL_SOCKET, MOUNT_DIRECTORY};
 use crate::Result;
+use crate::disk::Disk;
 use crate::error::IoContext;
 use crate::index::Index;
 use crate::scan::{Backlog, ChangeDetector, ScanResult, Scanner, Scope};
@@ -66,10 +67,15 @@ impl ServerConnection {
             .in_operation("update", MOUNT_DIRECTORY.as_bytes())
     }
 
-    /// Returns the paths at which the mount has anything but the stored file that `index` lists.
-    pub(super) fn list_dirty_paths(&self, index: &Index) -> Result<Scope> {
+    /// Returns the paths at which the mount has anything but the stored file that `index` lists, and those that
+    /// another mount covers, since the server learns of no edit there.
+    pub(super) fn list_dirty_paths(&self, disk: &Disk, index: &Index) -> Result<Scope> {
         self.refresh_dirty_paths(index, false)?;
-        Ok(self.dirty_paths.lock().clone())
+        let mut dirty_paths = self.dirty_paths.lock().clone();
+        for path in disk.list_mount_points()?.iterate_paths() {
+            dirty_paths.insert(path);
+        }
+        Ok(dirty_paths)
     }
 
     /// Returns the stored files that `index` does not list at their paths.
@@ -126,11 +132,11 @@ impl ServerConnection {
 /// The server knows every edit, so only those are examined.
 impl ChangeDetector for Arc<ServerConnection> {
     fn scan(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
-        scanner.scan(&self.list_dirty_paths(scanner.index)?)
+        scanner.scan(&self.list_dirty_paths(scanner.disk, scanner.index)?)
     }
 
     fn scan_scope(&mut self, scanner: Scanner<'_>, scope: &Scope) -> Result<ScanResult> {
-        let dirty_paths = self.list_dirty_paths(scanner.index)?;
+        let dirty_paths = self.list_dirty_paths(scanner.disk, scanner.index)?;
         scanner.scan(&dirty_paths.intersect(scope))
     }
 

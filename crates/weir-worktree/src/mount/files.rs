@@ -79,7 +79,8 @@ impl TreeKind for MountedFiles {
     }
 
     fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope> {
-        self.connection.list_dirty_paths(tree.cache.index())
+        self.connection
+            .list_dirty_paths(&tree.disk, tree.cache.index())
     }
 
     fn execute_update(

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 use weir_format::path::{is_within, iterate_ancestors, split_path, to_prefix};
 
 use super::{Candidate, Scanner, Scope};
-use crate::disk::{DirectoryCursor, FileStat, FileSystem, is_mount_point};
+use crate::disk::{DirectoryCursor, Disk, FileStat, FileSystem, is_mount_point};
 use crate::error::IoContext;
 use crate::index::Index;
 use crate::{Error, Result};
@@ -57,6 +57,25 @@ pub(crate) fn check_is_unmasked<'a>(
         }
     }
     Ok(())
+}
+
+/// Fails if `disk` is a mounted tree, and one of `paths` is at, above or below a mount point in it. The server would
+/// change the files behind that mount, and the kernel would detach a mount whose entry the server replaces.
+pub(crate) fn check_is_uncovered<'a>(
+    disk: &Disk,
+    mut paths: impl Iterator<Item = &'a [u8]>,
+) -> Result<()> {
+    if disk.file_system != FileSystem::MountedTree {
+        return Ok(());
+    }
+    let mount_points = disk.list_mount_points()?;
+    let covering_path = paths
+        .find(|path| mount_points.overlaps(path))
+        .and_then(|path| {
+            let mut roots = mount_points.iterate_roots();
+            roots.find(|root| is_within(path, root) || is_within(root, path))
+        });
+    covering_path.map_or(Ok(()), |path| Err(Error::CoveredByMount(path.to_vec())))
 }
 
 /// Returns the masked directories on a disk whose tracked files are all at or below `paths` within them. Naming them

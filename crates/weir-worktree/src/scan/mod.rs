@@ -30,7 +30,9 @@ pub(crate) use self::ignore::{
     read_ignore_file,
 };
 use self::ignore::{IgnoreFileVersion, IgnoreMatcher};
-pub(crate) use self::masks::{check_is_unmasked, is_mask, list_emptied_volumes, list_masked_paths};
+pub(crate) use self::masks::{
+    check_is_uncovered, check_is_unmasked, is_mask, list_emptied_volumes, list_masked_paths,
+};
 pub(crate) use self::moves::{IgnoredMoves, find_ignored_moves};
 pub(crate) use self::scope::Scope;
 use self::watch_registry::WatchRegistry;

@@ -44,7 +44,7 @@ use crate::disk::FileSystem;
 use crate::flush::UnsyncedFile;
 use crate::journal::{Journal, Phase, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
-use crate::scan::{Exception, Scope, check_is_unmasked};
+use crate::scan::{Exception, Scope, check_is_uncovered, check_is_unmasked};
 use crate::state_directory::UpdateTag;
 use crate::{Error, Result, TreeContext};
 
@@ -171,6 +171,7 @@ pub(crate) fn apply_update(
         for action in &plan.actions {
             context.check_is_shared(&action.path)?;
         }
+        check_is_uncovered(&disk, plan.actions.iter().map(|action| &*action.path))?;
         let mut prefetched = Vec::new();
         if plan.actions.len() <= MAX_SMALL_UPDATE_FILE_COUNT {
             prefetched = Writer::new(context, &disk).prefetch_content(&plan)?;

@@ -17,9 +17,9 @@ use weir_lib::location::FileIdentity;
 use weir_lib::{ApiError, ApiResult, ErrorCode, PathContext};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::allow_absence;
+use weir_os::mount_table::MountTable;
 
 use super::connection::Connection;
-use super::mounts::MountTable;
 use super::protocol::{Callback, MAX_PAYLOAD_BYTES};
 
 /// The start of the name of each entry that a client creates as a proof.

@@ -7,7 +7,6 @@ pub(crate) mod client;
 mod connection;
 mod git_readers;
 mod handler;
-mod mounts;
 mod ownership;
 mod peer;
 mod pipes;

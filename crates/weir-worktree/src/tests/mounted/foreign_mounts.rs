@@ -1,35 +1,115 @@
-//! Mounts that another program places over tracked paths of a mounted tree.
+//! Mounts that another program places over tracked paths of a tree.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
 
 use super::run_mounted;
-use crate::mount::check_mounting_is_permitted;
-use crate::tests::fixture::Fixture;
+use crate::Error;
+use crate::tests::fixture::{Fixture, make_files};
 
-const KNOWN_ISSUE: &str = "known issue: status misses an edit under a bind mount";
+/// Is detached when it is dropped.
+struct BindMount(PathBuf);
+
+impl BindMount {
+    fn create(source: &Path, mount_point: PathBuf) -> Self {
+        mount_bind(source, &mount_point).unwrap();
+        Self(mount_point)
+    }
+}
+
+impl Drop for BindMount {
+    fn drop(&mut self) {
+        unmount(&self.0, UnmountFlags::DETACH).unwrap();
+    }
+}
+
+fn create_volume(names: &[&str]) -> tempfile::TempDir {
+    let volume = tempfile::tempdir().unwrap();
+    for name in names {
+        fs::write(volume.path().join(name), "old").unwrap();
+    }
+    volume
+}
 
 #[test]
-#[should_panic(expected = "known issue: status misses an edit under a bind mount")]
-fn edit_under_a_bind_mount_is_listed_or_the_mount_is_named() {
+fn edits_under_a_bind_mount_are_listed_and_committed() {
     run_mounted(|| {
-        let mut fixture = Fixture::with_files(false, &[("volume/file", "old")]);
-        let source = tempfile::tempdir().unwrap();
-        fs::write(source.path().join("file"), "old").unwrap();
-        let mount_point = fixture.get_path("volume");
-        mount_bind(source.path(), &mount_point).unwrap();
-        fixture.write("volume/file", "edited");
-        let result = fixture.run(crate::commands::get_status);
-        unmount(&mount_point, UnmountFlags::DETACH).unwrap();
-        match result {
-            Ok(status) => assert_eq!(status.changes.len(), 1, "{KNOWN_ISSUE}"),
-            Err(error) => assert!(error.to_string().contains("volume"), "{error}"),
-        }
+        let paths = ["a volume/deleted", "a volume/file", "single"];
+        let mut fixture = Fixture::with_files(false, &paths.map(|path| (path, "old")));
+        assert!(fixture.get_status_lines().is_empty());
+        let volume = create_volume(&["deleted", "file"]);
+        let file_volume = create_volume(&["single"]);
+        let mounts = [
+            BindMount::create(volume.path(), fixture.get_path("a volume")),
+            BindMount::create(
+                &file_volume.path().join("single"),
+                fixture.get_path("single"),
+            ),
+        ];
+        assert!(fixture.get_status_lines().is_empty());
+
+        fs::remove_file(volume.path().join("deleted")).unwrap();
+        fs::write(volume.path().join("file"), "edited").unwrap();
+        fs::write(volume.path().join("new"), "added").unwrap();
+        fs::write(file_volume.path().join("single"), "edited").unwrap();
+        assert_eq!(fixture.get_status_lines().len(), 4);
+        let id = fixture.commit(&[]).unwrap();
+        let expected = make_files(&[
+            ("a volume/file", "edited"),
+            ("a volume/new", "added"),
+            ("single", "edited"),
+        ]);
+        assert_eq!(fixture.read_manifest_files(Some(id)), expected);
+        assert!(fixture.get_status_lines().is_empty());
+
+        // The files behind the mounts now differ from the commit.
+        drop(mounts);
+        assert_eq!(fixture.get_status_lines().len(), 4);
     });
-    // `should_panic` would fail a skipped test.
-    assert!(
-        check_mounting_is_permitted().is_ok(),
-        "{KNOWN_ISSUE} (skipped: mounting is not permitted)"
-    );
+}
+
+#[test]
+fn a_bind_mount_is_followed_when_its_parent_is_renamed() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("before/volume/file", "old")]);
+        let volume = create_volume(&["file"]);
+        let mut mount = BindMount::create(volume.path(), fixture.get_path("before/volume"));
+        assert!(fixture.get_status_lines().is_empty());
+        fs::rename(fixture.get_path("before"), fixture.get_path("after")).unwrap();
+        mount.0 = fixture.get_path("after/volume");
+        fixture.commit(&[]).unwrap();
+        assert!(fixture.get_status_lines().is_empty());
+        fs::write(volume.path().join("file"), "edited").unwrap();
+        assert_eq!(fixture.get_status_lines().len(), 1);
+    });
+}
+
+#[test]
+fn an_update_under_a_bind_mount_is_refused_and_one_beside_it_is_not() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("volume/file", "old"), ("other", "old")]);
+        let parent_id = fixture.get_state().id;
+        let store = |volume_text| {
+            let files = make_files(&[("volume/file", volume_text), ("other", "new")]);
+            fixture.store_files(parent_id, &files)
+        };
+        let (covered_id, uncovered_id) = (store("new"), store("old"));
+        let volume = create_volume(&["file"]);
+        let mount = BindMount::create(volume.path(), fixture.get_path("volume"));
+
+        let error = fixture.checkout(covered_id).unwrap_err();
+        assert!(
+            matches!(&error, Error::CoveredByMount(path) if path == b"volume"),
+            "{error}"
+        );
+        assert_eq!(fixture.get_state().id, parent_id);
+        fixture.checkout(uncovered_id).unwrap();
+
+        drop(mount);
+        fixture.checkout(covered_id).unwrap();
+        let expected = fixture.read_manifest_files(Some(covered_id));
+        assert_eq!(fixture.read_disk(), expected);
+    });
 }

@@ -1,4 +1,4 @@
-//! Compares what paths mean in two mount namespaces, by their tables in proc_pid_mountinfo(5).
+//! Reads the tables of proc_pid_mountinfo(5), and compares what paths mean in two mount namespaces.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 /// The mounts that one process sees.
-pub(crate) struct MountTable(Vec<Mount>);
+pub struct MountTable(Vec<Mount>);
 
 struct Mount {
     id: u64,
@@ -27,7 +27,7 @@ struct MountedFile<'a> {
 
 impl MountTable {
     /// Returns `None` if a line is malformed.
-    pub(crate) fn parse(text: &[u8]) -> Option<Self> {
+    pub fn parse(text: &[u8]) -> Option<Self> {
         let lines = text
             .split(|&byte| byte == b'\n')
             .filter(|line| !line.is_empty());
@@ -37,9 +37,15 @@ impl MountTable {
             .map(MountTable)
     }
 
+    /// Iterates over the mount points at and below the canonical `root`, relative to it. Another mount may hide one.
+    pub fn iterate_mount_points(&self, root: &Path) -> impl Iterator<Item = &Path> {
+        let mount_points = self.0.iter().map(|mount| &mount.mount_point);
+        mount_points.filter_map(move |path| path.strip_prefix(root).ok())
+    }
+
     /// Returns whether the canonical `path` is the same file here and for `caller`, and one that
     /// `caller` has mounted for writing if `needs_write`.
-    pub(crate) fn is_shared(&self, caller: &MountTable, path: &Path, needs_write: bool) -> bool {
+    pub fn is_shared(&self, caller: &MountTable, path: &Path, needs_write: bool) -> bool {
         let (Some(own), Some(other)) = (self.resolve_path(path), caller.resolve_path(path)) else {
             return false;
         };
@@ -50,7 +56,7 @@ impl MountTable {
 
     /// Returns the mount points below `root`, in either table, that are not shared. They are
     /// relative to `root`.
-    pub(crate) fn list_foreign_mounts(
+    pub fn list_foreign_mounts(
         &self,
         caller: &MountTable,
         root: &Path,

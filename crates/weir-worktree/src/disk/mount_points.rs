@@ -1,0 +1,64 @@
+//! Lists the mount points below the root of a tree, from the mount table.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+use std::path::Path;
+
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use weir_format::path::is_reserved;
+use weir_os::mount_table::MountTable;
+
+use super::{Disk, FileSystem};
+use crate::Result;
+use crate::error::IoContext;
+use crate::scan::Scope;
+
+const MOUNT_TABLE_PATH: &str = "/proc/thread-self/mountinfo";
+
+/// Holds the open mount table for as long as it is known to have no mount point below the root.
+///
+/// Only a mounted tree uses it: renaming a directory moves the mount points below it without an event, and no
+/// directory can be renamed into a mounted tree.
+#[derive(Default)]
+pub(super) struct MountPointCache(Mutex<Option<File>>);
+
+impl Disk {
+    /// Returns the mount points below the root, except those in `.weir` and `.git`. Another mount may hide one.
+    pub(crate) fn list_mount_points(&self) -> Result<Scope> {
+        let mut cached_table = self.mount_point_cache.0.lock();
+        if cached_table.as_ref().is_some_and(|file| !has_changed(file)) {
+            return Ok(Scope::default());
+        }
+        *cached_table = None;
+        let table_path = Path::new(MOUNT_TABLE_PATH);
+        let mut file = File::open(table_path).at_path("open", table_path)?;
+        let mount_points = self
+            .read_mount_points(&mut file)
+            .at_path("read", table_path)?;
+        if mount_points.is_empty() && self.file_system == FileSystem::MountedTree {
+            *cached_table = Some(file);
+        }
+        Ok(mount_points)
+    }
+
+    fn read_mount_points(&self, table_file: &mut File) -> io::Result<Scope> {
+        let mut text = Vec::new();
+        table_file.read_to_end(&mut text)?;
+        let table = MountTable::parse(&text).ok_or(io::ErrorKind::InvalidData)?;
+        let root_path = fs::read_link(format!("/proc/thread-self/fd/{}", self.root.as_raw_fd()))?;
+        let paths = table
+            .iterate_mount_points(&root_path)
+            .map(|path| path.as_os_str().as_encoded_bytes().to_vec());
+        Ok(paths
+            .filter(|path| !path.is_empty() && !path.split(|&byte| byte == b'/').any(is_reserved))
+            .collect())
+    }
+}
+
+/// Whether anything was mounted or unmounted since `table_file` was opened, or since the last call.
+fn has_changed(table_file: &File) -> bool {
+    let mut descriptors = [PollFd::new(table_file, PollFlags::PRI)];
+    poll(&mut descriptors, Some(&Timespec::default())) != Ok(0)
+}
