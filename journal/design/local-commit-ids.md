@@ -50,7 +50,16 @@ It runs only after git has moved `HEAD` to a private commit, so the handoff does
 Without a remote, `git fetch` exited 0 and did nothing, and `git push` suggested adding one. A remote named `origin` would break `git remote add origin`, and give tools a false URL. A sole remote of any name is git's
 default, so `.git/config` has the remote `weir`, whose helper is an alias that prints the weir commands. `url.insteadOf` sends the name `origin` there until a remote has it.
 
-Open: with a second remote that is not `origin`, git has no default, and `git fetch` exits 0 without fetching. Configuration cannot remove a remote conditionally, and git runs no weir code between `git remote add` and `git fetch`.
+With a second remote that is not `origin`, git had no default, and `git fetch` exited 0 without fetching. git runs no weir code between `git remote add` and `git fetch`.
+
+| Option | Result |
+|---|---|
+| Define `origin` in `.git/remotes`, or with `remote.origin.vcs` | By git's source, `git remote add origin` fails |
+| No remote, and `branch.NAME.remote = origin` | Rejected on paper: `git fetch` does nothing on a branch that git created, and fails beside a sole remote that works in plain git |
+| `includeIf "hasconfig:remote.*.url"` | Rejected on paper: an include cannot remove a remote, and git then refuses remote URLs in the user's own conditional includes |
+| **`fetch.all`, and a helper that removes it and the remote `weir` once another exists** | Chosen. The first fetch reaches every remote, and later ones are plain git's |
+
+git 2.37 to 2.43 use a sole remote and ignore `fetch.all`, so there the first fetch needs `--all`. No option was found for them. The test ran on git 2.47 and 2.56.
 
 ## What the oracle leaves out
 

@@ -30,10 +30,26 @@ use crate::{HASH_KIND, Result, Target};
 
 /// Makes `git fetch`, `git pull` and `git push` print what to run. git uses a sole remote by default, whatever its name,
 /// and takes `origin` for a URL until the user adds that remote. It runs the helper of `weir::` as a git command.
-pub(crate) const REMOTE_CONFIG: &str = "[remote \"weir\"]\n\turl = weir::\n\tpush = HEAD\n\
-    [url \"weir::\"]\n\tinsteadOf = origin\n\
-    [alias]\n\tremote-weir = \"!echo 'error: this is a weir tree, and git has no remote. To fetch, run `weir pull`. \
-    To pull, run `weir pull` and `weir merge main`. To push, run `weir commit --push`' >&2; exit 1; :\"\n";
+///
+/// Beside a remote of the user, `weir` would leave git without a default. So `fetch.all` makes a fetch reach both, and
+/// the helper then removes these two settings and lists no ref (journal/design/local-commit-ids.md).
+pub(crate) const REMOTE_CONFIG: &str = r#"[remote "weir"]
+	url = weir::
+	fetch = refs/weir/none/*:refs/weir/none/*
+	push = HEAD
+[fetch]
+	all = on
+[url "weir::"]
+	insteadOf = origin
+[alias]
+	remote-weir = "!f() { \
+		if test \"$1\" = weir && git remote | grep -qvx weir; then \
+			git config --local --remove-section remote.weir; git config --local --unset-all fetch.all '^on$'; \
+			while read line && test -n \"$line\"; do test \"$line\" = capabilities && echo fetch; echo; done; exit 0; \
+		fi; \
+		echo 'error: this is a weir tree, and git has no remote. To fetch, run `weir pull`. \
+To pull, run `weir pull` and `weir merge main`. To push, run `weir commit --push`' >&2; exit 1; }; f"
+"#;
 /// The files that name stashes.
 const STASH_FILES: [&str; 4] = [
     "logs/refs/stash",

@@ -142,15 +142,18 @@ fn git_commands_that_need_a_remote_name_the_weir_command() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: `git fetch` ignores a remote that is not `origin`")]
 fn fetch_without_a_name_uses_the_only_remote_that_the_user_added() {
     let (_cluster, _alice, bob) = land_beside_task();
     bob.run_git("remote add upstream ../export");
-    let is_success = bob.try_git("fetch").exit_status == Some(0);
-    assert!(
-        !is_success || !bob.run_git("branch --remotes --list upstream/*").is_empty(),
-        "known issue: `git fetch` ignores a remote that is not `origin`"
-    );
+    for _ in 0..2 {
+        bob.run_git("fetch");
+        bob.run_git("branch --delete --remotes upstream/main");
+        assert_eq!(bob.run_git("remote"), "upstream");
+        assert_eq!(bob.try_git("config fetch.all").exit_status, Some(1));
+    }
+    bob.run_git("fetch --all");
+    let outcome = bob.try_git("pull origin main");
+    assert!(outcome.stderr.contains("`weir pull`"), "{outcome:?}");
 }
 
 #[test]
