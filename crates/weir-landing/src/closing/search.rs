@@ -1,0 +1,292 @@
+//! One closing job, and how it closes the heads that have landed.
+
+use std::collections::BTreeMap;
+
+use weir_format::{Artifact, Id, Manifest, Record};
+use weir_history::HistoryError;
+use weir_store::ManifestInfo;
+
+use super::manifests::make_closing_header;
+use super::{Backlog, BranchSnapshot, Closings, build_closing_manifest};
+use crate::DEFAULT_BRANCH;
+use crate::heads::{find_merged_heads, list_open_heads};
+use crate::job::JobContext;
+use crate::mainline::{MainlineIndex, Relation};
+use crate::tip::is_from_git;
+
+/// The search for open sources ends after this many consecutive landings without one. Sources are closed in order,
+/// so the open ones are the newest.
+const CLOSED_RUN_LENGTH: usize = 1024;
+/// The most newly visible manifests that one job inspects.
+const TIMELINE_PAGE_SIZE: usize = 16_384;
+
+/// The state of one closing job.
+pub(super) struct Search<'a> {
+    pub(super) context: &'a JobContext,
+    pub(super) branches: &'a BranchSnapshot,
+    /// The closing manifest of each closed head.
+    pub(super) closing_ids: BTreeMap<Id, Id>,
+    pub(super) records: Vec<Record>,
+    pub(super) retired_forks: Vec<(ManifestInfo, Option<String>)>,
+}
+
+impl Search<'_> {
+    pub(super) fn run(mut self, mut backlog: Backlog) -> Result<Closings, HistoryError> {
+        let (context, tips) = (self.context, &self.branches.tips);
+        let protections = self.branches.iterate_protections().collect();
+        backlog.recovered_branches = &backlog.recovered_branches & &protections;
+        for branch in self.branches.former_tips.keys() {
+            if backlog.recovered_branches.insert((branch.clone(), false)) {
+                for head in list_open_heads(context, branch)? {
+                    self.close_if_deposed(&context.read_info(head)?, &mut backlog)?;
+                }
+            }
+        }
+        for (branch, &tip) in tips {
+            if backlog.recovered_branches.insert((branch.clone(), true)) {
+                let landings = self.list_earlier_landings(tip)?;
+                if self.branches.is_finalized && branch == DEFAULT_BRANCH {
+                    for (landing, source) in self.list_merges_without_open_source(tip)? {
+                        backlog
+                            .included_ids
+                            .extend(self.list_included_commits(&landing, source)?);
+                    }
+                }
+                let sources = landings
+                    .into_iter()
+                    .map(|(landing, source)| (source, landing.id, false));
+                backlog.landed_sources.splice(..0, sources);
+                let mut heads = Vec::new();
+                for head in list_open_heads(context, branch)? {
+                    let head = context.read_info(head)?;
+                    self.close_if_deposed(&head, &mut backlog)?;
+                    self.close_if_restored_fork_landed(&head)?;
+                    heads.push(head);
+                }
+                backlog
+                    .merged_ids
+                    .extend(find_merged_heads(context, tip, &heads)?);
+            }
+        }
+        self.finish_recoveries(&mut backlog)?;
+        for id in backlog.merged_ids.drain(..) {
+            let commit = context.read_info(id)?;
+            self.close_if_fork(&commit)?;
+            self.close_restoring_manifest(&commit)?;
+        }
+        // A repeated landing can close an earlier leader's source before the search above has run.
+        for &(source, landing_id, stays_open) in &backlog.landed_sources {
+            if !self.branches.is_finalized || stays_open || !self.is_earlier_landing(landing_id)? {
+                continue;
+            }
+            let landing = context.read_info(landing_id)?;
+            let closing = self.build_source_closing(&context.read_info(source)?, landing_id)?;
+            if landing.branch == DEFAULT_BRANCH && !context.store.is_visible(closing.id())? {
+                backlog
+                    .included_ids
+                    .extend(self.list_included_commits(&landing, source)?);
+            }
+        }
+        // These precede the sources, so a later leader finds any that are open through an open source.
+        for (id, landing_id) in std::mem::take(&mut backlog.included_ids) {
+            if !context.store.is_head(id)? {
+                continue;
+            }
+            let head = context.read_info(id)?;
+            if self.branches.undecided.contains(&head.branch) {
+                backlog.included_ids.push((id, landing_id));
+            } else {
+                self.close_source(&head, landing_id, false)?;
+            }
+        }
+        for (source, landing_id, stays_open) in std::mem::take(&mut backlog.landed_sources) {
+            let source = context.read_info(source)?;
+            if !stays_open && self.branches.undecided.contains(&source.branch) {
+                backlog.landed_sources.push((source.id, landing_id, false));
+                continue;
+            }
+            if tips.contains_key(&source.branch) {
+                self.close_restoring_manifest(&source)?;
+            }
+            self.close_source(&source, landing_id, stays_open)?;
+        }
+        // A deposed leader's proposals may arrive at any time, such as when a partition ends.
+        for info in context
+            .store
+            .list_timeline_after(backlog.ordinal, TIMELINE_PAGE_SIZE)?
+        {
+            self.close_if_deposed(&info, &mut backlog)?;
+            self.close_if_restored_fork_landed(&info)?;
+            backlog.ordinal = info.ordinal;
+        }
+        Ok(Closings {
+            records: context.verify_records(&self.records)?,
+            closing_ids: self.closing_ids,
+            retired_forks: self.retired_forks,
+            backlog,
+        })
+    }
+
+    pub(super) fn close_head(&mut self, head: &ManifestInfo, is_landed: bool) -> Result<(), HistoryError> {
+        let manifest = build_closing_manifest(head, is_landed)?;
+        if self.closing_ids.insert(head.id, manifest.id()).is_none() {
+            self.records
+                .push(Record::from_artifact(&Artifact::Manifest(manifest)));
+        }
+        Ok(())
+    }
+
+    /// Closes `commit`, a proper ancestor of its branch's tip, if it is an open head: its children are on other branches.
+    fn close_if_fork(&mut self, commit: &ManifestInfo) -> Result<(), HistoryError> {
+        let id = commit.id;
+        if !commit.closed
+            && self.context.store.is_head(id)?
+            && !self.is_proposal(id)?
+            && !self.is_mainline_landing(commit)?
+        {
+            self.close_head(commit, true)?;
+        }
+        Ok(())
+    }
+
+    /// Builds the manifest that closes `source`, with the number and the time of the landing that brought it in.
+    fn build_source_closing(
+        &self,
+        source: &ManifestInfo,
+        landing_id: Id,
+    ) -> Result<Manifest, HistoryError> {
+        let context = self.context;
+        let landing = context.history.read_manifest(landing_id)?;
+        let mut number = landing.header().get_landing_number();
+        // A fast-forward has no number. Only an open head gets a new one, so that no head is numbered twice.
+        if number.is_none() && self.branches.is_finalized && context.store.is_head(source.id)? {
+            number = Some(context.allocate_number());
+        }
+        let mut header = make_closing_header(source, true);
+        if let Some(number) = number {
+            header.set_landing_number(number);
+            header.time_microseconds = landing.header().time_microseconds;
+        }
+        Ok(Manifest::build(&header, [])?)
+    }
+
+    /// Closes the landed `source`, also if it has children. Once those are all abandoned, the closing manifest makes
+    /// the branch's name mean `source`, and not one of them.
+    fn close_source(
+        &mut self,
+        source: &ManifestInfo,
+        landing_id: Id,
+        stays_open: bool,
+    ) -> Result<(), HistoryError> {
+        let manifest = self.build_source_closing(source, landing_id)?;
+        let closing_id = manifest.id();
+        if self.context.store.is_visible(closing_id)? {
+            self.closing_ids.insert(source.id, closing_id);
+        } else if !stays_open
+            && !source.closed
+            && !self.branches.protected.contains(&source.branch)
+            && self.closing_ids.insert(source.id, closing_id) != Some(closing_id)
+        {
+            self.records
+                .push(Record::from_artifact(&Artifact::Manifest(manifest)));
+        }
+        Ok(())
+    }
+
+    /// Returns the recent tips up to `tip` whose source is on a protected branch and may have brought in other branches,
+    /// each with its source. Such a source is never closed, so nothing shows whether their heads have been.
+    fn list_merges_without_open_source(
+        &self,
+        tip: Id,
+    ) -> Result<Vec<(ManifestInfo, Id)>, HistoryError> {
+        let context = self.context;
+        let mut merges = Vec::new();
+        let mut next_id = Some(tip);
+        for _ in 0..CLOSED_RUN_LENGTH {
+            let Some(id) = next_id else { break };
+            let commit = context.read_info(id)?;
+            let [_, .., source] = commit.parents[..] else {
+                next_id = commit.parents.first().copied();
+                continue;
+            };
+            let manifest = context.history.read_manifest(id)?;
+            let header = manifest.header();
+            next_id = context.history.find_first_parent(header)?;
+            if header.get_landing_number().is_some() {
+                let source_branch = context.read_info(source)?.branch;
+                if self.branches.ever_protected.contains(&source_branch) {
+                    merges.push((commit, source));
+                }
+            } else if header.get_landing_term().is_none() && !is_from_git(header) {
+                // A fast-forward is its own source. An import's merges never landed, and look like those of a git push.
+                merges.push((commit, id));
+            }
+        }
+        Ok(merges)
+    }
+
+    /// Returns the proper ancestors of `source` that `landing` brought in from branches that were never protected, each
+    /// with `landing`.
+    fn list_included_commits(
+        &self,
+        landing: &ManifestInfo,
+        source: Id,
+    ) -> Result<Vec<(Id, Id)>, HistoryError> {
+        let history = &self.context.history;
+        let manifest = history.read_manifest(landing.id)?;
+        let [previous_tip, _, ..] = history.order_parents(manifest.header())?[..] else {
+            return Ok(Vec::new());
+        };
+        Ok(
+            match MainlineIndex::search_exhaustively(self.context, previous_tip, source)? {
+                Relation::Diverged(divergence) => Vec::from_iter(
+                    divergence.commits[1..]
+                        .iter()
+                        .filter(|commit| !self.branches.ever_protected.contains(&commit.branch))
+                        .map(|commit| (commit.id, landing.id)),
+                ),
+                Relation::Landed(_) => Vec::new(),
+            },
+        )
+    }
+
+    /// Returns the landings up to `tip` whose sources earlier leaders left open, each with its source, oldest first.
+    fn list_earlier_landings(&self, tip: Id) -> Result<Vec<(ManifestInfo, Id)>, HistoryError> {
+        let mut open_sources = Vec::new();
+        let mut landing = self.context.read_info(tip)?;
+        let mut run_length = 0;
+        while run_length < CLOSED_RUN_LENGTH
+            && let Some(&source) = landing.parents.last()
+        {
+            run_length += 1;
+            let source = self.context.read_info(source)?;
+            if !self.branches.ever_protected.contains(&source.branch)
+                && !source.closed
+                && self.is_earlier_landing(landing.id)?
+                && !self
+                    .context
+                    .store
+                    .is_visible(self.build_source_closing(&source, landing.id)?.id())?
+            {
+                open_sources.push((landing.clone(), source.id));
+                run_length = 0;
+            }
+            landing = self.context.read_info(landing.parents[0])?;
+        }
+        open_sources.reverse();
+        Ok(open_sources)
+    }
+
+    /// Whether an earlier leader, of any epoch, wrote `id` as a landing.
+    fn is_earlier_landing(&self, id: Id) -> Result<bool, HistoryError> {
+        let term = self
+            .context
+            .history
+            .read_manifest(id)?
+            .header()
+            .get_landing_term();
+        let own = self.context.term;
+        Ok(term.is_some_and(|term| (term.epoch, term.term) < (own.epoch, own.term)))
+    }
+
+}
