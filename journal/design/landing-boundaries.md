@@ -31,11 +31,18 @@ Making every resolution explicit would protect a branch again that an administra
 A child on another branch does not retire a head, so `part-1` stayed an open task after `part-2` had landed it. The sequencer already lists the commits that a landing brings in. It passes their ids
 to the closing job, which tests each for being a head, so the serial path reads nothing more.
 
-A new leader could test every open head against the tip, but that walks back to the oldest open head at each election. Instead these heads are closed before their source, and a new leader repeats the
-search for each source that is still open. A source on `main` itself leaves no such trace, and the first version left its heads open if the leader failed within 0.1 s. That was no rare case:
-the simulator hit it in 1 of 200 `landing` runs, and five hubs with 13 killed leaders once. So a new leader also searches each of the last 1,024 tips that is a merge and has no closable source.
-The simulator also found that a repeated landing could close a source while `main` was adopting its heads, before the search had run. So whatever closes an earlier leader's source searches its landing first.
-Merges from git are left out. Nothing tells a pushed one from an imported one, and an election must not close the merged branches of an import.
+What remains is how a new leader finds the heads that the last one had no time to close. That is no rare case: the simulator hit it in 1 of 200 `landing` runs, and five hubs with 13 killed leaders once.
+
+| Option | Result |
+|---|---|
+| Test every open head against the tip | Walks back to the oldest open head at each election, and closes the merged branches of a first import, which `git export` would then omit |
+| Close these heads before their source, and repeat the search for each open source | Built first. A source on `main` leaves no such trace, and a repeated landing could close a source before the search had run |
+| Also search the last 1,024 tips that are merges | Built next. Nothing tells a pushed merge from an imported one, so merges from git were left out and their branches stayed open. A fast-forward has no number, so each search allocated one, and a head that two searches found was closed twice |
+| No fast-forward if it includes a head | git expects the ref to be what it pushed, and an incremental import would gain commits |
+| Answer only once the heads are closed | Does not help if the client dies too |
+| **List the heads in the ledger of check results, before the landing in the tip log** | Chosen. A new leader looks up each open head, and closes it if that landing is in the tip. The entry has the number, so every leader writes the same manifest. It replaced both searches |
+
+The page is written while the landing manifest is, and the landing waits for its proposal and not for its commit. So it and the landings behind it lose at most the commit of an earlier page. A landing without such heads writes nothing. This was not timed.
 
 ## Globs
 

@@ -15,7 +15,7 @@ meant its first landing, and a name meant a deleted commit after an older one ha
 | **Epoch, term and one counter for the leadership** | Chosen. A deletion asks the leader while it holds the branch's lock |
 
 The closing manifest copies the number and the time of the landing, so two leaders write the same one. The time keeps it among the 256 closed heads that are compared.
-A landing without a number keeps its old closing manifest, or each new leader would close history again. A fast-forward has no manifest to hold a number, so a head that it brings in gets a new one while it is still open.
+A landing without a number keeps its old closing manifest, or each new leader would close history again. A fast-forward has no manifest to hold a number. Into `main`, [the ledger](landing-boundaries.md#stacks) holds it; otherwise a head that it brings in gets a new one while it is still open.
 
 ## Cost
 

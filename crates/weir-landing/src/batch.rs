@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use weir_format::Id;
+use weir_format::{Id, LandingNumber};
 use weir_protocol::{BranchState, LandingConflict, Policy};
 
 use crate::error::LandingError;
 use crate::landing::{Landing, Requester, SlowWork};
+use crate::ledger::Inclusion;
 use crate::view::ProposalView;
 use crate::writer::Artifacts;
 use crate::{LedgerHeads, Proposal};
@@ -29,6 +30,8 @@ pub(crate) enum Step {
     Answer(Requester, Result<Decision, LandingError>),
     /// Holds back the later steps until this manifest is visible.
     AwaitManifest(Id),
+    /// Holds back the later steps until the inclusions of this landing precede them in the log.
+    AwaitInclusions(LandingNumber),
 }
 
 impl Step {
@@ -60,7 +63,7 @@ pub(crate) enum Decision {
         already_landed: bool,
         /// The ancestors of `source` that are on the target branch, and that this landing brings in.
         merged_ids: Vec<Id>,
-        /// Those on other branches, if the landing closes the heads among them.
+        /// Those that may be heads of other branches, if the landing closes them.
         included_ids: Vec<Id>,
     },
     Conflicted(Vec<LandingConflict>),
@@ -74,6 +77,7 @@ pub(crate) enum Decision {
 pub(crate) struct Batch {
     pub(crate) steps: Vec<Step>,
     pub(crate) artifacts: Artifacts,
+    pub(crate) inclusions: Vec<Inclusion>,
     /// The landings that need a job of their own.
     pub(crate) slow_landings: Vec<(Box<Landing>, SlowWork)>,
     /// The tasks to run again before any other.

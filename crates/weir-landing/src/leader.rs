@@ -133,7 +133,12 @@ impl Leader {
     /// Takes the output of a job that this leader started.
     pub fn finish_job(&mut self, output: JobOutput, host: &mut dyn Host) {
         match *output.0 {
-            Output::Queue(branch, output) => self.activate_queue(&branch).finish_job(output, host),
+            Output::Queue(branch, output) => {
+                let queue = self.activate_queue(&branch);
+                queue.finish_job(output, host);
+                let inclusions = queue.take_inclusions();
+                self.ledger_queues[Ledger::Checks as usize].add_inclusions(inclusions);
+            }
             Output::Page(output) => {
                 self.ledger_queues[output.ledger as usize].finish_job(output, host)
             }
@@ -156,6 +161,8 @@ impl Leader {
     pub fn poll(&mut self, now: Duration, host: &mut dyn Host) -> Result<(), StoreError> {
         let ledgers = self.get_ledger_heads();
         let mut result = self.advance_ledgers(ledgers, host);
+        let unrecorded_number =
+            self.ledger_queues[Ledger::Checks as usize].get_first_unrecorded_number();
         self.active_branches.retain(|branch| {
             let (queue, active_time) = self
                 .queues
@@ -163,7 +170,9 @@ impl Leader {
                 .expect("an active branch has a queue");
             // A tag and a first tip of one name exclude each other, and each is checked against committed state.
             let is_paused = self.ledger_queues[Ledger::Tags as usize].is_creating_tag(branch);
-            if let Err(error) = queue.advance(ledgers, is_paused, &self.records, host) {
+            if let Err(error) =
+                queue.advance(ledgers, is_paused, unrecorded_number, &self.records, host)
+            {
                 result = Err(error);
             }
             self.closer.add_landed_sources(queue.take_landed_sources());
@@ -213,6 +222,7 @@ impl Leader {
     }
 
     fn tick(&mut self, now: Duration, host: &mut dyn Host) {
+        self.ledger_queues[Ledger::Checks as usize].allow_retry();
         let protected = list_protected_branches(&self.records);
         self.queues.retain(|branch, (queue, active_time)| {
             queue.resume_adoption();
@@ -248,6 +258,7 @@ impl Leader {
                 ever_protected: self.records.keys().cloned().collect(),
                 tips,
                 former_tips,
+                ledgers: self.get_ledger_heads(),
                 is_finalized: host.is_finalized(),
             },
             host,

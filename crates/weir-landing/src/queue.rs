@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use weir_format::{Id, Reference, escape_path};
+use weir_format::{Id, LandingNumber, Reference, escape_path};
 use weir_protocol::{
     BranchRecord, BranchState, LandingKind, LandingOutcome, LandingRequest, Policy, RefusalReason,
     SyncError, TipPosition,
@@ -15,6 +15,7 @@ use crate::closing::{LandedSource, RecoveredFork};
 use crate::error::{LandingError, make_storage_error};
 use crate::job::{JobContext, QueueOutput};
 use crate::landing::{Landing, Requester, SlowWork};
+use crate::ledger::Inclusion;
 use crate::sequencer::Sequencer;
 use crate::view::ProposalView;
 use crate::writer::Writer;
@@ -69,6 +70,8 @@ pub(crate) struct Queue {
     proposed_steps: VecDeque<(Step, Option<TipPosition>)>,
     adoption: Adoption,
     last_number: u64,
+    /// The inclusions of the landings that have been decided since [`Self::take_inclusions`].
+    inclusions: Vec<Inclusion>,
     /// The sources whose landings have committed since [`Self::take_landed_sources`].
     landed_sources: Vec<LandedSource>,
     /// The commits on this branch that have landed as ancestors of sources since [`Self::take_merged_ids`].
@@ -96,6 +99,7 @@ impl Queue {
             proposed_steps: VecDeque::new(),
             adoption: Adoption::Inactive,
             last_number: 0,
+            inclusions: Vec::new(),
             landed_sources: Vec::new(),
             merged_ids: Vec::new(),
             recovered_forks: Vec::new(),
@@ -172,6 +176,10 @@ impl Queue {
             && !self.is_adopting()
     }
 
+    pub(crate) fn take_inclusions(&mut self) -> Vec<Inclusion> {
+        std::mem::take(&mut self.inclusions)
+    }
+
     pub(crate) fn take_landed_sources(&mut self) -> Vec<LandedSource> {
         std::mem::take(&mut self.landed_sources)
     }
@@ -214,10 +222,12 @@ impl Queue {
     }
 
     /// Proposes what has become visible, and starts the jobs that are due. With `is_paused`, no further task starts.
+    /// The landings from `first_unrecorded_number` on wait for their inclusions.
     pub(crate) fn advance(
         &mut self,
         ledgers: LedgerHeads,
         is_paused: bool,
+        first_unrecorded_number: Option<LandingNumber>,
         records: &BTreeMap<String, BranchRecord>,
         host: &mut dyn Host,
     ) -> Result<(), StoreError> {
@@ -227,7 +237,7 @@ impl Queue {
             }
             self.drop_unwritten_steps(&error.clone(), host)?;
         }
-        self.propose_steps(host)?;
+        self.propose_steps(first_unrecorded_number, host)?;
         self.send_answers(records, host);
         if !is_paused {
             self.start_sequencer(ledgers, host);
@@ -282,7 +292,7 @@ impl Queue {
                 Step::Propose(proposal) if proposal.ends_adoption => {
                     self.adoption = Adoption::Interrupted
                 }
-                Step::Propose(_) | Step::AwaitManifest(_) => {}
+                Step::Propose(_) | Step::AwaitManifest(_) | Step::AwaitInclusions(_) => {}
             }
         }
         self.sequencer = SequencerSlot::Empty;
@@ -302,6 +312,7 @@ impl Queue {
             writer.add_artifacts(batch.artifacts);
         }
         self.unproposed_steps.extend(batch.steps);
+        self.inclusions.append(&mut batch.inclusions);
         self.slow_landings.extend(batch.slow_landings);
         self.blocked_tasks.append(&mut batch.blocked_tasks);
         if batch.has_released_paths {
@@ -431,11 +442,20 @@ impl Queue {
         Ok(())
     }
 
-    fn propose_steps(&mut self, host: &mut dyn Host) -> Result<(), StoreError> {
+    fn propose_steps(
+        &mut self,
+        first_unrecorded_number: Option<LandingNumber>,
+        host: &mut dyn Host,
+    ) -> Result<(), StoreError> {
         while let Some(step) = self.unproposed_steps.front() {
             // I10: the leader, too, stores an entry only once its manifest is visible there.
             if let Some(id) = step.get_required_id()
                 && !host.is_visible(id)?
+            {
+                break;
+            }
+            if let Step::AwaitInclusions(number) = *step
+                && first_unrecorded_number.is_some_and(|first| first <= number)
             {
                 break;
             }
@@ -450,7 +470,7 @@ impl Queue {
                 .unproposed_steps
                 .pop_front()
                 .expect("there is a first step");
-            if !matches!(step, Step::AwaitManifest(_)) {
+            if !matches!(step, Step::AwaitManifest(_) | Step::AwaitInclusions(_)) {
                 self.proposed_steps.push_back((step, position));
             }
         }

@@ -77,4 +77,3 @@ fn build_empty_child(parent: &ManifestInfo, message: String) -> Result<Manifest,
     };
     Manifest::build(&header, [])
 }
-

@@ -21,7 +21,7 @@ pub(crate) use self::manifests::{
 use self::search::Search;
 use crate::error::make_storage_error;
 use crate::job::{JobContext, Output};
-use crate::{Answer, Host, Job};
+use crate::{Answer, Host, Job, LedgerHeads};
 
 /// A fork that a deposed leader's proposal retired, and that this leader has tried to land.
 #[derive(Clone, Copy)]
@@ -42,6 +42,7 @@ pub(crate) struct BranchSnapshot {
     pub(crate) tips: BTreeMap<String, Id>,
     /// The last tip of each branch whose protection has ended.
     pub(crate) former_tips: BTreeMap<String, Id>,
+    pub(crate) ledgers: LedgerHeads,
     pub(crate) is_finalized: bool,
 }
 
@@ -86,7 +87,7 @@ pub(crate) struct LandedSource {
     pub(crate) landing_id: Id,
     /// Whether its branch was protected when it landed.
     pub(crate) stays_open: bool,
-    /// Its ancestors on other branches that landed with it. The heads of unprotected branches among them are closed.
+    /// The heads of other branches that landed with it. Those of unprotected branches are closed.
     pub(crate) included_ids: Vec<Id>,
     /// The ticket and outcome of a request that is answered only once the source is closed.
     pub(crate) answer: Option<(u64, LandingOutcome)>,
@@ -296,4 +297,3 @@ impl Closer {
         Vec::new()
     }
 }
-

@@ -35,7 +35,10 @@ impl Search<'_> {
     }
 
     /// Closes the restoring manifest of `fork`, if there is one and `fork` has landed on its own branch.
-    pub(super) fn close_restoring_manifest(&mut self, fork: &ManifestInfo) -> Result<(), HistoryError> {
+    pub(super) fn close_restoring_manifest(
+        &mut self,
+        fork: &ManifestInfo,
+    ) -> Result<(), HistoryError> {
         let id = build_restoring_manifest(fork)?.id();
         match self.context.store.get_manifest_info(id)? {
             Some(head) => self.close_if_restored_fork_landed(&head),
@@ -44,7 +47,10 @@ impl Search<'_> {
     }
 
     /// Closes `head` if it is the restoring manifest of a commit that is in the tip.
-    pub(super) fn close_if_restored_fork_landed(&mut self, head: &ManifestInfo) -> Result<(), HistoryError> {
+    pub(super) fn close_if_restored_fork_landed(
+        &mut self,
+        head: &ManifestInfo,
+    ) -> Result<(), HistoryError> {
         let context = self.context;
         if let Some(&tip) = self.branches.tips.get(&head.branch)
             && let [fork] = head.parents[..]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use weir_format::{Artifact, Id, Manifest, Record};
 use weir_history::HistoryError;
-use weir_store::ManifestInfo;
+use weir_store::{HeadQuery, ManifestInfo};
 
 use super::manifests::make_closing_header;
 use super::{Backlog, BranchSnapshot, Closings, build_closing_manifest};
@@ -12,7 +12,6 @@ use crate::DEFAULT_BRANCH;
 use crate::heads::{find_merged_heads, list_open_heads};
 use crate::job::JobContext;
 use crate::mainline::{MainlineIndex, Relation};
-use crate::tip::is_from_git;
 
 /// The search for open sources ends after this many consecutive landings without one. Sources are closed in order,
 /// so the open ones are the newest.
@@ -44,17 +43,11 @@ impl Search<'_> {
         }
         for (branch, &tip) in tips {
             if backlog.recovered_branches.insert((branch.clone(), true)) {
-                let landings = self.list_earlier_landings(tip)?;
-                if self.branches.is_finalized && branch == DEFAULT_BRANCH {
-                    for (landing, source) in self.list_merges_without_open_source(tip)? {
-                        backlog
-                            .included_ids
-                            .extend(self.list_included_commits(&landing, source)?);
-                    }
+                if branch == DEFAULT_BRANCH {
+                    backlog.included_ids.extend(self.list_included_heads(tip)?);
                 }
-                let sources = landings
-                    .into_iter()
-                    .map(|(landing, source)| (source, landing.id, false));
+                let landings = self.list_earlier_landings(tip)?.into_iter();
+                let sources = landings.map(|(source, landing_id)| (source, landing_id, false));
                 backlog.landed_sources.splice(..0, sources);
                 let mut heads = Vec::new();
                 for head in list_open_heads(context, branch)? {
@@ -74,20 +67,6 @@ impl Search<'_> {
             self.close_if_fork(&commit)?;
             self.close_restoring_manifest(&commit)?;
         }
-        // A repeated landing can close an earlier leader's source before the search above has run.
-        for &(source, landing_id, stays_open) in &backlog.landed_sources {
-            if !self.branches.is_finalized || stays_open || !self.is_earlier_landing(landing_id)? {
-                continue;
-            }
-            let landing = context.read_info(landing_id)?;
-            let closing = self.build_source_closing(&context.read_info(source)?, landing_id)?;
-            if landing.branch == DEFAULT_BRANCH && !context.store.is_visible(closing.id())? {
-                backlog
-                    .included_ids
-                    .extend(self.list_included_commits(&landing, source)?);
-            }
-        }
-        // These precede the sources, so a later leader finds any that are open through an open source.
         for (id, landing_id) in std::mem::take(&mut backlog.included_ids) {
             if !context.store.is_head(id)? {
                 continue;
@@ -127,7 +106,11 @@ impl Search<'_> {
         })
     }
 
-    pub(super) fn close_head(&mut self, head: &ManifestInfo, is_landed: bool) -> Result<(), HistoryError> {
+    pub(super) fn close_head(
+        &mut self,
+        head: &ManifestInfo,
+        is_landed: bool,
+    ) -> Result<(), HistoryError> {
         let manifest = build_closing_manifest(head, is_landed)?;
         if self.closing_ids.insert(head.id, manifest.id()).is_none() {
             self.records
@@ -156,9 +139,21 @@ impl Search<'_> {
         landing_id: Id,
     ) -> Result<Manifest, HistoryError> {
         let context = self.context;
-        let landing = context.history.read_manifest(landing_id)?;
+        let mut landing = context.history.read_manifest(landing_id)?;
         let mut number = landing.header().get_landing_number();
-        // A fast-forward has no number. Only an open head gets a new one, so that no head is numbered twice.
+        if number.is_none()
+            && landing.header().branch == DEFAULT_BRANCH
+            && source.branch != DEFAULT_BRANCH
+            && let Some(inclusion) = self
+                .branches
+                .ledgers
+                .find_inclusion(&context.store, source.id)?
+            && context.store.is_visible(inclusion.landing_id)?
+        {
+            landing = context.history.read_manifest(inclusion.landing_id)?;
+            number = Some(inclusion.number);
+        }
+        // No other fast-forward has a number. Only an open head gets a new one, so that no head is numbered twice.
         if number.is_none() && self.branches.is_finalized && context.store.is_head(source.id)? {
             number = Some(context.allocate_number());
         }
@@ -193,65 +188,30 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Returns the recent tips up to `tip` whose source is on a protected branch and may have brought in other branches,
-    /// each with its source. Such a source is never closed, so nothing shows whether their heads have been.
-    fn list_merges_without_open_source(
-        &self,
-        tip: Id,
-    ) -> Result<Vec<(ManifestInfo, Id)>, HistoryError> {
-        let context = self.context;
-        let mut merges = Vec::new();
-        let mut next_id = Some(tip);
-        for _ in 0..CLOSED_RUN_LENGTH {
-            let Some(id) = next_id else { break };
-            let commit = context.read_info(id)?;
-            let [_, .., source] = commit.parents[..] else {
-                next_id = commit.parents.first().copied();
-                continue;
-            };
-            let manifest = context.history.read_manifest(id)?;
-            let header = manifest.header();
-            next_id = context.history.find_first_parent(header)?;
-            if header.get_landing_number().is_some() {
-                let source_branch = context.read_info(source)?.branch;
-                if self.branches.ever_protected.contains(&source_branch) {
-                    merges.push((commit, source));
-                }
-            } else if header.get_landing_term().is_none() && !is_from_git(header) {
-                // A fast-forward is its own source. An import's merges never landed, and look like those of a git push.
-                merges.push((commit, id));
+    /// Returns the open heads of branches that were never protected which the landings up to `tip` of `main` included,
+    /// each with its landing.
+    fn list_included_heads(&self, tip: Id) -> Result<Vec<(Id, Id)>, HistoryError> {
+        let store = &self.context.store;
+        let query = HeadQuery {
+            open_only: true,
+            ..HeadQuery::default()
+        };
+        let mut heads = Vec::new();
+        for head in store.list_heads(query, usize::MAX)? {
+            if !self.branches.ever_protected.contains(&head.branch)
+                && let Some(inclusion) = self.branches.ledgers.find_inclusion(store, head.id)?
+                && store.is_visible(inclusion.landing_id)?
+                && let Relation::Landed(_) =
+                    MainlineIndex::search_exhaustively(self.context, tip, inclusion.landing_id)?
+            {
+                heads.push((head.id, inclusion.landing_id));
             }
         }
-        Ok(merges)
+        Ok(heads)
     }
 
-    /// Returns the proper ancestors of `source` that `landing` brought in from branches that were never protected, each
-    /// with `landing`.
-    fn list_included_commits(
-        &self,
-        landing: &ManifestInfo,
-        source: Id,
-    ) -> Result<Vec<(Id, Id)>, HistoryError> {
-        let history = &self.context.history;
-        let manifest = history.read_manifest(landing.id)?;
-        let [previous_tip, _, ..] = history.order_parents(manifest.header())?[..] else {
-            return Ok(Vec::new());
-        };
-        Ok(
-            match MainlineIndex::search_exhaustively(self.context, previous_tip, source)? {
-                Relation::Diverged(divergence) => Vec::from_iter(
-                    divergence.commits[1..]
-                        .iter()
-                        .filter(|commit| !self.branches.ever_protected.contains(&commit.branch))
-                        .map(|commit| (commit.id, landing.id)),
-                ),
-                Relation::Landed(_) => Vec::new(),
-            },
-        )
-    }
-
-    /// Returns the landings up to `tip` whose sources earlier leaders left open, each with its source, oldest first.
-    fn list_earlier_landings(&self, tip: Id) -> Result<Vec<(ManifestInfo, Id)>, HistoryError> {
+    /// Returns the sources of the landings up to `tip` that earlier leaders left open, each with its landing, oldest first.
+    fn list_earlier_landings(&self, tip: Id) -> Result<Vec<(Id, Id)>, HistoryError> {
         let mut open_sources = Vec::new();
         let mut landing = self.context.read_info(tip)?;
         let mut run_length = 0;
@@ -268,7 +228,7 @@ impl Search<'_> {
                     .store
                     .is_visible(self.build_source_closing(&source, landing.id)?.id())?
             {
-                open_sources.push((landing.clone(), source.id));
+                open_sources.push((source.id, landing.id));
                 run_length = 0;
             }
             landing = self.context.read_info(landing.parents[0])?;
@@ -288,5 +248,4 @@ impl Search<'_> {
         let own = self.context.term;
         Ok(term.is_some_and(|term| (term.epoch, term.term) < (own.epoch, own.term)))
     }
-
 }

@@ -1,6 +1,7 @@
 //! The ledgers of tags and check results, as of one commit of the tip log (journal/design/ledgers.md).
 
 mod cancellation;
+mod inclusion;
 mod lock;
 mod page;
 mod queue;
@@ -13,6 +14,7 @@ use weir_format::{Id, LedgerHead};
 use weir_protocol::{CheckResult, Tag};
 use weir_store::{Store, StoreError};
 
+pub(crate) use self::inclusion::Inclusion;
 pub use self::page::LedgerTask;
 pub(crate) use self::page::PageOutput;
 pub(crate) use self::queue::LedgerQueue;
@@ -70,6 +72,21 @@ impl LedgerHeads {
         Ok(store
             .find_last_ledger_value(head, &cancellation::compute_key(id))?
             .is_some())
+    }
+
+    /// Returns the last landing into `main` that was to include `head`. It may not have committed.
+    pub(crate) fn find_inclusion(
+        &self,
+        store: &Store,
+        head: Id,
+    ) -> Result<Option<Inclusion>, StoreError> {
+        let Some(ledger) = self.checks else {
+            return Ok(None);
+        };
+        let value = store.find_last_ledger_value(ledger, &Inclusion::compute_key(head))?;
+        Ok(value
+            .map(|value| Inclusion::decode(head, &value))
+            .transpose()?)
     }
 
     /// Returns every result on the manifest `id`, oldest first.

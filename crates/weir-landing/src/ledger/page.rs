@@ -16,7 +16,7 @@ use weir_store::{HeadQuery, Store, StoreError, VerifiedRecords};
 use super::cancellation::{self, MAX_CANCELLATION_BYTES, list_cancelled_commits};
 use super::lock::{BranchLock, MAX_LOCK_ENTRY_BYTES};
 use super::tag_names::{TagNames, has_prefix_conflict};
-use super::{LedgerHeads, select_latest_results};
+use super::{Inclusion, LedgerHeads, select_latest_results};
 use crate::Answer;
 use crate::error::make_storage_error;
 
@@ -121,6 +121,10 @@ impl PageBuilder {
             new_locks: BTreeMap::new(),
             check_histories: BTreeMap::new(),
         }
+    }
+
+    pub(super) fn add_inclusion(&mut self, inclusion: &Inclusion) {
+        self.entries.push(inclusion.encode_entry());
     }
 
     /// Runs `tasks`, which are all for `ledger`, in order.

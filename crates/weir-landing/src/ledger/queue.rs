@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use weir_format::limits::MAX_TAG_REQUEST_BYTES;
-use weir_format::{Ledger, LedgerHead};
+use weir_format::{LandingNumber, Ledger, LedgerHead};
 use weir_protocol::{BranchRecord, BranchState, Policy};
 use weir_store::{Store, StoreError};
 
+use super::inclusion::MAX_PAGE_INCLUSION_COUNT;
 use super::page::{Answers, PageBuilder};
 use super::tag_names::TagNames;
-use super::{LedgerHeads, LedgerTask, PageOutput};
+use super::{Inclusion, LedgerHeads, LedgerTask, PageOutput};
 use crate::error::make_storage_error;
 use crate::job::Output;
 use crate::{Host, Job, Proposal};
@@ -19,6 +20,12 @@ use crate::{Host, Job, Proposal};
 pub(crate) struct LedgerQueue {
     ledger: Ledger,
     tasks: VecDeque<(u64, LedgerTask)>,
+    /// The inclusions that no proposed page has, in the order of their landings.
+    inclusions: VecDeque<Inclusion>,
+    /// How many of those the current page has.
+    page_inclusion_count: usize,
+    /// Whether a page could not be written since [`Self::allow_retry`].
+    has_failed: bool,
     stage: Stage,
     /// The answers that wait for the current page's commit.
     answers: Answers,
@@ -42,6 +49,9 @@ impl LedgerQueue {
         Self {
             ledger,
             tasks: VecDeque::new(),
+            inclusions: VecDeque::new(),
+            page_inclusion_count: 0,
+            has_failed: false,
             stage: Stage::Idle,
             answers: Vec::new(),
             page_tag_names: BTreeSet::new(),
@@ -53,8 +63,23 @@ impl LedgerQueue {
         self.tasks.push_back((ticket, task));
     }
 
+    pub(crate) fn add_inclusions(&mut self, inclusions: Vec<Inclusion>) {
+        self.inclusions.extend(inclusions);
+    }
+
+    /// Returns the number of the first landing that has an inclusion in no proposed page.
+    pub(crate) fn get_first_unrecorded_number(&self) -> Option<LandingNumber> {
+        self.inclusions.front().map(|inclusion| inclusion.number)
+    }
+
+    /// Lets the inclusions of a page that could not be written start another.
+    pub(crate) fn allow_retry(&mut self) {
+        self.has_failed = false;
+    }
+
     pub(crate) fn can_start_job(&self) -> bool {
-        self.stage == Stage::Idle && !self.tasks.is_empty()
+        let has_inclusions = !self.inclusions.is_empty() && !self.has_failed;
+        self.stage == Stage::Idle && (has_inclusions || !self.tasks.is_empty())
     }
 
     /// Returns the names of the requested tags that no page has taken yet.
@@ -89,13 +114,17 @@ impl LedgerQueue {
             tasks.push((ticket, task));
         }
         let ledger = self.ledger;
-        let builder = PageBuilder::new(
+        let mut builder = PageBuilder::new(
             store.clone(),
             heads,
             protected_branches,
             self.tag_names.clone(),
             host.get_unix_time(),
         );
+        self.page_inclusion_count = self.inclusions.len().min(MAX_PAGE_INCLUSION_COUNT);
+        for inclusion in self.inclusions.range(..self.page_inclusion_count) {
+            builder.add_inclusion(inclusion);
+        }
         host.run_job(Job::new(move || {
             Output::Page(builder.run_tasks(ledger, tasks))
         }));
@@ -111,6 +140,7 @@ impl LedgerQueue {
         match result {
             Ok(head) => self.stage = Stage::Flushing(head),
             Err(error) => {
+                self.has_failed = true;
                 for (_, answer) in &mut self.answers {
                     *answer = Err(make_storage_error(&error));
                 }
@@ -139,6 +169,7 @@ impl LedgerQueue {
                 .is_some()
             {
                 self.stage = Stage::Committing;
+                self.inclusions.drain(..self.page_inclusion_count);
             }
         }
         Ok(())

@@ -73,29 +73,103 @@ fn new_leader_closes_the_heads_that_a_source_on_main_includes() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: the merged branch is open")]
-fn new_leader_closes_the_heads_that_a_merge_from_git_includes() {
-    let (mut fixture, root) = start_fixture(true);
-    let included = fixture.commit("part-1", &[root], &[("one", "1")]);
+/// Writes a merge of `included` into `tip` of `main`, as a git push or an import does.
+fn write_git_merge(fixture: &mut Fixture, tip: Id, included: Id) -> Id {
     let mut header = ManifestHeader {
-        parents: vec![root, included],
+        parents: vec![tip, included],
         branch: "main".to_owned(),
         ..ManifestHeader::default()
     };
     let extension = ManifestHeader::GIT_ID_EXTENSION.to_owned();
     header.extensions.insert(extension, vec![b'a'; 40]);
     let manifest = fixture.history.build_manifest(header, Some(included), []);
-    let source = fixture.write_manifest(Vec::new(), manifest.unwrap());
+    fixture.write_manifest(Vec::new(), manifest.unwrap())
+}
+
+fn list_branch_heads(fixture: &Fixture, branch: &str) -> Vec<Id> {
+    let query = HeadQuery {
+        branch: Some(branch),
+        ..HeadQuery::default()
+    };
+    let heads = fixture.store.list_heads(query, usize::MAX).unwrap();
+    heads.iter().map(|head| head.id).collect()
+}
+
+#[test]
+fn new_leader_closes_the_heads_that_a_merge_from_git_includes() {
+    let (mut fixture, root) = start_fixture(true);
+    let included = fixture.commit("part-1", &[root], &[("one", "1")]);
+    let source = write_git_merge(&mut fixture, root, included);
     fixture.submit(source, "main");
     fixture.drain();
     assert_eq!(fixture.get_tip("main"), source);
+    assert!(fixture.list_open_heads().contains(&included));
     fixture.elect_leader();
     fixture.run_until_idle();
-    assert!(
-        !fixture.list_open_heads().contains(&included),
-        "known issue: the merged branch is open"
-    );
+    assert_eq!(fixture.list_open_heads(), [source]);
+}
+
+#[test]
+fn new_leader_leaves_the_merged_branches_of_a_first_import_open() {
+    let mut fixture = Fixture::new();
+    fixture.host.is_finalized = true;
+    let root = fixture.commit("main", &[], &[("root", "1")]);
+    let merged = fixture.commit("release-1", &[root], &[("one", "1")]);
+    let tip = write_git_merge(&mut fixture, root, merged);
+    assert_eq!(fixture.land_cleanly(tip), tip);
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_open_heads(), [tip, merged]);
+}
+
+#[test]
+fn included_head_stays_open_if_only_its_ledger_entry_commits() {
+    let (mut fixture, root) = start_fixture(true);
+    let included = fixture.commit("part-1", &[root], &[("one", "1")]);
+    let source = write_git_merge(&mut fixture, root, included);
+    fixture.submit(source, "main");
+    fixture.propose_all();
+    assert!(fixture.commit_entry());
+    assert_eq!(fixture.host.entries.len(), 1);
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.get_tip("main"), root);
+    assert_eq!(list_branch_heads(&fixture, "part-1"), [included]);
+}
+
+#[test]
+fn landing_waits_until_its_included_heads_can_be_recorded() {
+    let (mut fixture, root) = start_fixture(true);
+    let included = fixture.commit("part-1", &[root], &[("one", "1")]);
+    let source = write_git_merge(&mut fixture, root, included);
+    fixture.host.is_disk_full = true;
+    fixture.submit(source, "main");
+    fixture.run_until_idle();
+    assert_eq!(fixture.get_tip("main"), root);
+    fixture.host.is_disk_full = false;
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_open_heads(), [source]);
+}
+
+#[test]
+fn head_that_a_fast_forward_includes_gets_one_closing_manifest() {
+    for has_failover in [false, true] {
+        let (mut fixture, root) = start_fixture(true);
+        let included = fixture.commit("part-1", &[root], &[("one", "1")]);
+        let source = fixture.commit("main", &[root, included], &[("one", "1")]);
+        // The leader searches for what earlier ones left in the same job that closes this landing's heads.
+        fixture.elect_leader();
+        fixture.leader.begin_adoption("main");
+        fixture.submit(source, "main");
+        fixture.drain();
+        if has_failover {
+            fixture.elect_leader();
+            fixture.submit(included, "main");
+        }
+        fixture.run_until_idle();
+        assert_eq!(fixture.list_open_heads(), [source]);
+        assert_eq!(list_branch_heads(&fixture, "part-1").len(), 1);
+    }
 }
 
 #[test]

@@ -56,10 +56,7 @@ fn check_page(page: &str) {
         "{page}"
     );
     assert_eq!(page.matches(ESCAPED_MARKUP).count(), 4, "{page}");
-    // A new leader can close the landed head a second time.
-    let closure_count = page.matches("Close the landed").count();
-    assert!((1..=2).contains(&closure_count), "{page}");
-    assert_eq!(page.matches("<circle").count(), 6 + closure_count, "{page}");
+    assert_eq!(page.matches("<circle").count(), 7, "{page}");
     for expected in [
         "<title>hub-1 - weir</title>",
         "<td>hub-2</td>",
@@ -148,8 +145,9 @@ fn the_page_takes_a_basic_password_and_escapes_text() {
 #[ignore = "needs chromium on PATH"]
 fn chromium_renders_the_page_with_text_as_text() {
     let cluster = Cluster::start(3);
-    push_history(&Api::connect(&cluster, "hub-1"));
+    // A change of the leader after the pushes can add a second closing manifest to the graph.
     cluster.kill_hub("hub-3");
+    push_history(&Api::connect(&cluster, "hub-1"));
     let hub_url = cluster.get_hub("hub-1").api_url;
     check_page(&render_in_chromium(&cluster, &hub_url, "WEIR_SCREENSHOT"));
     let link = push_markup_file(&Api::connect(&cluster, "hub-1"));
