@@ -3,6 +3,7 @@
 //! Its directory holds `config.toml`, the store and the feed socket. The caller holds the lock that keeps
 //! other processes out of it. An idle leaf has two threads, one for the network and one for fsync.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -12,7 +13,9 @@ use parking_lot::Mutex;
 use weir_format::limits::MAX_NAME_BYTES;
 use weir_format::{Id, Record};
 use weir_store::{Store, StoreError, StoreOptions};
-use weir_sync::{Leaf, Request, Response, Scope, SharedState, Status, Tuning, load_membership};
+use weir_sync::{
+    Identity, Leaf, Request, Response, Scope, SharedState, Status, Tuning, load_membership,
+};
 
 use crate::config::ClientConfig;
 use crate::driver::{
@@ -21,6 +24,7 @@ use crate::driver::{
 use crate::error::{IoContext, NodeError};
 use crate::feed_socket::{bind_feed_socket, serve_feed};
 use crate::files::create_private_directory;
+use crate::identities::{Binding, read_tokens};
 use crate::storage::{open_read_only_store, open_store};
 use crate::store_replacement::{finish_store_replacement, locate_leaf_store};
 use crate::tls::{WIRE_PROTOCOL, build_client_config};
@@ -52,12 +56,20 @@ pub enum Connectivity {
     Daemon,
 }
 
-/// A cloneable handle to an open leaf. Its methods block. Dropping the last handle stops the leaf.
+/// A cloneable handle to an open leaf, for one of its identities. Its methods block. Dropping the last handle stops
+/// the leaf.
 #[derive(Clone)]
-pub struct LeafHandle(Arc<LeafHandleInner>);
+pub struct LeafHandle {
+    pub(crate) inner: Arc<LeafHandleInner>,
+    /// `None` for the leaf's own identity.
+    pub(crate) binding: Option<Arc<Binding>>,
+}
 
-struct LeafHandleInner {
-    driver: DriverHandle,
+pub(crate) struct LeafHandleInner {
+    pub driver: DriverHandle,
+    pub directory: PathBuf,
+    /// It is locked while an identity is added or removed, so that each number has one token.
+    pub bindings: Mutex<BTreeMap<Identity, Arc<Binding>>>,
     config: ClientConfig,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
@@ -132,6 +144,11 @@ impl LeafHandle {
         let options = build_options(directory, &config, connectivity, tuning);
         config.hubs = load_membership(writer.store(), &config.hubs).list_hubs();
         let mut machine = Leaf::new(Duration::ZERO, options, writer)?;
+        let mut bindings = BTreeMap::new();
+        for (identity, token) in read_tokens(directory)? {
+            machine.restore_identity(identity, token.clone());
+            bindings.insert(identity, Binding::new(identity, token));
+        }
         if let Connectivity::Backup { epoch } = connectivity {
             if epoch > 0 {
                 machine.limit_epoch(epoch);
@@ -171,33 +188,42 @@ impl LeafHandle {
             .name("weir-leaf".into())
             .spawn(run);
         let thread = thread.with_operation(|| "start the leaf's thread".into())?;
-        Ok(Self(Arc::new(LeafHandleInner {
+        let inner = Arc::new(LeafHandleInner {
             driver,
+            directory: directory.to_owned(),
+            bindings: Mutex::new(bindings),
             config,
             thread: Mutex::new(Some(thread)),
-        })))
+        });
+        Ok(Self {
+            inner,
+            binding: None,
+        })
     }
 
     /// The store's read handle.
     pub fn store(&self) -> &Store {
-        self.0.driver.store()
+        self.inner.driver.store()
     }
 
     /// The leaf's state and its requests for missing artifacts, without a round trip to its thread.
     pub fn shared(&self) -> &SharedState {
-        self.0.driver.shared()
+        self.inner.driver.shared()
     }
 
-    /// Returns the leaf's configuration, with the latest list of hubs that it has learned.
+    /// Returns the leaf's configuration, with this identity's token and the latest list of hubs.
     pub fn get_config(&self) -> ClientConfig {
-        let mut config = self.0.config.clone();
-        config.hubs = self.0.driver.get_learned_hubs().unwrap_or(config.hubs);
+        let mut config = self.inner.config.clone();
+        config.hubs = self.inner.driver.get_learned_hubs().unwrap_or(config.hubs);
+        if let Some(binding) = &self.binding {
+            config.token.clone_from(&binding.token);
+        }
         config
     }
 
-    /// Returns the leaf's connection and backlog.
+    /// Returns the leaf's connection, and this identity's backlog.
     pub fn get_status(&self) -> Result<Status, NodeError> {
-        self.0.driver.get_status_blocking()
+        self.inner.driver.get_identity_status(self.get_identity())
     }
 
     /// Verifies `records` on this thread and appends them to the outbox, from which they are pushed. The
@@ -216,7 +242,10 @@ impl LeafHandle {
 
     /// Starts `request`, for a caller that shows progress while it waits.
     pub fn begin_request(&self, request: Request) -> PendingRequest {
-        self.0.driver.begin_request(request)
+        match &self.binding {
+            Some(binding) => binding.begin_request(&self.inner.driver, request),
+            None => self.inner.driver.begin_request(request),
+        }
     }
 
     /// Returns once everything written so far is acknowledged, with the hubs that hold the latest write.
@@ -250,17 +279,17 @@ impl LeafHandle {
 
     /// Returns why the leaf stopped, if it has.
     pub fn get_stop_reason(&self) -> Option<StopReason> {
-        self.0.driver.get_stop_reason()
+        self.inner.driver.get_stop_reason()
     }
 
     /// Blocks until the leaf stops. After [`StopReason::StoreFailed`], open it again to recover.
     pub fn wait_until_stopped(&self) -> StopReason {
-        self.0.wait_until_stopped()
+        self.inner.wait_until_stopped()
     }
 
     /// Closes the connections, and returns when nothing writes to the store any more.
     pub fn shutdown(&self) {
-        self.0.shutdown();
+        self.inner.shutdown();
     }
 }
 

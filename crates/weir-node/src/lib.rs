@@ -18,6 +18,7 @@ mod files;
 mod frames;
 pub mod https;
 mod hub;
+mod identities;
 mod leaf;
 mod metrics;
 pub mod provision;

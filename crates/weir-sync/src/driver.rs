@@ -11,7 +11,7 @@ use weir_format::Id;
 use weir_protocol::{BranchRecord, BranchRequest, BranchResponse, DeferredLandingMessage};
 use weir_store::{Store, VerifiedRecords};
 
-use crate::{HubAddress, Inbound, Job, JobOutput, SharedState, Status, SyncError};
+use crate::{HubAddress, Identity, Inbound, Job, JobOutput, SharedState, Status, SyncError};
 
 /// Monotonic time since an arbitrary start, which the driver chooses.
 pub type Time = Duration;
@@ -189,6 +189,8 @@ pub enum Request {
     /// Leaf: replies [`Response::Commits`] at once, with those that it has stopped pushing because no node has their
     /// history. The store lists them only after its next flush.
     ListUnresolvableCommits,
+    /// Leaf: replies [`Response::Commits`] at once, with the durable ones that the hubs have not acknowledged.
+    ListUnacknowledgedCommits,
     /// Leaf: records the acknowledged commits of the store that this one replaces. After its next start, it pushes
     /// those that it shows again if the hubs lose them. Replies [`Response::Done`] once that is durable.
     InheritCommits { ids: Vec<Id> },
@@ -220,6 +222,24 @@ pub enum Request {
     ListBranchRecords { branch: Option<String> },
     /// Scoped leaf: replies [`Response::MergeBases`] with a hub's answer for two pushed manifests.
     FindMergeBases { heads: [Id; 2] },
+    /// Leaf: runs `request` for `identity`. A write, a wait for acknowledgements and a request to the consensus group
+    /// that changes something then use its outbox and its token (I16).
+    AsIdentity {
+        identity: Identity,
+        request: Box<Request>,
+    },
+    /// Leaf: replies [`Response::Identity`] with a new identity that uses `token`. Before its first write, flush, and
+    /// store both for [`crate::Leaf::restore_identity`].
+    AddIdentity { token: String },
+    /// Leaf: replies [`Response::Done`] once the removal of `identity` is durable. Fails with a retryable error while
+    /// it has unacknowledged writes.
+    RemoveIdentity { identity: Identity },
+    /// Leaf: connects the request's identity, and replies [`Response::Done`] once a hub has accepted its token. Fails
+    /// if the hubs refuse that, or none is available. Cancelling it does not end the attempt.
+    Connect,
+    /// Leaf: replies [`Response::Done`] once [`SharedState::is_withheld`] is false for the manifest `id` and the
+    /// request's identity.
+    WaitUntilPublished { id: Id },
 }
 
 /// The successful outcome of a [`Request`].
@@ -234,6 +254,7 @@ pub enum Response {
     Acknowledged {
         hubs: Vec<String>,
     },
+    Identity(Identity),
     /// The answer of the consensus group.
     Branch(BranchResponse),
     /// In order of branch name.

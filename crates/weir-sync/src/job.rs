@@ -93,11 +93,12 @@ pub(crate) enum Output {
     },
     Hub(HubOutput),
     /// A leaf's acknowledged writes, to ask a hub about.
-    AuditPageRead(crate::leaf::AuditPage),
+    AuditPageRead(crate::Identity, crate::leaf::AuditPage),
     /// The writes in a leaf's outbox that need its damaged artifacts.
-    BlockedWritesFound(crate::leaf::BlockedWrites),
+    BlockedWritesFound(crate::Identity, crate::leaf::BlockedWrites),
     /// A write in a leaf's outbox was read back.
     OutboxRead {
+        identity: crate::Identity,
         lane: Lane,
         sequence: u64,
         result: Result<Option<Bytes>, StoreError>,

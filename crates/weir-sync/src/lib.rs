@@ -7,6 +7,7 @@
 
 mod driver;
 mod hub;
+mod identity;
 mod inbound;
 mod job;
 mod leaf;
@@ -24,6 +25,7 @@ pub use driver::{
     StateMachine, StopCause, Time,
 };
 pub use hub::Hub;
+pub use identity::{Identity, IdentityStatus};
 pub use inbound::{Inbound, ParsedFrame};
 pub use job::{Job, JobKind, JobOutput};
 pub use leaf::{

@@ -2,16 +2,17 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_consensus::ConsensusStatus;
-use weir_format::{Origin, Reference};
+use weir_format::{Id, Origin, Reference};
 use weir_protocol::LandingOutcome;
 
+use crate::identity::UnpublishedArtifacts;
 use crate::token_activity::TokenActivity;
-use crate::{Membership, NodeState, Release, Scope};
+use crate::{Identity, IdentityStatus, Membership, NodeState, Release, Scope};
 
 /// The state of a hub or a leaf. The store reports its own counters.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -195,6 +196,8 @@ struct SharedFields {
     is_in_minority: AtomicBool,
     read_fault: RwLock<Option<String>>,
     attempts: Mutex<HashMap<Reference, FetchAttempts>>,
+    identities: RwLock<HashMap<Identity, IdentityStatus>>,
+    unpublished: RwLock<UnpublishedArtifacts>,
 }
 
 impl SharedState {
@@ -239,6 +242,38 @@ impl SharedState {
             .get(&reference)
             .cloned()
             .unwrap_or_default()
+    }
+
+    /// Returns the state of a leaf's `identity`, unless that is [`Identity::LEAF`] or does not exist.
+    pub fn get_identity_status(&self, identity: Identity) -> Option<IdentityStatus> {
+        let statuses = self.0.identities.read();
+        (statuses
+            .unwrap_or_else(PoisonError::into_inner)
+            .get(&identity))
+        .cloned()
+    }
+
+    /// Whether the artifact `id` is only in the outboxes of other identities than `identity`, which must then treat it
+    /// as absent (I16).
+    pub fn is_withheld(&self, id: Id, identity: Identity) -> bool {
+        self.read_unpublished().is_withheld(id, identity)
+    }
+
+    pub(crate) fn set_identity_status(&self, identity: Identity, status: Option<IdentityStatus>) {
+        let statuses = self.0.identities.write();
+        let mut statuses = statuses.unwrap_or_else(PoisonError::into_inner);
+        match status {
+            Some(status) => statuses.insert(identity, status),
+            None => statuses.remove(&identity),
+        };
+    }
+
+    pub(crate) fn read_unpublished(&self) -> RwLockReadGuard<'_, UnpublishedArtifacts> {
+        (self.0.unpublished.read()).unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn write_unpublished(&self) -> RwLockWriteGuard<'_, UnpublishedArtifacts> {
+        (self.0.unpublished.write()).unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(crate) fn set_state(&self, state: NodeState) {

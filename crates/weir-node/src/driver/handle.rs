@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use weir_format::limits::{MAX_CLIENT_FRAME_MEMORY_BYTES, MAX_FRAME_BYTES};
 use weir_store::Store;
 use weir_sync::{
-    ConnectionId, HubAddress, Input, Request, Response, SharedState, Status, SyncError,
+    ConnectionId, HubAddress, Identity, Input, Request, Response, SharedState, Status, SyncError,
 };
 
 use super::frame_memory::FrameMemory;
@@ -109,6 +109,16 @@ impl DriverHandle {
         receiver.recv().map_err(|_| NodeError::Stopped)
     }
 
+    /// As [`Self::get_status_blocking`], with the outbox of a leaf's `identity`.
+    pub(crate) fn get_identity_status(&self, identity: Identity) -> Result<Status, NodeError> {
+        let mut status = self.get_status_blocking()?;
+        if let Some(own) = self.shared().get_identity_status(identity) {
+            status.unacknowledged_count = own.unacknowledged_count;
+            status.detail = own.detail.or(status.detail);
+        }
+        Ok(status)
+    }
+
     /// Runs `request` for at most `timeout`. Dropping the future cancels it.
     pub(crate) async fn run_request(
         &self,
@@ -128,9 +138,17 @@ impl DriverHandle {
 
     /// Starts `request`, for a thread that waits by blocking.
     pub(crate) fn begin_request(&self, request: Request) -> PendingRequest {
+        let identity = match request {
+            Request::AsIdentity { identity, .. } => identity,
+            _ => Identity::LEAF,
+        };
         let (sender, receiver) = sync_channel(1);
         let guard = self.send_request(request, Box::new(move |result| drop(sender.send(result))));
-        PendingRequest { guard, receiver }
+        PendingRequest {
+            guard,
+            identity,
+            receiver,
+        }
     }
 
     pub(crate) fn request_stop(&self) {
@@ -275,6 +293,7 @@ impl Drop for RequestGuard {
 #[must_use]
 pub struct PendingRequest {
     guard: RequestGuard,
+    identity: Identity,
     receiver: Receiver<Result<Response, SyncError>>,
 }
 
@@ -284,7 +303,7 @@ impl PendingRequest {
         match self.receiver.recv_timeout(timeout) {
             Err(RecvTimeoutError::Timeout) => {
                 // The status takes a round trip through the state machine, so a zero timeout gets one poll too.
-                let detail = self.guard.handle.get_status_blocking()?.detail;
+                let detail = self.guard.handle.get_identity_status(self.identity)?.detail;
                 match self.receiver.try_recv() {
                     Ok(result) => self.guard.finish(Some(result)),
                     Err(_) => Err(NodeError::Timeout { timeout, detail }),

@@ -171,7 +171,7 @@ impl StoreWriter {
         records: &mut VerifiedRecords,
     ) -> Result<Vec<Id>, StoreError> {
         let mut omitted_ids = BTreeSet::new();
-        if batch.origin.is_replicated() && self.get_last_sequence(Origin::OUTBOX) > 0 {
+        if batch.origin.is_replicated() && self.has_own_writes() {
             for record in &records.records {
                 if record.kind == Kind::Blob
                     && record.base().is_none()
@@ -184,6 +184,11 @@ impl StoreWriter {
             records.retain(|record| record.kind != Kind::Blob || !omitted_ids.contains(&record.id));
         }
         Ok(Vec::from_iter(omitted_ids))
+    }
+
+    fn has_own_writes(&self) -> bool {
+        let first_stream = self.last_sequences.iter().next();
+        first_stream.is_some_and(|(origin, _)| !origin.is_replicated())
     }
 
     /// Stages a small value that replaces any earlier one for `key`.

@@ -10,7 +10,7 @@ use weir_store::{Store, StoreError};
 use super::tag_pages::TagPageFetcher;
 use crate::replica::{Replica, compute_backoff};
 use crate::tips::{RecordStage, TipTable, is_lost_ledger};
-use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
+use crate::{ConnectionId, ErrorCode, Identity, Message, Response, SyncError, Time};
 
 /// The first and the greatest delay before a rejected landing is requested again.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
@@ -32,11 +32,13 @@ pub(super) struct BranchClient {
     announced: BTreeMap<ConnectionId, BTreeMap<String, BranchRecord>>,
     requests: BTreeMap<u64, HubRequest>,
     waiters: BTreeMap<u64, TipWaiter>,
-    hub_search_end_time: Time,
-    next_hub_search_time: Time,
+    /// For each identity whose hub has reached no majority, the end of its search and the earliest time of the next.
+    hub_searches: BTreeMap<Identity, (Time, Time)>,
 }
 
 struct HubRequest {
+    /// Whose connection carries it.
+    identity: Identity,
     request: BranchRequest,
     delivery: Delivery,
     attempt_count: u32,
@@ -61,8 +63,7 @@ impl BranchClient {
             announced: BTreeMap::new(),
             requests: BTreeMap::new(),
             waiters: BTreeMap::new(),
-            hub_search_end_time: Time::ZERO,
-            next_hub_search_time: Time::ZERO,
+            hub_searches: BTreeMap::new(),
         })
     }
 
@@ -70,13 +71,24 @@ impl BranchClient {
         &self.tips
     }
 
-    pub(super) fn begin_request(&mut self, request_id: u64, request: BranchRequest) {
+    pub(super) fn begin_request(
+        &mut self,
+        request_id: u64,
+        identity: Identity,
+        request: BranchRequest,
+    ) {
+        // Every token reads everything, and the leaf's own hub is the one that brings it the tips.
+        let identity = match request {
+            BranchRequest::ConfirmTips | BranchRequest::ListChecks(_) => Identity::LEAF,
+            _ => identity,
+        };
         let delivery = Delivery::Unsent {
             due_time: Time::ZERO,
         };
         self.requests.insert(
             request_id,
             HubRequest {
+                identity,
                 request,
                 delivery,
                 attempt_count: 0,
@@ -124,10 +136,18 @@ impl BranchClient {
         !self.requests.is_empty() || !self.waiters.is_empty()
     }
 
-    /// Whether an unanswered request needs the hubs to hold a commit, which may be one of this leaf's.
-    pub(super) fn has_commit_request(&self) -> bool {
-        let mut requests = self.requests.values();
+    /// Whether an unanswered request needs the hubs to hold a commit, which may be one of those of `identity`.
+    pub(super) fn has_commit_request(&self, identity: Identity) -> bool {
+        let mut requests = self.iterate_requests(identity);
         requests.any(|pending| needs_commit(&pending.request))
+    }
+
+    pub(super) fn has_hub_requests(&self, identity: Identity) -> bool {
+        self.iterate_requests(identity).next().is_some()
+    }
+
+    fn iterate_requests(&self, identity: Identity) -> impl Iterator<Item = &HubRequest> {
+        (self.requests.values()).filter(move |pending| pending.identity == identity)
     }
 
     pub(super) fn cancel_request(&mut self, request_id: u64) {
@@ -135,12 +155,23 @@ impl BranchClient {
         self.waiters.remove(&request_id);
     }
 
+    /// Fails every request that needs the leaf's own connection.
     pub(super) fn fail_requests(&mut self, replica: &mut Replica, error: &SyncError) {
-        let requests = std::mem::take(&mut self.requests);
-        for request_id in requests
-            .into_keys()
-            .chain(std::mem::take(&mut self.waiters).into_keys())
-        {
+        self.fail_hub_requests(replica, Identity::LEAF, error);
+        for request_id in std::mem::take(&mut self.waiters).into_keys() {
+            replica.reply(request_id, Err(error.clone()));
+        }
+    }
+
+    /// Fails the requests of `identity` that no hub has answered.
+    pub(super) fn fail_hub_requests(
+        &mut self,
+        replica: &mut Replica,
+        identity: Identity,
+        error: &SyncError,
+    ) {
+        let requests = &mut self.requests;
+        for (request_id, _) in requests.extract_if(.., |_, pending| pending.identity == identity) {
             replica.reply(request_id, Err(error.clone()));
         }
     }
@@ -149,23 +180,31 @@ impl BranchClient {
         self.announced.remove(&connection);
     }
 
-    /// Sends every request again, to the next hub. Each kind of request is idempotent.
-    pub(super) fn reset_hub(&mut self) {
-        self.tag_pages.reset_hub();
-        self.hub_search_end_time = Time::ZERO;
-        for request in self.requests.values_mut() {
+    /// Sends every request of `identity` again, to its next hub. Each kind of request is idempotent.
+    pub(super) fn reset_hub(&mut self, identity: Identity) {
+        if identity == Identity::LEAF {
+            self.tag_pages.reset_hub();
+        }
+        if let Some((end_time, _)) = self.hub_searches.get_mut(&identity) {
+            *end_time = Time::ZERO;
+        }
+        for request in self
+            .requests
+            .values_mut()
+            .filter(|pending| pending.identity == identity)
+        {
             request.delivery = Delivery::Unsent {
                 due_time: Time::ZERO,
             };
         }
     }
 
-    /// Whether another hub may reach a majority that the current one does not.
-    pub(super) fn is_hub_suspect(&self, now: Time) -> bool {
+    /// Whether another hub may reach a majority that the current one of `identity` does not.
+    pub(super) fn is_hub_suspect(&self, now: Time, identity: Identity) -> bool {
         let is_overdue = |request: &HubRequest| matches!(request.delivery, Delivery::Sent { deadline, .. } if deadline <= now);
-        now < self.hub_search_end_time
-            || self.requests.values().any(is_overdue)
-            || self.tag_pages.is_overdue()
+        (self.hub_searches.get(&identity)).is_some_and(|&(end_time, _)| now < end_time)
+            || self.iterate_requests(identity).any(is_overdue)
+            || (identity == Identity::LEAF && self.tag_pages.is_overdue())
     }
 
     /// `is_followed` says whether a branch is in the leaf's scope.
@@ -296,14 +335,17 @@ impl BranchClient {
     }
 
     fn handle_rejection(&mut self, replica: &mut Replica, request_id: u64, error: SyncError) {
-        if error.code == ErrorCode::Unavailable && replica.now >= self.next_hub_search_time {
-            self.hub_search_end_time = replica.now + HUB_SEARCH_DURATION;
-            self.next_hub_search_time = replica.now + HUB_SEARCH_INTERVAL;
-        }
         let pending = self
             .requests
             .get_mut(&request_id)
             .expect("the request is pending");
+        if error.code == ErrorCode::Unavailable
+            && let (end_time, next_time) = self.hub_searches.entry(pending.identity).or_default()
+            && replica.now >= *next_time
+        {
+            *end_time = replica.now + HUB_SEARCH_DURATION;
+            *next_time = replica.now + HUB_SEARCH_INTERVAL;
+        }
         if error.code.is_retryable() && pending.request.is_retried() {
             let delay =
                 compute_backoff(MIN_RETRY_DELAY, pending.attempt_count - 1, MAX_RETRY_DELAY);
@@ -316,9 +358,14 @@ impl BranchClient {
         }
     }
 
-    /// Sends the requests that are due to the hub of `connection`.
-    pub(super) fn send_requests(&mut self, replica: &mut Replica, connection: ConnectionId) {
-        if replica.is_scoped() {
+    /// Sends the requests of `identity` that are due to the hub of its `connection`.
+    pub(super) fn send_requests(
+        &mut self,
+        replica: &mut Replica,
+        connection: ConnectionId,
+        identity: Identity,
+    ) {
+        if replica.is_scoped() && identity == Identity::LEAF {
             self.tag_pages.send_request(replica, connection, &self.tips);
         }
         // A hub of the previous release proves that the cluster is not finalized.
@@ -330,12 +377,18 @@ impl BranchClient {
         };
         let unsupported_requests: Vec<_> = self
             .requests
-            .extract_if(.., |_, pending| is_unsupported(&pending.request))
+            .extract_if(.., |_, pending| {
+                pending.identity == identity && is_unsupported(&pending.request)
+            })
             .collect();
         for (request_id, _) in unsupported_requests {
             replica.reply(request_id, Err(SyncError::not_finalized("this request")));
         }
-        for pending in self.requests.values_mut() {
+        for pending in self
+            .requests
+            .values_mut()
+            .filter(|pending| pending.identity == identity)
+        {
             let Delivery::Unsent { due_time } = pending.delivery else {
                 continue;
             };

@@ -7,6 +7,7 @@ mod failover;
 mod feed;
 mod fetch;
 mod frame_loss;
+mod identities;
 mod metadata;
 mod outbox;
 mod own_commits;
@@ -17,6 +18,7 @@ mod relay;
 mod scope;
 mod stalls;
 mod tag_pages;
+mod withheld;
 
 use std::time::Duration;
 
@@ -35,8 +37,8 @@ use crate::replica::{Event, Replica, Role};
 use crate::replication::Replication;
 use crate::tips::{RecordStage, show_hidden_tags};
 use crate::{
-    Action, ConnectionId, ErrorCode, Input, LeafOptions, Message, NodeState, Request, Response,
-    SharedState, StateMachine, Status, SyncError, Time,
+    Action, ConnectionId, ErrorCode, Identity, Input, LeafOptions, Message, NodeState, Request,
+    Response, SharedState, StateMachine, Status, SyncError, Time,
 };
 
 /// The state machine of a leaf.
@@ -47,6 +49,8 @@ pub struct Leaf {
     hubs: failover::HubLinks,
     relay: relay::RelayLink,
     outbox: outbox::Outbox,
+    identities: identities::Identities,
+    withheld: withheld::WithheldManifests,
     branches: branches::BranchClient,
     /// `None` for a full replica.
     scope: Option<scope::ScopedSync>,
@@ -90,7 +94,9 @@ impl Leaf {
             relay: relay::RelayLink::new(
                 options.use_relay && !options.hubs.is_empty() && scope.is_none(),
             ),
-            outbox: outbox::Outbox::load(&mut replica),
+            outbox: outbox::Outbox::load(&mut replica, Identity::LEAF),
+            identities: identities::Identities::new(&options),
+            withheld: withheld::WithheldManifests::default(),
             branches: branches::BranchClient::load(&replica.store, RecordStage::Shown)?,
             replica,
             replication: Replication::default(),
@@ -113,10 +119,39 @@ impl Leaf {
         Ok(())
     }
 
+    /// Resumes an identity that [`Request::AddIdentity`] gave an earlier process. Call it before the first input.
+    pub fn restore_identity(&mut self, identity: Identity, token: String) {
+        assert_ne!(identity, Identity::LEAF);
+        self.outbox.begin_tracking(&self.replica);
+        self.identities.restore(&mut self.replica, identity, token);
+    }
+
+    /// Calls `work` with the outbox of `identity` and with whether its hub is serving, unless it has been removed.
+    fn use_outbox<T>(
+        &mut self,
+        identity: Identity,
+        work: impl FnOnce(&mut outbox::Outbox, &mut Replica, bool) -> T,
+    ) -> Option<T> {
+        match identity {
+            Identity::LEAF => Some(work(
+                &mut self.outbox,
+                &mut self.replica,
+                self.hubs.is_serving(),
+            )),
+            _ => self
+                .identities
+                .use_outbox(&mut self.replica, identity, work),
+        }
+    }
+
     fn handle_events(&mut self) {
         while let Some(event) = self.replica.events.pop_front() {
             match event {
                 Event::Connected(id) => {
+                    if let Some(identity) = self.identities.find_owner(id) {
+                        self.identities.send_hello(&mut self.replica, identity, id);
+                        continue;
+                    }
                     let token = if self.relay.has_connection(id) {
                         relay::derive_relay_key(&self.token)
                     } else {
@@ -128,6 +163,7 @@ impl Leaf {
                 Event::Push(id, ..) => self.replica.refuse_message(id),
                 Event::Closed(id, reason) => self.handle_closed(id, &reason),
                 Event::Published(published) => {
+                    self.outbox.track_stored_writes(&self.replica);
                     if let Some(scope) = &mut self.scope {
                         scope.handle_published(&mut self.replica, &published);
                     } else {
@@ -145,29 +181,29 @@ impl Leaf {
                             .handle_fetched(&mut self.replica, reply);
                     }
                 }
-                Event::JobFinished(Output::OutboxRead {
-                    lane,
-                    sequence,
-                    result,
-                }) => self
-                    .outbox
-                    .finish_read(&mut self.replica, lane, sequence, result),
-                Event::JobFinished(Output::AuditPageRead(page)) => {
-                    self.outbox.finish_audit_read(&mut self.replica, page)
+                Event::JobFinished(
+                    output @ (Output::OutboxRead { identity, .. }
+                    | Output::AuditPageRead(identity, _)
+                    | Output::BlockedWritesFound(identity, _)),
+                ) => {
+                    self.use_outbox(identity, |outbox, replica, _| {
+                        outbox.finish_job(replica, output)
+                    });
                 }
-                Event::JobFinished(Output::BlockedWritesFound(blocked)) => self
-                    .outbox
-                    .finish_blocked_search(&mut self.replica, blocked),
                 Event::JobFinished(output) => {
                     unreachable!("a leaf starts no job that returns {output:?}")
                 }
-                Event::Request(request_id, request) => self.handle_request(request_id, request),
+                Event::Request(request_id, request) => {
+                    self.handle_request(request_id, Identity::LEAF, request)
+                }
                 Event::RequestCancelled(request_id) => {
                     self.pulls.cancel(request_id);
                     if let Some(scope) = &mut self.scope {
                         scope.cancel_request(request_id);
                     }
                     self.outbox.cancel_wait(request_id);
+                    self.identities.cancel_request(request_id);
+                    self.withheld.cancel_request(request_id);
                     self.branches.cancel_request(request_id);
                 }
             }
@@ -175,6 +211,15 @@ impl Leaf {
     }
 
     fn handle_closed(&mut self, id: ConnectionId, reason: &SyncError) {
+        self.branches.remove_connection(id);
+        if self.identities.find_owner(id).is_some() {
+            return (self.identities).handle_closed(
+                &mut self.replica,
+                &mut self.branches,
+                id,
+                reason,
+            );
+        }
         if self.hubs.get_connections().contains(&Some(id)) {
             self.reset_hub_requests();
         }
@@ -182,7 +227,6 @@ impl Leaf {
             self.fail_hub_requests(reason);
         }
         self.relay.handle_closed(&mut self.replica, id, reason);
-        self.branches.remove_connection(id);
     }
 
     fn handle_message(&mut self, id: ConnectionId, message: Message) {
@@ -191,6 +235,35 @@ impl Leaf {
         };
         let is_upstream = connection.role == Role::Upstream;
         connection.record_answer(&message);
+        let message = match (connection.identity, message) {
+            (Identity::LEAF, message) if !is_upstream || self.relay.has_connection(id) => {
+                Some(message)
+            }
+            (
+                Identity::LEAF,
+                Message::Absent {
+                    request_id,
+                    references,
+                },
+            ) if self
+                .withheld
+                .handle_absent(&self.replica, request_id, &references) =>
+            {
+                None
+            }
+            (Identity::LEAF, message) => {
+                if matches!(message, Message::Absent { .. }) {
+                    self.update_outbox_epoch();
+                }
+                (self.outbox).handle_message(&mut self.replica, &mut self.hubs, id, message)
+            }
+            (identity, message) => {
+                (self.identities).handle_message(&mut self.replica, identity, id, message)
+            }
+        };
+        let Some(message) = message else {
+            return;
+        };
         match message {
             Message::Hello(hello) => {
                 if let Err(error) =
@@ -211,39 +284,6 @@ impl Leaf {
                 self.set_upstream_state(id, progress.state, progress.is_lagging)
             }
             _ if self.relay.has_connection(id) => self.replica.refuse_message(id),
-            Message::Acknowledged { request_id, hubs } => {
-                if let Some(latency) =
-                    self.outbox
-                        .handle_acknowledged(&mut self.replica, request_id, hubs)
-                {
-                    self.hubs.record_answer_latency(&self.replica, latency);
-                }
-            }
-            Message::Rejected { request_id, error } => {
-                self.outbox
-                    .handle_rejected(&mut self.replica, request_id, error)
-            }
-            Message::Absent {
-                request_id,
-                references,
-            } => {
-                self.update_outbox_epoch();
-                self.outbox
-                    .handle_absent(&mut self.replica, id, request_id, &references)
-            }
-            Message::Unresolvable {
-                request_ids,
-                references,
-            } => self
-                .outbox
-                .handle_unresolvable(&mut self.replica, &request_ids, &references),
-            Message::Position {
-                request_id: outbox::COVERAGE_REQUEST_ID,
-                vector,
-            } => self
-                .outbox
-                .coverage
-                .handle_position(&mut self.replica, id, vector),
             Message::Position {
                 request_id: fetch::POSITION_REQUEST_ID,
                 vector,
@@ -259,7 +299,6 @@ impl Leaf {
                 request_id,
                 listing,
             } => {
-                self.outbox.handle_listing(&mut self.replica, request_id);
                 if let Some(scope) = &mut self.scope {
                     scope.handle_listing(&mut self.replica, request_id, listing);
                 }
@@ -284,32 +323,68 @@ impl Leaf {
         self.relay.set_state(id, state, self.replica.now);
     }
 
-    fn handle_request(&mut self, request_id: u64, request: Request) {
+    fn handle_request(&mut self, request_id: u64, identity: Identity, request: Request) {
         if let Some(scope) = &mut self.scope {
             scope.record_request(self.replica.now);
         }
         match (request, &mut self.scope) {
-            (Request::Write { records }, scope) => {
-                let manifest_ids = self.outbox.write(
-                    &mut self.replica,
-                    request_id,
-                    records,
-                    self.hubs.is_serving(),
-                );
-                if let Some(scope) = scope {
-                    scope.record_write(manifest_ids);
+            (Request::AsIdentity { identity, request }, _) => {
+                match self.identities.record_use(self.replica.now, identity) {
+                    Ok(()) => self.handle_request(request_id, identity, *request),
+                    Err(error) => self.replica.reply(request_id, Err(error)),
+                }
+            }
+            (Request::AddIdentity { token }, _) => {
+                self.outbox.begin_tracking(&self.replica);
+                let identity = self.identities.add(&mut self.replica, token);
+                let result = identity
+                    .map(Response::Identity)
+                    .ok_or_else(|| self.get_write_error());
+                self.replica.reply(request_id, result)
+            }
+            (Request::RemoveIdentity { identity }, _) => {
+                match (self.identities).remove(&mut self.replica, &mut self.branches, identity) {
+                    Ok(()) => self.replica.request_flush(request_id),
+                    Err(error) => self.replica.reply(request_id, Err(error)),
+                }
+            }
+            (Request::Connect, _) if identity != Identity::LEAF => {
+                (self.identities).connect(&mut self.replica, identity, request_id)
+            }
+            (Request::WaitUntilPublished { id }, _) => {
+                self.withheld.add_waiter(request_id, identity, id)
+            }
+            (Request::Write { records }, _) => {
+                let manifest_ids = self.use_outbox(identity, |outbox, replica, is_hub_serving| {
+                    outbox.write(replica, request_id, records, is_hub_serving)
+                });
+                if let Some(scope) = &mut self.scope {
+                    scope.record_write(manifest_ids.unwrap_or_default());
                 }
             }
             (Request::WaitUntilAcknowledged, _) => {
-                self.outbox.add_waiter(&mut self.replica, request_id, None)
+                self.use_outbox(identity, |outbox, replica, _| {
+                    outbox.add_waiter(replica, request_id, None)
+                });
             }
             (Request::WaitUntilManifestAcknowledged { id }, _) => {
-                self.outbox
-                    .add_waiter(&mut self.replica, request_id, Some(id))
+                self.use_outbox(identity, |outbox, replica, _| {
+                    outbox.add_waiter(replica, request_id, Some(id))
+                });
             }
             (Request::ListUnresolvableCommits, _) => {
-                let ids = self.outbox.list_abandoned_commits();
-                self.replica.reply(request_id, Ok(Response::Commits(ids)))
+                self.use_outbox(identity, |outbox, replica, _| {
+                    replica.reply(
+                        request_id,
+                        Ok(Response::Commits(outbox.list_abandoned_commits())),
+                    )
+                });
+            }
+            (Request::ListUnacknowledgedCommits, _) => {
+                self.use_outbox(identity, |outbox, replica, _| {
+                    let ids = outbox.list_unacknowledged_commits(&replica.store);
+                    replica.reply(request_id, Ok(Response::Commits(ids)))
+                });
             }
             (Request::InheritContents { records }, _) => {
                 let result = self.replica.append(Origin::LOCAL, records, "".into());
@@ -320,9 +395,7 @@ impl Leaf {
                 if own_commits::save_inherited_commits(&mut self.replica, &ids) {
                     self.replica.request_flush(request_id)
                 } else {
-                    let error = self.replica.storage.get_fault_error();
-                    let error = error.unwrap_or_else(|| StoreError::DiskFull.into());
-                    self.replica.reply(request_id, Err(error))
+                    self.replica.reply(request_id, Err(self.get_write_error()))
                 }
             }
             (Request::ShowHiddenTags, _) => match show_hidden_tags(&mut self.replica) {
@@ -345,7 +418,9 @@ impl Leaf {
             (Request::WidenScope { .. } | Request::Flush, _) => {
                 self.replica.request_flush(request_id)
             }
-            (Request::Branch(request), _) => self.branches.begin_request(request_id, request),
+            (Request::Branch(request), _) => {
+                self.branches.begin_request(request_id, identity, request)
+            }
             (Request::FetchBranch { branch }, Some(scope))
                 if !scope.follows_tip(self.branches.tips(), &branch) =>
             {
@@ -370,6 +445,7 @@ impl Leaf {
             }
             (
                 Request::Push { .. }
+                | Request::Connect
                 | Request::SendDeferredLandings { .. }
                 | Request::ReceiveDeferredLandings
                 | Request::FindMergeBases { .. },
@@ -384,10 +460,16 @@ impl Leaf {
         }
     }
 
+    /// Returns why a value of the metadata could not be staged.
+    fn get_write_error(&self) -> SyncError {
+        let error = self.replica.storage.get_fault_error();
+        error.unwrap_or_else(|| StoreError::DiskFull.into())
+    }
+
     /// Starts again, at the next hub, everything that the previous one had not finished.
     fn reset_hub_requests(&mut self) {
         self.outbox.reset_hub(&self.replica);
-        self.branches.reset_hub();
+        self.branches.reset_hub(Identity::LEAF);
         if let Some(scope) = &mut self.scope {
             scope.reset_hub();
         }
@@ -446,9 +528,13 @@ impl Leaf {
         }
     }
 
+    fn get_newest_epoch(&self) -> Option<u64> {
+        let record = self.branches.tips().get_newest(scope::EPOCH_BRANCH)?;
+        Some(record.position.epoch)
+    }
+
     fn update_outbox_epoch(&mut self) {
-        if let Some(record) = self.branches.tips().get_newest(scope::EPOCH_BRANCH) {
-            let epoch = record.position.epoch;
+        if let Some(epoch) = self.get_newest_epoch() {
             self.outbox.epoch.set_current(&mut self.replica, epoch);
         }
     }
@@ -457,8 +543,10 @@ impl Leaf {
         self.update_outbox_epoch();
         let connection = self.hubs.get_readable_connection(&self.replica);
         if let Some(connection) = connection {
-            self.branches.send_requests(&mut self.replica, connection);
+            self.branches
+                .send_requests(&mut self.replica, connection, Identity::LEAF);
         }
+        self.withheld.advance(&mut self.replica, connection);
         let newly_shown = self.branches.advance_tips(&mut self.replica);
         if let Some(scope) = &mut self.scope {
             if let Some(record) = self.branches.tips().get_newest(scope::EPOCH_BRANCH)
@@ -466,6 +554,7 @@ impl Leaf {
             {
                 // The leaf's own heads stay, so the hubs must get them back.
                 self.outbox.is_audit_due = true;
+                self.identities.schedule_audits();
             }
             scope.follow_tips(&mut self.replica, &self.branches, &newly_shown);
             if connection.is_none() && self.hubs.is_cut_off() {
@@ -514,7 +603,9 @@ impl Leaf {
             feed_connection: self.feed.get_small_connection(),
             is_feed_awaited: self.is_feed_awaited(),
             oldest_pull_time: self.pulls.get_oldest_send_time(),
-            lacks_majority: self.branches.is_hub_suspect(self.replica.now),
+            lacks_majority: self
+                .branches
+                .is_hub_suspect(self.replica.now, Identity::LEAF),
         };
         if self.hubs.update(&mut self.replica, &usage) {
             if let [Some(id), _] = self.hubs.get_connections() {
@@ -619,20 +710,22 @@ impl StateMachine for Leaf {
             .splice(.., self.hubs.get_connections()[0]);
         if self.hubs.is_serving() {
             // The two hubs that acknowledged the commit may be cut off from the current one.
-            self.outbox.is_audit_due |= self.branches.has_commit_request();
-            self.outbox
-                .send(&mut self.replica, self.hubs.get_connections());
-            if let Some(deadline) = self.hubs.get_hedge_deadline(&self.outbox)
-                && deadline > now
-            {
-                self.replica.wake_at(deadline);
-            }
+            self.outbox.is_audit_due |= self.branches.has_commit_request(Identity::LEAF);
         }
+        self.outbox.send_to_hub(&mut self.replica, &self.hubs);
+        let epoch = self.get_newest_epoch();
+        self.identities.advance(
+            &mut self.replica,
+            &mut self.branches,
+            self.hubs.get_current_name(),
+            epoch,
+        );
         self.advance_pulls();
         self.advance_branches();
 
-        self.replication.digests.is_suspended =
-            self.scope.is_some() || self.outbox.count_unacknowledged() > 0;
+        self.replication.digests.is_suspended = self.scope.is_some()
+            || self.outbox.count_unacknowledged() > 0
+            || self.identities.has_unacknowledged_writes();
         self.replica.begin_output(
             !self.pulls.is_empty()
                 || self.branches.list_awaited().next().is_some()
@@ -648,6 +741,7 @@ impl StateMachine for Leaf {
         // Heartbeats from the hub wake an idle leaf often enough, unless it must send its own as a relay.
         let is_idle = self.replica.get_state() == NodeState::Serving
             && self.outbox.count_unacknowledged() == 0
+            && !self.identities.is_active()
             && !self.is_feed_awaited();
         self.replica.get_next_timeout(if is_idle {
             self.replica.tuning.heartbeat_interval

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use weir_format::Id;
 use weir_store::{Store, StoreError};
 
+use crate::Identity;
 use crate::replica::Replica;
 
 const INHERITED_METADATA_KEY: &str = "outbox-inherited";
@@ -17,7 +18,12 @@ pub fn list_inherited_commits(store: &Store) -> Vec<Id> {
 
 /// Returns the commits that the leaf stopped pushing, because no node has their history.
 pub fn list_unresolvable_commits(store: &Store) -> BTreeSet<Id> {
-    BTreeSet::from_iter(read_ids(store, UNRESOLVABLE_METADATA_KEY))
+    load_unresolvable_commits(store, Identity::LEAF)
+}
+
+pub(super) fn load_unresolvable_commits(store: &Store, identity: Identity) -> BTreeSet<Id> {
+    let key = identity.get_metadata_key(UNRESOLVABLE_METADATA_KEY);
+    BTreeSet::from_iter(read_ids(store, &key))
 }
 
 /// Returns those of `ids` that `store` shows, without the parents of others. A hub that shows them shows the rest.
@@ -40,8 +46,15 @@ pub(super) fn save_inherited_commits(replica: &mut Replica, ids: &[Id]) -> bool 
     replica.set_metadata(INHERITED_METADATA_KEY, encode_ids(ids))
 }
 
-pub(super) fn save_unresolvable_commits(replica: &mut Replica, ids: &BTreeSet<Id>) {
-    replica.set_metadata(UNRESOLVABLE_METADATA_KEY, encode_ids(ids));
+pub(super) fn save_unresolvable_commits(
+    replica: &mut Replica,
+    identity: Identity,
+    ids: &BTreeSet<Id>,
+) {
+    replica.set_metadata(
+        &identity.get_metadata_key(UNRESOLVABLE_METADATA_KEY),
+        encode_ids(ids),
+    );
 }
 
 fn read_ids(store: &Store, key: &str) -> Vec<Id> {

@@ -8,7 +8,7 @@ use weir_format::{Id, Lane, VersionVector};
 use weir_protocol::BranchMessage;
 
 use super::{FetchRequest, TICK_INTERVAL};
-use crate::{Access, Capabilities, ListingQuery, Message, Release, Time, Tuning};
+use crate::{Access, Capabilities, Identity, ListingQuery, Message, Release, Time, Tuning};
 
 /// The heartbeat interval of a hub or relay on a connection that carries no feed.
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -65,6 +65,8 @@ pub(crate) struct Connection {
     /// The other side's name. A client's is `TOKEN/LABEL`.
     pub name: Arc<str>,
     pub lane: Lane,
+    /// On a leaf, whose token the connection uses.
+    pub identity: Identity,
     /// Whether the client follows the feed or the timeline.
     pub is_following: bool,
     /// Whether the other side is a scoped leaf.
@@ -101,6 +103,7 @@ impl Connection {
             role,
             name: Arc::default(),
             lane: Lane::Small,
+            identity: Identity::LEAF,
             is_following: false,
             is_scoped: false,
             capabilities: Capabilities::NONE,

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_FETCH_REFERENCE_COUNT};
-use weir_format::{Artifact, FormatError, Kind, Manifest, Record, Reference, encode_records};
+use weir_format::{Artifact, FormatError, Id, Kind, Manifest, Record, Reference, encode_records};
 use weir_protocol::ManifestPatch;
 use weir_store::{Store, StoreError, VerifiedRecords};
 
@@ -15,19 +15,20 @@ use crate::{ConnectionId, Message};
 /// Reads `references` in order until the reply has `budget_bytes`. A damaged artifact counts as not found.
 ///
 /// So does a deferred manifest if the receiver `is_scoped`: that would exempt its absent parents and show it, and no
-/// hub could ever acknowledge a commit on it.
+/// hub could ever acknowledge a commit on it. So does an artifact that `is_unpublished` by another identity (I16).
 fn read_artifacts(
     store: &Store,
     request_id: u64,
     references: &[Reference],
     budget_bytes: usize,
     is_scoped: bool,
+    is_unpublished: impl Fn(Id) -> bool,
 ) -> Result<Message, StoreError> {
     let (mut records, mut total_bytes, mut decoded_bytes, mut searched_count) =
         (Vec::new(), 0, 0, 0);
     for &reference in references {
-        let is_withheld =
-            is_scoped && reference.kind == Kind::Manifest && !store.is_visible(reference.id)?;
+        let is_withheld = is_unpublished(reference.id)
+            || is_scoped && reference.kind == Kind::Manifest && !store.is_visible(reference.id)?;
         if !is_withheld && let Some(record) = read_intact_record(store, reference)? {
             total_bytes += record.get_encoded_length();
             decoded_bytes += record.content_length as usize;
@@ -116,15 +117,23 @@ pub(super) fn serve_fetch(
         return replica.refuse(id, error.into());
     }
     let budget_bytes = replica.tuning.bulk_threshold_bytes;
-    let is_scoped = replica
-        .connections
-        .get(&id)
-        .is_some_and(|connection| connection.is_scoped);
+    let Some(connection) = replica.connections.get(&id) else {
+        return;
+    };
+    let (is_scoped, identity) = (connection.is_scoped, connection.identity);
+    let shared = replica.shared.clone();
     if !replica.begin_reply(id) {
         return;
     }
     let read = move |store: &Store| -> Result<Output, StoreError> {
-        let message = read_artifacts(store, request_id, &references, budget_bytes, is_scoped)?;
+        let message = read_artifacts(
+            store,
+            request_id,
+            &references,
+            budget_bytes,
+            is_scoped,
+            |id| shared.is_withheld(id, identity),
+        )?;
         if !is_scoped {
             return Ok(Output::ReplyRead {
                 connection: id,

@@ -32,7 +32,9 @@ pub(crate) use self::reverification::Reverification;
 use crate::inbound::Content;
 use crate::job::Output;
 use crate::replica::{Connection, Event, FetchPurpose, FetchReply, FetchRequest, Replica, Role};
-use crate::{ConnectionId, ErrorCode, Input, Message, NodeState, Request, SyncError, Time};
+use crate::{
+    ConnectionId, ErrorCode, Identity, Input, Message, NodeState, Request, SyncError, Time,
+};
 
 /// The components that every node has, and the routing of inputs to them.
 #[derive(Default)]
@@ -206,6 +208,7 @@ impl Replication {
             Message::Pong { payload } if !is_client => {
                 replica.bulk_sender.finish_probe(replica.now, payload)
             }
+            Message::Digest(_) if replica.connections[&id].identity != Identity::LEAF => {}
             Message::Digest(digest) => self.digests.handle_digest(replica, id, digest),
             Message::ListVisible { cursor } => digest::serve_visible_list(replica, id, cursor),
             Message::VisibleList { next_cursor, ids } => {

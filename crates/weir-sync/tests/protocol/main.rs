@@ -9,6 +9,7 @@ mod codec;
 mod failover;
 mod grouped_batches;
 mod healing;
+mod identities;
 mod known_issues;
 mod landing;
 mod leaf_damage;

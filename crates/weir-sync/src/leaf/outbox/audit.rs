@@ -13,7 +13,7 @@ use weir_store::{Store, StoreError};
 use crate::job::Output;
 use crate::leaf::own_commits::list_inherited_commits;
 use crate::replica::Replica;
-use crate::{ConnectionId, ListingQuery, Message, Time};
+use crate::{ConnectionId, Identity, ListingQuery, Message, Time};
 
 /// A page ends at this many writes, or once it has read this many bytes of them.
 const PAGE_WRITE_COUNT: usize = 16;
@@ -23,6 +23,9 @@ const PAGE_COMMIT_COUNT: usize = 1024;
 
 /// One unfinished audit.
 pub(super) struct OutboxAudit {
+    identity: Identity,
+    /// The writes up to this one are those of earlier tokens.
+    start_sequence: u64,
     /// It covers the writes up to this one, but for those that were unacknowledged when it began.
     last_sequence: u64,
     unacknowledged: BTreeSet<u64>,
@@ -86,15 +89,22 @@ impl OutboxAudit {
     /// Returns `None` if no write up to `last_sequence` is acknowledged, and `store` has inherited no commit.
     pub(super) fn new(
         store: &Store,
+        identity: Identity,
+        start_sequence: u64,
         last_sequence: u64,
         unacknowledged: BTreeSet<u64>,
     ) -> Option<Self> {
         let audit = Self {
+            identity,
+            start_sequence,
             last_sequence,
             unacknowledged,
             next_sequence: last_sequence,
             first_absent_sequence: None,
-            inherited_ids: list_inherited_commits(store),
+            inherited_ids: match identity {
+                Identity::LEAF => list_inherited_commits(store),
+                _ => Vec::new(),
+            },
             covered_inherited_count: 0,
             absent_inherited_ids: Vec::new(),
             present_manifests: Vec::new(),
@@ -135,12 +145,16 @@ impl OutboxAudit {
                 request_id,
                 connection,
             };
+            let identity = self.identity;
             replica.spawn_job(move |store| {
-                Output::AuditPageRead(if sequences.is_empty() {
-                    read_inherited_page(store, request_id, ids)
-                } else {
-                    read_page(store, request_id, sequences)
-                })
+                Output::AuditPageRead(
+                    identity,
+                    if sequences.is_empty() {
+                        read_inherited_page(store, request_id, ids)
+                    } else {
+                        read_page(store, identity.get_origin(), request_id, sequences)
+                    },
+                )
             });
         }
     }
@@ -273,7 +287,7 @@ impl OutboxAudit {
     }
 
     fn list_next_page(&self) -> Vec<u64> {
-        (1..=self.next_sequence)
+        (self.start_sequence + 1..=self.next_sequence)
             .rev()
             .filter(|sequence| !self.unacknowledged.contains(sequence))
             .take(PAGE_WRITE_COUNT)
@@ -290,7 +304,7 @@ fn read_inherited_page(store: &Store, request_id: u64, mut ids: Vec<Id>) -> Audi
     }
 }
 
-fn read_page(store: &Store, request_id: u64, sequences: Vec<u64>) -> AuditPage {
+fn read_page(store: &Store, origin: Origin, request_id: u64, sequences: Vec<u64>) -> AuditPage {
     let mut page = AuditPage {
         request_id,
         ..AuditPage::default()
@@ -298,7 +312,7 @@ fn read_page(store: &Store, request_id: u64, sequences: Vec<u64>) -> AuditPage {
     let mut read_bytes = 0;
     for sequence in sequences {
         page.first_sequence = sequence;
-        match store.read_batch(Origin::OUTBOX, sequence) {
+        match store.read_batch(origin, sequence) {
             Ok(Some(batch)) => {
                 read_bytes += batch.body.len();
                 let records = batch.parse_records().unwrap_or_default();

@@ -49,6 +49,7 @@ fn needs_damaged_artifact(
 /// Examines `writes`, each with whether it has failed, up to the first that has not and that the hub may acknowledge.
 fn find_blocked_writes(
     store: &Store,
+    origin: Origin,
     references: BTreeSet<Reference>,
     writes: Vec<(u64, bool)>,
 ) -> BlockedWrites {
@@ -57,7 +58,7 @@ fn find_blocked_writes(
     let mut results = HashMap::from_iter(references.iter().map(|&reference| (reference, true)));
     let mut sequences = BTreeSet::new();
     for (sequence, has_failed) in writes {
-        let batch = store.read_batch(Origin::OUTBOX, sequence).ok().flatten();
+        let batch = store.read_batch(origin, sequence).ok().flatten();
         let records = batch.and_then(|batch| batch.parse_records().ok());
         let manifests = records
             .iter()
@@ -104,17 +105,15 @@ impl Outbox {
         let writes = Vec::from_iter(self.writes.iter().map(|(&sequence, write)| {
             (sequence, write.lacks_dependency || write.damage.is_some())
         }));
+        let identity = self.identity;
         replica.spawn_job(move |store| {
-            Output::BlockedWritesFound(find_blocked_writes(store, references, writes))
+            let blocked = find_blocked_writes(store, identity.get_origin(), references, writes);
+            Output::BlockedWritesFound(identity, blocked)
         });
     }
 
     /// Fails the requests that wait only for `blocked` and for damaged writes, unless the damage has changed since the search.
-    pub(in crate::leaf) fn finish_blocked_search(
-        &mut self,
-        replica: &mut Replica,
-        blocked: BlockedWrites,
-    ) {
+    pub(super) fn finish_blocked_search(&mut self, replica: &mut Replica, blocked: BlockedWrites) {
         self.is_searching_blocked = false;
         if blocked.references.is_subset(&self.list_absent_damage()) {
             self.fail_blocked_waiters(replica, &blocked.sequences);

@@ -8,7 +8,7 @@ use weir_format::codec::{Reader, write_varint};
 use weir_format::{FormatError, VersionVector};
 
 use crate::replica::Replica;
-use crate::{ConnectionId, Message};
+use crate::{ConnectionId, Identity, Message};
 
 const METADATA_KEY: &str = "outbox-coverage";
 /// The request id of the outbox's [`Message::Pull`]. No request of the leaf's owner reaches it.
@@ -18,6 +18,7 @@ const RENEWAL_WRITE_COUNT: u64 = 32;
 
 #[derive(Default)]
 pub(crate) struct OutboxCoverage {
+    identity: Identity,
     /// A hub whose vector includes `vector` holds every write up to `sequence`.
     sequence: u64,
     vector: VersionVector,
@@ -34,11 +35,18 @@ enum Purpose {
 
 impl OutboxCoverage {
     /// Loads the stored coverage of an outbox whose writes up to `acknowledged_sequence` are acknowledged.
-    pub(super) fn load(replica: &mut Replica, acknowledged_sequence: u64) -> Self {
-        let value = replica.store.get_metadata(METADATA_KEY);
+    pub(super) fn load(
+        replica: &mut Replica,
+        identity: Identity,
+        acknowledged_sequence: u64,
+    ) -> Self {
+        let value = replica
+            .store
+            .get_metadata(&identity.get_metadata_key(METADATA_KEY));
         let mut coverage = value
             .and_then(|value| Self::decode(&value).ok())
             .unwrap_or_default();
+        coverage.identity = identity;
         // If the log lost writes, their sequence numbers are used again.
         if coverage.sequence > acknowledged_sequence {
             coverage.sequence = acknowledged_sequence;
@@ -60,7 +68,7 @@ impl OutboxCoverage {
         let mut value = Vec::new();
         write_varint(&mut value, self.sequence);
         self.vector.write_to(&mut value);
-        replica.set_metadata(METADATA_KEY, value);
+        replica.set_metadata(&self.identity.get_metadata_key(METADATA_KEY), value);
     }
 
     pub(super) fn reset_hub(&mut self) {
@@ -116,7 +124,12 @@ impl OutboxCoverage {
         };
         match purpose {
             Purpose::Confirmation if vector.includes(&self.vector) => self.is_confirmed = true,
-            Purpose::Confirmation => *self = Self::default(),
+            Purpose::Confirmation => {
+                *self = Self {
+                    identity: self.identity,
+                    ..Self::default()
+                }
+            }
             Purpose::Renewal { sequence } => {
                 self.sequence = sequence;
                 self.vector = vector;

@@ -4,6 +4,7 @@
 
 use weir_store::Store;
 
+use crate::Identity;
 use crate::replica::Replica;
 
 const METADATA_KEY: &str = "outbox-epoch";
@@ -11,17 +12,20 @@ const METADATA_KEY: &str = "outbox-epoch";
 /// Each epoch is 0 while it is unknown.
 #[derive(Default)]
 pub(in crate::leaf) struct OutboxEpoch {
+    metadata_key: String,
     audited: u64,
     current: u64,
 }
 
 impl OutboxEpoch {
-    pub(super) fn load(store: &Store) -> Self {
-        let value = store.get_metadata(METADATA_KEY).unwrap_or_default();
+    pub(super) fn load(store: &Store, identity: Identity) -> Self {
+        let metadata_key = identity.get_metadata_key(METADATA_KEY);
+        let value = store.get_metadata(&metadata_key).unwrap_or_default();
         let audited = value
             .first_chunk()
             .map_or(0, |&bytes| u64::from_le_bytes(bytes));
         Self {
+            metadata_key,
             audited,
             current: audited,
         }
@@ -42,7 +46,7 @@ impl OutboxEpoch {
     pub(super) fn record_audit(&mut self, replica: &mut Replica) {
         if self.has_changed() {
             self.audited = self.current;
-            replica.set_metadata(METADATA_KEY, self.audited.to_le_bytes().to_vec());
+            replica.set_metadata(&self.metadata_key, self.audited.to_le_bytes().to_vec());
         }
     }
 }

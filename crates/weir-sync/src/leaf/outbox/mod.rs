@@ -1,6 +1,6 @@
-//! The outbox: the leaf's own writes, each pushed until two hubs have acknowledged it.
+//! An outbox: the writes of one of the leaf's identities, each pushed until two hubs have acknowledged it.
 //!
-//! The writes are the stream [`Origin::OUTBOX`] in the log, and a note holds the end of its acknowledged prefix. A
+//! The writes are a stream in the log, and a note holds the end of its acknowledged prefix. A
 //! write is sent while its local fsync runs. Its sequence number is the request id of its push.
 
 mod audit;
@@ -8,6 +8,7 @@ mod blocked;
 mod coverage;
 mod damage;
 mod epoch;
+mod ownership;
 mod unresolvable;
 mod waiters;
 
@@ -15,31 +16,35 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::{Id, Kind, Lane, Origin, Reference};
+use weir_format::{Id, Kind, Lane, Reference};
 use weir_store::{StoreError, VerifiedRecords};
 
 pub(crate) use self::audit::AuditPage;
 use self::audit::{AuditResult, OutboxAudit};
 pub(crate) use self::blocked::BlockedWrites;
-pub(super) use self::coverage::COVERAGE_REQUEST_ID;
-use self::coverage::OutboxCoverage;
+use self::coverage::{COVERAGE_REQUEST_ID, OutboxCoverage};
 use self::damage::DamageQueries;
 use self::epoch::OutboxEpoch;
 use self::unresolvable::{UnresolvableWrites, make_unresolvable_error};
 use self::waiters::OutboxWaiters;
 use super::bulk_writes::BulkWrites;
+use super::failover::HubLinks;
 use super::metadata::AcknowledgedWrites;
-use super::own_commits::select_latest_commits;
+use super::own_commits::{
+    load_unresolvable_commits, save_unresolvable_commits, select_latest_commits,
+};
 use super::pushes_in_flight::PushesInFlight;
 use crate::inbound::check_push_size;
 use crate::job::Output;
 use crate::replica::{Replica, compute_backoff};
-use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
+use crate::{ConnectionId, ErrorCode, Identity, Message, Response, SyncError, Time};
 
 /// The first and the longest delay before a rejected write is sent again.
 const RESEND_DELAYS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(5));
 /// The note that holds the last acknowledgement of the acknowledged prefix, as a frame.
 const METADATA_KEY: &str = "outbox";
+/// The note that holds the last write of the tokens that had the identity's number before.
+const START_METADATA_KEY: &str = "outbox-start";
 /// How many of the oldest unsent writes are read ahead, concurrently, so that the link does not wait for the disk.
 const READ_AHEAD_COUNT: usize = 8;
 /// How often a damaged write is read for a waiter before that fails. Meanwhile a hub may supply a good copy.
@@ -47,6 +52,12 @@ const DAMAGED_READ_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Outbox {
+    identity: Identity,
+    /// The writes up to this one are those of earlier tokens.
+    start_sequence: u64,
+    /// Whether the leaf has several identities, and the writes whose artifacts are yet to be recorded for them.
+    is_tracking: bool,
+    untracked_sequences: BTreeSet<u64>,
     /// The unacknowledged writes.
     writes: BTreeMap<u64, Write>,
     lanes: [LaneQueue; 2],
@@ -58,7 +69,7 @@ pub(super) struct Outbox {
     /// Whether the audit runs although nothing waits for it.
     pub is_audit_due: bool,
     unresolvable: UnresolvableWrites,
-    pub coverage: OutboxCoverage,
+    coverage: OutboxCoverage,
     pub epoch: OutboxEpoch,
     damage_queries: DamageQueries,
     is_searching_blocked: bool,
@@ -73,6 +84,8 @@ struct Write {
     lane: Lane,
     /// The last manifest in it, unless it is from before this start.
     manifest_id: Option<Id>,
+    /// Its artifacts, if the outbox tracks them.
+    artifact_ids: Vec<Id>,
     body: Option<Bytes>,
     /// The failed attempts since the last waiter came.
     rejection_count: u32,
@@ -107,17 +120,55 @@ fn reply_acknowledged(replica: &mut Replica, request_ids: Vec<u64>, hubs: &[Stri
     }
 }
 
+fn load_start_sequence(replica: &mut Replica, identity: Identity, last_sequence: u64) -> u64 {
+    let key = identity.get_metadata_key(START_METADATA_KEY);
+    let value = replica.store.get_metadata(&key).unwrap_or_default();
+    let sequence = (value.first_chunk()).map_or(0, |&bytes| u64::from_le_bytes(bytes));
+    // If the log lost writes, their sequence numbers are used again.
+    if sequence > last_sequence {
+        save_start_sequence(replica, identity, last_sequence);
+    }
+    sequence.min(last_sequence)
+}
+
+fn save_start_sequence(replica: &mut Replica, identity: Identity, sequence: u64) -> bool {
+    let key = identity.get_metadata_key(START_METADATA_KEY);
+    replica.set_metadata(&key, sequence.to_le_bytes().to_vec())
+}
+
 impl Outbox {
-    pub(super) fn load(replica: &mut Replica) -> Self {
+    pub(super) fn load(replica: &mut Replica, identity: Identity) -> Self {
+        let last_sequence = replica.storage.get_last_sequence(identity.get_origin());
+        let start_sequence = load_start_sequence(replica, identity, last_sequence);
+        Self::load_from(replica, identity, start_sequence)
+    }
+
+    /// Returns the outbox of a new token, which never sends the writes that `identity` has so far. Returns `None` if
+    /// the store cannot be written.
+    pub(super) fn create(replica: &mut Replica, identity: Identity) -> Option<Self> {
+        let last_sequence = replica.storage.get_last_sequence(identity.get_origin());
+        if !load_unresolvable_commits(&replica.store, identity).is_empty() {
+            save_unresolvable_commits(replica, identity, &BTreeSet::new());
+        }
+        save_start_sequence(replica, identity, last_sequence).then(|| Self {
+            unresolvable: UnresolvableWrites::new(identity),
+            ..Self::load_from(replica, identity, last_sequence)
+        })
+    }
+
+    fn load_from(replica: &mut Replica, identity: Identity, start_sequence: u64) -> Self {
         let mut outbox = Self {
-            unresolvable: UnresolvableWrites::load(&replica.store),
-            epoch: OutboxEpoch::load(&replica.store),
+            identity,
+            start_sequence,
+            unresolvable: UnresolvableWrites::load(&replica.store, identity),
+            epoch: OutboxEpoch::load(&replica.store, identity),
             ..Self::default()
         };
-        let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
+        let last_sequence = replica.storage.get_last_sequence(identity.get_origin());
+        let metadata_key = identity.get_metadata_key(METADATA_KEY);
         if let Some(Ok(AcknowledgedWrites { sequence, hubs })) = replica
             .store
-            .get_metadata(METADATA_KEY)
+            .get_metadata(&metadata_key)
             .map(|value| AcknowledgedWrites::decode(&value))
         {
             outbox.recorded_sequence = sequence.min(last_sequence);
@@ -129,7 +180,7 @@ impl Outbox {
             // If the log lost writes, their sequence numbers are used again and must not count as acknowledged.
             if sequence > last_sequence {
                 replica.set_metadata(
-                    METADATA_KEY,
+                    &metadata_key,
                     AcknowledgedWrites {
                         sequence: last_sequence,
                         hubs,
@@ -138,11 +189,12 @@ impl Outbox {
                 );
             }
         }
+        outbox.recorded_sequence = outbox.recorded_sequence.max(start_sequence);
         outbox.insert_stored_writes(
             replica,
             Vec::from_iter(outbox.recorded_sequence + 1..=last_sequence),
         );
-        outbox.coverage = OutboxCoverage::load(replica, outbox.recorded_sequence);
+        outbox.coverage = OutboxCoverage::load(replica, identity, outbox.recorded_sequence);
         outbox.restart_audit(replica);
         outbox
     }
@@ -153,7 +205,7 @@ impl Outbox {
         let is_bulk = sequences.iter().any(|&sequence| {
             let batch = replica
                 .store
-                .read_batch(Origin::OUTBOX, sequence)
+                .read_batch(self.identity.get_origin(), sequence)
                 .ok()
                 .flatten();
             total_bytes += batch.map_or(0, |batch| batch.body.len());
@@ -165,16 +217,24 @@ impl Outbox {
                 self.bulk_writes.add_recovered(sequence);
             }
             self.insert(sequence, lane, None, None);
+            if self.is_tracking {
+                self.untracked_sequences.insert(sequence);
+            }
         }
+        self.track_stored_writes(replica);
     }
 
     fn restart_audit(&mut self, replica: &Replica) {
         match &mut self.audit {
             Some(audit) => audit.restart(),
             None => {
-                let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
+                let last_sequence = replica
+                    .storage
+                    .get_last_sequence(self.identity.get_origin());
                 self.audit = OutboxAudit::new(
                     &replica.store,
+                    self.identity,
+                    self.start_sequence,
                     last_sequence,
                     self.writes.keys().copied().collect(),
                 );
@@ -189,6 +249,7 @@ impl Outbox {
             Write {
                 lane,
                 manifest_id,
+                artifact_ids: Vec::new(),
                 body,
                 rejection_count: 0,
                 damage: None,
@@ -198,8 +259,14 @@ impl Outbox {
         self.lanes[lane as usize].unsent.insert(sequence);
     }
 
-    fn remove_write(&mut self, sequence: u64) -> Option<Write> {
+    fn remove_write(&mut self, replica: &Replica, sequence: u64) -> Option<Write> {
         let write = self.writes.remove(&sequence)?;
+        if !write.artifact_ids.is_empty() {
+            replica
+                .shared
+                .write_unpublished()
+                .remove(&write.artifact_ids);
+        }
         self.lanes[write.lane as usize].unsent.remove(&sequence);
         self.lanes[write.lane as usize].retained_bytes -= write.body.as_ref().map_or(0, Bytes::len);
         self.bulk_writes.remove_write(sequence);
@@ -213,6 +280,13 @@ impl Outbox {
 
     pub(super) fn count_unacknowledged(&self) -> usize {
         self.writes.len()
+    }
+
+    /// Whether it needs a hub.
+    pub(super) fn has_work(&self) -> bool {
+        !self.writes.is_empty()
+            || !self.waiters.is_empty()
+            || (self.is_audit_due && self.audit.is_some())
     }
 
     fn get_first_unacknowledged(&self) -> u64 {
@@ -313,7 +387,10 @@ impl Outbox {
             .iter()
             .filter(|record| record.kind == Kind::Manifest);
         let manifest_ids: Vec<Id> = manifests.map(|record| record.id).collect();
-        let sequence = replica.storage.get_last_sequence(Origin::OUTBOX) + 1;
+        let sequence = replica
+            .storage
+            .get_last_sequence(self.identity.get_origin())
+            + 1;
         let is_bulk = self.bulk_writes.admit_write(
             replica.now,
             sequence,
@@ -325,10 +402,12 @@ impl Outbox {
         let has_capacity =
             self.lanes[lane as usize].retained_bytes < tuning.window_bytes[lane as usize];
         let body = (has_capacity && is_hub_serving).then(|| records.body().clone());
+        let tracked_ids = self.select_tracked_ids(replica, records.records());
         replica
-            .append(Origin::OUTBOX, records, replica.name.clone())
+            .append(self.identity.get_origin(), records, replica.name.clone())
             .inspect_err(|_| self.bulk_writes.remove_write(sequence))?;
         self.insert(sequence, lane, manifest_ids.last().copied(), body);
+        self.track_write(replica, sequence, tracked_ids);
         // A manifest is written again to learn whether the hubs hold it now.
         if let Some(&id) = manifest_ids.last() {
             self.waiters.forget_manifest(id);
@@ -350,7 +429,9 @@ impl Outbox {
         if let Some(id) = manifest_id.filter(|&id| self.unresolvable.is_abandoned(id)) {
             return replica.reply(request_id, Err(make_unresolvable_error(&[id])));
         }
-        let sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
+        let sequence = replica
+            .storage
+            .get_last_sequence(self.identity.get_origin());
         self.waiters.add_waiter(request_id, sequence, manifest_id);
         for (_, sequence) in &self.retries {
             if let Some(write) = self.writes.get_mut(sequence) {
@@ -383,8 +464,76 @@ impl Outbox {
         }
     }
 
-    /// Sends what is due to a serving hub, which has one of `connections` for each lane.
-    pub(super) fn send(&mut self, replica: &mut Replica, connections: [Option<ConnectionId>; 2]) {
+    /// Sends what is due, if the current one of `hubs` is serving.
+    pub(super) fn send_to_hub(&mut self, replica: &mut Replica, hubs: &HubLinks) {
+        if hubs.is_serving() {
+            self.send(replica, hubs.get_connections());
+            if let Some(deadline) = hubs.get_hedge_deadline(self)
+                && deadline > replica.now
+            {
+                replica.wake_at(deadline);
+            }
+        }
+    }
+
+    /// Handles `message` of the hub on `connection`, or returns it if it is not only for the outbox.
+    pub(super) fn handle_message(
+        &mut self,
+        replica: &mut Replica,
+        hubs: &mut HubLinks,
+        connection: ConnectionId,
+        message: Message,
+    ) -> Option<Message> {
+        match message {
+            Message::Acknowledged {
+                request_id,
+                hubs: names,
+            } => {
+                if let Some(latency) = self.handle_acknowledged(replica, request_id, names) {
+                    hubs.record_answer_latency(replica, latency);
+                }
+            }
+            Message::Rejected { request_id, error } => {
+                self.handle_rejected(replica, request_id, error)
+            }
+            Message::Absent {
+                request_id,
+                references,
+            } => self.handle_absent(replica, connection, request_id, &references),
+            Message::Unresolvable {
+                request_ids,
+                references,
+            } => self.handle_unresolvable(replica, &request_ids, &references),
+            Message::Position {
+                request_id: COVERAGE_REQUEST_ID,
+                vector,
+            } => self.coverage.handle_position(replica, connection, vector),
+            Message::Listing { request_id, .. } => {
+                self.handle_listing(replica, request_id);
+                return Some(message);
+            }
+            message => return Some(message),
+        }
+        None
+    }
+
+    /// Takes the result of one of the outbox's jobs.
+    pub(super) fn finish_job(&mut self, replica: &mut Replica, output: Output) {
+        match output {
+            Output::OutboxRead {
+                lane,
+                sequence,
+                result,
+                ..
+            } => self.finish_read(replica, lane, sequence, result),
+            Output::AuditPageRead(_, page) => self.finish_audit_read(replica, page),
+            Output::BlockedWritesFound(_, blocked) => self.finish_blocked_search(replica, blocked),
+            output => unreachable!("an outbox starts no job that returns {output:?}"),
+        }
+    }
+
+    /// `connections` has one for each lane.
+    fn send(&mut self, replica: &mut Replica, connections: [Option<ConnectionId>; 2]) {
         if self.audit.is_none()
             && let Some(connection) = connections[Lane::Small as usize]
         {
@@ -392,7 +541,7 @@ impl Outbox {
                 .request_renewal(replica, connection, self.recorded_sequence);
         }
         self.is_audit_due &= self.audit.is_some();
-        if self.writes.is_empty() && self.waiters.is_empty() && !self.is_audit_due {
+        if !self.has_work() {
             return;
         }
         if let Some(audit) = &mut self.audit
@@ -409,6 +558,7 @@ impl Outbox {
             if let Some(id) = connection
                 && replica.is_established(id)
             {
+                assert_eq!(replica.connections[&id].identity, self.identity);
                 self.send_lane(replica, lane, id);
             }
         }
@@ -464,11 +614,13 @@ impl Outbox {
                 .get(&sequence)
                 .is_some_and(|write| write.body.is_none());
             if lacks_body && queue.reading.insert(sequence) {
+                let identity = self.identity;
                 replica.spawn_job(move |store| {
                     let result = store
-                        .read_batch(Origin::OUTBOX, sequence)
+                        .read_batch(identity.get_origin(), sequence)
                         .map(|batch| batch.map(|batch| batch.body));
                     Output::OutboxRead {
+                        identity,
                         lane,
                         sequence,
                         result,
@@ -478,7 +630,7 @@ impl Outbox {
         }
     }
 
-    pub(super) fn finish_read(
+    fn finish_read(
         &mut self,
         replica: &mut Replica,
         lane: Lane,
@@ -491,7 +643,7 @@ impl Outbox {
         };
         match result.and_then(|body| {
             body.ok_or(StoreError::UnreadableBatch {
-                origin: Origin::OUTBOX,
+                origin: self.identity.get_origin(),
                 sequence,
             })
         }) {
@@ -516,7 +668,7 @@ impl Outbox {
     }
 
     /// Returns the latency of the push, unless it was not in flight.
-    pub(super) fn handle_acknowledged(
+    fn handle_acknowledged(
         &mut self,
         replica: &mut Replica,
         sequence: u64,
@@ -527,7 +679,7 @@ impl Outbox {
         replica.counters.record_acknowledgement(latency);
         let is_first = self.get_first_unacknowledged() == sequence;
         if let Some(id) = self
-            .remove_write(sequence)
+            .remove_write(replica, sequence)
             .and_then(|write| write.manifest_id)
         {
             let request_ids = self.waiters.acknowledge_manifest(id, hubs.clone());
@@ -549,23 +701,28 @@ impl Outbox {
         if self.audit.is_some() {
             return;
         }
-        let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
+        let last_sequence = replica
+            .storage
+            .get_last_sequence(self.identity.get_origin());
         let sequence = last_sequence.min(self.get_first_unacknowledged() - 1);
         if sequence != self.recorded_sequence {
             let hubs = self.last_hubs.clone().try_into().unwrap_or_default();
-            replica.set_metadata(METADATA_KEY, AcknowledgedWrites { sequence, hubs }.encode());
+            replica.set_metadata(
+                &self.identity.get_metadata_key(METADATA_KEY),
+                AcknowledgedWrites { sequence, hubs }.encode(),
+            );
             self.recorded_sequence = sequence;
         }
         self.answer_waiters(replica);
     }
 
-    pub(super) fn finish_audit_read(&mut self, replica: &mut Replica, page: AuditPage) {
+    fn finish_audit_read(&mut self, replica: &mut Replica, page: AuditPage) {
         if let Some(audit) = &mut self.audit {
             audit.send_page(replica, page);
         }
     }
 
-    pub(super) fn handle_absent(
+    fn handle_absent(
         &mut self,
         replica: &mut Replica,
         connection: ConnectionId,
@@ -593,7 +750,7 @@ impl Outbox {
     }
 
     /// Ends the audit if it waits for the listing `request_id`.
-    pub(super) fn handle_listing(&mut self, replica: &mut Replica, request_id: u64) {
+    fn handle_listing(&mut self, replica: &mut Replica, request_id: u64) {
         let audit = self.audit.as_mut();
         if let Some(result) = audit.and_then(|audit| audit.handle_listing(request_id)) {
             self.finish_audit(replica, result);
@@ -642,17 +799,15 @@ impl Outbox {
         };
         let records = replica.store.verify_records(&[record])?;
         self.append_write(replica, records, true)?;
-        self.waiters
-            .extend_requests(replica.storage.get_last_sequence(Origin::OUTBOX));
+        self.waiters.extend_requests(
+            replica
+                .storage
+                .get_last_sequence(self.identity.get_origin()),
+        );
         Ok(())
     }
 
-    pub(super) fn handle_rejected(
-        &mut self,
-        replica: &mut Replica,
-        sequence: u64,
-        error: SyncError,
-    ) {
+    fn handle_rejected(&mut self, replica: &mut Replica, sequence: u64, error: SyncError) {
         if self.finish_push(sequence, replica.now).is_some() {
             replica.counters.rejected_push_count += 1;
             self.schedule_retry(replica, sequence, error);

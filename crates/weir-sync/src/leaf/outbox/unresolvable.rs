@@ -5,19 +5,20 @@
 
 use std::collections::BTreeSet;
 
-use weir_format::{Artifact, Id, Kind, Origin, Reference};
+use weir_format::{Artifact, Id, Kind, Reference};
 use weir_store::{Presence, Store, StoreError};
 
 use super::Outbox;
-use crate::leaf::own_commits::{list_unresolvable_commits, save_unresolvable_commits};
+use crate::leaf::own_commits::{load_unresolvable_commits, save_unresolvable_commits};
 use crate::replica::Replica;
-use crate::{ErrorCode, SyncError};
+use crate::{ErrorCode, Identity, SyncError};
 
 /// The most commits that an error names.
 const MAX_NAMED_COMMIT_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct UnresolvableWrites {
+    identity: Identity,
     /// The writes in the outbox that the current hub has found unresolvable.
     sequences: BTreeSet<u64>,
     /// The manifests of the writes that have left the outbox unacknowledged.
@@ -25,9 +26,17 @@ pub(super) struct UnresolvableWrites {
 }
 
 impl UnresolvableWrites {
-    pub(super) fn load(store: &Store) -> Self {
+    pub(super) fn new(identity: Identity) -> Self {
         Self {
-            abandoned_ids: list_unresolvable_commits(store),
+            identity,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn load(store: &Store, identity: Identity) -> Self {
+        Self {
+            identity,
+            abandoned_ids: load_unresolvable_commits(store, identity),
             ..Self::default()
         }
     }
@@ -48,7 +57,7 @@ impl UnresolvableWrites {
     pub(super) fn resume_commits(&mut self, replica: &mut Replica, ids: &[Id]) {
         if ids.iter().any(|&id| self.is_abandoned(id)) {
             self.abandoned_ids.retain(|id| !ids.contains(id));
-            save_unresolvable_commits(replica, &self.abandoned_ids);
+            save_unresolvable_commits(replica, self.identity, &self.abandoned_ids);
         }
     }
 }
@@ -66,8 +75,8 @@ pub(super) fn make_unresolvable_error(ids: &[Id]) -> SyncError {
     SyncError::new(ErrorCode::UnresolvableWrite, message)
 }
 
-fn list_manifests(store: &Store, sequence: u64) -> Result<Vec<Id>, StoreError> {
-    let origin = Origin::OUTBOX;
+fn list_manifests(store: &Store, identity: Identity, sequence: u64) -> Result<Vec<Id>, StoreError> {
+    let origin = identity.get_origin();
     let batch = store
         .read_batch(origin, sequence)?
         .ok_or(StoreError::UnreadableBatch { origin, sequence })?;
@@ -84,12 +93,19 @@ fn is_closing_manifest(store: &Store, id: Id) -> bool {
 }
 
 impl Outbox {
+    /// Returns the manifests of the unacknowledged writes that are durable and readable, sorted.
+    pub(in crate::leaf) fn list_unacknowledged_commits(&self, store: &Store) -> Vec<Id> {
+        let sequences = self.writes.keys();
+        let ids = sequences.flat_map(|&sequence| list_manifests(store, self.identity, sequence));
+        Vec::from_iter(BTreeSet::from_iter(ids.flatten()))
+    }
+
     pub(in crate::leaf) fn list_abandoned_commits(&self) -> Vec<Id> {
         self.unresolvable.abandoned_ids.iter().copied().collect()
     }
 
     /// Takes the hub's report that the writes `sequences` lack `references`, which no hub holds.
-    pub(in crate::leaf) fn handle_unresolvable(
+    pub(super) fn handle_unresolvable(
         &mut self,
         replica: &mut Replica,
         sequences: &[u64],
@@ -111,7 +127,7 @@ impl Outbox {
     fn report_unresolvable_writes(&mut self, replica: &mut Replica) -> Result<(), StoreError> {
         let mut unreported = Vec::new();
         for sequence in self.unresolvable.sequences.clone() {
-            let ids = list_manifests(&replica.store, sequence)?;
+            let ids = list_manifests(&replica.store, self.identity, sequence)?;
             let mut request_ids = Vec::new();
             for &id in &ids {
                 request_ids.extend(self.waiters.take_manifest_requests(id));
@@ -159,8 +175,8 @@ impl Outbox {
     fn abandon_write(&mut self, replica: &mut Replica, sequence: u64, ids: Vec<Id>) {
         replica.log_warning(make_unresolvable_error(&ids).message);
         self.unresolvable.abandoned_ids.extend(ids);
-        save_unresolvable_commits(replica, &self.unresolvable.abandoned_ids);
+        save_unresolvable_commits(replica, self.identity, &self.unresolvable.abandoned_ids);
         self.finish_push(sequence, replica.now);
-        self.remove_write(sequence);
+        self.remove_write(replica, sequence);
     }
 }

@@ -192,6 +192,17 @@ impl Cluster {
         hub: &str,
         configure: impl FnOnce(&mut LeafOptions),
     ) {
+        let leaf = self.open_leaf(name, hub, configure);
+        self.network.get_node(name).machine = Some(Box::new(leaf));
+    }
+
+    /// Returns the state machine of [`Self::start_leaf_with`], without starting it.
+    pub(crate) fn open_leaf(
+        &mut self,
+        name: &str,
+        hub: &str,
+        configure: impl FnOnce(&mut LeafOptions),
+    ) -> Leaf {
         let mut options = LeafOptions {
             repository: REPOSITORY.to_owned(),
             name: name.to_owned(),
@@ -205,8 +216,7 @@ impl Cluster {
             tuning: self.tuning.clone(),
         };
         configure(&mut options);
-        let leaf = Leaf::new(self.network.now, options, self.open_store(name).0).unwrap();
-        self.network.get_node(name).machine = Some(Box::new(leaf));
+        Leaf::new(self.network.now, options, self.open_store(name).0).unwrap()
     }
 
     pub(crate) fn start_leaf(&mut self, name: &str, hub: &str) {

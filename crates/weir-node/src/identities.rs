@@ -1,0 +1,162 @@
+//! The tokens of a leaf's trees on disk, and the handles that write under them (I16).
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use weir_os::files::{allow_absence, sync_directory};
+use weir_sync::{Identity, IdentityStatus, Request, Response};
+
+use crate::LeafHandle;
+use crate::driver::{DriverHandle, PendingRequest};
+use crate::error::{IoContext, NodeError};
+use crate::files::{create_private_directory, write_private_file};
+
+/// Has a file for each identity, named by its number. Archivers and searches skip a directory called `.git`.
+const TOKEN_DIRECTORY: &str = "identities/.git";
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(300);
+/// No leaf has this identity, so the state machine refuses its requests.
+const REMOVED_IDENTITY: Identity = Identity(u32::MAX);
+
+/// An identity with its token.
+pub(crate) struct Binding {
+    identity: Identity,
+    pub token: String,
+    /// The number may belong to another token afterwards.
+    is_removed: RwLock<bool>,
+}
+
+impl Binding {
+    pub(crate) fn new(identity: Identity, token: String) -> Arc<Self> {
+        Arc::new(Self {
+            identity,
+            token,
+            is_removed: RwLock::new(false),
+        })
+    }
+
+    pub(crate) fn begin_request(&self, driver: &DriverHandle, request: Request) -> PendingRequest {
+        let is_removed = self.is_removed.read();
+        driver.begin_request(Request::AsIdentity {
+            identity: if *is_removed {
+                REMOVED_IDENTITY
+            } else {
+                self.identity
+            },
+            request: Box::new(request),
+        })
+    }
+}
+
+/// Returns the identities of the leaf in `leaf_directory`, with their tokens.
+pub(crate) fn read_tokens(leaf_directory: &Path) -> Result<Vec<(Identity, String)>, NodeError> {
+    let directory = leaf_directory.join(TOKEN_DIRECTORY);
+    let read_files = || -> std::io::Result<_> {
+        let mut tokens = Vec::new();
+        for entry in allow_absence(fs::read_dir(&directory))?
+            .into_iter()
+            .flatten()
+        {
+            let entry = entry?;
+            // Any other name is that of a temporary file.
+            if let Some(number @ 1..) = entry
+                .file_name()
+                .to_str()
+                .and_then(|name| name.parse().ok())
+            {
+                let token = fs::read_to_string(entry.path())?;
+                tokens.push((Identity(number), token.trim().to_owned()));
+            }
+        }
+        Ok(tokens)
+    };
+    read_files().with_operation(|| format!("read the tokens in {}", directory.display()))
+}
+
+impl LeafHandle {
+    /// Returns whose token and outbox this handle uses.
+    pub fn get_identity(&self) -> Identity {
+        (self.binding.as_ref()).map_or(Identity::LEAF, |binding| binding.identity)
+    }
+
+    /// Returns the state of this handle's identity without a round trip, unless that is the leaf's own.
+    pub fn get_identity_status(&self) -> Option<IdentityStatus> {
+        self.shared().get_identity_status(self.get_identity())
+    }
+
+    /// Returns a handle for each identity but the leaf's own.
+    pub fn list_identities(&self) -> Vec<Self> {
+        let bindings = self.inner.bindings.lock();
+        bindings
+            .values()
+            .map(|binding| self.bind(binding))
+            .collect()
+    }
+
+    /// Durably adds an identity that writes under `token`, and returns its handle.
+    pub fn add_identity(&self, token: &str) -> Result<Self, NodeError> {
+        let mut bindings = self.inner.bindings.lock();
+        let driver = &self.inner.driver;
+        let request = Request::AddIdentity {
+            token: token.to_owned(),
+        };
+        let Response::Identity(identity) = driver.begin_request(request).wait(FLUSH_TIMEOUT)?
+        else {
+            unreachable!("the request is answered with an identity");
+        };
+        let path = self.get_token_path(identity);
+        let store_token = || {
+            driver.begin_request(Request::Flush).wait(FLUSH_TIMEOUT)?;
+            let directory = path.parent().expect("the file has a directory");
+            create_private_directory(directory)
+                .with_operation(|| format!("create {}", directory.display()))?;
+            write_private_file(&path, format!("{token}\n").as_bytes())
+        };
+        if let Err(error) = store_token() {
+            drop(driver.begin_request(Request::RemoveIdentity { identity }));
+            return Err(error);
+        }
+        let binding = Binding::new(identity, token.to_owned());
+        Ok(self.bind(bindings.entry(identity).insert_entry(binding).get()))
+    }
+
+    /// Deletes this handle's identity and its token. Fails with a retryable error while it has unacknowledged writes.
+    pub fn remove_identity(&self) -> Result<(), NodeError> {
+        let binding = self.binding.as_ref().expect("it is not the leaf's own");
+        let mut bindings = self.inner.bindings.lock();
+        let mut is_removed = binding.is_removed.write();
+        if *is_removed {
+            return Ok(());
+        }
+        let identity = binding.identity;
+        let mut request = (self.inner.driver).begin_request(Request::RemoveIdentity { identity });
+        let result = request.wait(FLUSH_TIMEOUT);
+        // The state machine has forgotten it even if the flush has failed.
+        if self.get_identity_status().is_none() {
+            *is_removed = true;
+            bindings.remove(&identity);
+        }
+        result?;
+        let path = self.get_token_path(identity);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => sync_directory(path.parent().expect("the file has a directory")),
+        }
+        .with_operation(|| format!("delete {}", path.display()))
+    }
+
+    fn bind(&self, binding: &Arc<Binding>) -> Self {
+        Self {
+            inner: self.inner.clone(),
+            binding: Some(binding.clone()),
+        }
+    }
+
+    fn get_token_path(&self, identity: Identity) -> PathBuf {
+        let directory = self.inner.directory.join(TOKEN_DIRECTORY);
+        directory.join(identity.0.to_string())
+    }
+}
