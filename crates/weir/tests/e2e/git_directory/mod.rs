@@ -19,6 +19,7 @@ mod large_histories;
 mod lfs;
 mod migration;
 mod model;
+mod monitor;
 mod omitted_history;
 mod other_repositories;
 mod reads;

@@ -1,0 +1,126 @@
+//! git where the daemon is absent, has lost events, or watches another directory.
+
+use std::fs;
+use std::process::Command;
+
+use super::{EDITED_STATUS, Fixture, edit_files, run_variants};
+use crate::support::{CommandExt, Signal, report_skip, send_signal};
+
+#[test]
+fn edits_are_listed_while_the_daemon_is_paused_and_after_it_is_killed() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        // A mounted tree needs the daemon for content that the kernel has not cached.
+        fixture.run_uncached_git("status");
+        fixture.wait_until_monitored();
+        let pid = fixture.agent.get_daemon_pid().unwrap();
+        send_signal(pid, Signal::STOP);
+        edit_files(&fixture.agent.directory);
+        let status = fixture.get_status();
+        send_signal(pid, Signal::CONT);
+        assert_eq!(status, EDITED_STATUS);
+        assert_eq!(fixture.get_status(), EDITED_STATUS);
+
+        fixture.wait_until_monitored();
+        fixture.agent.kill_daemon();
+        fixture.agent.write_file("top", "2\n");
+        assert_eq!(fixture.get_status(), " M a/b/y\n D a/x\n M top\n?? c/new\n");
+    });
+}
+
+#[test]
+fn edits_are_listed_after_the_event_queue_overflows() {
+    run_variants(|variant| {
+        if variant.is_mounted {
+            return;
+        }
+        let fixture = Fixture::create(variant);
+        fixture.agent.write_file("c/old", "");
+        fixture.wait_until_monitored();
+        let read_limit = |name: &str| {
+            let text = fs::read_to_string(format!("/proc/sys/fs/{name}/max_queued_events"));
+            text.map_or(16384, |text| text.trim().parse::<usize>().unwrap())
+        };
+        let pid = fixture.agent.get_daemon_pid().unwrap();
+        send_signal(pid, Signal::STOP);
+        for index in 0..=read_limit("inotify")
+            .max(read_limit("fanotify"))
+            .min(100_000)
+        {
+            let path = fixture.agent.directory.join(format!("a.c/{index}"));
+            fs::write(&path, "").unwrap();
+            fs::remove_file(&path).unwrap();
+        }
+        fs::remove_file(fixture.agent.directory.join("c/old")).unwrap();
+        edit_files(&fixture.agent.directory);
+        send_signal(pid, Signal::CONT);
+        fixture.run_git("status -uno");
+        assert_eq!(fixture.get_status(), EDITED_STATUS);
+    });
+}
+
+#[test]
+fn edits_are_listed_in_a_copy_and_in_a_linked_git_worktree() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        fixture.wait_until_monitored();
+        let root = fixture.cluster.get_root();
+        fixture.run_git("worktree add --quiet ../linked");
+        let mut names = vec!["linked"];
+        // A mounted tree does not list `.weir`, which holds its `.git`.
+        if !variant.is_mounted {
+            let mut command = Command::new("cp");
+            command.args(["-a", "agent", "copy"]).current_dir(root);
+            command.run();
+            names.push("copy");
+        }
+        for name in names {
+            let directory = root.join(name);
+            // This link leads to the daemon of the original.
+            let _ = fs::remove_dir_all(directory.join(".weir"));
+            std::os::unix::fs::symlink("../agent/.weir", directory.join(".weir")).unwrap();
+            for _ in 0..2 {
+                assert_eq!(fixture.get_status_in(&directory), "", "{name}");
+            }
+            edit_files(&directory);
+            assert_eq!(fixture.get_status_in(&directory), EDITED_STATUS, "{name}");
+        }
+        assert_eq!(fixture.get_status(), "");
+    });
+}
+
+#[test]
+fn edits_are_listed_in_a_sandbox_that_has_only_the_tree_and_mounts_of_its_own() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        fixture.wait_until_monitored();
+        let sandbox_root = tempfile::tempdir().unwrap();
+        let run_sandboxed = |script: &str| {
+            let setup = r#"mount --rbind agent "$1" && mount -t tmpfs none "$PWD" && cd "$1""#;
+            Command::new("unshare")
+                .args(["--map-root-user", "--mount", "--net", "sh", "-ec"])
+                .arg(format!("{setup} && {script}"))
+                .args([&fixture.git_program, sandbox_root.path()])
+                .env("GIT_CONFIG_GLOBAL", "/dev/null")
+                .current_dir(fixture.cluster.get_root())
+                .run()
+        };
+        let probe = run_sandboxed("true");
+        if probe.exit_status != Some(0) {
+            return report_skip(&format!("this user cannot mount: {}", probe.stderr));
+        }
+        let status = r#""$0" status --porcelain 2>&1"#;
+        let run_status = |setup| run_sandboxed(&format!("{setup}; {status}")).expect_success();
+        assert_eq!(run_status(":"), "");
+        edit_files(&fixture.agent.directory);
+        assert_eq!(run_status(":"), EDITED_STATUS);
+
+        // The daemon sees none of these edits, and git outside must see none of the mount's files.
+        let script = format!(
+            "mount -t tmpfs none c; echo 1 > c/w; {status} > /dev/null; echo 22 > c/w; echo 1 > c/inside"
+        );
+        let expected = " M a/b/y\n D a/x\n M c/w\n?? c/inside\n";
+        assert_eq!(run_status(&script), expected);
+        assert_eq!(fixture.get_status(), EDITED_STATUS);
+    });
+}

@@ -1,0 +1,154 @@
+//! Sequences in which git would keep an outdated cache, if weir took the obvious shortcut.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use super::{Fixture, run_variants};
+use crate::support::CommandExt;
+
+fn sleep_until_next_second() {
+    let fraction = SystemTime::UNIX_EPOCH.elapsed().unwrap().subsec_nanos();
+    std::thread::sleep(Duration::from_millis(1020) - Duration::from_nanos(fraction.into()));
+}
+
+/// After the reply `/`, git saves its untracked cache unchecked beside the new token.
+#[test]
+fn new_file_is_listed_if_a_command_that_lists_none_follows_a_restart() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        for command_line in ["add top", "status -uno"] {
+            fixture.wait_until_monitored();
+            fixture.agent.kill_daemon();
+            fixture.agent.write_file("a/b/new", "1\n");
+            fixture.agent.write_file("top", command_line);
+            fixture.agent.run_json(&["status"]);
+            fixture.run_git(command_line);
+            assert!(fixture.get_status().ends_with("?? a/b/new\n"));
+            fs::remove_file(fixture.agent.directory.join("a/b/new")).unwrap();
+        }
+    });
+}
+
+/// git compares the times of a directory in whole seconds, and a later write of the index hides that they were racy.
+#[test]
+fn new_file_in_the_second_of_a_status_is_listed_without_a_daemon() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        fixture.run_git("worktree add --quiet ../linked");
+        let linked_root = fixture.cluster.get_root().join("linked");
+        fixture.wait_until_monitored();
+        fixture.agent.kill_daemon();
+        for root in [&fixture.agent.directory, &linked_root] {
+            sleep_until_next_second();
+            fs::write(root.join("c/first.o"), "").unwrap();
+            assert_eq!(fixture.get_status_in(root), "");
+            fs::write(root.join("c/new"), "").unwrap();
+            sleep_until_next_second();
+            fs::write(root.join("top"), "22\n").unwrap();
+            let mut command = fixture.build_git_command(root, "add top");
+            command.run().expect_success();
+            assert_eq!(fixture.get_status_in(root), "M  top\n?? c/new\n");
+        }
+    });
+}
+
+/// The edit leaves the stat data as git compares it, and the next index is too new for git to distrust that.
+#[test]
+fn edit_of_the_same_size_in_the_second_of_a_checkout_is_listed_after_the_next_checkout() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        let first_id = fixture.publish_file("c/w", "2\n");
+        let second_id = fixture.publish_file("top", "22\n");
+        fixture.agent.run_json(&["wait", &second_id]);
+        sleep_until_next_second();
+        fixture.agent.run_json(&["checkout", &first_id]);
+        fixture.agent.write_file("c/w", "3\n");
+        sleep_until_next_second();
+        fixture.agent.run_json(&["checkout", &second_id]);
+        assert_eq!(fixture.get_status(), " M c/w\n");
+        fixture.agent.kill_daemon();
+        assert_eq!(fixture.get_status(), " M c/w\n");
+    });
+}
+
+/// git writes the index that it has read back, unless the checksum of the file has changed.
+#[test]
+fn status_that_spans_a_checkout_does_not_put_the_old_index_back() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        fixture
+            .agent
+            .run_json(&["checkout", &fixture.publish_file("top", "2\n")]);
+        let id = fixture.publish_file("c/w", "22\n");
+        // git runs this hook between its read and its write of the index, and its failure makes git write.
+        let weir_program = env!("CARGO_BIN_EXE_weir");
+        let hook = format!("'{weir_program}' checkout {id} > /dev/null; false");
+        let mut command = fixture.build_git_command(&fixture.agent.directory, "status");
+        command.envs([
+            ("GIT_CONFIG_COUNT", "2"),
+            ("GIT_CONFIG_KEY_1", "fsmonitor.allowRemote"),
+            ("GIT_CONFIG_VALUE_1", "true"),
+            ("GIT_CONFIG_KEY_0", "core.fsmonitor"),
+            ("GIT_CONFIG_VALUE_0", &hook),
+        ]);
+        let outcome = command.run();
+        outcome.expect_success();
+        assert_eq!(fixture.agent.read_file("c/w"), "22\n", "{}", outcome.stderr);
+        assert_eq!(fixture.get_status(), "");
+    });
+}
+
+/// git does not read the `.gitignore` of a cached directory that has no id for one.
+#[test]
+fn rules_of_a_cached_directory_apply_below_it() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        fixture.run_git("config status.showUntrackedFiles all");
+        fixture.author.write_file("a/.gitignore", "*.tmp\n");
+        for content in ["2\n", "3\n"] {
+            let id = fixture.publish_file("top", content);
+            fixture.agent.run_json(&["checkout", &id]);
+            fixture.agent.write_file("a/b/ignored.o", "");
+            fixture.agent.write_file("a/b/ignored.tmp", "");
+            assert_eq!(fixture.get_status(), "");
+            for name in ["a/b/ignored.o", "a/b/ignored.tmp"] {
+                fs::remove_file(fixture.agent.directory.join(name)).unwrap();
+            }
+        }
+    });
+}
+
+#[test]
+fn edits_that_only_weir_ignores_are_listed() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        fixture.author.write_file(".gitignore", "*.o\nbuild/\n");
+        let id = fixture.publish_file(".weirignore", "local/\n");
+        fixture.agent.write_file("local/deep/first", "1\n");
+        fixture.agent.run_json(&["checkout", &id]);
+        fixture.agent.write_file("build/deep/forced", "1\n");
+        fixture.run_git("add --force build/deep/forced local/deep/first");
+        sleep_until_next_second();
+        fixture.wait_until_monitored();
+        fixture.agent.write_file("build/deep/forced", "2\n");
+        fixture.agent.write_file("local/deep/second", "");
+        let expected = "AM build/deep/forced\nA  local/deep/first\n?? local/deep/second\n";
+        assert_eq!(fixture.get_status(), expected);
+    });
+}
+
+#[test]
+fn edit_through_a_hard_link_outside_the_tree_is_listed() {
+    run_variants(|variant| {
+        if variant.is_mounted {
+            return;
+        }
+        let fixture = Fixture::create(variant);
+        let link_path = fixture.cluster.get_root().join("link");
+        fs::hard_link(fixture.agent.directory.join("c/w"), &link_path).unwrap();
+        sleep_until_next_second();
+        fixture.wait_until_monitored();
+        fs::write(&link_path, "2\n").unwrap();
+        assert_eq!(fixture.get_status(), " M c/w\n");
+    });
+}
