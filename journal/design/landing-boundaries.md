@@ -12,7 +12,7 @@ A fast-forward of several commits had no id of its own. `landing_id` was the las
 | A landing manifest whenever the source brings in several commits | Changed 1 of the 216. It also wraps one merge commit, whose revert already undoes everything |
 | **A landing manifest when the first-parent chain has several commits** | Chosen: in every other case the tip's first parent is already the previous tip |
 
-Commits from git still fast-forward, since git expects the ref to be what it pushed. The cost is one manifest for such a push. The child of a reverted single commit still lands.
+Commits from git still fast-forward, since git expects the ref to be what it pushed. The cost is one manifest for such a push. The child of a reverted single commit has [a rule of its own](../bugs/merging/reverted-fast-forward-is-continued.md).
 
 ## A landing that conflicts
 

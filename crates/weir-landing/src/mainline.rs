@@ -37,6 +37,8 @@ pub(crate) struct Divergence {
     /// The landings whose work the source continues: those that brought in a commit on which it builds, and the
     /// earlier ones of its own branch.
     pub(crate) continued_landings: Vec<Id>,
+    /// The commits of the source's branch, landed or not, whose only parent is a mainline commit.
+    pub(crate) mainline_children: Vec<Id>,
 }
 
 /// The first mainline commit that contains a manifest. Its `number` is one more than its first parent's.
@@ -250,6 +252,7 @@ impl MainlineIndex {
         let mut commits = Vec::new();
         let mut common_ancestors = Vec::new();
         let (mut continued_landings, mut continued_ids) = (Vec::new(), HashSet::default());
+        let (mut mainline_children, mut children) = (Vec::new(), HashMap::<_, Vec<_>>::default());
         // The ancestors of common ancestors, which are no merge bases.
         let mut earlier_ids = HashSet::default();
         let (mut min_generation, mut fork_number) = (0, i64::MIN);
@@ -259,6 +262,13 @@ impl MainlineIndex {
                 return Ok(None);
             }
             let info = queued_infos.remove(&id).expect("each id is queued once");
+            let is_own_branch = info.branch == source_branch;
+            if let [parent] = info.parents[..]
+                && is_own_branch
+                && self.labels.get(&id).is_none_or(|label| label.id != id)
+            {
+                children.entry(parent).or_default().push(id);
+            }
             let Some(&label) = self.labels.get(&id) else {
                 for &parent in &info.parents {
                     if seen_ids.insert(parent) {
@@ -275,11 +285,13 @@ impl MainlineIndex {
             }
             if id == label.id {
                 fork_number = fork_number.max(label.number);
+                if is_own_branch {
+                    mainline_children.extend(children.remove(&id).unwrap_or_default());
+                }
             }
             if !earlier_ids.contains(&id) {
                 common_ancestors.push((id, label));
             }
-            let is_own_branch = info.branch == source_branch;
             let earlier_parents = match &info.parents[..] {
                 // A source that starts at a landing continues its work only if it is on the same branch.
                 [_, landed_source] if id == label.id && !is_own_branch => {
@@ -330,6 +342,7 @@ impl MainlineIndex {
             commits,
             bases,
             continued_landings,
+            mainline_children,
         })))
     }
 

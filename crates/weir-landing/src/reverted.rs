@@ -2,7 +2,8 @@
 //!
 //! That work is in the merge base, so the merge would take only what the source added to it.
 
-use weir_format::escape_path;
+use foldhash::HashSet;
+use weir_format::{Id, escape_path};
 use weir_history::{History, Tree, UndoneQuery};
 use weir_protocol::RefusalReason;
 
@@ -15,8 +16,13 @@ pub(crate) fn refuse_reverted_work(
     recent_trees: &[Tree],
     branch: &str,
     divergence: &Divergence,
+    is_finalized: bool,
 ) -> Result<(), LandingError> {
-    if divergence.continued_landings.is_empty() {
+    let mut landings = divergence.continued_landings.clone();
+    if is_finalized {
+        add_continued_fast_forwards(history, &divergence.mainline_children, &mut landings)?;
+    }
+    if landings.is_empty() {
         return Ok(());
     }
     let source = divergence.commits[0].id;
@@ -31,7 +37,7 @@ pub(crate) fn refuse_reverted_work(
         oldest_id: divergence.bases[0],
     };
     let mut reverts = Vec::new();
-    for &landing in &divergence.continued_landings {
+    for landing in landings {
         let parent = history.find_first_parent(history.read_manifest(landing)?.header())?;
         let trees = [&history.load_tree(parent)?, &history.load_tree(landing)?];
         reverts.extend(
@@ -53,4 +59,31 @@ pub(crate) fn refuse_reverted_work(
         picks.collect::<String>()
     );
     Err(LandingError::Refused(RefusalReason::RevertedWork, message))
+}
+
+/// Appends the fast-forwards that `mainline_children` continue, newest first.
+///
+/// Such a commit is itself a tip, so the graph does not tell its writer's next commit from one that starts at that tip.
+fn add_continued_fast_forwards(
+    history: &History,
+    mainline_children: &[Id],
+    landings: &mut Vec<Id>,
+) -> Result<(), LandingError> {
+    let mut seen_ids = HashSet::default();
+    for &id in mainline_children {
+        let mut child = history.read_manifest(id)?;
+        while let [parent_id] = child.header().parents[..] {
+            let parent = history.read_manifest(parent_id)?;
+            // A root has no landing to revert.
+            if !child.header().is_continuation_of(parent.header())
+                || parent.header().parents.is_empty()
+                || !seen_ids.insert(parent_id)
+            {
+                break;
+            }
+            landings.push(parent_id);
+            child = parent;
+        }
+    }
+    Ok(())
 }

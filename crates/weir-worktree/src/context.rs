@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use weir_format::path::is_within;
+use weir_format::{Id, ManifestHeader};
 use weir_history::{History, RecordSink};
 
 use crate::{Caller, Error, GitState, Result, Warning, WarningKind};
@@ -28,6 +29,8 @@ pub struct TreeContext<'a> {
     pub git: Option<&'a GitState<'a>>,
     /// Returns whether a branch is protected.
     pub is_protected: &'a (dyn Fn(&str) -> bool + Sync),
+    /// Returns whether this tree made the checked-out commit, whose id it gets.
+    pub is_own_commit: &'a (dyn Fn(Id) -> bool + Sync),
     /// Called from any thread with the finished and the total file count of a long step.
     pub progress: Option<&'a (dyn Fn(u64, u64) + Sync)>,
     /// Receives each warning of a command that lists or commits changes. The caller must tell the user.
@@ -57,6 +60,7 @@ impl<'a> TreeContext<'a> {
             foreign_paths: &[],
             git: None,
             is_protected: &|_| false,
+            is_own_commit: &|_| false,
             progress: None,
             warnings: None,
             timings: None,
@@ -79,6 +83,17 @@ impl<'a> TreeContext<'a> {
     pub(crate) fn is_hidden_by_git(&self, path: &[u8]) -> bool {
         self.git
             .is_some_and(|git| git.hidden_paths.contains_key(path))
+    }
+
+    /// Records in a new commit on a protected branch whether it continues its parent, which the leader cannot tell if that is a tip.
+    pub(crate) fn mark_continuation(&self, header: &mut ManifestHeader) -> Result<()> {
+        if let [parent_id] = header.parents[..]
+            && (self.is_protected)(&header.branch)
+        {
+            let parent = self.history.read_manifest(parent_id)?;
+            header.set_continuation(parent.header(), (self.is_own_commit)(parent_id));
+        }
+        Ok(())
     }
 
     pub(crate) fn warn(&self, kind: WarningKind, path: &[u8]) {

@@ -14,6 +14,8 @@ const LANDING_EXTENSION: &str = "landing";
 const NUMBER_EXTENSION: &str = "landing-number";
 /// Marks a closing manifest whose parent was landed. The value is empty.
 const LANDED_EXTENSION: &str = "landed";
+/// Holds one byte, 1 or 0, which overrides the default of [`ManifestHeader::is_continuation_of`].
+const CONTINUES_EXTENSION: &str = "continues";
 /// How far a leader's clock, which it reads once a second in whole seconds, may be behind the true time. A landing takes
 /// the time of a parent that is ahead of that clock by less.
 pub const LANDING_CLOCK_RESOLUTION_MICROSECONDS: i64 = 2_000_000;
@@ -115,6 +117,27 @@ impl ManifestHeader {
     pub fn is_proposal(&self, tip_epoch: u64) -> bool {
         self.get_landing_term()
             .is_some_and(|landing| landing.epoch >= tip_epoch)
+    }
+
+    /// Returns whether this commit continues the work of its only `parent`, instead of starting new work at a tip.
+    /// Unless its writer has recorded otherwise, it does if they have the same branch and author.
+    pub fn is_continuation_of(&self, parent: &Self) -> bool {
+        self.parents.len() == 1
+            && self.branch == parent.branch
+            && parent.get_landing_term().is_none()
+            && (self.extensions.get(CONTINUES_EXTENSION))
+                .map_or(self.author == parent.author, |value| *value != [0])
+    }
+
+    /// Records the result of [`Self::is_continuation_of`] for `parent`, unless that is the default or cannot differ.
+    pub fn set_continuation(&mut self, parent: &Self, is_continuation: bool) {
+        let default = self.is_continuation_of(parent);
+        let value = vec![u8::from(is_continuation)];
+        self.extensions
+            .insert(CONTINUES_EXTENSION.to_owned(), value);
+        if self.is_continuation_of(parent) == default {
+            self.extensions.remove(CONTINUES_EXTENSION);
+        }
     }
 
     /// Marks a closing manifest as that of a landed source.

@@ -10,6 +10,7 @@ fn is_continuation_refused(branch: &str, versions: &[&str]) -> bool {
     let root_files = [("base", "base"), ("file", versions[0])];
     let (mut fixture, root) =
         Fixture::with_root(&root_files[..1 + usize::from(!versions[0].is_empty())]);
+    fixture.host.is_finalized = true;
     let task = fixture.commit(branch, &[root], &[("file", versions[1])]);
     let mut tip = fixture.land_cleanly(task);
     for (index, version) in versions[2..].iter().enumerate() {
@@ -96,17 +97,43 @@ fn task_that_was_restored_with_an_edit_continues_after_a_later_edit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a child of a reverted fast-forward lands")]
 fn child_of_a_reverted_fast_forward_is_refused() {
-    assert!(
-        is_continuation_refused("main", &["old", "new", "old"]),
-        "known issue: a child of a reverted fast-forward lands"
-    );
+    assert!(is_continuation_refused("main", &["old", "new", "old"]));
+    assert!(!is_continuation_refused("main", &["old", "new", "edit"]));
+}
+
+#[test]
+fn later_descendant_of_a_reverted_fast_forward_is_refused_once_finalized() {
+    for (is_finalized, has_merged_landing) in [(false, false), (true, false), (true, true)] {
+        let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+        fixture.host.is_finalized = is_finalized;
+        let first = fixture.commit("main", &[root], &[("first", "first")]);
+        let mut tip = fixture.land_cleanly(first);
+        if has_merged_landing {
+            let other = fixture.commit("other", &[tip], &[("other", "other")]);
+            fixture.land_cleanly(other);
+        }
+        let second = fixture.commit("main", &[first], &[("second", "second")]);
+        tip = fixture.land_cleanly(second);
+        assert_eq!(tip != second, has_merged_landing);
+        let revert = fixture.commit("revert", &[tip], &[("first", "")]);
+        fixture.land_cleanly(revert);
+        let third = fixture.commit("main", &[second], &[("third", "third")]);
+        let ticket = fixture.land(third, "main");
+        match fixture.get_outcome(ticket) {
+            LandingOutcome::Refused { reason, .. } if is_finalized => {
+                assert_eq!(reason, RefusalReason::RevertedWork);
+            }
+            LandingOutcome::Landed { .. } if !is_finalized => {}
+            outcome => panic!("is_finalized={is_finalized}: {outcome:?}"),
+        }
+    }
 }
 
 #[test]
 fn commit_on_main_lands_although_a_recent_file_of_its_author_was_deleted() {
     let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    fixture.host.is_finalized = true;
     let first = fixture.commit("main", &[root], &[("old", "old")]);
     let second = fixture.commit("main", &[first], &[("second", "second")]);
     let replacement = fixture.commit("main", &[second], &[("new", "new"), ("old", "")]);

@@ -17,6 +17,9 @@ use crate::{ApiResult, PathContext};
 
 /// The symlink, in a tree's `.weir`, to `ID:PROCESS_KEY`.
 const MARKER_FILE: &str = "running-commit";
+/// The symlink, in a tree's `.weir`, to the id of its latest commit on a protected branch. If the tree also made that
+/// commit's parent, `:ID` follows, so that a retry builds the same manifest.
+const OWN_COMMITS_FILE: &str = "own-commits";
 /// Identifies this process. A restarted container repeats process ids.
 static PROCESS_KEY: LazyLock<String> = LazyLock::new(|| {
     let time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -44,14 +47,37 @@ impl CommitMarker<'_> {
         (!is_own).then_some(id)
     }
 
+    /// Returns whether `id` is the tree's latest commit on a protected branch, or an own parent of it.
+    pub(crate) fn is_own_commit(&self, id: Id) -> bool {
+        fs::read_link(self.get_path().with_file_name(OWN_COMMITS_FILE))
+            .is_ok_and(|target| target.to_string_lossy().contains(&id.to_string()))
+    }
+
+    fn record_own_commit(&self, manifest: &Manifest) -> ApiResult<()> {
+        let target = match manifest.header().parents[..] {
+            [parent] if self.is_own_commit(parent) => format!("{}:{parent}", manifest.id()),
+            _ => manifest.id().to_string(),
+        };
+        let path = self.get_path().with_file_name(OWN_COMMITS_FILE);
+        let new_path = path.with_extension("new");
+        allow_absence(fs::remove_file(&new_path))
+            .and_then(|_| symlink(target, &new_path))
+            .and_then(|()| fs::rename(&new_path, &path))
+            .with_path(&path)
+    }
+
     fn write_marker(&self, manifest: &Manifest) -> ApiResult<()> {
         let path = self.get_path();
         allow_absence(fs::remove_file(&path))
             .and_then(|_| symlink(format!("{}:{}", manifest.id(), *PROCESS_KEY), &path))
             .with_path(&path)?;
-        // Only these commits can await a landing: a merge may resolve the conflicts of a `land`.
         let header = manifest.header();
-        if header.parents.len() > 1 || self.0.leaf.queries.is_protected(&header.branch)? {
+        let is_protected = self.0.leaf.queries.is_protected(&header.branch)?;
+        if is_protected {
+            self.record_own_commit(manifest)?;
+        }
+        // Only these commits can await a landing: a merge may resolve the conflicts of a `land`.
+        if header.parents.len() > 1 || is_protected {
             let directory = self.0.tree_root.join(LEAF_DIRECTORY);
             sync_directory(&directory).with_path(&directory)?;
         }

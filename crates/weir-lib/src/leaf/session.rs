@@ -123,8 +123,10 @@ impl<'a> Session<'a> {
         };
         let sink = CommitMarker(self);
         let is_protected = |branch: &str| self.leaf.queries.is_protected(branch).unwrap_or(false);
+        let is_own_commit = |id| sink.is_own_commit(id);
         let tree_context = weir_worktree::TreeContext {
             is_protected: &is_protected,
+            is_own_commit: &is_own_commit,
             caller: Some(&context.environment.tree_caller),
             warnings: Some(&record_warning),
             progress: Some(&update_progress),

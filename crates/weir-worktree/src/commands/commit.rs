@@ -130,6 +130,7 @@ pub(crate) fn commit(
         let history = context.history;
         history.assign_mainline(&mut header, tree.state().id, is_protected)?;
     }
+    context.mark_continuation(&mut header)?;
     let manifest = context.measure("manifest", || {
         context
             .history

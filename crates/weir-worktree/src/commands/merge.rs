@@ -159,6 +159,7 @@ pub(crate) fn pick_changes(
         Some(description) if result.conflicts.is_empty() => {
             let mut header = description.to_header(vec![ours], &state.branch)?;
             header.extensions.append(&mut result.extensions);
+            context.mark_continuation(&mut header)?;
             let entries = result.changes.iter().map(Change::to_entry);
             let manifest = context
                 .history

@@ -20,6 +20,38 @@ fn revert_of_a_landing_id_undoes_every_commit_of_the_push() {
 }
 
 #[test]
+fn reverted_fast_forward_refuses_only_the_tree_that_made_it() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    commit_file(&agent, "first");
+    let first_id = get_string(&agent.run_json(&["push"]), "landing_id");
+    let second_id = commit_file(&agent, "second");
+    assert_eq!(agent.run_json(&["push"])["landing_id"], second_id);
+    let reverter = cluster.clone_agent("reverter", &[]);
+    let clone = cluster.clone_agent("bystander", &[]);
+    let bystander = Agent::new(clone.directory.clone(), "founder");
+    reverter.run_json(&["revert", &first_id, "--land"]);
+
+    // These two trees have the same author, token and parent.
+    commit_file(&bystander, "unrelated");
+    bystander.run_json(&["land"]);
+    commit_file(&agent, "third");
+    let outcome = agent.try_json(&["land"]);
+    outcome.expect_error(1, "invalid_state");
+    assert!(outcome.get_text().contains("was reverted in first"));
+    assert_eq!(
+        list_main_files(&bystander),
+        ["config", "second", "unrelated"]
+    );
+
+    agent.run_json(&["merge", "main", "--land"]);
+    assert_eq!(
+        list_main_files(&agent),
+        ["config", "second", "third", "unrelated"]
+    );
+}
+
+#[test]
 fn push_lands_the_resolution_of_a_conflict_with_an_unprotected_branch() {
     let cluster = Cluster::start(2);
     let agent = start_repository(&cluster);
