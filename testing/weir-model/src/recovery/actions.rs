@@ -1,6 +1,7 @@
 //! The actions that each state allows.
 
 use super::RecoveryModel;
+use super::bound::can_end_round;
 use super::goals::get_committed_log;
 use super::log::{NodeSet, contains_node, has_majority};
 use super::rule::ReportQuorum;
@@ -69,6 +70,9 @@ pub(crate) enum Action {
         node: usize,
     },
     WaiveReport {
+        node: usize,
+    },
+    EndRound {
         node: usize,
     },
     LoseDisk {
@@ -194,6 +198,9 @@ pub(super) fn add_recovery_actions(
     if model.rule.report_quorum == ReportQuorum::Disabled || wait.second_round_term > model.max_term
     {
         return;
+    }
+    if can_end_round(model, &wait, id) {
+        actions.push(Action::EndRound { node: id });
     }
     let reachable = model.select_nodes(state, |other| other.role != Role::Destroyed);
     let awaited = if model.rule.waiver_needs_all_members {

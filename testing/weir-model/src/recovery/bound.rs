@@ -25,6 +25,7 @@ pub(super) fn start_node(model: &RecoveryModel, state: &mut State, id: usize) {
         && (model.rule.applies_to_learners || contains_node(voters, id));
     node.wait = must_wait.then_some(Wait {
         voters,
+        has_small_configuration: model.has_small_configuration(node),
         ..Wait::default()
     });
     check_report_quorum(model, node, id);
@@ -40,6 +41,7 @@ pub(super) fn receive_report(
     let Some(wait) = &mut node.wait else { return };
     let last = reporter.log.get_last_position();
     wait.reporters |= 1 << reporter_id;
+    wait.has_small_configuration |= model.has_small_configuration(reporter);
     if model.configurations.len() > 1 {
         wait.reports[reporter_id] = (reporter.term, last);
     }
@@ -99,6 +101,37 @@ fn check_report_quorum(model: &RecoveryModel, node: &mut Node, id: usize) {
     if is_complete {
         finish_with_reports(model, node, id);
     }
+}
+
+/// Whether the node `id` lacks the report of exactly one voter, and may go on without it.
+pub(super) fn can_end_round(model: &RecoveryModel, wait: &Wait, id: usize) -> bool {
+    model.rule.min_voters_for_two_rounds.is_some()
+        && !wait.has_small_configuration
+        && (wait.voters & !(wait.reporters | 1 << id)).count_ones() == 1
+}
+
+/// Ends the first round, of which only the highest term is kept, or ends the second and the wait.
+pub(super) fn end_round(model: &RecoveryModel, node: &mut Node, id: usize) {
+    let Some(wait) = node.wait else { return };
+    if wait.second_round_term > 0 || !model.rule.needs_second_round {
+        return finish_with_reports(model, node, id);
+    }
+    let terms = wait.reports.iter().enumerate();
+    let term = if model.configurations.len() > 1 {
+        terms
+            .filter(|(reporter_id, _)| contains_node(wait.voters, *reporter_id))
+            .fold(0, |highest, (_, (term, _))| highest.max(*term))
+    } else {
+        node.bound_term
+    };
+    node.wait = Some(Wait {
+        voters: model.get_required_reporters(node),
+        second_round_term: term.max(node.term) + 1,
+        barrier: wait.barrier,
+        ..Wait::default()
+    });
+    node.bound_term = 0;
+    node.bound = (0, 0);
 }
 
 /// Ends the wait. The reports of hubs that turned out not to be voters do not count.

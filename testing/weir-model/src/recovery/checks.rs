@@ -5,6 +5,7 @@ use stateright::{Checker, Model};
 use super::RecoveryModel;
 use super::goals::Goal;
 use super::rule::{ReportQuorum, Rule, SoloRule};
+use super::silent_voter_checks::check_silent_voter;
 use super::symmetry::SymmetricModel;
 use crate::runner::Outcome::{Fails, Holds};
 use crate::runner::Runner;
@@ -21,6 +22,7 @@ pub(crate) fn run_checks(runner: &mut Runner) {
     check_mutants(runner);
     check_production_rule(runner);
     check_two_rounds(runner);
+    check_silent_voter(runner);
     check_two_voters(runner);
     sample_large_models(runner);
     print_availability(runner);
@@ -454,6 +456,7 @@ fn print_availability(runner: &mut Runner) {
         ("plain", Rule::PLAIN),
         ("votes-only", Rule::VOTES_ONLY),
         ("production", Rule::PRODUCTION),
+        ("finalized", Rule::FINALIZED),
         ("two-rounds", Rule::TWO_ROUNDS),
         ("barrier-only", Rule::BARRIER_ONLY),
     ] {

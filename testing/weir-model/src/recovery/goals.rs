@@ -1,7 +1,7 @@
 //! The safety and progress properties.
 
 use super::RecoveryModel;
-use super::bound::{receive_reports, start_node};
+use super::bound::{can_end_round, end_round, receive_reports, start_node};
 use super::log::{Log, NodeSet, contains_node, has_majority};
 use super::state::{Node, Role, State};
 
@@ -58,6 +58,10 @@ fn can_commit(model: &RecoveryModel, state: &State, live: NodeSet) -> bool {
         }
         for _round in 0..3 {
             receive_reports(model, &mut state, id, live);
+            let node = &mut state.nodes[id];
+            if node.wait.is_some_and(|wait| can_end_round(model, &wait, id)) {
+                end_round(model, node, id);
+            }
         }
     }
     live_ids.any(|id| {

@@ -11,6 +11,7 @@ mod checks;
 mod goals;
 mod log;
 mod rule;
+mod silent_voter_checks;
 mod state;
 mod symmetry;
 mod transitions;
@@ -144,14 +145,22 @@ impl RecoveryModel {
             })
     }
 
-    fn get_required_reporters(&self, node: &Node) -> NodeSet {
-        let earlier_node = Node {
-            applied_index: node
-                .log
-                .get_prefix(node.applied_index)
-                .get_implied_applied_index(),
-            ..*node
+    /// Whether the applied configuration, the one before it or a later one has too few voters for two rounds.
+    fn has_small_configuration(&self, node: &Node) -> bool {
+        let Some(min_voter_count) = self.rule.min_voters_for_two_rounds else {
+            return false;
         };
+        let earlier_node = undo_last_configuration(node);
+        let later_indexes = node.log.list_membership_indexes();
+        later_indexes
+            .filter(|index| *index > earlier_node.applied_index)
+            .map(|index| node.log.get_voters(index))
+            .chain([self.get_applied_voters(&earlier_node)])
+            .any(|voters| voters.count_ones() < min_voter_count)
+    }
+
+    fn get_required_reporters(&self, node: &Node) -> NodeSet {
+        let earlier_node = undo_last_configuration(node);
         // Only `ReconfigureAlone` changes two voters at once, and nobody waits for the one that it replaces.
         let changed_voters = self.get_applied_voters(&earlier_node) ^ self.get_applied_voters(node);
         if self.rule.counts_removed_voters && changed_voters.count_ones() <= 1 {
@@ -178,6 +187,15 @@ impl RecoveryModel {
             && last >= node.log.get_last_position()
             && (!self.rule.checks_vote_term || term > node.bound_term)
             && (!checks_log || last >= node.bound)
+    }
+}
+
+/// Returns `node` as it was before it applied its configuration.
+fn undo_last_configuration(node: &Node) -> Node {
+    let applied_log = node.log.get_prefix(node.applied_index);
+    Node {
+        applied_index: applied_log.get_implied_applied_index(),
+        ..*node
     }
 }
 

@@ -48,6 +48,11 @@ pub(crate) struct Rule {
     pub(crate) uses_reported_voters: bool,
     /// A removed voter must still report until a later membership entry has been applied.
     pub(crate) counts_removed_voters: bool,
+    /// One voter's report is waived after two rounds of the others' reports. In the second they first adopt a term
+    /// above those of the first. Every configuration in their logs must have at least this many voters.
+    pub(crate) min_voters_for_two_rounds: Option<u32>,
+    /// The waiver of `min_voters_for_two_rounds` takes its second round.
+    pub(crate) needs_second_round: bool,
     /// A candidate enters term t + 1 only once a majority has stored a term of at least t.
     pub(crate) limits_term_lead: bool,
     /// A hub also waits if its own log lists it as a learner.
@@ -74,6 +79,8 @@ impl Rule {
         repeats_request: false,
         uses_reported_voters: false,
         counts_removed_voters: false,
+        min_voters_for_two_rounds: None,
+        needs_second_round: true,
         limits_term_lead: false,
         applies_to_learners: true,
         waiver_needs_all_members: true,
@@ -104,6 +111,12 @@ impl Rule {
         uses_reported_voters: true,
         counts_removed_voters: true,
         ..Rule::HALF_REPORTS
+    };
+    /// I12 in a finalized cluster, where one silent voter of four or five is not awaited.
+    pub(crate) const FINALIZED: Rule = Rule {
+        min_voters_for_two_rounds: Some(4),
+        limits_term_lead: true,
+        ..Rule::PRODUCTION
     };
     /// An alternative to `PRODUCTION` that needs only ceil(n/2) other voters when there is no leader.
     pub(crate) const TWO_ROUNDS: Rule = Rule {

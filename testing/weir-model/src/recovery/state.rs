@@ -19,6 +19,8 @@ pub(super) struct Wait {
     pub(super) voters: NodeSet,
     pub(super) reported_leader_term: u8,
     pub(super) second_round_term: u8,
+    /// Whether the node's log, or one that was reported in this round, has too few voters for two rounds.
+    pub(super) has_small_configuration: bool,
     pub(super) barrier: Position,
     /// The term and last position of each reporter. They are kept only if the voters can change.
     pub(super) reports: [(u8, Position); MAX_NODES],

@@ -2,7 +2,7 @@
 
 use super::RecoveryModel;
 use super::actions::Action;
-use super::bound::{finish_wait, finish_with_reports, receive_report, receive_reports, start_node};
+use super::bound::{end_round, finish_wait, finish_with_reports, receive_report, receive_reports, start_node};
 use super::log::{NodeSet, Position, contains_node, has_majority};
 use super::state::{Node, Role, State};
 
@@ -118,6 +118,7 @@ pub(super) fn apply_action(
             finish_wait(model, node, id);
         }
         Action::WaiveReport { node } => finish_with_reports(model, &mut state.nodes[node], node),
+        Action::EndRound { node } => end_round(model, &mut state.nodes[node], node),
         Action::LoseDisk { node } => state.nodes[node].role = Role::Destroyed,
         Action::ReconfigureAlone { node: id, term } => {
             let node = &mut state.nodes[id];
