@@ -29,24 +29,20 @@ pub(crate) enum Blocker {
 ///
 /// A voter that was revoked or has lost its log can never report. It may have been the only link from an old
 /// configuration to the current one, so all members must report in its place. `has_recovered` says that the hub has
-/// caught up under I9, and so knows the current members.
+/// caught up under I9, and so knows the current members. Only the reports of [`crate::rounds`] allow a `waived_voter`.
 pub(crate) fn compute_bound(
     name: &str,
     own_report: &Report,
     reports: &Reports,
     membership: &Membership,
     has_recovered: bool,
+    waived_voter: Option<&String>,
 ) -> Result<LowerBound, Blocker> {
     let own_log = own_report
         .log
         .as_ref()
         .expect("only a hub with a log needs a bound");
-    let mut newest_log = own_log;
-    for log in reports.list_logs().filter(|log| log.epoch == own_log.epoch) {
-        if log.last_position > newest_log.last_position {
-            newest_log = log;
-        }
-    }
+    let newest_log = reports.find_newest_log(own_log);
     let get_report = |hub: &str| {
         if hub == name {
             Some(own_report)
@@ -78,6 +74,7 @@ pub(crate) fn compute_bound(
                 lost_count += 1;
                 needs_all_members = true;
             }
+            None if Some(voter) == waived_voter => {}
             None => {
                 awaited_hubs.insert(voter.clone());
             }
@@ -86,6 +83,7 @@ pub(crate) fn compute_bound(
     if needs_all_members {
         let peers = membership.list_peers();
         awaited_hubs.extend(peers.filter(|peer| get_report(peer).is_none()).cloned());
+        awaited_hubs.extend(waived_voter.cloned());
         if !has_recovered {
             awaited_hubs.insert(name.to_owned());
         }

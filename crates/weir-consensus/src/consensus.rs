@@ -14,9 +14,10 @@ use crate::flush_timer::FlushTimer;
 use crate::formation::{find_abandonment_reason, find_blocker, plan_group};
 use crate::joiner::{Joiner, NO_EPOCH};
 use crate::log::{LOG_FILE_NAME, LoadedLog, Log, LogWriter, load_log};
-use crate::message::{Message, Probe, ProbePurpose, RaftEnvelope, Report};
+use crate::message::{Message, Probe, ProbePurpose, RaftEnvelope, Report, RoundProbe};
 use crate::replica::{BoundState, Environment, Replica, replace_other_voter};
 use crate::reports::Reports;
+use crate::rounds::{Rounds, can_take_part};
 use crate::state::{ReplicatedState, list_names};
 use crate::{
     BranchChange, ConsensusStatus, FlushResult, Host, Leadership, Membership, NotLeader, Options,
@@ -40,6 +41,9 @@ pub struct Consensus {
     reports: Reports,
     has_new_reports: bool,
     unanswered_probes: Vec<(String, Probe)>,
+    /// `None` until the hub follows a group.
+    rounds: Option<Rounds>,
+    unanswered_round_probes: Vec<(String, RoundProbe)>,
     blocker: Option<Blocker>,
     /// The last time at which the reports gave no sign of a lost majority.
     intact_time: Time,
@@ -74,6 +78,8 @@ impl Consensus {
             joiner,
             has_new_reports: false,
             unanswered_probes: Vec::new(),
+            rounds: None,
+            unanswered_round_probes: Vec::new(),
             blocker: None,
             intact_time: now,
             tick_time: now,
@@ -143,6 +149,15 @@ impl Consensus {
                 }
             }
             Message::Raft(envelope) => self.handle_envelope(from, *envelope),
+            Message::RoundProbe(probe) => {
+                self.unanswered_round_probes.push((from.to_owned(), probe));
+            }
+            Message::RoundReport { term, report } => {
+                if let Some(rounds) = &mut self.rounds {
+                    rounds.insert_report(from, term, *report);
+                    self.has_new_reports = true;
+                }
+            }
         }
         Ok(())
     }
@@ -204,6 +219,7 @@ impl Consensus {
 
         let mut result = Ok(());
         self.answer_probes(host);
+        self.answer_round_probes(host);
         if std::mem::take(&mut self.has_new_reports) || is_tick {
             result = self.evaluate_reports(host);
             if !self.suspects_loss() {
@@ -388,6 +404,7 @@ impl Consensus {
 
     fn start_follower(&mut self, log: Log) {
         let bound = self.joiner.get_initial_bound();
+        self.rounds = Some(Rounds::new(self.environment.now, self.reports.get_nonce()));
         self.replica = Some(Replica::new(
             &self.environment,
             log,
@@ -487,6 +504,28 @@ impl Consensus {
         }
     }
 
+    /// A probe whose term is not yet durable gets no answer. Its sender repeats it.
+    fn answer_round_probes(&mut self, host: &dyn Host) {
+        for (sender, probe) in std::mem::take(&mut self.unanswered_round_probes) {
+            let Some(replica) = self.replica.as_mut().filter(|replica| {
+                replica.node.get_epoch() == probe.epoch && can_take_part(&self.environment, replica)
+            }) else {
+                continue;
+            };
+            replica.node.raise_term(probe.term);
+            if replica.durable_term >= Some(probe.term) {
+                let report = Box::new(Report {
+                    probe_nonce: probe.nonce,
+                    probe_time: probe.time,
+                    ..self.make_report(host, false)
+                });
+                let term = probe.term;
+                self.outputs
+                    .push(Message::RoundReport { term, report }.into_output(&sender));
+            }
+        }
+    }
+
     fn send_probes(&mut self) {
         let environment = &self.environment;
         let name = &environment.options.name;
@@ -517,6 +556,9 @@ impl Consensus {
         };
         for target in targets.difference(&environment.membership.revoked) {
             self.outputs.push(Message::Probe(probe).into_output(target));
+        }
+        if let (Some(rounds), Some(replica)) = (&self.rounds, &self.replica) {
+            rounds.send_probes(environment, replica, &self.reports, &mut self.outputs);
         }
     }
 
@@ -557,12 +599,19 @@ impl Consensus {
 
     fn obtain_bound(&mut self, host: &dyn Host) {
         let own_report = self.make_report(host, false);
+        if let (Some(rounds), Some(replica)) = (&mut self.rounds, &mut self.replica)
+            && can_take_part(&self.environment, replica)
+            && let Some(bound) = rounds.find_bound(&self.environment, &own_report)
+        {
+            replica.node.adopt_bound(bound);
+        }
         let result = compute_bound(
             &self.environment.options.name,
             &own_report,
             &self.reports,
             &self.environment.membership,
             self.environment.has_recovered,
+            None,
         );
         self.blocker = Some(match result {
             Ok(bound) => {

@@ -43,6 +43,8 @@ pub struct Membership {
     pub revoked: BTreeSet<String>,
     /// Hubs abandon a group with a lower epoch. An operator raises it to start a group; at 0 none forms.
     pub min_epoch: u64,
+    /// Whether every hub runs this release, and so decodes its messages and follows its rules (I18).
+    pub is_finalized: bool,
 }
 
 impl Membership {

@@ -19,6 +19,7 @@ mod options;
 mod pins;
 mod replica;
 mod reports;
+mod rounds;
 mod sites;
 mod state;
 mod status;

@@ -49,6 +49,10 @@ pub enum MessageKind {
     Report,
     /// Says that a barrier has committed.
     Barrier,
+    /// Asks a hub without a leader to store a term, and then to report.
+    RoundProbe,
+    /// Describes the sender's log, once it has stored that term.
+    RoundReport,
     /// Carries entries or a commit index.
     Append,
     /// Acknowledges or rejects an append or a snapshot.
@@ -77,6 +81,8 @@ pub fn get_message_kind(payload: &[u8]) -> Result<MessageKind, FormatError> {
         Message::Probe(_) => MessageKind::Probe,
         Message::Report(_) => MessageKind::Report,
         Message::Barrier { .. } => MessageKind::Barrier,
+        Message::RoundProbe(_) => MessageKind::RoundProbe,
+        Message::RoundReport { .. } => MessageKind::RoundReport,
         Message::Raft(envelope) => RAFT_TYPES[get_raft_tag(&envelope.message)].1,
     })
 }
@@ -91,6 +97,23 @@ pub(crate) enum Message {
         position: LogPosition,
     },
     Raft(Box<RaftEnvelope>),
+    RoundProbe(RoundProbe),
+    /// Answers a [`RoundProbe`] with `term`.
+    RoundReport {
+        term: u64,
+        report: Box<Report>,
+    },
+}
+
+/// Asks a hub of `epoch` to store a term of at least `term`, and then to report. It needs a finalized cluster.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct RoundProbe {
+    pub(crate) nonce: u64,
+    /// The sender's clock.
+    pub(crate) time: Time,
+    pub(crate) epoch: u64,
+    /// 0 in the first round.
+    pub(crate) term: u64,
 }
 
 /// Asks for a [`Report`].
@@ -200,6 +223,18 @@ impl Message {
                 output.push(3);
                 envelope.write_to(&mut output);
             }
+            Self::RoundProbe(probe) => {
+                output.push(4);
+                let time = probe.time.as_nanos() as u64;
+                for field in [probe.nonce, time, probe.epoch, probe.term] {
+                    write_varint(&mut output, field);
+                }
+            }
+            Self::RoundReport { term, report } => {
+                output.push(5);
+                write_varint(&mut output, *term);
+                report.write_to(&mut output);
+            }
         }
         output
     }
@@ -214,6 +249,16 @@ impl Message {
                 position: LogPosition::read_from(reader)?,
             },
             3 => Self::Raft(Box::new(RaftEnvelope::read_from(reader)?)),
+            4 => Self::RoundProbe(RoundProbe {
+                nonce: reader.read_varint("nonce")?,
+                time: Time::from_nanos(reader.read_varint("probe time")?),
+                epoch: read_counter(reader, "epoch")?,
+                term: read_counter(reader, "term")?,
+            }),
+            5 => Self::RoundReport {
+                term: read_counter(reader, "term")?,
+                report: Box::new(Report::read_from(reader)?),
+            },
             tag => return Err(make_tag_error("consensus message", tag)),
         };
         reader.finish("consensus message")?;

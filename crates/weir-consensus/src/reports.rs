@@ -63,6 +63,17 @@ impl Reports {
             .filter_map(|report| report.log.as_ref())
     }
 
+    /// Returns the newest of `own_log` and the reported logs of its epoch.
+    pub(crate) fn find_newest_log<'a>(&'a self, own_log: &'a LogSummary) -> &'a LogSummary {
+        let mut newest_log = own_log;
+        for log in self.list_logs().filter(|log| log.epoch == own_log.epoch) {
+            if log.last_position > newest_log.last_position {
+                newest_log = log;
+            }
+        }
+        newest_log
+    }
+
     /// Whether every reported log that reaches `position` still lists all of `voters`.
     pub(crate) fn are_voters_current(&self, voters: &Nodes, position: LogPosition) -> bool {
         let mut logs = self.list_logs().filter(|log| log.last_position >= position);

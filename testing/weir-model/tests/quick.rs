@@ -35,6 +35,11 @@ fn test_simpler_rules_fail_with_a_rollback() {
 }
 
 #[test]
+fn test_two_rounds_waive_a_silent_voter_and_need_each_clause() {
+    assert_expected_outcomes(&["silent-voter"], 6);
+}
+
+#[test]
 fn test_one_of_two_voters_needs_each_condition_to_continue_alone() {
     assert_expected_outcomes(&["two-voters"], 4);
 }

@@ -19,9 +19,18 @@ fn everything_that_0_5_0_encodes_keeps_its_bytes() {
 }
 
 #[test]
+fn everything_that_0_6_0_adds_keeps_its_bytes() {
+    MESSAGES.assert_pinned(
+        &samples::list_messages_of_0_6_0(),
+        include_str!("0.6.0.txt"),
+    );
+}
+
+#[test]
 fn every_tag_has_a_pin() {
     let mut tags = Tags::default();
     MESSAGES.collect_tags(&samples::list_messages(), &mut tags);
+    MESSAGES.collect_tags(&samples::list_messages_of_0_6_0(), &mut tags);
     tags.assert_pinned_in(&[
         "consensus message",
         "probe purpose",

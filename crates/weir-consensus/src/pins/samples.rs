@@ -1,4 +1,4 @@
-//! A sample of each message and command that 0.5.0 has.
+//! A sample of each message and command, by the release that introduced it.
 
 use std::time::Duration;
 
@@ -7,7 +7,8 @@ use weir_format::Id;
 use weir_protocol::{BranchRecord, BranchState, Policy, TipPosition};
 
 use crate::message::{
-    Consent, LogSummary, Message, Probe, ProbePurpose, RaftEnvelope, Report, make_snapshot,
+    Consent, LogSummary, Message, Probe, ProbePurpose, RaftEnvelope, Report, RoundProbe,
+    make_snapshot,
 };
 use crate::state::{Command, Configuration, LogPosition, Nodes, ReplicatedState};
 
@@ -160,4 +161,22 @@ pub(super) fn list_messages() -> Vec<Message> {
     ];
     messages.extend(commands.iter().map(create_append));
     messages
+}
+
+pub(super) fn list_messages_of_0_6_0() -> Vec<Message> {
+    vec![
+        Message::RoundProbe(RoundProbe {
+            nonce: 5,
+            time: Duration::from_nanos(6),
+            epoch: 1_800_000_000,
+            term: 9,
+        }),
+        Message::RoundReport {
+            term: 9,
+            report: Box::new(Report {
+                raft_id: 2,
+                ..Report::default()
+            }),
+        },
+    ]
 }

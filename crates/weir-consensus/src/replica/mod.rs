@@ -118,6 +118,10 @@ pub(crate) struct Replica {
     pub(crate) configuration_time: Time,
     flush_time: Time,
     flushed_commit_index: u64,
+    /// The term in the running or last flush.
+    flushed_term: u64,
+    /// The term in the last flush that succeeded.
+    pub(crate) durable_term: Option<u64>,
     learner_heartbeat_time: Time,
 }
 
@@ -135,6 +139,8 @@ impl Replica {
             configuration_time: now,
             flush_time: now,
             flushed_commit_index: 0,
+            flushed_term: 0,
+            durable_term: None,
             learner_heartbeat_time: now,
         }
     }
@@ -530,6 +536,7 @@ impl Replica {
         if let Some(change) = self.flushes.start_flush() {
             self.flush_time = now;
             self.flushed_commit_index = log.hard_state.commit;
+            self.flushed_term = log.hard_state.term;
             outputs.push(Output::Flush(writer.start_flush(
                 now,
                 &environment.options,
@@ -546,6 +553,7 @@ impl Replica {
         outputs: &mut Vec<Output>,
     ) {
         if let Some(batch) = self.flushes.finish_flush(is_durable) {
+            self.durable_term = Some(self.flushed_term);
             self.release_batch(environment, batch, outputs);
         }
     }

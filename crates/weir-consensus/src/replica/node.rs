@@ -155,6 +155,25 @@ impl Node {
         summary
     }
 
+    /// Returns the fewest voters of the applied configuration, of the one before it and of any after it.
+    pub(crate) fn get_min_voter_count(&self) -> usize {
+        let state = self.get_state();
+        let pending_configurations = self.list_pending_configurations();
+        let later_counts = pending_configurations.iter().map(|next| next.voters.len());
+        // A group's first configuration has none before it.
+        let previous_count = Some(state.previous_voters.len()).filter(|&count| count > 0);
+        later_counts
+            .chain(previous_count)
+            .fold(state.configuration.voters.len(), usize::min)
+    }
+
+    /// Enters `term` as a follower, unless the node has reached it.
+    pub(crate) fn raise_term(&mut self, term: u64) {
+        if term > self.raw.raft.term {
+            self.raw.raft.become_follower(term, INVALID_ID);
+        }
+    }
+
     pub(super) fn is_voter(&self) -> bool {
         self.raw.raft.promotable()
     }
@@ -169,10 +188,8 @@ impl Node {
     pub(crate) fn adopt_bound(&mut self, bound: LowerBound) {
         match self.bound {
             BoundState::Unknown => {
+                self.raise_term(bound.term);
                 let raft = &mut self.raw.raft;
-                if bound.term > raft.term {
-                    raft.become_follower(bound.term, INVALID_ID);
-                }
                 // The node may have voted in this term before a rollback, so it must not vote in it again.
                 if bound.term == raft.term && raft.vote == INVALID_ID {
                     raft.vote = raft.id;
@@ -204,6 +221,12 @@ impl Node {
                     index: message.index,
                 };
                 !matches!(self.bound, BoundState::Below(position) if last_position < position)
+            }
+            // The library would count a pre-vote for the node's present term towards the next one.
+            MessageType::MsgRequestPreVoteResponse
+                if !message.reject && message.term != self.raw.raft.term + 1 =>
+            {
+                false
             }
             MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse => {
                 *message.context == self.nonce.to_le_bytes()
@@ -253,11 +276,17 @@ impl Node {
             Ok(()) | Err(raft::Error::StepPeerNotFound) => {}
             Err(error) => unreachable!("only proposals and local messages fail: {error}"),
         }
+        let mut candidate_term = 0;
         for response in &mut self.raw.raft.msgs[queued_count..] {
+            if response.msg_type == MessageType::MsgRequestPreVoteResponse && !response.reject {
+                candidate_term = response.term - 1;
+            }
             if is_vote_response(response) {
                 response.context = sender_nonce.to_le_bytes().to_vec().into();
             }
         }
+        // The pre-vote waits for this term's flush. So no candidate gets two terms ahead of what a majority has stored.
+        self.raise_term(candidate_term);
         self.update_bound();
     }
 

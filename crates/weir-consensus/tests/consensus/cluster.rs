@@ -40,7 +40,11 @@ impl Packet {
     pub fn is_about_bounds(&self) -> bool {
         matches!(
             self.kind,
-            MessageKind::Probe | MessageKind::Report | MessageKind::Barrier
+            MessageKind::Probe
+                | MessageKind::Report
+                | MessageKind::Barrier
+                | MessageKind::RoundProbe
+                | MessageKind::RoundReport
         )
     }
 }
@@ -137,6 +141,7 @@ impl Cluster {
         };
         cluster.membership.members = names.chars().map(String::from).collect();
         cluster.membership.min_epoch = FIRST_MIN_EPOCH;
+        cluster.membership.is_finalized = true;
         for name in names.chars() {
             cluster.wipe_hub(name);
         }

@@ -8,3 +8,4 @@ mod log_file;
 mod membership;
 mod random;
 mod rollbacks;
+mod silent_voters;

@@ -14,6 +14,8 @@ use crate::cluster::{Cluster, DiskImage, TICK};
 const STEP_COUNT: usize = 6000;
 /// The schedules from this seed on also have exits.
 const FIRST_EXIT_SEED: u64 = 1_000_000;
+/// The schedules from this seed on have at least four hubs, of which several restart while one is silent.
+const FIRST_SILENCE_SEED: u64 = 2_000_000;
 
 struct Schedule {
     cluster: Cluster,
@@ -27,11 +29,18 @@ struct Schedule {
     unused_names: Vec<char>,
     /// Whether a hub that is cut off, and restarted, is reported to have exited.
     reports_exits: bool,
+    restarts_beside_silent_hub: bool,
 }
 
 impl Schedule {
     fn new(seed: u64) -> Self {
-        let (names, unused_names) = "bcdefgahij".split_at(2 + seed as usize % 5);
+        let restarts_beside_silent_hub = seed >= FIRST_SILENCE_SEED;
+        let hub_count = if restarts_beside_silent_hub {
+            4 + seed % 3
+        } else {
+            2 + seed % 5
+        };
+        let (names, unused_names) = "bcdefgahij".split_at(hub_count as usize);
         Self {
             cluster: Cluster::start_hubs(names, seed),
             sides: 0,
@@ -39,7 +48,8 @@ impl Schedule {
             damaged_hub: None,
             changes_nodes: seed % 2 == 1,
             unused_names: unused_names.chars().collect(),
-            reports_exits: seed >= FIRST_EXIT_SEED,
+            reports_exits: seed >= FIRST_EXIT_SEED && !restarts_beside_silent_hub,
+            restarts_beside_silent_hub,
         }
     }
 
@@ -61,6 +71,7 @@ impl Schedule {
                 let tick_count = cluster.random.random_range(35..70);
                 cluster.run_ticks(&others, tick_count);
             }
+            4..8 if self.restarts_beside_silent_hub => self.restart_beside(name),
             4..8 => self.sides ^= 1 << name as u32,
             8..20 => self.sides = 0,
             20..30 if self.changes_nodes || !cluster.commits.is_empty() => self.copy_disk(name),
@@ -89,6 +100,24 @@ impl Schedule {
             500..700 => cluster.finish_flush(name),
             _ => self.deliver_packet(),
         }
+    }
+
+    /// Cuts `silent_hub` off, restarts some others, rolls one back, and runs them until about the end of their rounds.
+    fn restart_beside(&mut self, silent_hub: char) {
+        self.sides = 1 << silent_hub as u32;
+        let names = self.cluster.hubs.keys();
+        let others: String = names.filter(|&&name| name != silent_hub).collect();
+        if let Some(name) = others.chars().choose(&mut self.cluster.random) {
+            self.lose_data(name, false);
+        }
+        let cluster = &mut self.cluster;
+        for name in others.chars() {
+            if cluster.random.random_ratio(2, 3) {
+                cluster.restart_hub(name);
+            }
+        }
+        let tick_count = cluster.random.random_range(45..80);
+        cluster.run_ticks(&others, tick_count);
     }
 
     fn copy_disk(&mut self, name: char) {
@@ -271,12 +300,18 @@ fn test_random_schedules_with_exits_keep_every_commit_and_recover() {
 }
 
 #[test]
+fn test_random_schedules_with_silent_voters_keep_every_commit_and_recover() {
+    check_seeds(FIRST_SILENCE_SEED..FIRST_SILENCE_SEED + 150);
+}
+
+#[test]
 #[ignore = "takes several minutes on six threads"]
 fn test_many_random_schedules_keep_every_commit_and_recover() {
     const SEED_COUNT_PER_THREAD: u64 = 2_000;
     std::thread::scope(|scope| {
         for thread_index in 1..=6 {
             let first_seed = thread_index * SEED_COUNT_PER_THREAD;
+            let first_seed = first_seed + thread_index % 2 * FIRST_SILENCE_SEED;
             scope.spawn(move || check_seeds(first_seed..first_seed + SEED_COUNT_PER_THREAD));
         }
     });

@@ -5,7 +5,7 @@ use weir_consensus::{MessageKind, Role};
 use crate::cluster::{Cluster, Packet, TICK};
 
 /// Lets every hub's lease expire, then makes `name` a candidate whose vote requests are still in flight.
-fn start_campaign(cluster: &mut Cluster, name: char) {
+pub fn start_campaign(cluster: &mut Cluster, name: char) {
     for member in cluster.list_members().chars() {
         cluster.run_ticks(&member.to_string(), 80);
     }
@@ -14,7 +14,7 @@ fn start_campaign(cluster: &mut Cluster, name: char) {
 }
 
 /// Makes `name` a candidate with the pre-votes of `voters`.
-fn collect_pre_votes(cluster: &mut Cluster, name: char, voters: &str) {
+pub fn collect_pre_votes(cluster: &mut Cluster, name: char, voters: &str) {
     let has_requests = |cluster: &Cluster| {
         cluster
             .network

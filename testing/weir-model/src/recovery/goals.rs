@@ -59,7 +59,10 @@ fn can_commit(model: &RecoveryModel, state: &State, live: NodeSet) -> bool {
         for _round in 0..3 {
             receive_reports(model, &mut state, id, live);
             let node = &mut state.nodes[id];
-            if node.wait.is_some_and(|wait| can_end_round(model, &wait, id)) {
+            if node
+                .wait
+                .is_some_and(|wait| can_end_round(model, &wait, id))
+            {
                 end_round(model, node, id);
             }
         }

@@ -2,7 +2,9 @@
 
 use super::RecoveryModel;
 use super::actions::Action;
-use super::bound::{end_round, finish_wait, finish_with_reports, receive_report, receive_reports, start_node};
+use super::bound::{
+    end_round, finish_wait, finish_with_reports, receive_report, receive_reports, start_node,
+};
 use super::log::{NodeSet, Position, contains_node, has_majority};
 use super::state::{Node, Role, State};
 

@@ -122,6 +122,7 @@ impl Branches {
                 .map(|hub| hub.name)
                 .collect(),
             min_epoch: membership.get_min_epoch(),
+            is_finalized: membership.is_finalized(),
             ..weir_consensus::Membership::default()
         };
         for change in membership.list_hub_changes() {
