@@ -33,6 +33,8 @@ impl Rounds {
     }
 
     /// Asks for the reports of the current round, if a voter has answered none of the ordinary probes for a while.
+    ///
+    /// A removed hub counts as silent. It gets no entries, so it may never have caught up after a rollback of its own.
     pub(crate) fn send_probes(
         &self,
         environment: &Environment,
@@ -42,6 +44,7 @@ impl Rounds {
     ) {
         let min_probe_time = get_min_probe_time(environment);
         if !environment.membership.is_finalized
+            || !environment.has_recovered
             || replica.node.get_bound() == BoundState::Reached
             || !can_take_part(environment, replica)
             || min_probe_time <= self.start_time
@@ -51,6 +54,7 @@ impl Rounds {
         let is_responsive = |name: &String| {
             let report = ordinary_reports.get(name);
             report.is_some_and(|report| report.probe_time >= min_probe_time)
+                && environment.membership.members.contains(name)
         };
         let own_log = replica.node.summarize_log();
         let newest_log = ordinary_reports.find_newest_log(&own_log);
@@ -130,5 +134,6 @@ fn get_min_probe_time(environment: &Environment) -> Time {
 /// Whether the hub asks or answers in rounds. One that has a leader does not, since a barrier will give the bound.
 pub(crate) fn can_take_part(environment: &Environment, replica: &Replica) -> bool {
     replica.get_leader(environment).is_none()
+        && environment.membership.members.contains(&environment.options.name)
         && replica.node.get_min_voter_count() >= MIN_VOTER_COUNT_FOR_ROUNDS
 }

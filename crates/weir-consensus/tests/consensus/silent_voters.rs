@@ -170,3 +170,19 @@ fn test_pre_votes_for_one_term_do_not_count_for_the_next() {
     }
     assert_eq!(cluster.get_status('b').term, term);
 }
+
+#[test]
+fn test_removed_hub_that_was_rolled_back_does_not_report_in_rounds() {
+    let mut cluster = Cluster::form_group("abcd", 0);
+    let images = [cluster.copy_disk('a'), cluster.copy_disk('c')];
+    cluster.remove_hub('c');
+    cluster.remove_hub('d');
+    cluster.wait_for_voters("abc", "ab");
+    cluster.network.clear();
+    cluster.restore_hub('c', &images[1]);
+    cluster.assert_progress("ab");
+    cluster.network.clear();
+    cluster.restore_hub('a', &images[0]);
+    cluster.assert_no_leader("acd");
+    cluster.assert_progress("ab");
+}
