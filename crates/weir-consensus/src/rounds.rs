@@ -134,6 +134,9 @@ fn get_min_probe_time(environment: &Environment) -> Time {
 /// Whether the hub asks or answers in rounds. One that has a leader does not, since a barrier will give the bound.
 pub(crate) fn can_take_part(environment: &Environment, replica: &Replica) -> bool {
     replica.get_leader(environment).is_none()
-        && environment.membership.members.contains(&environment.options.name)
+        && environment
+            .membership
+            .members
+            .contains(&environment.options.name)
         && replica.node.get_min_voter_count() >= MIN_VOTER_COUNT_FOR_ROUNDS
 }

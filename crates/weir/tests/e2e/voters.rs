@@ -302,6 +302,31 @@ fn restart_beside_a_voter_that_has_exited_keeps_landings_going() {
 }
 
 #[test]
+fn landings_resume_after_a_power_loss_although_one_of_five_voters_stays_dead() {
+    let fixture = Fixture::start(5);
+    assert_eq!(
+        fixture.run_command(&["wait"])["voters"]
+            .as_array()
+            .unwrap()
+            .len(),
+        5
+    );
+    let names = ["hub-1", "hub-2", "hub-3", "hub-4", "hub-5"];
+    for name in names {
+        fixture.cluster.signal_hub(name, Signal::STOP);
+    }
+    for name in names {
+        fixture.cluster.kill_hub(name);
+    }
+    let _processes = Vec::from_iter(
+        names[1..]
+            .iter()
+            .map(|name| fixture.cluster.spawn_hub(name)),
+    );
+    fixture.assert_landings_continue();
+}
+
+#[test]
 fn restart_beside_a_dead_voter_stops_landings_until_its_removal_is_forced() {
     let fixture = Fixture::start(3);
     let epoch = fixture.get_group()["epoch"].take();
