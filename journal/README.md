@@ -91,6 +91,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [rebuilds](design/rebuilds.md) | Rebuilding and restoring a hub |
 | [reclone](design/reclone.md) | Freeing a leaf's disk without eviction |
 | [removal-before-revocation](design/removal-before-revocation.md) | Every member stores a removal before the hub is revoked |
+| [passed-tips](design/passed-tips.md) | `main@passed`, pauses and stack checks as further records of the tip log |
 | [renames](design/renames.md) | Choosing among renames |
 | [replication-design](design/replication-design.md) | How hubs replicate and acknowledge |
 | [resets-by-content](design/resets-by-content.md) | After a reset or during a merge, the state decides, and not who made it |

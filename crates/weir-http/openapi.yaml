@@ -209,6 +209,43 @@ paths:
                           items: { type: string }
                           description: Globs of the names of the tokens that may land. Absent if every write token may.
                         required_checks: { type: array, items: { type: string }, description: Absent if there is none. }
+                        required_stack_checks:
+                          type: array
+                          items: { type: string }
+                          description: Those that must also have passed on each other branch's open head that a source includes.
+                        tip_checks: { type: array, items: { type: string }, description: The checks that define `passed_tip`. }
+                        passed_tip: { $ref: "#/components/schemas/Id", description: What `NAME@passed` means. Absent if no tip has passed. }
+                        paused_by: { type: string, description: The only token that may land. Absent unless the branch is paused. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/pauses:
+    post:
+      operationId: setPause
+      summary: Let only this token land into a branch, or end that. It needs the administrator's token, or one that may set a tip check of the branch.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [branch, paused]
+              properties:
+                branch: { type: string }
+                paused: { type: boolean }
+      responses:
+        "200":
+          description: The change has committed.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [name, tip, paused_by]
+                properties:
+                  name: { type: string }
+                  tip: { $ref: "#/components/schemas/OptionalId" }
+                  paused_by: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/tags:
@@ -292,7 +329,9 @@ paths:
               additionalProperties: false
               required: [state]
               properties:
-                state: { enum: [passed, failed] }
+                state: { enum: [pending, passed, failed] }
+                message: { type: string, description: "The reason, of at most 4,096 bytes." }
+                url: { type: string, description: "Where to read more, of at most 2,048 bytes." }
       responses:
         "200": { $ref: "#/components/responses/Checks" }
         default: { $ref: "#/components/responses/Error" }
@@ -649,6 +688,10 @@ paths:
           in: query
           description: Follow only this branch's tips and their first parents. These event ids are valid on every hub.
           schema: { type: string }
+        - name: checks
+          in: query
+          description: Follow the check results instead. Each `check` event has a Check and its manifest's `id`. These event ids are valid on every hub.
+          schema: { type: boolean }
         - name: cursor
           in: query
           description: An event's id to resume after, or `start` for the whole timeline. The default is now.
@@ -758,7 +801,7 @@ paths:
 
 components:
   securitySchemes:
-    bearerToken: { type: http, scheme: bearer, description: "POST and PUT need a token with write access, except to set a check." }
+    bearerToken: { type: http, scheme: bearer, description: "POST and PUT need a token with write access, except to set a check or a pause." }
     browserToken: { type: http, scheme: basic, description: "Any user name, with a token as the password." }
 
   parameters:
@@ -816,15 +859,7 @@ components:
               id: { $ref: "#/components/schemas/Id" }
               checks:
                 type: array
-                items:
-                  type: object
-                  additionalProperties: false
-                  required: [name, state, set_by, time]
-                  properties:
-                    name: { type: string }
-                    state: { enum: [passed, failed] }
-                    set_by: { type: string, description: The name of the token. }
-                    time: { type: string, format: date-time }
+                items: { $ref: "#/components/schemas/Check" }
     StoredBlob:
       description: The content is on two hubs.
       content:
@@ -868,6 +903,17 @@ components:
               error: { $ref: "#/components/schemas/Error" }
 
   schemas:
+    Check:
+      type: object
+      additionalProperties: false
+      required: [name, state, message, url, set_by, time]
+      properties:
+        name: { type: string }
+        state: { enum: [pending, passed, failed] }
+        message: { type: [string, "null"] }
+        url: { type: [string, "null"], description: Any text. Check its scheme before you make it a link. }
+        set_by: { type: string, description: The name of the token. }
+        time: { type: string, format: date-time }
     Id: { type: string, pattern: "^[0-9a-fA-F]{64}$" }
     OptionalId:
       oneOf: [{ $ref: "#/components/schemas/Id" }, { type: "null" }]

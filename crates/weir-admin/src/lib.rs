@@ -31,7 +31,8 @@ use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 
 pub use self::protection::{
-    PolicyArguments, ProtectionArguments, format_policy, protect_branch, set_protection,
+    PauseArguments, PolicyArguments, ProtectionArguments, format_policy, print_pause,
+    protect_branch, set_pause, set_protection,
 };
 
 /// The administration commands. They run in the calling process.

@@ -20,6 +20,10 @@ pub const MAX_TAG_ANNOTATION_BYTES: usize = 64 << 10;
 pub const MAX_TAG_REQUEST_BYTES: usize = 128 << 10;
 /// The longest name of a check.
 pub const MAX_CHECK_NAME_BYTES: usize = 64;
+/// The longest message of a check result.
+pub const MAX_CHECK_MESSAGE_BYTES: usize = 4096;
+/// The longest URL of a check result.
+pub const MAX_CHECK_URL_BYTES: usize = 2048;
 /// The most check results on one manifest, including those that later ones have replaced.
 pub const MAX_CHECK_RESULT_COUNT: usize = 1024;
 /// The most checks that one token may set.

@@ -1,6 +1,6 @@
 //! The lists of a leaf that the bridge reads besides its history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
@@ -37,6 +37,11 @@ pub trait Catalog {
 
     /// Returns the record of each branch that is or was protected.
     fn list_branch_records(&self) -> Result<Vec<BranchRecord>>;
+
+    /// Returns what `NAME@passed` means, by branch, where it means anything.
+    fn list_passed_tips(&self) -> Result<BTreeMap<String, Id>> {
+        Ok(BTreeMap::new())
+    }
 
     /// Returns the tags, in order of name.
     fn list_tags(&self) -> Result<Vec<Tag>>;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use weir_format::{Id, LandingNumber};
-use weir_protocol::{BranchState, LandingConflict, Policy};
+use weir_protocol::{BranchState, LandingConflict, PauseRequest, Policy};
 
 use crate::error::LandingError;
 use crate::landing::{Landing, Requester, SlowWork};
@@ -19,6 +19,7 @@ pub(crate) enum Task {
         /// `None` ends the protection.
         policy: Option<Policy>,
     },
+    SetPause(u64, PauseRequest),
     /// Gives a newly protected branch its first tip, and lists its other heads.
     BeginAdoption,
     EndAdoption,

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use weir_format::Id;
 use weir_protocol::{
-    BranchRecord, BranchState, CheckResult, LandingOutcome, LockOutcome, Policy, SyncError,
-    TagOutcome, TipPosition,
+    BranchRecord, BranchState, CheckResult, Controls, LandingOutcome, LockOutcome, Policy,
+    SyncError, TagOutcome, TipPosition,
 };
 use weir_store::{StoreError, VerifiedRecords};
 
@@ -54,6 +54,32 @@ pub struct Proposal {
     pub ends_adoption: bool,
     /// Whether the leader wrote the tip or page for this proposal.
     pub has_new_artifact: bool,
+    /// The companion records that change in the same entry.
+    pub companions: Vec<CompanionChange>,
+}
+
+/// A change of a [`weir_protocol::Companion`] record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CompanionChange {
+    /// The name of the record.
+    pub record_name: String,
+    /// A passed tip, or else [`BranchState::Unprotected`].
+    pub state: BranchState,
+    /// The record's policy.
+    pub controls: Controls,
+}
+
+impl CompanionChange {
+    /// Returns the proposal of this change alone. Such a record has no heads to adopt.
+    pub fn to_proposal(&self) -> Proposal {
+        Proposal {
+            state: self.state,
+            policy: self.controls.clone().into(),
+            ends_adoption: true,
+            has_new_artifact: false,
+            companions: Vec::new(),
+        }
+    }
 }
 
 /// The final answer to a request.
@@ -61,8 +87,10 @@ pub struct Proposal {
 pub enum Answer {
     /// Answers [`crate::Leader::land`].
     Landing(LandingOutcome),
-    /// Answers [`crate::Leader::set_protection`] with the committed record, if the branch was ever protected.
+    /// Answers [`crate::Leader::set_protection`] and [`crate::Leader::set_pause`] with the committed record, if the branch was ever protected.
     Protection(Option<BranchRecord>),
+    /// The committed passed tips follow from every tip, policy and result that had committed before the request.
+    PassedTips,
     /// The outcome of each requested tag.
     Tags(Vec<TagOutcome>),
     /// The latest result of each check on one manifest.

@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use weir_format::{Id, LandingNumber, LandingTerm, Ledger};
 use weir_history::History;
-use weir_protocol::{BranchRecord, BranchState, LandingKind, LandingRequest, Policy};
+use weir_protocol::{
+    BranchRecord, BranchState, Companion, Controls, LandingKind, LandingRequest, PauseRequest,
+    Policy,
+};
 use weir_store::{Store, StoreError};
 
 use crate::closing::{BranchSnapshot, Closer};
 use crate::job::{JobContext, Output};
 use crate::landing::Requester;
-use crate::ledger::LedgerQueue;
+use crate::ledger::{LedgerQueue, PassedTipSearch};
 use crate::queue::Queue;
 use crate::{Host, JobOutput, LedgerHeads, LedgerTask};
 
@@ -25,6 +28,8 @@ pub struct Leader {
     context: JobContext,
     /// The committed record of each branch and ledger.
     records: BTreeMap<String, BranchRecord>,
+    /// The committed companion records, by their own names.
+    companions: BTreeMap<String, BranchRecord>,
     /// Each queue with the last time at which it had work.
     queues: BTreeMap<String, (Queue, Duration)>,
     /// The branches whose queues are not idle.
@@ -51,14 +56,16 @@ impl Leader {
             term,
             next_sequence: Default::default(),
         };
+        let (companions, records) = records
+            .into_iter()
+            .map(|record| (record.branch.clone(), record))
+            .partition(|(_, record)| record.is_companion());
         let mut leader = Self {
             closer: Closer::new(context.clone()),
             ledger_queues: Ledger::ALL.map(LedgerQueue::new),
             context,
-            records: records
-                .into_iter()
-                .map(|record| (record.branch.clone(), record))
-                .collect(),
+            records,
+            companions,
             queues: BTreeMap::new(),
             active_branches: BTreeSet::new(),
             next_tick_time: Duration::ZERO,
@@ -83,6 +90,18 @@ impl Leader {
     /// Protects `branch` under `policy` or, without one, ends its protection. That happens in order with its landings.
     pub fn set_protection(&mut self, ticket: u64, branch: &str, policy: Option<Policy>) {
         self.activate_queue(branch).set_protection(ticket, policy);
+    }
+
+    /// Pauses or resumes a branch, in order with its landings.
+    pub fn set_pause(&mut self, ticket: u64, request: PauseRequest) {
+        self.activate_queue(&request.branch)
+            .set_pause(ticket, request);
+    }
+
+    /// Whether any branch has stack checks.
+    pub fn has_stack_checks(&self) -> bool {
+        let mut records = self.companions.values();
+        records.any(|record| !record.policy.controls().stack_checks.is_empty())
     }
 
     /// Returns a number above those of all landings so far. It counts once a majority has confirmed this leader.
@@ -116,6 +135,19 @@ impl Leader {
 
     /// Takes the record of an entry of this leader's term that has committed. Records must arrive in log order.
     pub fn handle_commit(&mut self, record: BranchRecord, host: &mut dyn Host) {
+        if let Some((kind, branch)) = Companion::parse_record_name(&record.branch) {
+            match kind {
+                Companion::Controls => {
+                    self.activate_queue(branch).committed_controls =
+                        record.policy.controls().clone()
+                }
+                Companion::PassedTip => {
+                    self.ledger_queues[Ledger::Checks as usize].handle_commit(host)
+                }
+            }
+            self.companions.insert(record.branch.clone(), record);
+            return;
+        }
         match record.state {
             BranchState::Ledger(head) => {
                 self.ledger_queues[head.ledger as usize].handle_commit(host)
@@ -160,6 +192,10 @@ impl Leader {
     /// become visible, and at least every 100 ms of the monotonic time `now`.
     pub fn poll(&mut self, now: Duration, host: &mut dyn Host) -> Result<(), StoreError> {
         let ledgers = self.get_ledger_heads();
+        // A commit can have its results before it becomes the tip.
+        if now >= self.next_tick_time && self.list_searches().iter().any(PassedTipSearch::is_due) {
+            self.ledger_queues[Ledger::Checks as usize].request_search();
+        }
         let mut result = self.advance_ledgers(ledgers, host);
         let unrecorded_number =
             self.ledger_queues[Ledger::Checks as usize].get_first_unrecorded_number();
@@ -206,19 +242,53 @@ impl Leader {
         heads: LedgerHeads,
         host: &mut dyn Host,
     ) -> Result<(), StoreError> {
-        let store = &self.context.store;
-        for queue in &mut self.ledger_queues {
-            queue.propose_page(store, host)?;
+        for ledger in Ledger::ALL {
+            let queue = &mut self.ledger_queues[ledger as usize];
+            queue.propose_page(&self.context.store, host)?;
             let is_becoming_protected = |name: &str| {
                 let entry = self.queues.get(name);
                 entry.is_some_and(|(queue, _)| queue.is_becoming_protected())
             };
             if queue.can_start_job() && !queue.iterate_queued_tag_names().any(is_becoming_protected)
             {
-                queue.start_job(store, heads, list_protected_branches(&self.records), host);
+                let searches = match ledger {
+                    Ledger::Checks => self.list_searches(),
+                    Ledger::Tags => Vec::new(),
+                };
+                let protected = list_protected_branches(&self.records);
+                self.ledger_queues[ledger as usize].start_job(
+                    &self.context,
+                    heads,
+                    protected,
+                    searches,
+                    host,
+                );
             }
         }
         Ok(())
+    }
+
+    /// Returns a search for each branch that has tip checks, or a passed tip by earlier ones.
+    fn list_searches(&self) -> Vec<PassedTipSearch> {
+        let names = self.companions.keys();
+        let branches = BTreeSet::from_iter(names.map(|name| Companion::strip_suffix(name)));
+        let searches = branches.into_iter().map(|branch| {
+            let passed_record = self
+                .companions
+                .get(&Companion::PassedTip.get_record_name(branch));
+            PassedTipSearch {
+                branch: branch.to_owned(),
+                tip: self.records.get(branch).and_then(BranchRecord::get_tip),
+                tip_checks: get_controls(&self.companions, Companion::Controls, branch).tip_checks,
+                passed_tip: passed_record.and_then(BranchRecord::get_tip),
+                passed_checks: get_controls(&self.companions, Companion::PassedTip, branch)
+                    .tip_checks,
+                examined_tip: self.ledger_queues[Ledger::Checks as usize].get_examined_tip(branch),
+            }
+        });
+        searches
+            .filter(|search| !search.tip_checks.is_empty() || !search.passed_checks.is_empty())
+            .collect()
     }
 
     fn tick(&mut self, now: Duration, host: &mut dyn Host) {
@@ -269,13 +339,23 @@ impl Leader {
         self.active_branches.insert(branch.to_owned());
         let (queue, _) = self.queues.entry(branch.to_owned()).or_insert_with(|| {
             let record = self.records.get(branch).cloned();
+            let controls = get_controls(&self.companions, Companion::Controls, branch);
             (
-                Queue::new(self.context.clone(), branch.to_owned(), record),
+                Queue::new(self.context.clone(), branch.to_owned(), record, controls),
                 Duration::ZERO,
             )
         });
         queue
     }
+}
+
+fn get_controls(
+    companions: &BTreeMap<String, BranchRecord>,
+    kind: Companion,
+    branch: &str,
+) -> Controls {
+    let record = companions.get(&kind.get_record_name(branch));
+    record.map_or_else(Controls::default, |record| record.policy.controls().clone())
 }
 
 fn list_protected_branches(records: &BTreeMap<String, BranchRecord>) -> BTreeSet<String> {

@@ -28,7 +28,7 @@ mod writer;
 
 pub use closing::build_closing_manifest;
 pub use heads::{is_abandoned, select_landed_manifests};
-pub use host::{Answer, Host, Proposal};
+pub use host::{Answer, CompanionChange, Host, Proposal};
 pub use job::{Job, JobOutput};
 pub use leader::Leader;
 pub use ledger::{LedgerHeads, LedgerTask};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use weir_format::{Id, LandingNumber, Reference, escape_path};
 use weir_protocol::{
-    BranchRecord, BranchState, LandingKind, LandingOutcome, LandingRequest, Policy, RefusalReason,
-    SyncError, TipPosition,
+    BranchRecord, BranchState, Controls, LandingKind, LandingOutcome, LandingRequest, PauseRequest,
+    Policy, RefusalReason, SyncError, TipPosition,
 };
 use weir_store::{Presence, StoreError};
 
@@ -55,6 +55,7 @@ pub(crate) struct Queue {
     branch: String,
     /// The committed record, unless the branch was never protected.
     record: Option<BranchRecord>,
+    pub(crate) committed_controls: Controls,
     sequencer: SequencerSlot,
     view: Arc<ProposalView>,
     /// An error stops the queue, until it has dropped the steps whose manifests will never be stored.
@@ -83,13 +84,19 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    pub(crate) fn new(context: JobContext, branch: String, record: Option<BranchRecord>) -> Self {
+    pub(crate) fn new(
+        context: JobContext,
+        branch: String,
+        record: Option<BranchRecord>,
+        committed_controls: Controls,
+    ) -> Self {
         Self {
             view: Arc::new(ProposalView::new(context.store.clone())),
             writer: Ok(Writer::default()),
             context,
             branch,
             record,
+            committed_controls,
             sequencer: SequencerSlot::Empty,
             tasks: VecDeque::new(),
             blocked_tasks: Vec::new(),
@@ -140,6 +147,10 @@ impl Queue {
 
     pub(crate) fn set_protection(&mut self, ticket: u64, policy: Option<Policy>) {
         self.tasks.push_back(Task::SetProtection { ticket, policy });
+    }
+
+    pub(crate) fn set_pause(&mut self, ticket: u64, request: PauseRequest) {
+        self.tasks.push_back(Task::SetPause(ticket, request));
     }
 
     pub(crate) fn begin_adoption(&mut self) {
@@ -389,6 +400,7 @@ impl Queue {
                 self.context.clone(),
                 self.branch.clone(),
                 self.record.as_ref(),
+                self.committed_controls.clone(),
             )),
         };
         let is_idle = task_count == 1 && self.slow_job_count == 0 && self.count_steps() == 0;

@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use weir_format::Id;
 use weir_history::{HistoryError, Tree};
-use weir_protocol::{BranchRecord, BranchState, LandingKind, Policy, RefusalReason};
+use weir_protocol::{
+    BranchRecord, BranchState, Companion, Controls, LandingKind, PauseRequest, Policy,
+    RefusalReason,
+};
 use weir_store::ManifestInfo;
 
 use crate::adoption::{list_retired_heads, read_adopted_head};
@@ -19,10 +22,10 @@ use crate::heads::{
 };
 use crate::job::JobContext;
 use crate::landing::{Landing, Requester, validate_new_files};
-use crate::policy::enforce_policy;
+use crate::policy::{apply_pause_request, enforce_policy, list_ancestors};
 use crate::tip::Tip;
 use crate::view::ProposalView;
-use crate::{LedgerHeads, Proposal};
+use crate::{CompanionChange, LedgerHeads, Proposal};
 
 pub(crate) struct Sequencer {
     context: JobContext,
@@ -30,6 +33,9 @@ pub(crate) struct Sequencer {
     /// The state and the policy after every step so far.
     state: BranchState,
     policy: Policy,
+    controls: Controls,
+    /// Whether the next proposal must carry `controls`.
+    are_controls_changed: bool,
     /// Whether the branch is unprotected, and has been protected before.
     has_ended_protection: bool,
     /// The tree and the ancestors of the tip, once a landing has needed them.
@@ -40,8 +46,15 @@ pub(crate) struct Sequencer {
 
 impl Sequencer {
     /// Starts from the committed `record`, whose tip is visible.
-    pub(crate) fn new(context: JobContext, branch: String, record: Option<&BranchRecord>) -> Self {
+    pub(crate) fn new(
+        context: JobContext,
+        branch: String,
+        record: Option<&BranchRecord>,
+        controls: Controls,
+    ) -> Self {
         Self {
+            controls,
+            are_controls_changed: false,
             context,
             branch,
             state: record.map_or(BranchState::Unprotected, |record| record.state),
@@ -85,6 +98,11 @@ impl Sequencer {
                     let step = Step::Answer(Requester::Client(ticket), result);
                     run.batch.steps.push(step);
                 }
+                Task::SetPause(ticket, request) => {
+                    let result = self.set_pause(&request, &mut run);
+                    let step = Step::Answer(Requester::Client(ticket), result);
+                    run.batch.steps.push(step);
+                }
                 Task::BeginAdoption => {
                     run.batch.adopted_heads = Some(self.begin_adoption(&mut run))
                 }
@@ -93,6 +111,7 @@ impl Sequencer {
                     policy: self.policy.clone(),
                     ends_adoption: true,
                     has_new_artifact: false,
+                    companions: Vec::new(),
                 })),
             }
         }
@@ -111,12 +130,42 @@ impl Sequencer {
         let last_manifest = run.batch.artifacts.manifests.last();
         let has_new_artifact =
             last_manifest.is_some_and(|(manifest, _)| state == BranchState::Tip(manifest.id()));
+        let controls = std::mem::take(&mut self.are_controls_changed).then(|| CompanionChange {
+            record_name: Companion::Controls.get_record_name(&self.branch),
+            state: BranchState::Unprotected,
+            controls: self.controls.clone(),
+        });
         run.batch.steps.push(Step::Propose(Proposal {
             state,
             policy: self.policy.clone(),
             ends_adoption: false,
             has_new_artifact,
+            companions: Vec::from_iter(controls),
         }));
+    }
+
+    fn set_controls(&mut self, controls: Controls) {
+        self.are_controls_changed |= controls != self.controls;
+        self.controls = controls;
+    }
+
+    fn set_pause(
+        &mut self,
+        request: &PauseRequest,
+        run: &mut Run,
+    ) -> Result<Decision, LandingError> {
+        if self.state == BranchState::Unprotected {
+            let message = format!(
+                "{} is not protected, so it has no landings to pause",
+                self.branch
+            );
+            return Err(LandingError::Refused(RefusalReason::NotProtected, message));
+        }
+        self.set_controls(apply_pause_request(&self.controls, request)?);
+        if self.are_controls_changed {
+            self.propose(self.state, run);
+        }
+        Ok(Decision::ProtectionSet)
     }
 
     fn set_protection(
@@ -126,13 +175,23 @@ impl Sequencer {
     ) -> Result<Decision, LandingError> {
         let was_protected = self.state != BranchState::Unprotected;
         // A request without conditions keeps the present ones, so that repeating a plain `branch protect` is safe.
+        let controls = match &policy {
+            Some(policy) if policy.is_empty() => self.controls.clone(),
+            Some(policy) => Controls {
+                paused_by: self.controls.paused_by.clone(),
+                ..policy.controls().clone()
+            },
+            None => Controls::default(),
+        };
         let policy = policy.map(|policy| match policy.allowed_tokens() {
             _ if policy.is_empty() => self.policy.clone(),
             [pattern] if pattern == "*" && policy.required_checks().is_empty() => Policy::default(),
-            _ => policy,
+            _ => policy.with_controls(Controls::default()),
         });
         match policy {
-            Some(policy) if !was_protected || policy != self.policy => {
+            Some(policy)
+                if !was_protected || policy != self.policy || controls != self.controls =>
+            {
                 self.refuse_tag_name(run)?;
                 let mut state = self.state;
                 if !matches!(state, BranchState::Tip(_)) && self.policy.is_empty() {
@@ -147,12 +206,14 @@ impl Sequencer {
                     state = head.map_or(BranchState::AwaitingFirstTip, BranchState::Tip);
                 }
                 self.policy = policy;
+                self.set_controls(controls);
                 self.propose(state, run);
             }
             None if was_protected => {
                 self.reopen_closed_tip(run)?;
                 self.tip = None;
                 self.policy = Policy::default();
+                self.set_controls(controls);
                 run.batch.has_released_paths = true;
                 self.propose(BranchState::Unprotected, run);
             }
@@ -325,10 +386,15 @@ impl Sequencer {
         let source = self.read_source_info(landing.source)?;
         landing.refuse_abandoned_source(&self.context, run)?;
         self.refuse_tag_name(run)?;
+        let mut ancestors = Vec::new();
+        if !self.controls.stack_checks.is_empty() {
+            ancestors = list_ancestors(&self.context, source.clone())?;
+        }
         enforce_policy(
-            &self.policy,
+            (&self.policy, &self.controls),
             &self.branch,
             landing,
+            &ancestors,
             &self.context,
             &run.ledgers,
         )?;
@@ -431,7 +497,13 @@ impl Sequencer {
             Some(tip) => tip,
             None => Tip::load(&self.context, head)?,
         };
-        let result = tip.land(&self.context, &self.branch, &self.policy, landing, run);
+        let result = tip.land(
+            &self.context,
+            &self.branch,
+            (&self.policy, &self.controls),
+            landing,
+            run,
+        );
         if let Ok(Progress::Decided(Decision::Landed {
             id, already_landed, ..
         })) = result
@@ -464,7 +536,13 @@ impl Sequencer {
             Some(tip) => tip,
             None => self.tip.insert(Tip::load(&self.context, tip_id)?),
         };
-        let progress = tip.land(&self.context, &self.branch, &self.policy, landing, run)?;
+        let progress = tip.land(
+            &self.context,
+            &self.branch,
+            (&self.policy, &self.controls),
+            landing,
+            run,
+        )?;
         if let Progress::Decided(Decision::Landed {
             id,
             already_landed: false,

@@ -70,6 +70,16 @@ impl Catalog for StoreCatalog {
         Ok(weir_sync::list_branch_records(&self.0)?)
     }
 
+    fn list_passed_tips(&self) -> Result<std::collections::BTreeMap<String, Id>> {
+        let mut tips = std::collections::BTreeMap::new();
+        for record in self.list_branch_records()? {
+            tips.extend(
+                weir_sync::read_passed_tip(&self.0, &record.branch)?.map(|id| (record.branch, id)),
+            );
+        }
+        Ok(tips)
+    }
+
     fn list_tags(&self) -> Result<Vec<Tag>> {
         Ok(weir_sync::list_tags(&self.0)?)
     }

@@ -69,6 +69,8 @@ error_codes! {
     NotVisible = "not_visible", 409, 4;
     /// A check that the branch requires has no result on the source yet.
     ChecksPending = "checks_pending", 409, 4;
+    /// Another token has paused the branch's landings.
+    BranchPaused = "branch_paused", 409, 4;
     /// The thing to be created exists.
     AlreadyExists = "already_exists", 409, 1;
     /// A merge has conflicts, or some of them are not resolved.

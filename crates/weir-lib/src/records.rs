@@ -108,6 +108,18 @@ pub struct ProtectedBranch {
     /// The checks that must have passed on a source.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub required_checks: Vec<String>,
+    /// Those of them that must also have passed on each other branch's open head that a source includes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub required_stack_checks: Vec<String>,
+    /// The checks that define `passed_tip`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tip_checks: Vec<String>,
+    /// What `NAME@passed` means: the newest tip on which `tip_checks` have passed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub passed_tip: Option<Id>,
+    /// The name of the only token that may land at present.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paused_by: Option<String>,
 }
 
 /// The tags.

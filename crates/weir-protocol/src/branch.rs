@@ -4,8 +4,8 @@ use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::limits::{MAX_BRANCH_BYTES, MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
 use weir_format::{FormatError, Id, Ledger, LedgerHead, Reference, validate_branch};
 
-use crate::Policy;
 use crate::codec::{read_flag, read_list, write_list};
+use crate::{Companion, Controls, Policy};
 
 /// Is added to the state byte of a record that ends with a policy.
 const POLICY_FLAG: u8 = 0x80;
@@ -36,7 +36,7 @@ pub enum BranchState {
     Ledger(LedgerHead),
 }
 
-/// The committed state of one branch or ledger.
+/// The committed state of one branch, ledger or [`Companion`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BranchRecord {
     /// The name of the branch.
@@ -131,6 +131,8 @@ pub enum RefusalReason {
     NotProtected = 7,
     /// The source has been closed, and the request is [`LandingKind::Delayed`].
     Abandoned = 8,
+    /// Another token has paused the branch.
+    BranchPaused = 9,
 }
 
 /// The final answer to a [`LandingRequest`].
@@ -225,6 +227,16 @@ impl BranchRecord {
         Self::is_ledger_name(&self.branch)
     }
 
+    /// Whether the record is a [`Companion`] of a branch.
+    pub fn is_companion(&self) -> bool {
+        Companion::parse_record_name(&self.branch).is_some()
+    }
+
+    /// Whether the record is a branch's own.
+    pub fn is_branch(&self) -> bool {
+        !self.is_ledger() && !self.is_companion()
+    }
+
     fn is_ledger_name(name: &str) -> bool {
         [Ledger::Tags, Ledger::Checks]
             .map(Self::get_ledger_name)
@@ -279,16 +291,20 @@ impl BranchRecord {
         if let Some(id) = &self.former_tip {
             output.extend_from_slice(&id.0);
         }
-        if !self.policy.is_empty() {
+        if self.policy.is_empty() {
+            return;
+        }
+        assert_eq!(self.policy.has_controls(), self.is_companion());
+        if self.is_companion() {
+            self.policy.controls().write_to(output);
+        } else {
             self.policy.write_to(output);
         }
     }
 
     /// Reads what [`Self::write_to`] wrote.
     pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        let branch = reader
-            .read_text("branch name length", MAX_BRANCH_BYTES)?
-            .to_owned();
+        let branch = read_record_name(reader)?;
         let position = TipPosition::read_from(reader)?;
         let state_byte = reader.read_byte("branch state")?;
         let state = match state_byte & !(POLICY_FLAG | ADOPTING_FLAG | FORMER_TIP_FLAG) {
@@ -307,7 +323,7 @@ impl BranchRecord {
                 ));
             }
             BranchState::Unprotected if Self::is_ledger_name(&branch) => {}
-            _ => validate_branch(&branch)?,
+            _ => validate_branch(Companion::strip_suffix(&branch))?,
         }
         let former_tip = match state_byte & FORMER_TIP_FLAG {
             0 => None,
@@ -315,6 +331,9 @@ impl BranchRecord {
         };
         let policy = match state_byte & POLICY_FLAG {
             0 => Policy::default(),
+            _ if Companion::parse_record_name(&branch).is_some() => {
+                Controls::read_from(reader)?.into()
+            }
             _ => Policy::read_from(reader)?,
         };
         Ok(Self {
@@ -456,6 +475,7 @@ impl LandingOutcome {
                     6 => RefusalReason::ChecksPending,
                     7 => RefusalReason::NotProtected,
                     8 => RefusalReason::Abandoned,
+                    9 => RefusalReason::BranchPaused,
                     tag => return Err(make_tag_error("refusal reason", tag)),
                 };
                 Ok(Self::Refused {
@@ -481,6 +501,11 @@ pub(crate) fn read_records(reader: &mut Reader<'_>) -> Result<Vec<BranchRecord>,
         records.push(BranchRecord::read_from(reader)?);
     }
     Ok(records)
+}
+
+pub(crate) fn read_record_name(reader: &mut Reader<'_>) -> Result<String, FormatError> {
+    let max_bytes = MAX_BRANCH_BYTES + Companion::MAX_SUFFIX_BYTES;
+    Ok(reader.read_text("record name length", max_bytes)?.into())
 }
 
 pub(crate) fn read_branch(reader: &mut Reader<'_>) -> Result<String, FormatError> {

@@ -2,15 +2,18 @@
 
 use bytes::Bytes;
 use weir_format::codec::{Reader, write_bytes, write_varint};
-use weir_format::limits::{MAX_BRANCH_BYTES, MAX_FRAME_BYTES};
+use weir_format::limits::MAX_FRAME_BYTES;
 use weir_format::{FormatError, Id, LedgerHead};
 
-use crate::branch::{make_tag_error, read_branch, read_message, read_records, write_records};
+use crate::branch::{
+    make_tag_error, read_branch, read_message, read_record_name, read_records, write_records,
+};
 use crate::codec::{read_error, read_list, read_option, write_error, write_list, write_option};
 use crate::tag::read_requested_tags;
 use crate::{
-    ADMIN_TOKEN_NAME, Access, BranchRecord, CheckResult, ErrorCode, LandingKind, LandingOutcome,
-    LandingRequest, LockOutcome, LockRequest, Policy, SyncError, Tag, TagOutcome, Token,
+    ADMIN_TOKEN_NAME, Access, BranchRecord, CheckResult, Controls, ErrorCode, LandingKind,
+    LandingOutcome, LandingRequest, LockOutcome, LockRequest, PauseRequest, Policy, SyncError, Tag,
+    TagOutcome, Token,
 };
 
 /// A request that needs a majority of the voters.
@@ -37,7 +40,9 @@ pub enum BranchRequest {
     Lock(LockRequest),
     /// Like `CreateTags`, and also refused the name of a branch with an open head, which an import may keep.
     CreateTag(Tag),
-    /// A `SetProtection` or a `SetCheck`, with the fence of a [`BranchResponse::Fence`].
+    /// Answered like `ConfirmTips`, or by a refusal in a [`BranchResponse::Landing`].
+    SetPause(PauseRequest),
+    /// A `SetProtection`, a `SetPause` or a `SetCheck`, with the fence of a [`BranchResponse::Fence`].
     Fenced(Fence, Box<BranchRequest>),
 }
 
@@ -95,8 +100,8 @@ pub enum BranchResponse {
     Checks {
         /// The latest result of each check, sorted by name.
         results: Vec<CheckResult>,
-        /// A committed record of the ledger that has those results, unless it is empty.
-        record: Option<BranchRecord>,
+        /// A committed record of the ledger that has those results, unless it is empty. Those of the passed tips follow.
+        records: Vec<BranchRecord>,
     },
     /// The outcome of a request for locks.
     Lock(LockOutcome),
@@ -168,6 +173,11 @@ impl BranchRequest {
                     token.name
                 ));
             }
+            // The leader compares these with the branch's tip checks.
+            Self::SetPause(request) => {
+                request.requested_by.clone_from(&token.name);
+                request.token_checks.clone_from(&token.checks);
+            }
             _ if token.access == Access::Read => return deny("the token is read-only".into()),
             Self::SetProtection { .. } if token.name == ADMIN_TOKEN_NAME => {}
             Self::SetProtection { .. } => {
@@ -195,6 +205,7 @@ impl BranchRequest {
             Self::CreateTag(tag) => Some(&tag.created_by),
             Self::CreateTags(tags) => Some(&tags.first()?.created_by),
             Self::SetCheck(_, result) => Some(&result.set_by),
+            Self::SetPause(request) => Some(&request.requested_by),
             Self::ConfirmTips
             | Self::ListChecks(_)
             | Self::SetProtection { .. }
@@ -236,9 +247,17 @@ impl BranchRequest {
             }
             Self::ConfirmTips => output.push(1),
             Self::SetProtection { branch, policy } => {
-                output.push(2);
+                let controls = policy.as_ref().filter(|policy| policy.has_controls());
+                output.push(if controls.is_some() { 9 } else { 2 });
                 write_bytes(output, branch.as_bytes());
                 write_option(output, policy.as_ref(), Policy::write_to);
+                if let Some(policy) = controls {
+                    policy.controls().write_to(output);
+                }
+            }
+            Self::SetPause(request) => {
+                output.push(10);
+                request.write_to(output);
             }
             Self::CreateTags(tags) => {
                 output.push(3);
@@ -312,12 +331,20 @@ impl BranchRequest {
             8 => {
                 let fence = Fence::read_from(reader)?;
                 match reader.read_byte("fenced request")? {
-                    tag @ (2 | 4) => {
+                    tag @ (2 | 4 | 9 | 10) => {
                         Ok(Self::Fenced(fence, Self::read_fields(tag, reader)?.into()))
                     }
                     tag => Err(make_tag_error("fenced request", tag)),
                 }
             }
+            9 => {
+                let branch = read_branch(reader)?;
+                let policy = read_option(reader, Policy::read_from)?;
+                let controls = Controls::read_from(reader)?;
+                let policy = policy.map(|policy| policy.with_controls(controls));
+                Ok(Self::SetProtection { branch, policy })
+            }
+            10 => Ok(Self::SetPause(PauseRequest::read_from(reader)?)),
             tag => Err(make_tag_error("branch request", tag)),
         }
     }
@@ -327,11 +354,11 @@ impl BranchResponse {
     /// Returns the committed records that the response carries.
     pub fn list_records(&self) -> &[BranchRecord] {
         match self {
-            Self::ConfirmedTips(records) => records,
+            Self::ConfirmedTips(records) | Self::Checks { records, .. } => records,
             Self::Landing(
                 LandingOutcome::Landed { record, .. } | LandingOutcome::Conflicted { record, .. },
             ) => std::slice::from_ref(record),
-            Self::Tags { record, .. } | Self::Checks { record, .. } => record.as_slice(),
+            Self::Tags { record, .. } => record.as_slice(),
             Self::Landing(LandingOutcome::Refused { .. }) | Self::Lock(_) | Self::Fence(_) => &[],
         }
     }
@@ -352,10 +379,11 @@ impl BranchResponse {
                 write_list(output, outcomes, |output, outcome| outcome.write_to(output));
                 write_option(output, record.as_ref(), BranchRecord::write_to);
             }
-            Self::Checks { results, record } => {
+            // A list of at most one record has the encoding of the option that 0.5.0 reads.
+            Self::Checks { results, records } => {
                 output.push(3);
                 write_list(output, results, |output, result| result.write_to(output));
-                write_option(output, record.as_ref(), BranchRecord::write_to);
+                write_records(output, records);
             }
             Self::Lock(outcome) => {
                 output.push(4);
@@ -379,7 +407,7 @@ impl BranchResponse {
             }),
             3 => Ok(Self::Checks {
                 results: read_list(reader, CheckResult::read_from)?,
-                record: read_option(reader, BranchRecord::read_from)?,
+                records: read_records(reader)?,
             }),
             4 => Ok(Self::Lock(LockOutcome::read_from(reader)?)),
             5 => Ok(Self::Fence(Fence::read_from(reader)?)),
@@ -461,11 +489,7 @@ impl BranchMessage {
             ))),
             6 => Ok(Self::Epoch {
                 epoch: reader.read_varint("epoch")?,
-                names: read_list(reader, |reader| {
-                    Ok(reader
-                        .read_text("record name", MAX_BRANCH_BYTES)?
-                        .to_owned())
-                })?,
+                names: read_list(reader, read_record_name)?,
             }),
             tag => Err(make_tag_error("branch message", tag)),
         }

@@ -8,9 +8,10 @@ use std::ops::BitOr;
 use bytes::Bytes;
 
 use crate::{
-    AdminChange, BranchMessage, BranchRequest, BranchResponse, CheckResult, CheckState,
-    DeferredLandingMessage, DeltaTarget, ErrorCode, LandingKind, LandingOutcome, ListingQuery,
-    LockAction, LockOutcome, Message, OrderingMessage, RefusalReason, Release, SyncError,
+    AdminChange, BranchMessage, BranchRecord, BranchRequest, BranchResponse, CheckResult,
+    Companion, DeferredLandingMessage, DeltaTarget, ErrorCode, LandingKind, LandingOutcome,
+    ListingQuery, LockAction, LockOutcome, Message, OrderingMessage, Policy, RefusalReason,
+    Release, SyncError,
 };
 
 /// The optional parts of the protocol that a node understands.
@@ -169,11 +170,12 @@ impl BranchMessage {
         match self {
             Self::Request { request, .. } => request.get_required_capabilities(),
             Self::Response { response, .. } => response.get_required_capabilities(),
-            Self::Rejected { .. }
-            | Self::Records(_)
-            | Self::FetchPages { .. }
-            | Self::Pages(_)
-            | Self::Epoch { .. } => Capabilities::NONE,
+            Self::Records(records) => get_record_capabilities(records),
+            Self::Epoch { names, .. } => {
+                let is_companion = |name: &String| Companion::parse_record_name(name).is_some();
+                require_0_6_if(names.iter().any(is_companion))
+            }
+            Self::Rejected { .. } | Self::FetchPages { .. } | Self::Pages(_) => Capabilities::NONE,
         }
     }
 }
@@ -195,11 +197,13 @@ impl BranchRequest {
                 LockAction::AllocateNumber => Capabilities::RELEASE_0_6,
             },
             Self::SetCheck(_, result) => result.get_required_capabilities(),
-            Self::ConfirmTips
-            | Self::SetProtection { .. }
-            | Self::CreateTags(_)
-            | Self::ListChecks(_)
-            | Self::CreateTag(_) => Capabilities::NONE,
+            Self::SetProtection { policy, .. } => {
+                require_0_6_if(policy.as_ref().is_some_and(Policy::has_controls))
+            }
+            Self::SetPause(_) => Capabilities::RELEASE_0_6,
+            Self::ConfirmTips | Self::CreateTags(_) | Self::ListChecks(_) | Self::CreateTag(_) => {
+                Capabilities::NONE
+            }
         }
     }
 }
@@ -217,13 +221,15 @@ impl BranchResponse {
                 | RefusalReason::ChecksPending
                 | RefusalReason::NotProtected
                 | RefusalReason::Abandoned => Capabilities::NONE,
+                RefusalReason::BranchPaused => Capabilities::RELEASE_0_6,
             },
-            Self::Checks { results, .. } => results
+            Self::Checks { results, records } => results
                 .iter()
                 .map(CheckResult::get_required_capabilities)
+                .chain([get_record_capabilities(records)])
                 .collect(),
+            Self::ConfirmedTips(records) => get_record_capabilities(records),
             Self::Landing(LandingOutcome::Landed { .. } | LandingOutcome::Conflicted { .. })
-            | Self::ConfirmedTips(_)
             | Self::Tags { .. }
             | Self::Lock(
                 LockOutcome::Applied(_) | LockOutcome::Taken(_) | LockOutcome::Protected(_),
@@ -236,9 +242,19 @@ impl BranchResponse {
 
 impl CheckResult {
     fn get_required_capabilities(&self) -> Capabilities {
-        match self.state {
-            CheckState::Failed | CheckState::Passed => Capabilities::NONE,
-        }
+        require_0_6_if(self.has_details())
+    }
+}
+
+fn get_record_capabilities(records: &[BranchRecord]) -> Capabilities {
+    require_0_6_if(records.iter().any(BranchRecord::is_companion))
+}
+
+fn require_0_6_if(is_new: bool) -> Capabilities {
+    if is_new {
+        Capabilities::RELEASE_0_6
+    } else {
+        Capabilities::NONE
     }
 }
 
@@ -251,6 +267,7 @@ impl OrderingMessage {
                 ..
             }
             | Self::ClosedAnswer { response, .. } => response.get_required_capabilities(),
+            Self::StoredRecords(records) => get_record_capabilities(records),
             Self::DeferredLandings(
                 DeferredLandingMessage::Store { .. }
                 | DeferredLandingMessage::Stored { .. }
@@ -264,7 +281,6 @@ impl OrderingMessage {
             | Self::Visible(_)
             | Self::QueryVector { .. }
             | Self::DurableVector { .. }
-            | Self::StoredRecords(_)
             | Self::Lineage { .. } => Capabilities::NONE,
         }
     }

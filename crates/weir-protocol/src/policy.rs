@@ -5,6 +5,7 @@ use weir_format::limits::{MAX_NAME_BYTES, MAX_POLICY_BYTES};
 use weir_format::{FormatError, validate_check_name};
 use wildmatch::WildMatch;
 
+use crate::Controls;
 use crate::codec::{read_names, write_names};
 
 /// The policy of one branch. The default allows every landing.
@@ -12,6 +13,14 @@ use crate::codec::{read_names, write_names};
 pub struct Policy {
     allowed_tokens: Vec<String>,
     required_checks: Vec<String>,
+    /// `None` stands for the default. A branch's own record never has any, and a companion record has nothing else.
+    controls: Option<Box<Controls>>,
+}
+
+impl From<Controls> for Policy {
+    fn from(controls: Controls) -> Self {
+        Self::default().with_controls(controls)
+    }
 }
 
 impl Policy {
@@ -36,11 +45,34 @@ impl Policy {
         let policy = Self {
             allowed_tokens,
             required_checks,
+            controls: None,
         };
         let mut encoding = Vec::new();
         policy.write_to(&mut encoding);
         FormatError::check_limit("policy size", encoding.len() as u64, MAX_POLICY_BYTES)?;
         Ok(policy)
+    }
+
+    /// Replaces the controls.
+    #[must_use]
+    pub fn with_controls(mut self, controls: Controls) -> Self {
+        self.controls = (controls != Controls::default()).then(|| controls.into());
+        self
+    }
+
+    /// The controls of a requested policy, or of a companion record.
+    pub fn controls(&self) -> &Controls {
+        static NONE: Controls = Controls {
+            tip_checks: Vec::new(),
+            stack_checks: Vec::new(),
+            paused_by: None,
+        };
+        self.controls.as_deref().unwrap_or(&NONE)
+    }
+
+    /// Whether the controls differ from the default.
+    pub fn has_controls(&self) -> bool {
+        self.controls.is_some()
     }
 
     /// Globs of the names of the tokens that may land. Without any, every write token may.
@@ -53,9 +85,9 @@ impl Policy {
         &self.required_checks
     }
 
-    /// Whether the policy allows every landing.
+    /// Whether the policy is the default.
     pub fn is_empty(&self) -> bool {
-        self.allowed_tokens.is_empty() && self.required_checks.is_empty()
+        *self == Self::default()
     }
 
     /// Whether the token `name` may land. An unknown token, `None`, matches no glob.
@@ -65,6 +97,7 @@ impl Policy {
         self.allowed_tokens.is_empty() || self.allowed_tokens.iter().any(is_match)
     }
 
+    /// Appends the encoding of all but the controls.
     pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
         write_names(output, &self.allowed_tokens);
         write_names(output, &self.required_checks);

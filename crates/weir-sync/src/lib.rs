@@ -35,12 +35,13 @@ pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use scope_metadata::read_scope_rules;
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
 pub use tips::{
-    find_tag, is_landing_head, list_branch_records, list_shown_records, list_stored_tags,
-    list_tags, read_branch_record, read_hidden_tags_record, read_ledger_head,
+    find_tag, is_landing_head, list_branch_records, list_check_results, list_shown_records,
+    list_stored_tags, list_tags, read_branch_record, read_controls, read_hidden_tags_record,
+    read_ledger_head, read_passed_tip,
 };
 pub use token_activity::{TokenActivity, select_busiest_tokens};
 pub use transfer::{TransferMeter, TransferProgress};
-pub use weir_landing::{is_abandoned, select_landed_manifests};
+pub use weir_landing::{LedgerHeads, is_abandoned, select_landed_manifests};
 pub use weir_protocol::{
     Access, AdminChange, AdminKey, BatchHash, BatchIdentity, BranchRule, Capabilities, Condition,
     Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, Listing, ListingQuery, Membership,

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use weir_format::codec::Reader;
 use weir_format::{Artifact, Id, Ledger, LedgerHead, Reference};
 use weir_landing::LedgerHeads;
-use weir_protocol::{BranchRecord, BranchState, Policy, SyncError, Tag, TipPosition};
+use weir_protocol::{
+    BranchRecord, BranchState, Companion, Controls, Policy, SyncError, Tag, TipPosition,
+};
 use weir_store::{LogPosition, Store, StoreError};
 
 use crate::replica::Replica;
@@ -20,6 +22,8 @@ const RECORD_VERSION: u8 = 1;
 const MAX_PENDING_COUNT: usize = 256;
 /// The metadata with the record of the tags in [`RecordStage::ShownExceptTags`].
 const HIDDEN_TAGS_KEY: &str = "hidden-tags";
+/// Begins the key of a shown companion record. 0.5.0 cannot decode one, and lists no such key.
+const COMPANION_KEY_PREFIX: &str = "companion/";
 
 /// Which of a node's sets of durable records is meant.
 #[derive(Clone, Copy)]
@@ -36,6 +40,9 @@ impl RecordStage {
     fn make_key(self, branch: &str) -> String {
         match self {
             Self::Stored => format!("stored-branch/{branch}"),
+            _ if Companion::parse_record_name(branch).is_some() => {
+                format!("{COMPANION_KEY_PREFIX}{branch}")
+            }
             Self::ShownExceptTags if branch == BranchRecord::get_ledger_name(Ledger::Tags) => {
                 HIDDEN_TAGS_KEY.to_owned()
             }
@@ -44,7 +51,10 @@ impl RecordStage {
     }
 
     fn list_records(self, store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
-        let values = store.list_metadata(&self.make_key(""));
+        let mut values = store.list_metadata(&self.make_key(""));
+        if !matches!(self, Self::Stored) {
+            values.extend(store.list_metadata(COMPANION_KEY_PREFIX));
+        }
         values.iter().map(|value| decode_record(value)).collect()
     }
 }
@@ -55,14 +65,40 @@ pub fn read_branch_record(store: &Store, branch: &str) -> Result<Option<BranchRe
     value.map(|value| decode_record(&value)).transpose()
 }
 
+/// Returns the controls of `branch` that the node of `store` shows.
+pub fn read_controls(store: &Store, branch: &str) -> Result<Controls, StoreError> {
+    let record = read_branch_record(store, &Companion::Controls.get_record_name(branch))?;
+    Ok(record.map_or_else(Controls::default, |record| record.policy.controls().clone()))
+}
+
+/// Returns `branch@passed` as the node of `store` shows it, unless other tip checks than the shown ones have chosen it.
+pub fn read_passed_tip(store: &Store, branch: &str) -> Result<Option<Id>, StoreError> {
+    let tip_checks = read_controls(store, branch)?.tip_checks;
+    let record = read_branch_record(store, &Companion::PassedTip.get_record_name(branch))?;
+    let record = record.filter(|record| record.policy.controls().tip_checks == tip_checks);
+    Ok(record.and_then(|record| record.get_tip()))
+}
+
+/// Returns the latest result of each check on `id` that the node of `store` shows. A scoped leaf has none.
+pub fn list_check_results(
+    store: &Store,
+    id: Id,
+) -> Result<Vec<weir_protocol::CheckResult>, StoreError> {
+    let heads = LedgerHeads {
+        tags: None,
+        checks: read_ledger_head(store, Ledger::Checks)?,
+    };
+    heads.list_check_results(store, id)
+}
+
 /// Returns the records of the branches that the node of `store` shows, in order of name.
 pub fn list_branch_records(store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
     let mut records = list_shown_records(store)?;
-    records.retain(|record| !record.is_ledger());
+    records.retain(BranchRecord::is_branch);
     Ok(records)
 }
 
-/// Returns the records of both branches and ledgers that the node of `store` shows, in order of name.
+/// Returns the records of branches and ledgers that the node of `store` shows, in order of name, and then the companions.
 pub fn list_shown_records(store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
     RecordStage::Shown.list_records(store)
 }

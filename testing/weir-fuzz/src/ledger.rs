@@ -109,8 +109,13 @@ pub(crate) fn create_ledger_messages() -> impl Iterator<Item = Message> {
         },
         BranchResponse::Lock(weir_protocol::LockOutcome::Applied(vec![TARGET])),
         BranchResponse::Checks {
-            results: vec![create_result()],
-            record: None,
+            results: vec![
+                create_result(),
+                create_result()
+                    .with_details("a reason", "https://ci/1")
+                    .unwrap(),
+            ],
+            records: Vec::new(),
         },
     ];
     let page = create_tag_page();

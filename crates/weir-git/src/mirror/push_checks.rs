@@ -54,6 +54,11 @@ impl PushImporter<'_> {
         {
             return refuse(&reason);
         }
+        if update.name.ends_with(weir_protocol::PASSED_SUFFIX) {
+            return refuse(
+                &"a name that ends in @passed means the newest tip that has passed its checks",
+            );
+        }
         if let Some(tag) = update.name.strip_prefix(TAG_PREFIX) {
             return self.check_tag_update(tag, update, current);
         }

@@ -10,6 +10,7 @@ use std::{fs, io};
 
 use lru::LruCache;
 use weir_format::{Id, validate_branch};
+use weir_protocol::PASSED_SUFFIX;
 
 use super::BRANCH_PREFIX;
 use crate::export::{check_ref_name, find_landed_source};
@@ -142,9 +143,12 @@ impl Selection {
                 selection.add_ref(&format!("{BRANCH_PREFIX}{}", record.branch), tip);
             }
         }
+        for (branch, id) in bridge.store.list_passed_tips()? {
+            selection.add_ref(&format!("{BRANCH_PREFIX}{branch}{PASSED_SUFFIX}"), id);
+        }
         for name in prefixes {
             if !selection.heads.contains_key(name)
-                && !selection.committed_names.contains(name)
+                && !selection.is_reserved(name)
                 && let Some(head) = find_named_head(bridge, name, &mut CachedSource::default())?
             {
                 selection.add_ref(name, head);
@@ -232,11 +236,19 @@ impl Selection {
         heads.dedup_by(|head, newer_head| head.branch == newer_head.branch);
         for head in heads {
             let name = format!("{BRANCH_PREFIX}{}", head.branch);
-            if !self.committed_names.contains(&name) {
+            if !self.is_reserved(&name) {
                 self.add_ref(&name, head.id);
             }
         }
         Ok(())
+    }
+
+    /// Whether the ref `name` can only be a committed tip, or a protected branch's passed tip.
+    fn is_reserved(&self, name: &str) -> bool {
+        self.committed_names.contains(name)
+            || name
+                .strip_suffix(PASSED_SUFFIX)
+                .is_some_and(|name| self.protected_names.contains(name))
     }
 
     /// Keeps the first head of a name. One that git cannot hold beside the earlier ones is named by its manifest.

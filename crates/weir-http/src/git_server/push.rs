@@ -175,6 +175,13 @@ fn land_commit(
                 pending_reason =
                     format!("{message}; the commit is stored, so push again when they have passed");
             }
+            LandingOutcome::Refused {
+                reason: RefusalReason::BranchPaused,
+                message,
+            } => {
+                pending_reason =
+                    format!("{message}; the commit is stored, so push again after the pause");
+            }
             outcome => {
                 let record = LandingRecord::from_result(source, branch.to_owned(), Ok(outcome));
                 return Err(record.reason.unwrap_or_default());

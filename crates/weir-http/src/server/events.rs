@@ -1,4 +1,4 @@
-//! Newly visible manifests, or the new tips of a branch, as server-sent events.
+//! Newly visible manifests, the new tips of a branch, or new check results, as server-sent events.
 //!
 //! A stream is a position and nothing else. A slow client falls behind and reads from the store, so
 //! no queue grows and no event is dropped.
@@ -19,8 +19,9 @@ use weir_protocol::BranchRequest;
 use weir_sync::NodeState;
 
 use super::branch_events::{BranchPosition, create_cursor_error};
+use super::check_events::CheckPosition;
 use super::context::ServerContext;
-use super::request::Parameters;
+use super::request::{Parameters, deserialize_flag};
 use super::response::{HttpResult, create_response};
 
 /// The most events in one write.
@@ -40,12 +41,18 @@ const STATE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct EventParameters {
     cursor: Option<String>,
     branch: Option<String>,
+    #[serde(default, deserialize_with = "deserialize_flag")]
+    checks: bool,
 }
 
 /// `GET /v1/events`
 pub(super) async fn stream_events(
     State(context): State<ServerContext>,
-    Parameters(EventParameters { cursor, branch }): Parameters<EventParameters>,
+    Parameters(EventParameters {
+        cursor,
+        branch,
+        checks,
+    }): Parameters<EventParameters>,
     headers: HeaderMap,
 ) -> HttpResult {
     // A reconnecting EventSource repeats its first URL, so the header is the later position.
@@ -54,7 +61,21 @@ pub(super) async fn stream_events(
         .map(|value| String::from_utf8_lossy(value.as_bytes()).into());
     let cursor = last_event_id.or(cursor);
     let visible_count = context.hub().subscribe_visible_count();
-    let (position, cursor) = resolve_cursor(&context, branch, cursor).await?;
+    let (position, cursor) = match (checks, &branch) {
+        (false, _) => resolve_cursor(&context, branch, cursor).await?,
+        (true, None) => {
+            let open =
+                move |queries: &LocalQueries| CheckPosition::open(queries, cursor.as_deref());
+            let (position, cursor) = context.run_blocking(open).await?;
+            (Position::Checks(position), cursor)
+        }
+        (true, Some(_)) => {
+            let message = "`checks` and `branch` select different streams";
+            return Err(ApiError::new(ErrorCode::InvalidInput, message)
+                .with_hint("open one stream for each")
+                .into());
+        }
+    };
     require_event_source(&context, &position).await?;
 
     let mut ready_event = Vec::new();
@@ -118,7 +139,7 @@ async fn require_event_source(context: &ServerContext, position: &Position) -> A
                 (start_time.elapsed() >= ISOLATION_TIMEOUT).then_some("it has lost its peers")
             }
             _ if context.hub().check_stall().is_err() => Some("it is waiting for its disk"),
-            _ if matches!(position, Position::Branch(_))
+            _ if !matches!(position, Position::Timeline(_))
                 && context.hub().shared().is_in_minority() =>
             {
                 (start_time.elapsed() >= ISOLATION_TIMEOUT)
@@ -142,6 +163,7 @@ async fn require_event_source(context: &ServerContext, position: &Position) -> A
 enum Position {
     Timeline(TimelinePosition),
     Branch(BranchPosition),
+    Checks(CheckPosition),
 }
 
 /// Also returns the position as a cursor.
@@ -171,6 +193,7 @@ impl Position {
                 Ok(queries.store().get_visible_count() > position.ordinal())
             }
             Self::Branch(position) => position.may_have_next(queries),
+            Self::Checks(position) => position.may_have_next(queries),
         }
     }
 
@@ -182,6 +205,19 @@ impl Position {
                 for (next_position, record) in queries.list_events(*position, EVENT_BATCH_SIZE)? {
                     write_event(&mut text, "manifest", next_position, &record);
                     *position = next_position;
+                }
+            }
+            Self::Checks(position) => {
+                for _ in 0..EVENT_BATCH_SIZE {
+                    let Some(events) = position.take_page(queries)? else {
+                        break;
+                    };
+                    for (cursor, event) in events {
+                        write_event(&mut text, "check", cursor, &event);
+                    }
+                    if text.len() >= EVENT_BATCH_BYTES {
+                        break;
+                    }
                 }
             }
             Self::Branch(position) => {

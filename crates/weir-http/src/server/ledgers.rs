@@ -1,4 +1,4 @@
-//! Tags and check results.
+//! Tags, check results and pauses.
 
 use std::time::Duration;
 
@@ -8,9 +8,10 @@ use serde::Deserialize;
 use weir_format::Id;
 use weir_lib::operations::branch::check_name_has_no_credential;
 use weir_lib::operations::check::{CheckList, build_check_request};
+use weir_lib::operations::pause::PauseResult;
 use weir_lib::operations::tag::{CreateTagResult, check_tag_hides_no_branch};
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
-use weir_protocol::{BranchRequest, BranchResponse, CheckState, Fence, Tag};
+use weir_protocol::{BranchRequest, BranchResponse, CheckState, Fence, PauseRequest, Tag};
 
 use super::access::Caller;
 use super::arrival::ArrivalTime;
@@ -34,6 +35,15 @@ struct TagDocument {
 #[serde(deny_unknown_fields)]
 struct CheckDocument {
     state: CheckState,
+    message: Option<String>,
+    url: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PauseDocument {
+    branch: String,
+    paused: bool,
 }
 
 /// `GET /v1/tags`
@@ -93,8 +103,18 @@ pub(super) async fn put_check(
     let (_, name) = uri.path().rsplit_once('/').expect("the route has a name");
     let name = percent_encoding::percent_decode_str(name).decode_utf8_lossy();
     let content = body.read_json().await?;
-    let CheckDocument { state } = context.run_blocking(move |_| parse_json(&content)).await?;
-    let mut request = build_check_request(id, name.to_string(), state)?;
+    let CheckDocument {
+        state,
+        message,
+        url,
+    } = context.run_blocking(move |_| parse_json(&content)).await?;
+    let mut request = build_check_request(
+        id,
+        name.to_string(),
+        state,
+        message.as_deref(),
+        url.as_deref(),
+    )?;
     let mut fence = Fence::default();
     loop {
         request.set_fence(fence);
@@ -111,6 +131,26 @@ pub(super) async fn put_check(
             refuse_other_state(&context, &caller, id, (&name, state), delay).await?;
         }
     }
+}
+
+/// `POST /v1/pauses`
+pub(super) async fn post_pause(
+    State(context): State<ServerContext>,
+    Extension(caller): Extension<Caller>,
+    _: Parameters<NoParameters>,
+    mut body: RequestBody,
+) -> HttpResult {
+    let content = body.read_json().await?;
+    let PauseDocument { branch, paused } =
+        context.run_blocking(move |_| parse_json(&content)).await?;
+    let mut request = BranchRequest::SetPause(PauseRequest::new(branch.clone(), paused)?);
+    request.authorize(&context.authenticate_token(&caller.secret)?)?;
+    super::fairness::charge_time(weir_node::fairness::ENTRY_COST);
+    let result = context.hub().ask_leader(request, LANDING_TIMEOUT).await;
+    let response = result.map_err(describe_leader_error)?;
+    Ok(create_json_response(&PauseResult::from_response(
+        &branch, response,
+    )?))
 }
 
 /// Fails if the check `name` has a result other than `state` on `id`. It may be newer than a request of age `delay`.

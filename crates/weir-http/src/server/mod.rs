@@ -5,6 +5,7 @@ mod archive;
 mod arrival;
 mod body;
 mod branch_events;
+mod check_events;
 mod connection;
 mod content;
 mod context;
@@ -134,6 +135,7 @@ fn create_router(context: ServerContext) -> Router {
     let check_routes = Router::new()
         .route("/v1/manifests/{id}/checks", get(ledgers::list_checks))
         .route("/v1/manifests/{id}/checks/{name}", put(ledgers::put_check))
+        .route("/v1/pauses", post(ledgers::post_pause))
         .route_layer(admission)
         .route_layer(map_request(arrival::add_arrival_time))
         .route_layer(from_fn_with_state(

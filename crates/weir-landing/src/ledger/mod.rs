@@ -4,6 +4,7 @@ mod cancellation;
 mod inclusion;
 mod lock;
 mod page;
+mod passed_tip;
 mod queue;
 mod tag_names;
 
@@ -17,6 +18,7 @@ use weir_store::{Store, StoreError};
 pub(crate) use self::inclusion::Inclusion;
 pub use self::page::LedgerTask;
 pub(crate) use self::page::PageOutput;
+pub(crate) use self::passed_tip::PassedTipSearch;
 pub(crate) use self::queue::LedgerQueue;
 
 /// The committed head of each ledger, or `None` for an empty one.
@@ -62,6 +64,25 @@ impl LedgerHeads {
         id: Id,
     ) -> Result<Vec<CheckResult>, StoreError> {
         Ok(select_latest_results(&self.read_check_history(store, id)?))
+    }
+
+    /// Returns the manifest and the result in each entry of the page `id` of check results, or `None` for another entry.
+    pub fn read_check_page(
+        store: &Store,
+        id: Id,
+    ) -> Result<Vec<Option<(Id, CheckResult)>>, StoreError> {
+        let read_entry = |(key, value): (&[u8], &[u8])| match key.try_into() {
+            Ok(id) => Ok(Some((
+                Id(id),
+                CheckResult::read_from(&mut Reader::new(value))?,
+            ))),
+            Err(_) => Ok(None),
+        };
+        store
+            .read_ledger_page(id)?
+            .entries()
+            .map(read_entry)
+            .collect()
     }
 
     /// Returns whether the cancellation of the commit `id` has committed.

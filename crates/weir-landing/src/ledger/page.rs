@@ -7,20 +7,22 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use weir_format::limits::MAX_CHECK_RESULT_COUNT;
 use weir_format::{Artifact, Id, Ledger, LedgerHead, LedgerPage, Record};
+use weir_history::HistoryError;
 use weir_protocol::{
-    CheckResult, ErrorCode, LockAction, LockOutcome, LockRequest, SyncError, Tag, TagOutcome,
-    is_remote_branch_name,
+    CheckResult, CheckState, ErrorCode, LockAction, LockOutcome, LockRequest, SyncError, Tag,
+    TagOutcome, is_remote_branch_name,
 };
 use weir_store::{HeadQuery, Store, StoreError, VerifiedRecords};
 
 use super::cancellation::{self, MAX_CANCELLATION_BYTES, list_cancelled_commits};
 use super::lock::{BranchLock, MAX_LOCK_ENTRY_BYTES};
 use super::tag_names::{TagNames, has_prefix_conflict};
-use super::{Inclusion, LedgerHeads, select_latest_results};
-use crate::Answer;
+use super::{Inclusion, LedgerHeads, PassedTipSearch, select_latest_results};
 use crate::error::make_storage_error;
+use crate::job::JobContext;
+use crate::{Answer, CompanionChange};
 
-/// An upper bound of the size of a check result's entry.
+/// An upper bound of the size of a check result's entry, without its message and URL.
 const MAX_CHECK_ENTRY_BYTES: usize = 512;
 
 /// A request to a ledger. The manifests that it would record are visible on a majority of the voters.
@@ -34,6 +36,8 @@ pub enum LedgerTask {
     SetCheck(Id, CheckResult),
     /// Answered by [`Answer::Checks`].
     ListChecks(Id),
+    /// Answered by [`Answer::PassedTips`].
+    UpdatePassedTips,
     /// Answered by [`Answer::Lock`].
     Lock(LockRequest),
     /// Answered by [`Answer::Cancelled`].
@@ -49,9 +53,11 @@ impl LedgerTask {
     pub(crate) fn get_ledger(&self) -> Ledger {
         match self {
             Self::CreateTags(_) | Self::CreateTag(_) => Ledger::Tags,
-            Self::SetCheck(..) | Self::ListChecks(_) | Self::Lock(_) | Self::Cancel { .. } => {
-                Ledger::Checks
-            }
+            Self::SetCheck(..)
+            | Self::ListChecks(_)
+            | Self::UpdatePassedTips
+            | Self::Lock(_)
+            | Self::Cancel { .. } => Ledger::Checks,
         }
     }
 
@@ -68,7 +74,8 @@ impl LedgerTask {
             Self::CreateTags(_) | Self::CreateTag(_) => {
                 self.get_tags().iter().map(Tag::get_max_bytes).sum()
             }
-            Self::SetCheck(..) | Self::ListChecks(_) => MAX_CHECK_ENTRY_BYTES,
+            Self::SetCheck(_, result) => MAX_CHECK_ENTRY_BYTES + result.count_detail_bytes(),
+            Self::ListChecks(_) | Self::UpdatePassedTips => MAX_CHECK_ENTRY_BYTES,
             Self::Cancel { .. } => MAX_CANCELLATION_BYTES,
             Self::Lock(request) => request.branches.len() * MAX_LOCK_ENTRY_BYTES,
         }
@@ -82,6 +89,8 @@ pub(crate) struct PageOutput {
     pub(crate) ledger: Ledger,
     /// `None` if no request adds an entry.
     pub(super) page: Result<Option<(LedgerHead, VerifiedRecords)>, StoreError>,
+    /// The passed tips that move with the page.
+    pub(super) passed_tips: Result<Vec<CompanionChange>, HistoryError>,
     pub(super) answers: Answers,
 }
 
@@ -128,8 +137,15 @@ impl PageBuilder {
     }
 
     /// Runs `tasks`, which are all for `ledger`, in order.
-    pub(super) fn run_tasks(mut self, ledger: Ledger, tasks: Vec<(u64, LedgerTask)>) -> PageOutput {
+    pub(super) fn run_tasks(
+        mut self,
+        context: &JobContext,
+        ledger: Ledger,
+        tasks: Vec<(u64, LedgerTask)>,
+        searches: &[PassedTipSearch],
+    ) -> PageOutput {
         let mut answers = Vec::new();
+        let mut changed_ids = Vec::new();
         for (ticket, task) in tasks {
             let answer = match task {
                 LedgerTask::CreateTags(tags) => {
@@ -143,7 +159,11 @@ impl PageBuilder {
                     .create_tag(tag, true)
                     .map(|outcome| Answer::Tags(vec![outcome]))
                     .map_err(make_storage_error),
-                LedgerTask::SetCheck(id, result) => self.update_checks(id, Some(result)),
+                LedgerTask::SetCheck(id, result) => {
+                    changed_ids.push(id);
+                    self.update_checks(id, Some(result))
+                }
+                LedgerTask::UpdatePassedTips => Ok(Answer::PassedTips),
                 LedgerTask::ListChecks(id) => self.update_checks(id, None),
                 LedgerTask::Cancel { closing_id, tip } => self.cancel_fork(closing_id, tip),
                 LedgerTask::Lock(request) => self
@@ -153,11 +173,30 @@ impl PageBuilder {
             };
             answers.push((ticket, answer));
         }
+        let passed_tips = searches.iter().filter_map(|search| {
+            let has_passed = |id| Ok(self.have_checks_passed(id, &search.tip_checks)?);
+            search
+                .find_change(context, &changed_ids, has_passed)
+                .transpose()
+        });
         PageOutput {
             ledger,
             page: self.encode_page(ledger),
+            passed_tips: passed_tips.collect(),
             answers,
         }
+    }
+
+    /// Whether the latest result of each of `names` on `id` is `passed`, with those of this page.
+    fn have_checks_passed(&self, id: Id, names: &[String]) -> Result<bool, StoreError> {
+        let results = match self.check_histories.get(&id) {
+            Some(history) => select_latest_results(history),
+            None => self.heads.list_check_results(&self.store, id)?,
+        };
+        let passed = results
+            .iter()
+            .filter(|result| result.state == CheckState::Passed);
+        Ok(passed.filter(|result| names.contains(&result.name)).count() == names.len())
     }
 
     fn create_tag(&mut self, mut tag: Tag, checks_heads: bool) -> Result<TagOutcome, StoreError> {

@@ -1,21 +1,21 @@
 //! Extends one ledger, a page at a time. The requests that arrive meanwhile share the next page.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use weir_format::limits::MAX_TAG_REQUEST_BYTES;
-use weir_format::{LandingNumber, Ledger, LedgerHead};
+use weir_format::{Id, LandingNumber, Ledger, LedgerHead};
 use weir_protocol::{BranchRecord, BranchState, Policy};
 use weir_store::{Store, StoreError};
 
 use super::inclusion::MAX_PAGE_INCLUSION_COUNT;
 use super::page::{Answers, PageBuilder};
 use super::tag_names::TagNames;
-use super::{Inclusion, LedgerHeads, LedgerTask, PageOutput};
+use super::{Inclusion, LedgerHeads, LedgerTask, PageOutput, PassedTipSearch};
 use crate::error::make_storage_error;
-use crate::job::Output;
-use crate::{Host, Job, Proposal};
+use crate::job::{JobContext, Output};
+use crate::{CompanionChange, Host, Job, Proposal};
 
 pub(crate) struct LedgerQueue {
     ledger: Ledger,
@@ -33,6 +33,12 @@ pub(crate) struct LedgerQueue {
     page_tag_names: BTreeSet<String>,
     /// Only the job of the current page uses it.
     tag_names: Arc<Mutex<TagNames>>,
+    /// The passed tips that commit with the current page.
+    passed_tips: Vec<CompanionChange>,
+    /// The tip of each branch in the last search for passed tips, unless that has failed.
+    examined_tips: BTreeMap<String, Id>,
+    /// Whether a job is to search for passed tips although there is no task.
+    is_search_due: bool,
 }
 
 /// How far the current page is.
@@ -40,7 +46,8 @@ pub(crate) struct LedgerQueue {
 enum Stage {
     Idle,
     Building,
-    Flushing(LedgerHead),
+    /// Without a page, only passed tips change.
+    Flushing(Option<LedgerHead>),
     Committing,
 }
 
@@ -56,6 +63,9 @@ impl LedgerQueue {
             answers: Vec::new(),
             page_tag_names: BTreeSet::new(),
             tag_names: Arc::default(),
+            passed_tips: Vec::new(),
+            examined_tips: BTreeMap::new(),
+            is_search_due: false,
         }
     }
 
@@ -79,7 +89,16 @@ impl LedgerQueue {
 
     pub(crate) fn can_start_job(&self) -> bool {
         let has_inclusions = !self.inclusions.is_empty() && !self.has_failed;
-        self.stage == Stage::Idle && (has_inclusions || !self.tasks.is_empty())
+        self.stage == Stage::Idle
+            && (has_inclusions || !self.tasks.is_empty() || self.is_search_due)
+    }
+
+    pub(crate) fn request_search(&mut self) {
+        self.is_search_due = true;
+    }
+
+    pub(crate) fn get_examined_tip(&self, branch: &str) -> Option<Id> {
+        self.examined_tips.get(branch).copied()
     }
 
     /// Returns the names of the requested tags that no page has taken yet.
@@ -96,13 +115,18 @@ impl LedgerQueue {
     /// Starts to build the page that follows the committed `heads`.
     pub(crate) fn start_job(
         &mut self,
-        store: &Store,
+        context: &JobContext,
         heads: LedgerHeads,
         protected_branches: BTreeSet<String>,
+        searches: Vec<PassedTipSearch>,
         host: &mut dyn Host,
     ) {
         assert!(self.can_start_job());
         self.stage = Stage::Building;
+        self.is_search_due = false;
+        self.examined_tips = (searches.iter())
+            .filter_map(|search| Some((search.branch.clone(), search.tip?)))
+            .collect();
         let mut tasks = Vec::new();
         let mut page_bytes = 0;
         while let Some((ticket, task)) = self.tasks.pop_front_if(|(_, task)| {
@@ -115,7 +139,7 @@ impl LedgerQueue {
         }
         let ledger = self.ledger;
         let mut builder = PageBuilder::new(
-            store.clone(),
+            context.store.clone(),
             heads,
             protected_branches,
             self.tag_names.clone(),
@@ -125,24 +149,34 @@ impl LedgerQueue {
         for inclusion in self.inclusions.range(..self.page_inclusion_count) {
             builder.add_inclusion(inclusion);
         }
+        let context = context.clone();
         host.run_job(Job::new(move || {
-            Output::Page(builder.run_tasks(ledger, tasks))
+            Output::Page(builder.run_tasks(&context, ledger, tasks, &searches))
         }));
     }
 
     pub(crate) fn finish_job(&mut self, output: PageOutput, host: &mut dyn Host) {
         self.answers = output.answers;
-        let result = match output.page {
-            Ok(None) => return self.send_answers(host),
-            Ok(Some((head, records))) => host.append_records(records, None).map(|()| head),
-            Err(error) => Err(error.into()),
-        };
+        let result = output
+            .passed_tips
+            .map_err(make_storage_error)
+            .and_then(|passed_tips| {
+                self.passed_tips = passed_tips;
+                let Some((head, records)) = output.page.map_err(make_storage_error)? else {
+                    return Ok(None);
+                };
+                host.append_records(records, None)
+                    .map_err(make_storage_error)?;
+                Ok(Some(head))
+            });
         match result {
+            Ok(None) if self.passed_tips.is_empty() => self.send_answers(host),
             Ok(head) => self.stage = Stage::Flushing(head),
             Err(error) => {
                 self.has_failed = true;
+                self.examined_tips.clear();
                 for (_, answer) in &mut self.answers {
-                    *answer = Err(make_storage_error(&error));
+                    *answer = Err(error.clone());
                 }
                 self.send_answers(host);
             }
@@ -155,27 +189,35 @@ impl LedgerQueue {
         store: &Store,
         host: &mut dyn Host,
     ) -> Result<(), StoreError> {
-        if let Stage::Flushing(head) = self.stage
-            && store.has_closure(head.reference())?
-        {
-            let proposal = Proposal {
-                state: BranchState::Ledger(head),
-                policy: Policy::default(),
-                ends_adoption: false,
-                has_new_artifact: true,
-            };
-            if host
-                .propose(BranchRecord::get_ledger_name(self.ledger), proposal)
-                .is_some()
-            {
-                self.stage = Stage::Committing;
-                self.inclusions.drain(..self.page_inclusion_count);
+        let position = match self.stage {
+            Stage::Flushing(Some(head)) if store.has_closure(head.reference())? => {
+                let proposal = Proposal {
+                    state: BranchState::Ledger(head),
+                    policy: Policy::default(),
+                    ends_adoption: false,
+                    has_new_artifact: true,
+                    companions: self.passed_tips.clone(),
+                };
+                host.propose(BranchRecord::get_ledger_name(self.ledger), proposal)
             }
+            Stage::Flushing(None) => {
+                let (first, others) = (self.passed_tips.split_first()).expect("a passed tip moves");
+                let proposal = Proposal {
+                    companions: others.to_vec(),
+                    ..first.to_proposal()
+                };
+                host.propose(&first.record_name, proposal)
+            }
+            _ => None,
+        };
+        if position.is_some() {
+            self.stage = Stage::Committing;
+            self.inclusions.drain(..self.page_inclusion_count);
         }
         Ok(())
     }
 
-    /// Takes the commit of a page that this leader proposed.
+    /// Takes the commit of a page or a passed tip that this leader proposed.
     pub(crate) fn handle_commit(&mut self, host: &mut dyn Host) {
         if self.stage == Stage::Committing {
             self.send_answers(host);

@@ -1,6 +1,7 @@
 //! The landing queue on a real store, with a host whose jobs, flushes and commits each test controls.
 
 mod closing;
+mod controls;
 mod finalized;
 mod first_tip;
 mod hidden_reverts;

@@ -25,6 +25,8 @@ pub struct TestHost {
     pub jobs: VecDeque<Job>,
     /// The uncommitted entries, each with its `ends_adoption`.
     pub entries: VecDeque<(BranchRecord, bool)>,
+    /// The further records of each entry.
+    companions: BTreeMap<TipPosition, Vec<BranchRecord>>,
     pub answers: BTreeMap<u64, Result<Answer, SyncError>>,
     pub warnings: Vec<String>,
     pub is_disk_full: bool,
@@ -97,6 +99,13 @@ impl Host for TestHost {
         if let Some(content) = record.get_content() {
             assert!(self.writer.store().has_closure(content).unwrap(), "I10");
         }
+        let companions = proposal.companions.iter().map(|change| BranchRecord {
+            branch: change.record_name.clone(),
+            state: change.state,
+            policy: change.controls.clone().into(),
+            ..record.clone()
+        });
+        self.companions.insert(position, companions.collect());
         self.entries.push_back((record, proposal.ends_adoption));
         Some(position)
     }
@@ -158,6 +167,7 @@ impl Fixture {
                 writer,
                 jobs: VecDeque::new(),
                 entries: VecDeque::new(),
+                companions: BTreeMap::new(),
                 answers: BTreeMap::new(),
                 warnings: Vec::new(),
                 is_disk_full: false,
@@ -331,8 +341,11 @@ impl Fixture {
                 .and_then(BranchRecord::get_tip)
                 .map(Box::new);
         }
-        self.records.insert(record.branch.clone(), record.clone());
-        self.leader.handle_commit(record, &mut self.host);
+        let companions = self.host.companions.remove(&record.position);
+        for record in [record].into_iter().chain(companions.into_iter().flatten()) {
+            self.records.insert(record.branch.clone(), record.clone());
+            self.leader.handle_commit(record, &mut self.host);
+        }
         self.poll();
         true
     }
@@ -393,6 +406,27 @@ impl Fixture {
             Some(Policy::new(tokens, checks).unwrap()),
         );
         self.run_until_idle();
+        self.last_ticket
+    }
+
+    /// Gives `main` these tip checks and stack checks as its whole policy.
+    pub fn set_controls(&mut self, tip_checks: &[&str], stack_checks: &[&str]) {
+        let [tip_checks, stack_checks] = [tip_checks, stack_checks]
+            .map(|names| Vec::from_iter(names.iter().copied().map(String::from)));
+        let policy = Policy::new(vec!["*".to_owned()], stack_checks.clone()).unwrap();
+        let controls = weir_protocol::Controls::new(tip_checks, stack_checks).unwrap();
+        self.last_ticket += 1;
+        self.leader.set_protection(
+            self.last_ticket,
+            "main",
+            Some(policy.with_controls(controls)),
+        );
+        self.run_until_idle();
+    }
+
+    pub fn submit_pause(&mut self, request: weir_protocol::PauseRequest) -> u64 {
+        self.last_ticket += 1;
+        self.leader.set_pause(self.last_ticket, request);
         self.last_ticket
     }
 

@@ -20,7 +20,42 @@ pub(crate) fn ask_hubs<T>(
     default_timeout: Duration,
     query: impl Fn(&HubClient) -> ApiResult<T>,
 ) -> ApiResult<T> {
-    let config = build_query_config(session, context)?;
+    ask_hubs_of(
+        &build_query_config(session, context)?,
+        context,
+        default_timeout,
+        query,
+    )
+}
+
+/// Returns the manifest that `revision` means on the first hub of `config` that answers.
+pub(crate) fn resolve_without_leaf(
+    revision: &str,
+    config: &ClientConfig,
+    context: &Context,
+) -> ApiResult<Id> {
+    let mut config = config.clone();
+    if let Some(token) = &context.environment.token {
+        config.token.clone_from(token);
+    }
+    config.hubs.sort_by_cached_key(|hub| {
+        (
+            Some(&hub.name) != config.preferred_hub.as_ref(),
+            rand::random::<u32>(),
+        )
+    });
+    Ok(ask_hubs_of(&config, context, HUB_TIMEOUT, |hub| {
+        hub.resolve_revision(revision)
+    })?
+    .id)
+}
+
+fn ask_hubs_of<T>(
+    config: &ClientConfig,
+    context: &Context,
+    default_timeout: Duration,
+    query: impl Fn(&HubClient) -> ApiResult<T>,
+) -> ApiResult<T> {
     let mut result = Err(ApiError::new(
         ErrorCode::Unavailable,
         "this leaf knows no hub",
@@ -32,7 +67,7 @@ pub(crate) fn ask_hubs<T>(
             let share = remaining_time / (config.hubs.len() - index) as u32;
             timeout = timeout.max(share).min(remaining_time);
         }
-        result = HubClient::connect(&config, &hub.name, timeout).and_then(|client| query(&client));
+        result = HubClient::connect(config, &hub.name, timeout).and_then(|client| query(&client));
         if !result.as_ref().is_err_and(|error| error.retryable) {
             break;
         }

@@ -4,12 +4,13 @@ use std::time::Instant;
 
 use weir_format::Id;
 use weir_node::Connectivity;
+use weir_protocol::PASSED_SUFFIX;
 
 use crate::context::Context;
 use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs, start_id_lookup};
 use crate::leaf::Session;
 use crate::local::strip_branch_prefix;
-use crate::operations::branch::refresh_branch;
+use crate::operations::branch::{refresh_branch, refresh_passed_tip};
 use crate::text::escape_text;
 use crate::{
     ApiError, ApiResult, ErrorCode, HubClient, LogQuery, ManifestRecord, PageRequest, Queries,
@@ -175,6 +176,11 @@ impl Resolver<'_> {
         }
         if name.parse::<Id>().is_ok() {
             (self.wait_for_id)(self.session.leaf.queries.resolve_id(name)?)?;
+        } else if self.queries.is_local()
+            && let Some(branch) = name.strip_suffix(PASSED_SUFFIX)
+            && self.session.leaf.is_protected(branch, self.context)?
+        {
+            refresh_passed_tip(branch, self.session, self.context)?;
         } else if self.queries.is_local()
             && let Some(id) = self.session.leaf.queries.find_tagged_id(name)?
         {

@@ -3,7 +3,9 @@
 use weir_format::Id;
 use weir_protocol::BranchRecord;
 use weir_store::{Head, HeadQuery, Store};
-use weir_sync::{is_landing_head, list_branch_records, read_branch_record};
+use weir_sync::{
+    is_landing_head, list_branch_records, read_branch_record, read_controls, read_passed_tip,
+};
 
 use super::cursor::{create_malformed_cursor_error, decode_cursor, encode_cursor};
 use crate::{ApiResult, BranchList, HeadRecord, HeadsPage, HeadsQuery, ProtectedBranch};
@@ -144,7 +146,12 @@ pub(super) fn describe_branches(
                 fork_count += usize::from(is_listed(store, &head, tip)?);
             }
         }
+        let controls = read_controls(store, &record.branch)?;
         branches.push(ProtectedBranch {
+            passed_tip: read_passed_tip(store, &record.branch)?,
+            required_stack_checks: controls.stack_checks,
+            tip_checks: controls.tip_checks,
+            paused_by: controls.paused_by,
             allowed_tokens: record.policy.allowed_tokens().to_vec(),
             required_checks: record.policy.required_checks().to_vec(),
             name: record.branch,

@@ -4,6 +4,7 @@ mod cursor;
 mod deferred;
 mod heads;
 mod log;
+mod passed_tip;
 mod review;
 mod revision;
 mod tags;

@@ -17,6 +17,12 @@ const SHA1_DIGIT_COUNT: usize = 40;
 
 impl LocalQueries {
     pub(super) fn find_revision(&self, revision: &str) -> ApiResult<Revision> {
+        if let Some(id) = self.find_passed_tip(revision)? {
+            return Ok(Revision {
+                id,
+                head_count: None,
+            });
+        }
         if let Some(id) = self.find_tagged_id(revision)? {
             self.require_visible(id)?;
             return Ok(Revision {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::limits::MIN_ID_PREFIX_LENGTH;
 use weir_format::{FormatError, Id, validate_branch};
 use weir_node::Connectivity;
-use weir_protocol::BranchRecord;
+use weir_protocol::{BranchRecord, Companion, PASSED_SUFFIX};
 
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::history::fetch::find_or_fetch_merge_bases;
@@ -35,6 +35,7 @@ impl Operation for ListBranchesRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<BranchList> {
         for record in session.leaf.list_known_records(None, context)? {
             refresh_branch(&record.branch, session, context)?;
+            refresh_passed_tip(&record.branch, session, context)?;
         }
         session.leaf.queries.list_branches()
     }
@@ -73,6 +74,29 @@ pub(crate) fn refresh_branch(branch: &str, session: &Session, context: &Context)
     context.report_notice(&escape_text(&format!(
         "{branch} may be outdated on this leaf: {error}"
     )));
+    Ok(())
+}
+
+/// Fetches the newest known controls and passed tip of `branch`. Without a hub, the leaf says that they may be outdated.
+pub(crate) fn refresh_passed_tip(
+    branch: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    for kind in [Companion::PassedTip, Companion::Controls] {
+        match session
+            .leaf
+            .fetch_branch(&kind.get_record_name(branch), context)
+        {
+            Err(error) if is_connection_error(&error) => {
+                context.report_notice(&escape_text(&format!(
+                    "{branch}{PASSED_SUFFIX} may be outdated on this leaf: {error}"
+                )));
+                break;
+            }
+            result => result?,
+        }
+    }
     Ok(())
 }
 
@@ -357,6 +381,8 @@ fn check_new_name(branch: &str) -> ApiResult<()> {
         "as a revision it means a manifest, not a branch"
     } else if split_ancestor_suffix(branch).0 != branch {
         "as a revision it means an ancestor, not a branch"
+    } else if branch.ends_with(PASSED_SUFFIX) {
+        "as a revision it means the newest tip that has passed its checks"
     } else if branch.contains("..") {
         "as a revision it means a range, not a branch"
     } else if strip_branch_prefix(branch).is_some() || is_qualified_tag(branch) {
@@ -386,6 +412,7 @@ mod tests {
             "HEAD~1",
             "main~1",
             "main^",
+            "main@passed",
             "main~",
             "1234",
             "CAFE",

@@ -9,7 +9,7 @@ use crate::history::revision::{CURRENT_REVISION, wait_for_revision};
 use crate::records::format_unix_time;
 use crate::tree_state::record::OperationRecord;
 use crate::tree_state::repeat::run_with_first_target;
-use crate::{ApiResult, Context, ErrorCode, Session};
+use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
 /// Records the result of a check, in place of any earlier one. The leaf's token must have been made for that check.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,8 +19,14 @@ pub struct SetCheckRequest {
     pub revision: String,
     /// The name of the check.
     pub name: String,
-    /// How it ended.
+    /// Its state.
     pub state: CheckState,
+    /// The reason for that state.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+    /// Where to read more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub url: Option<String>,
 }
 
 /// Asks the leader for the check results on a revision.
@@ -41,12 +47,16 @@ pub struct CheckList {
 }
 
 /// One result of a check.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckRecord {
     /// The name of the check.
     pub name: String,
-    /// How it ended.
+    /// Its state.
     pub state: CheckState,
+    /// The reason for that state.
+    pub message: Option<String>,
+    /// Where to read more. It may be any text.
+    pub url: Option<String>,
     /// The name of the token that recorded the result.
     pub set_by: String,
     /// When the leader recorded it, in RFC 3339.
@@ -77,7 +87,13 @@ impl Operation for SetCheckRequest {
 
 impl SetCheckRequest {
     fn set_check(&self, id: Id, session: &Session, context: &Context) -> ApiResult<CheckList> {
-        let request = build_check_request(id, self.name.clone(), self.state)?;
+        let request = build_check_request(
+            id,
+            self.name.clone(),
+            self.state,
+            self.message.as_deref(),
+            self.url.as_deref(),
+        )?;
         let response =
             session
                 .leaf
@@ -116,25 +132,46 @@ impl CheckList {
         let BranchResponse::Checks { results, .. } = response else {
             unreachable!("a request about checks was answered with {response:?}");
         };
-        let to_record = |result: CheckResult| CheckRecord {
-            name: result.name,
-            state: result.state,
-            set_by: result.set_by,
-            time: format_unix_time(result.time),
-        };
         Self {
             id,
-            checks: results.into_iter().map(to_record).collect(),
+            checks: results.into_iter().map(CheckRecord::from).collect(),
+        }
+    }
+}
+
+impl From<CheckResult> for CheckRecord {
+    fn from(result: CheckResult) -> Self {
+        Self {
+            name: result.name,
+            state: result.state,
+            message: result.message,
+            url: result.url,
+            set_by: result.set_by,
+            time: format_unix_time(result.time),
         }
     }
 }
 
 /// Returns a request, with a new nonce, to record a result on `id`.
-pub fn build_check_request(id: Id, name: String, state: CheckState) -> ApiResult<BranchRequest> {
-    Ok(BranchRequest::SetCheck(
-        id,
-        CheckResult::new(name, state, rand::random())?,
-    ))
+pub fn build_check_request(
+    id: Id,
+    name: String,
+    state: CheckState,
+    message: Option<&str>,
+    url: Option<&str>,
+) -> ApiResult<BranchRequest> {
+    let [message, url] = [message, url].map(Option::unwrap_or_default);
+    let result = CheckResult::new(name, state, rand::random())?.with_details(message, url)?;
+    for (noun, text) in [("message", message), ("URL", url)] {
+        if let Some(credential) = weir_history::find_credential(text) {
+            return Err(ApiError::new(
+                ErrorCode::CredentialsFound,
+                format!("the check's {noun} has {credential}"),
+            )
+            .with_hint("it would be replicated permanently; leave it out"));
+        }
+    }
+    Ok(BranchRequest::SetCheck(id, result))
 }
 
 /// The leaf need not hold a manifest that is named by its full id.

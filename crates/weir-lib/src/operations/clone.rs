@@ -17,6 +17,7 @@ use super::staging::{ExpectedManifest, stage_during_download};
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
 use crate::error::PathContext;
+use crate::history::hub_queries::resolve_without_leaf;
 use crate::leaf::{Leaf, Session, StoredToken, create_git_directory};
 use crate::location::Location;
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
@@ -40,6 +41,8 @@ pub struct CloneOptions {
     pub hub_name: Option<String>,
     /// What the leaf holds. The full scope means the default of `client.toml`.
     pub scope: ScopeConfig,
+    /// A revision that a hub resolves to the `rev` of the scope.
+    pub revision: Option<String>,
     /// A leaf on this machine whose feed to follow.
     pub relay: Option<LocalPath>,
     /// Whether the working tree is a mounted one.
@@ -54,11 +57,16 @@ pub fn clone_leaf<T>(
     context: &Context,
     populate: impl FnOnce(&Location) -> ApiResult<T>,
 ) -> ApiResult<T> {
-    let config = build_config(options, context)?;
+    let mut config = build_config(options, context)?;
     // A store keeps the scope that it began with, so only a clone of that scope may resume it.
     let mut purpose = config.repository.clone();
     if !config.scope.is_full() {
         purpose = format!("{} {purpose}", serde_json::json!(config.scope));
+    }
+    // The name may mean another manifest by the time that the clone is resumed.
+    if let Some(revision) = &options.revision {
+        purpose = format!("{revision} {purpose}");
+        config.scope.rev = Some(resolve_without_leaf(revision, &config, context)?);
     }
     if options.mount {
         check_mounting_is_permitted()?;
@@ -115,7 +123,7 @@ fn build_config(options: &CloneOptions, context: &Context) -> ApiResult<ClientCo
     if let Some(hub_name) = &options.hub_name {
         config.preferred_hub = Some(config.find_hub(hub_name)?.name.clone());
     }
-    if !options.scope.is_full() {
+    if !options.scope.is_full() || options.revision.is_some() {
         config.scope = options.scope.clone();
     }
     if let Some(relay) = &options.relay {

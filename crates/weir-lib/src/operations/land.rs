@@ -11,6 +11,7 @@ use weir_sync::{Request, is_abandoned};
 use weir_worktree::{CheckoutRequest, MergeCommit, MergeRequest, TreeState};
 
 use super::branch::{check_branch_name, is_in_protected_branch};
+use super::land_wait::land_when_allowed;
 use super::merge::build_conflict_error;
 use super::outcome::CommitResult;
 use super::push::report_unneeded_landing;
@@ -35,6 +36,9 @@ pub struct LandRequest {
     /// Whether to leave the working tree as it is after a success, instead of checking out the landing.
     #[serde(default)]
     pub no_checkout: bool,
+    /// Whether to wait, within the timeout, for the required checks and for the end of a pause.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wait: bool,
 }
 
 /// The result of a [`LandRequest`].
@@ -95,6 +99,7 @@ impl Operation for LandRequest {
             && matches!(
                 error.code,
                 ErrorCode::ChecksPending
+                    | ErrorCode::BranchPaused
                     | ErrorCode::Forbidden
                     | ErrorCode::InvalidState
                     | ErrorCode::NotFound
@@ -199,7 +204,11 @@ impl LandRequest {
             requested_by: None,
             kind: LandingKind::Explicit,
         };
-        let landing = land_or_merge(request, &state.branch, session, context)?;
+        let landing = if self.wait {
+            land_when_allowed(request, &state.branch, session, context)?
+        } else {
+            land_or_merge(request, &state.branch, session, context)?
+        };
         let landing = landing.ok_or_else(|| {
             ApiError::new(
                 ErrorCode::Internal,
@@ -460,7 +469,8 @@ fn add_retry_hint(error: ApiError) -> ApiError {
 pub fn build_refusal_error(reason: RefusalReason, message: String) -> ApiError {
     match reason {
         RefusalReason::Forbidden => ApiError::new(ErrorCode::Forbidden, message).with_hint("`weir branch list` shows the policy, and `weir check list` the results"),
-        RefusalReason::ChecksPending => ApiError::new(ErrorCode::ChecksPending, message).with_hint("the commit is pushed; request its landing again once the checks have run"),
+        RefusalReason::ChecksPending => ApiError::new(ErrorCode::ChecksPending, message).with_hint("the commit is pushed; request its landing again once the checks have run, as `weir land --wait` does"),
+        RefusalReason::BranchPaused => ApiError::new(ErrorCode::BranchPaused, message).with_hint("the commit is pushed; request its landing again after the pause, as `weir land --wait` does"),
         RefusalReason::UnknownBranch => ApiError::new(ErrorCode::NotFound, message).with_hint("`weir branch list` and `weir heads --open` list the branches; a branch starts with `weir commit --branch NAME --push`"),
         RefusalReason::UnrelatedHistories => ApiError::new(ErrorCode::InvalidState, message).with_hint("if joining them is intended, run `weir merge BRANCH` first"),
         RefusalReason::ClosingManifest => ApiError::new(ErrorCode::InvalidState, message).with_hint("to land the closed work, run `weir checkout HEAD~1` first"),

@@ -55,6 +55,8 @@ register_operations! {
     merge::AbortMergeRequest,
     merge_base::MergeBaseRequest,
     merged_files::MergedFilesRequest,
+    pause::PauseBranchRequest,
+    pause::ResumeBranchRequest,
     pull::PullRequest,
     push::PushRequest,
     resolve::ResolveRequest,

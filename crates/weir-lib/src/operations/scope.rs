@@ -1,11 +1,11 @@
 //! `scope widen`.
 
 use serde::{Deserialize, Serialize};
-use weir_format::Id;
 use weir_sync::Scope;
 
 use super::pull::{PullResult, summarize_download};
 use super::{Access, Operation};
+use crate::history::revision::wait_for_revision;
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
 /// Adds branches or history to a scoped leaf. What is left out is taken from the current scope.
@@ -18,7 +18,7 @@ pub struct WidenScopeRequest {
     /// The generations of history to hold below each head, from 1.
     pub depth: Option<u32>,
     /// A manifest to hold, whatever its branch.
-    pub revision: Option<Id>,
+    pub revision: Option<String>,
 }
 
 impl Operation for WidenScopeRequest {
@@ -45,8 +45,14 @@ impl Operation for WidenScopeRequest {
         }
         // A full replica already holds whatever the options name.
         if let Some(current) = session.leaf.node.get_status()?.scope {
+            let resolve = |text: &str| {
+                text.parse().or_else(|_| {
+                    wait_for_revision(text, session, context).map(|revision| revision.id)
+                })
+            };
+            let revision = self.revision.as_deref().map(resolve).transpose()?;
             let depth = self.depth.or(current.depth);
-            let scope = match (&self.branches[..], self.revision) {
+            let scope = match (&self.branches[..], revision) {
                 ([], None) => Scope { depth, ..current },
                 (branches, revision) => Scope {
                     branches: branches.to_vec(),

@@ -63,6 +63,8 @@ pub enum StoreRequest {
     MatchImport(ImportQuery),
     /// Answers the wire encoding of each branch record.
     ListBranchRecords,
+    /// Answers the passed tips.
+    ListPassedTips,
     /// Streams the encoded tags.
     ListTags,
     /// Answers an id that changes whenever the tags do, if there is any tag.
@@ -102,6 +104,9 @@ pub struct StoreResult {
     pub hubs: Vec<HubAddress>,
     /// The encoded branch records.
     pub branch_records: Vec<Vec<u8>>,
+    /// The passed tip of each branch that has one.
+    #[serde(default)]
+    pub passed_tips: BTreeMap<String, Id>,
 }
 
 impl Operation for StoreRequest {
@@ -182,6 +187,7 @@ impl Operation for StoreRequest {
                     result.branch_records.push(bytes);
                 }
             }
+            Self::ListPassedTips => result.passed_tips = catalog.list_passed_tips()?,
             Self::ListTags => context
                 .get_output()
                 .write_all(&encode_tags(&catalog.list_tags()?))?,

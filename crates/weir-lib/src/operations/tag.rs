@@ -186,8 +186,14 @@ impl Operation for ListTagsRequest {
     }
 }
 
-/// Fails if a new tag `name` would take precedence over a branch with an open head.
+/// Fails if a new tag `name` would take precedence over a branch with an open head, or has a reserved suffix.
 pub fn check_tag_hides_no_branch(name: &str, queries: &LocalQueries) -> ApiResult<()> {
+    if name.ends_with(weir_protocol::PASSED_SUFFIX) {
+        let message =
+            format!("as a revision, {name:?} means the newest tip that has passed its checks");
+        return Err(ApiError::new(ErrorCode::InvalidInput, message)
+            .with_hint("choose another name for the tag"));
+    }
     if !queries.list_open_heads(name)?.is_empty() && queries.find_tagged_id(name)?.is_none() {
         return Err(create_branch_exists_error(name));
     }

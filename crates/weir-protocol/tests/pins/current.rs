@@ -50,6 +50,9 @@ pub(crate) fn list_messages() -> Vec<Message> {
             kind: LandingKind::ForkQuery,
         })),
     ]
+    .into_iter()
+    .chain(crate::controls::list_messages())
+    .collect()
 }
 
 fn create_request(request: BranchRequest) -> Message {

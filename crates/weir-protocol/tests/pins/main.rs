@@ -4,6 +4,7 @@
 //! `current.rs`, and its line in the file of this release.
 
 mod check;
+mod controls;
 mod current;
 mod previous;
 

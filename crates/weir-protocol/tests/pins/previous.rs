@@ -204,7 +204,7 @@ fn list_branch_responses() -> Vec<BranchResponse> {
         },
         BranchResponse::Checks {
             results: vec![create_check_result(CheckState::Passed)],
-            record: None,
+            records: Vec::new(),
         },
         BranchResponse::Lock(LockOutcome::Applied(vec![FIRST_ID])),
         BranchResponse::Lock(LockOutcome::Taken("task".into())),

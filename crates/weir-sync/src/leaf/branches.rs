@@ -477,6 +477,7 @@ fn needs_commit(request: &BranchRequest) -> bool {
         | BranchRequest::SetCheck(..) => true,
         BranchRequest::ConfirmTips
         | BranchRequest::SetProtection { .. }
+        | BranchRequest::SetPause(_)
         | BranchRequest::ListChecks(_)
         | BranchRequest::Lock(_) => false,
     }

@@ -422,7 +422,8 @@ impl Leaf {
                 self.branches.begin_request(request_id, identity, request)
             }
             (Request::FetchBranch { branch }, Some(scope))
-                if !scope.follows_tip(self.branches.tips(), &branch) =>
+                if !scope.follows_tip(self.branches.tips(), &branch)
+                    && weir_protocol::Companion::parse_record_name(&branch).is_none() =>
             {
                 scope.begin_lookup(request_id, Lookup::Branch(branch))
             }
@@ -434,7 +435,11 @@ impl Leaf {
                     Some(branch) => {
                         Vec::from_iter(self.branches.tips().get_newest(&branch).cloned())
                     }
-                    None => self.branches.tips().list_newest(),
+                    None => {
+                        let mut records = self.branches.tips().list_newest();
+                        records.retain(|record| !record.is_companion());
+                        records
+                    }
                 };
                 records.retain(|record| record.get_ledger_head().is_none());
                 self.replica

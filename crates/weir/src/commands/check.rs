@@ -19,8 +19,14 @@ pub(crate) enum CheckCommand {
         revision: String,
         /// The name of the check
         name: String,
-        /// How it ended
+        /// Its state
         state: StateArgument,
+        /// The reason for that state
+        #[arg(long, short, value_name = "TEXT", allow_hyphen_values = true)]
+        message: Option<String>,
+        /// Where to read more
+        #[arg(long)]
+        url: Option<String>,
     },
     /// List the latest result of each check on a revision
     List {
@@ -32,6 +38,7 @@ pub(crate) enum CheckCommand {
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub(crate) enum StateArgument {
+    Pending,
     Passed,
     Failed,
 }
@@ -47,8 +54,11 @@ pub(crate) fn run_check(
             revision,
             name,
             state,
+            message,
+            url,
         } => {
             let state = match state {
+                StateArgument::Pending => CheckState::Pending,
                 StateArgument::Passed => CheckState::Passed,
                 StateArgument::Failed => CheckState::Failed,
             };
@@ -56,6 +66,8 @@ pub(crate) fn run_check(
                 revision,
                 name,
                 state,
+                message,
+                url,
             })?
         }
         CheckCommand::List { revision } => client.run(&ListChecksRequest { revision })?,
@@ -64,11 +76,16 @@ pub(crate) fn run_check(
 }
 
 fn format_check(check: &CheckRecord) -> String {
-    format!(
+    let mut text = format!(
         "{}  {}  {}  by {}\n",
         format_variant(check.state),
         check.time,
         check.name,
         escape_text(&check.set_by)
-    )
+    );
+    let lines = check.message.iter().flat_map(|message| message.lines());
+    for line in lines.chain(check.url.as_deref()) {
+        text += &format!("    {}\n", escape_text(line));
+    }
+    text
 }

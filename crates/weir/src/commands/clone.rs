@@ -46,6 +46,7 @@ pub(crate) struct CloneArguments {
 
 /// Runs `clone`. A clone that fails leaves nothing behind.
 pub(crate) fn run_clone(arguments: CloneArguments, context: &CommandContext) -> ApiResult<()> {
+    let id = (arguments.scope.revision.as_ref()).and_then(|text| text.parse().ok());
     let options = CloneOptions {
         client_config: arguments.client_config.into(),
         directory: arguments.directory.into(),
@@ -53,8 +54,9 @@ pub(crate) fn run_clone(arguments: CloneArguments, context: &CommandContext) -> 
         scope: ScopeConfig {
             branches: arguments.scope.branches,
             depth: arguments.scope.depth,
-            rev: arguments.scope.revision,
+            rev: id,
         },
+        revision: arguments.scope.revision.filter(|_| id.is_none()),
         relay: arguments.relay.map(LocalPath),
         mount: arguments.mount,
     };

@@ -19,6 +19,9 @@ pub(crate) struct LandArguments {
     /// Leave the files as they are if the landing succeeds
     #[arg(long)]
     no_checkout: bool,
+    /// Wait, up to --timeout, for the required checks and for the end of a pause
+    #[arg(long)]
+    wait: bool,
 }
 
 /// Runs `land`.
@@ -31,6 +34,7 @@ pub(crate) fn run_land(
         into: Some(arguments.target_branch),
         message: arguments.message.join_paragraphs(),
         no_checkout: arguments.no_checkout,
+        wait: arguments.wait,
     };
     context.print_output(&client.run(&request)?, |result| {
         let verb = if result.already_landed {

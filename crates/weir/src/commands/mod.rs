@@ -38,7 +38,7 @@ mod wait;
 mod worktree;
 
 use clap::Subcommand;
-use weir_admin::{protect_branch, set_protection};
+use weir_admin::{protect_branch, set_pause, set_protection};
 use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::location::Location;
@@ -122,13 +122,19 @@ pub(crate) enum LeafCommand {
 /// Runs `command` on the leaf of the current directory, prints its outcome, and returns the exit
 /// status.
 pub(crate) fn run_leaf_command(command: LeafCommand, context: &CommandContext) -> ApiResult<u8> {
-    // These two are administration, and need no leaf.
+    // These are administration, and need no leaf.
     match command {
         LeafCommand::Branch(BranchCommand::Protect(arguments)) => {
             return protect_branch(arguments, context).map(|()| 0);
         }
         LeafCommand::Branch(BranchCommand::Unprotect(arguments)) => {
             return set_protection(&arguments, None, context).map(|()| 0);
+        }
+        LeafCommand::Branch(BranchCommand::Pause(arguments)) if arguments.directory.is_some() => {
+            return set_pause(&arguments, true, context).map(|()| 0);
+        }
+        LeafCommand::Branch(BranchCommand::Resume(arguments)) if arguments.directory.is_some() => {
+            return set_pause(&arguments, false, context).map(|()| 0);
         }
         _ => {}
     }
@@ -164,7 +170,7 @@ fn dispatch_command(
         LeafCommand::Close(arguments) => close::run_close(arguments, client, context),
         LeafCommand::Log(arguments) => log::run_log(arguments, client, context),
         LeafCommand::Show(arguments) => show::run_show(arguments, client, context),
-        LeafCommand::Branch(_) => branch::run_list(client, context),
+        LeafCommand::Branch(command) => branch::run_branch(command, client, context),
         LeafCommand::Tag(arguments) => tag::run_tag(arguments, client, context),
         LeafCommand::Check(command) => check::run_check(command, client, context),
         LeafCommand::Heads(arguments) => heads::run_heads(arguments, client, context),

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use weir_format::{Id, escape_path, unescape_path};
+use weir_format::{escape_path, unescape_path};
 use weir_lib::LocalPath;
 use weir_lib::operations::diff::DiffOptions;
 
@@ -26,9 +26,9 @@ pub(crate) struct ScopeOptions {
     /// Hold N generations of history below each head
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub depth: Option<u32>,
-    /// Hold this manifest, whatever its branch
-    #[arg(long = "rev", value_name = "ID")]
-    pub revision: Option<Id>,
+    /// Hold this revision, such as an id or main@passed, whatever its branch
+    #[arg(long = "rev", value_name = "REV")]
+    pub revision: Option<String>,
 }
 
 // The message of a new commit.

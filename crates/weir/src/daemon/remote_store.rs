@@ -212,6 +212,10 @@ impl Catalog for RemoteStore {
         result.branch_records.into_iter().map(decode).collect()
     }
 
+    fn list_passed_tips(&self) -> weir_git::Result<std::collections::BTreeMap<String, Id>> {
+        Ok(self.send_query(&StoreRequest::ListPassedTips)?.passed_tips)
+    }
+
     fn list_tags(&self) -> weir_git::Result<Vec<Tag>> {
         let (_, encoded_tags) = self.exchange_streams(&StoreRequest::ListTags, Bytes::new())?;
         Ok(decode_tags(&encoded_tags)?)

@@ -27,6 +27,7 @@ mod known_issues;
 mod landing;
 mod landing_rules;
 mod partitions;
+mod passed_tips;
 mod policy;
 mod process_state;
 mod protocol;

@@ -258,7 +258,7 @@ impl Client {
     ) -> CheckResult<bool> {
         let expected = match (is_token_allowed(request), self.expected_state) {
             (false, _) | (_, Some(CheckState::Failed)) => Some(RefusalReason::Forbidden),
-            (true, None) => Some(RefusalReason::ChecksPending),
+            (true, None | Some(CheckState::Pending)) => Some(RefusalReason::ChecksPending),
             (true, Some(CheckState::Passed)) => None,
         };
         let actual = match *outcome {

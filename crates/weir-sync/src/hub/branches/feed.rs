@@ -30,10 +30,31 @@ struct Group {
 
 fn send_epoch(replica: &mut Replica, tips: &TipTable, ids: impl IntoIterator<Item = ConnectionId>) {
     if let Some((epoch, names)) = tips.get_epoch() {
-        let frame = EncodedMessage::from(&Message::Branch(BranchMessage::Epoch { epoch, names }));
-        for id in ids {
+        send_to_clients(replica, ids, BranchMessage::Epoch { epoch, names });
+    }
+}
+
+/// Sends `message` to each client of `ids`, in the form that its release decodes.
+pub(super) fn send_to_clients(
+    replica: &mut Replica,
+    ids: impl IntoIterator<Item = ConnectionId>,
+    message: BranchMessage,
+) {
+    let mut message = Message::Branch(message);
+    let frame = EncodedMessage::from(&message);
+    let mut downgraded_frame = None;
+    for id in ids {
+        if replica.has_capabilities(id, frame.required_capabilities) {
             replica.send_encoded(id, &frame);
+            continue;
         }
+        let frame = downgraded_frame.get_or_insert_with(|| {
+            if let Message::Branch(message) = &mut message {
+                message.downgrade();
+            }
+            EncodedMessage::from(&message)
+        });
+        replica.send_encoded(id, frame);
     }
 }
 
@@ -49,10 +70,7 @@ impl RecordFeed {
             self.early_clients.push(id);
             return;
         }
-        replica.send(
-            id,
-            &Message::Branch(BranchMessage::Records(tips.list_durable())),
-        );
+        send_to_clients(replica, [id], BranchMessage::Records(tips.list_durable()));
         send_epoch(replica, tips, [id]);
         let index = if replica
             .connections
@@ -96,7 +114,7 @@ impl RecordFeed {
             };
             if is_queried && group.subscribers.contains(&id) {
                 let records = group.changes.values().cloned().collect();
-                replica.send(id, &Message::Branch(BranchMessage::Records(records)));
+                send_to_clients(replica, [id], BranchMessage::Records(records));
             }
         }
     }
@@ -115,7 +133,7 @@ impl RecordFeed {
             }
         }
         let mut has_new_protection = false;
-        for record in &shown_records {
+        for record in shown_records.iter().filter(|record| !record.is_companion()) {
             if !record.is_protected() {
                 self.protected_branches.remove(&record.branch);
             } else if !self.protected_branches.contains(&record.branch) {
@@ -143,10 +161,8 @@ impl RecordFeed {
                 replica.now + replica.tuning.heartbeat_interval
             };
             let records = std::mem::take(&mut group.changes).into_values().collect();
-            let frame = EncodedMessage::from(&Message::Branch(BranchMessage::Records(records)));
-            for &id in &group.subscribers {
-                replica.send_encoded(id, &frame);
-            }
+            let ids = group.subscribers.iter().copied();
+            send_to_clients(replica, ids, BranchMessage::Records(records));
         }
     }
 }

@@ -54,6 +54,7 @@ impl PendingRequest {
                 REQUEST_BYTES + tags.iter().map(Tag::get_max_bytes).sum::<usize>()
             }
             BranchRequest::CreateTag(tag) => REQUEST_BYTES + tag.get_max_bytes(),
+            BranchRequest::SetCheck(_, result) => REQUEST_BYTES + result.count_detail_bytes(),
             BranchRequest::Lock(request) => {
                 let entries = request.branches.iter();
                 let sizes = entries.map(|entry| size_of_val(entry) + entry.0.len());

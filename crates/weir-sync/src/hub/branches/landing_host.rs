@@ -80,13 +80,17 @@ impl weir_landing::Host for LandingHost<'_> {
     }
 
     fn propose(&mut self, branch: &str, proposal: Proposal) -> Option<TipPosition> {
-        let change = BranchChange {
-            branch: branch.to_owned(),
+        let to_change = |name: &str, proposal: &Proposal| BranchChange {
+            branch: name.to_owned(),
             state: proposal.state,
-            policy: proposal.policy,
+            policy: proposal.policy.clone(),
             ends_adoption: proposal.ends_adoption,
         };
-        let position = self.consensus.propose(self.leadership, vec![change]).ok()?;
+        let mut changes = vec![to_change(branch, &proposal)];
+        for companion in &proposal.companions {
+            changes.push(to_change(&companion.record_name, &companion.to_proposal()));
+        }
+        let position = self.consensus.propose(self.leadership, changes).ok()?;
         if !proposal.has_new_artifact {
             // Hubs that are all rolled back use an index again, but never a batch. So an empty one shows a backup that
             // they have lost this entry.

@@ -11,7 +11,7 @@ use weir_format::{Id, LandingTerm, Ledger, VersionVector};
 use weir_history::History;
 use weir_landing::{Answer, Leader, LedgerTask};
 use weir_protocol::{
-    BranchRecord, BranchRequest, BranchResponse, Fence, LandingKind, LandingOutcome,
+    BranchRecord, BranchRequest, BranchResponse, Companion, Fence, LandingKind, LandingOutcome,
     LandingRequest, LockAction, LockOutcome, OrderingMessage, Policy, RefusalReason,
 };
 
@@ -204,6 +204,19 @@ impl Leading {
                 let ticket = self.add_ticket(replica, origin);
                 self.new_protections.push((ticket, branch, policy));
             }
+            BranchRequest::SetPause(request) => {
+                let token_name = Some(request.requested_by.as_str());
+                let result = self.revoked_names.check_name(
+                    replica,
+                    token_name,
+                    Some(origin.revocation_count),
+                );
+                let ticket = self.add_ticket(replica, origin);
+                match result {
+                    Ok(()) => self.leader.set_pause(ticket, request),
+                    Err(error) => self.answers.push((ticket, Err(error))),
+                }
+            }
             BranchRequest::CreateTags(tags) => {
                 let ids = tags.iter().map(|tag| tag.target).collect();
                 self.add_ledger_task(replica, origin, ids, LedgerTask::CreateTags(tags));
@@ -371,13 +384,19 @@ impl Leading {
                     outcomes,
                     record: get_record(Ledger::Tags),
                 },
-                Some(Answer::Checks(_, results)) => BranchResponse::Checks {
-                    results,
-                    record: get_record(Ledger::Checks),
-                },
+                Some(Answer::Checks(_, results)) => {
+                    let mut records = Vec::from_iter(get_record(Ledger::Checks));
+                    records.extend(consensus.list_records().into_iter().filter(|record| {
+                        matches!(
+                            Companion::parse_record_name(&record.branch),
+                            Some((Companion::PassedTip, _))
+                        )
+                    }));
+                    BranchResponse::Checks { results, records }
+                }
                 Some(Answer::Lock(outcome)) => BranchResponse::Lock(outcome),
                 Some(Answer::Cancelled(_)) => unreachable!("a landing follows each cancellation"),
-                Some(Answer::Protection(_)) | None => {
+                Some(Answer::Protection(_) | Answer::PassedTips) | None => {
                     BranchResponse::ConfirmedTips(consensus.list_records())
                 }
             };
@@ -491,7 +510,10 @@ impl Leading {
             LedgerTask::CreateTag(tag) => Some(&tag.created_by),
             LedgerTask::CreateTags(tags) => tags.first().map(|tag| &tag.created_by),
             LedgerTask::SetCheck(_, result) => Some(&result.set_by),
-            LedgerTask::ListChecks(_) | LedgerTask::Lock(_) | LedgerTask::Cancel { .. } => None,
+            LedgerTask::ListChecks(_)
+            | LedgerTask::UpdatePassedTips
+            | LedgerTask::Lock(_)
+            | LedgerTask::Cancel { .. } => None,
         };
         match self.revoked_names.check_name(
             replica,
@@ -598,6 +620,15 @@ impl Leading {
                 replica.wake_at(replica.now);
                 continue;
             }
+            if let Ok(Answer::Protection(_)) = result
+                && replica.shared.get_membership().is_finalized()
+            {
+                // New tip checks define another passed tip, which the response must have.
+                self.leader
+                    .add_ledger_task(ticket, LedgerTask::UpdatePassedTips);
+                replica.wake_at(replica.now);
+                continue;
+            }
             let mut landing = self
                 .landings
                 .remove(&ticket)
@@ -634,8 +665,12 @@ impl Leading {
             }
             // A landing that is requested after this answer must not share one that was decided before it.
             match &result {
-                Ok(Answer::Protection(_)) => self.tickets.clear(),
+                Ok(Answer::Protection(_) | Answer::PassedTips) => self.tickets.clear(),
                 Ok(Answer::Checks(id, _)) => {
+                    // A stack check on `id` also decides the landings of its descendants.
+                    if self.leader.has_stack_checks() {
+                        self.tickets.clear();
+                    }
                     let first_key = (*id, String::new(), None, LandingKind::Explicit);
                     while let Some((key, _)) = self.tickets.range(&first_key..).next()
                         && key.0 == *id

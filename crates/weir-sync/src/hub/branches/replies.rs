@@ -5,9 +5,10 @@ use std::time::Duration;
 use weir_format::{Id, Reference};
 use weir_protocol::{BranchMessage, BranchResponse, LandingOutcome};
 
+use super::feed::send_to_clients;
 use super::records::StoredBranchRecords;
 use crate::replica::Replica;
-use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
+use crate::{ConnectionId, ErrorCode, Response, SyncError, Time};
 
 /// A response whose records have no second copy after this time becomes a retryable error.
 const REPLICATION_TIMEOUT: Duration = Duration::from_millis(1700);
@@ -31,7 +32,7 @@ impl Caller {
                     },
                     Err(error) => BranchMessage::Rejected { request_id, error },
                 };
-                replica.send(id, &Message::Branch(message));
+                send_to_clients(replica, [id], message);
             }
         }
     }

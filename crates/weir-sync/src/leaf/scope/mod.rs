@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use weir_format::Id;
-use weir_protocol::{BranchRecord, TipPosition, find_depth};
+use weir_protocol::{BranchRecord, Companion, TipPosition, find_depth};
 use weir_store::{Published, StoreError};
 
 pub(super) use self::epoch::EPOCH_BRANCH;
@@ -132,9 +132,13 @@ impl ScopedSync {
         self.rules.summarize()
     }
 
-    /// Whether `branch` is in the scope.
+    /// Whether `branch` is in the scope. A companion record is if its branch is.
     pub(super) fn is_followed(&self, branch: &str) -> bool {
-        find_depth(&self.rules.list_branch_rules(), branch).is_some()
+        find_depth(
+            &self.rules.list_branch_rules(),
+            Companion::strip_suffix(branch),
+        )
+        .is_some()
     }
 
     /// Whether `branch` is in the scope and has a tip, so that its name needs no question to a hub.
@@ -236,7 +240,8 @@ impl ScopedSync {
 
     fn add_tip_target(&mut self, record: &BranchRecord) {
         if let Some(id) = record.get_tip() {
-            let depth = find_depth(&self.rules.list_branch_rules(), &record.branch)
+            let branch = Companion::strip_suffix(&record.branch);
+            let depth = find_depth(&self.rules.list_branch_rules(), branch)
                 .unwrap_or_else(|| self.rules.get_first_depth());
             self.fetcher.closure.add_target(
                 id,
@@ -415,10 +420,9 @@ impl ScopedSync {
         newly_shown: &[BranchRecord],
     ) {
         // The last landing manifest of an unprotected branch is an ordinary head.
-        if newly_shown
-            .iter()
-            .any(|record| !record.is_protected() && self.is_followed(&record.branch))
-        {
+        if newly_shown.iter().any(|record| {
+            !record.is_protected() && !record.is_companion() && self.is_followed(&record.branch)
+        }) {
             self.restart();
         }
         // A tip may have become visible for another reason, with less history than its rule needs.
@@ -426,7 +430,9 @@ impl ScopedSync {
             if self.is_followed(&record.branch)
                 && let Some(id) = record.get_tip()
             {
-                self.fetcher.set_last_tip(id);
+                if !record.is_companion() {
+                    self.fetcher.set_last_tip(id);
+                }
                 self.add_tip_target(record);
             }
         }

@@ -585,3 +585,32 @@ fn landed_branch_does_not_mean_its_earlier_empty_manifest() {
         assert_eq!(read_file(leaf, "task", "work"), "");
     }
 }
+
+#[test]
+fn the_passed_tip_is_a_branch_that_no_push_changes() {
+    use crate::passed_tips::{land_task, start_with_runner};
+
+    let (cluster, agent, runner) = start_with_runner(2, &["--tip-check", "unit"]);
+    let tips = ["one", "two", "three"].map(|name| land_task(&agent, name, "file"));
+    runner.run_json(&["check", "set", &tips[0], "unit", "passed"]);
+    let server = Server::start(&cluster, "server");
+    let person = Person::clone_from(
+        &cluster,
+        &server,
+        "person",
+        [&[], &["--branch", "main@passed"]],
+    );
+    assert_eq!(person.run_git(&["show", "HEAD:file"]), "one");
+    runner.run_json(&["check", "set", &tips[1], "unit", "passed"]);
+    crate::support::wait_until("git has pulled the new passed tip", || {
+        person.run_git(&["pull", "--ff-only"]);
+        person.run_git(&["show", "HEAD:file"]) == "two"
+    });
+    person.run_git(&["commit", "--allow-empty", "-m", "Mine"]);
+    person.expect_failure(&["push"], "has passed its checks");
+    runner.run_json(&["branch", "pause", "main"]);
+    person.expect_failure(
+        &["push", "origin", "HEAD:main"],
+        "push again after the pause",
+    );
+}

@@ -5,7 +5,7 @@ mod client;
 mod credentials;
 mod cursors;
 mod deletions;
-mod events;
+pub mod events;
 mod invalid_files;
 mod invalid_input;
 mod landings;

@@ -254,3 +254,61 @@ fn a_rebuild_or_an_added_hub_does_not_finalize_a_cluster() {
         [PREVIOUS_VERSION; 4]
     );
 }
+
+#[test]
+fn controls_wait_for_finalization_and_then_bind_older_leaves() {
+    let Some(previous) = PreviousRelease::find() else {
+        return;
+    };
+    let cluster = previous.start_cluster();
+    let old_full = previous.clone_agent(&cluster, "old-full", &[]);
+    old_full.write_file("file", "root");
+    let root = get_string(
+        &previous.run_json(&old_full, &["commit", "-m", "Start", "--push"]),
+        "id",
+    );
+    let old_scoped =
+        previous.clone_agent(&cluster, "old-scoped", &["--branch", "*", "--depth", "1"]);
+    upgrade_hubs(&cluster, &HUB_NAMES);
+    let runner = cluster.clone_with_token("runner", &["--check", "unit"]);
+    let protect =
+        || cluster.run_admin_command(&["branch", "protect", "main", "--tip-check", "unit"]);
+    let set_check =
+        || runner.try_json(&["check", "set", &root, "unit", "passed", "--message", "Fine"]);
+    for outcome in [
+        protect(),
+        set_check(),
+        cluster.run_admin_command(&["branch", "pause", "main"]),
+    ] {
+        let error = outcome.expect_error(1, "incompatible");
+        assert!(get_string(&error, "message").contains("cluster finalize"));
+    }
+    cluster.run_cluster_command(&["finalize"]).expect_json();
+    protect().expect_json();
+    set_check().expect_json();
+    for (leaf, name) in [(&old_full, "full"), (&old_scoped, "scoped")] {
+        runner.run_json(&["branch", "pause", "main"]);
+        leaf.write_file(name, name);
+        previous.run_json(leaf, &["commit", "-m", name, "--branch", name]);
+        let mut land = previous.convert_command(&leaf.build_command(&["land", "--json"]));
+        let error = land.run().expect_error(4, "checks_pending");
+        assert!(get_string(&error, "message").contains("paused"));
+        runner.run_json(&["branch", "resume", "main"]);
+        previous.run_json(leaf, &["land"]);
+        assert_eq!(previous.run_json(leaf, &["pull"])["tips_confirmed"], true);
+        assert_eq!(
+            previous.run_json(leaf, &["check", "list", &root])["checks"][0]["state"],
+            "passed"
+        );
+        assert_eq!(
+            collect_field(
+                &previous.run_json(leaf, &["branch", "list"])["branches"],
+                "name"
+            ),
+            ["main"]
+        );
+    }
+    // The next command of this release restarts the daemon, which then gets the records that it was not sent.
+    old_scoped.run_json(&["pull"]);
+    assert_eq!(old_scoped.run_json(&["show", "main@passed"])["id"], root);
+}

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use weir_consensus::Leadership;
 use weir_format::Id;
-use weir_protocol::{BranchRequest, Fence};
+use weir_protocol::{BranchRequest, Companion, Fence};
 
 use crate::Time;
 use crate::replica::Replica;
@@ -15,7 +15,7 @@ use crate::replica::Replica;
 /// Past this many values, all earlier fences become invalid, and their senders get new ones.
 const MAX_KEY_COUNT: usize = 16_384;
 
-/// A check's manifest and name, or a branch.
+/// A check's manifest and name, or the name of a record.
 type ValueKey = (Option<Id>, String);
 
 pub(super) struct Fences {
@@ -52,6 +52,9 @@ impl Fences {
         };
         let key = match &request {
             BranchRequest::SetProtection { branch, .. } => (None, branch.clone()),
+            BranchRequest::SetPause(request) => {
+                (None, Companion::Controls.get_record_name(&request.branch))
+            }
             BranchRequest::SetCheck(id, result) => (Some(*id), result.name.clone()),
             _ => return Ok(request),
         };

@@ -1,0 +1,77 @@
+//! `land --wait`.
+
+use std::time::{Duration, Instant};
+
+use weir_protocol::{Companion, LandingRequest};
+
+use super::land::{Landing, land_or_merge};
+use crate::text::escape_text;
+use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
+
+/// The interval at which a wait checks its caller and the leaf's records. No request follows another sooner.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The longest time between two requests while a check is pending. 3,000 waiting agents then send 1,500 a second.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The same during a pause, whose end the leaf learns of without a request.
+const MAX_PAUSE_INTERVAL: Duration = Duration::from_secs(10);
+/// A request with less time left would report an unknown outcome instead of what it waits for.
+const MIN_REQUEST_TIME: Duration = Duration::from_millis(250);
+
+/// As [`land_or_merge`], and repeats a request that a pending check or a pause has refused, until the timeout.
+pub(super) fn land_when_allowed(
+    request: LandingRequest,
+    tree_branch: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<Landing>> {
+    let start_time = Instant::now();
+    let deadline = start_time
+        + context
+            .get_timeout()
+            .min(Duration::from_secs(u32::MAX.into()));
+    let record_name = Companion::Controls.get_record_name(&request.branch);
+    let read_controls = || session.leaf.list_known_records(Some(&record_name), context);
+    let mut reported_code = None;
+    loop {
+        let controls = read_controls()?;
+        let error = match land_or_merge(request.clone(), tree_branch, session, context) {
+            Err(error)
+                if matches!(
+                    error.code,
+                    ErrorCode::ChecksPending | ErrorCode::BranchPaused
+                ) =>
+            {
+                error
+            }
+            result => return result,
+        };
+        if reported_code.replace(error.code) != Some(error.code) {
+            context.report_notice(&escape_text(&format!("waiting: {error}")));
+        }
+        // The delay adds at most an eighth to the time that a check takes.
+        let delay = match error.code {
+            ErrorCode::BranchPaused => MAX_PAUSE_INTERVAL,
+            _ => (start_time.elapsed() / 8).min(MAX_CHECK_INTERVAL),
+        };
+        let last_request_time = deadline.checked_sub(MIN_REQUEST_TIME).unwrap_or(start_time);
+        if Instant::now() >= last_request_time {
+            return Err(
+                error.with_hint("run the same command again, perhaps with a longer `--timeout`")
+            );
+        }
+        let request_time = (Instant::now() + delay).min(last_request_time);
+        loop {
+            std::thread::sleep(POLL_INTERVAL);
+            session.leaf.check_caller(context)?;
+            if session.leaf.is_stopping() {
+                return Err(
+                    ApiError::new(ErrorCode::Unavailable, "the daemon is stopping")
+                        .with_hint("run the command again"),
+                );
+            }
+            if Instant::now() >= request_time || read_controls()? != controls {
+                break;
+            }
+        }
+    }
+}
