@@ -142,6 +142,10 @@ impl Store {
             ..
         }) = self.find_entry(location)?
         else {
+            // Both files have lost its frame. No peer can replace such a batch, so its owner must not wait for the scrub.
+            if !origin.is_replicated() {
+                self.record_lost_entries(location.position - 1..location.position)?;
+            }
             return Err(unreadable);
         };
         let stored_body = intact_body.map_or_else(|| self.rebuild_body(&summary.records), Ok)?;

@@ -288,6 +288,22 @@ fn a_write_whose_frame_is_lost_fails_each_push_and_blocks_no_other_write() {
 }
 
 #[test]
+fn a_push_that_finds_a_lost_frame_before_the_checkpoint_makes_the_leaf_recovering() {
+    let mut cluster = Cluster::start(2);
+    cluster.store_options.checkpoint_entry_count = 64;
+    start_offline_leaf(&mut cluster);
+    let lost_id = cluster.commit("leaf", "lost", &[]);
+    let blobs = Vec::from_iter((0..100).map(|seed| make_blob(seed, 100)));
+    cluster.write("leaf", &blobs);
+    cluster.run_for(seconds(1.0));
+    damage_leaf(&mut cluster, &[".log", ".summary"], &lost_id.0);
+    cluster.start_leaf_with("leaf", "hub-a", |_| {});
+    let result = cluster.request("leaf", Request::WaitUntilAcknowledged);
+    assert_eq!(result.unwrap_err().code, ErrorCode::DamagedWrite);
+    assert_eq!(cluster.get_status("leaf").state, NodeState::Recovering);
+}
+
+#[test]
 fn a_leaf_that_lost_a_frame_is_recovering_across_restarts_and_pulls() {
     let mut cluster = Cluster::start(2);
     cluster.start_leaf("leaf", "hub-a");
@@ -321,10 +337,13 @@ fn a_leaf_that_lost_a_frame_is_recovering_across_restarts_and_pulls() {
 fn a_leaf_that_lost_the_frame_of_a_manifest_that_its_checkpoint_defers_is_recovering() {
     let mut cluster = Cluster::start(2);
     cluster.store_options.checkpoint_entry_count = 64;
-    start_offline_leaf(&mut cluster);
+    cluster.start_leaf("leaf", "hub-a");
     let blob = make_blob(0, 100);
     let manifest = make_manifest("task", &[], None, &[blob.reference()]);
-    cluster.write("leaf", std::slice::from_ref(&manifest));
+    cluster
+        .push_to_hub("hub-a", std::slice::from_ref(&manifest))
+        .unwrap();
+    cluster.request("leaf", Request::Pull).unwrap();
     // These cause a checkpoint, so the next start does not replay the manifest's frame.
     let other_blobs = Vec::from_iter((1..=100).map(|seed| make_blob(seed, 100)));
     cluster.write("leaf", &other_blobs);

@@ -6,7 +6,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use weir_format::{Id, ManifestHeader, Reference};
 use weir_store::{HeadQuery, Presence, Store};
-use weir_sync::{Request, Scope};
+use weir_sync::{ErrorCode, NodeState, Request, Scope};
 
 use super::commit::{Commit, encode_record, make_commit, make_merge};
 use super::{Push, require_retryable};
@@ -51,6 +51,19 @@ fn find_fork_point(cluster: &Cluster, store: &Store, head: Id) -> Id {
         [parent] if store.is_visible(parent) == Ok(true) => parent,
         _ => head,
     }
+}
+
+/// Whether the leaf has lost a frame, and says so. It then refuses `weir push`, and only `weir reclone` waits for the
+/// acknowledgement of the writes that survive.
+fn reports_lost_frame(node: &Node) -> bool {
+    node.disk_faults.has_lost_frame && node.get_state() == Some(NodeState::Recovering)
+}
+
+/// Whether the leaf reports a lost frame, and lacks the manifest of `push`, which is its last reference.
+fn is_write_lost(node: &Node, push: &Push) -> bool {
+    reports_lost_frame(node)
+        && (node.get_store().zip(push.references.last()))
+            .is_some_and(|(store, &manifest)| store.get_presence(manifest) == Ok(Presence::Absent))
 }
 
 #[derive(Debug)]
@@ -142,11 +155,16 @@ impl Agents {
                     }
                     (PendingRequest::Acknowledgement { write_count }, Ok(_)) => {
                         for push in leaf.unacknowledged.drain(..write_count) {
-                            checkers
-                                .durability
-                                .check_acknowledged_durability(cluster, &push, None)?;
+                            if !is_write_lost(&cluster.nodes[node_index], &push) {
+                                checkers
+                                    .durability
+                                    .check_acknowledged_durability(cluster, &push, None)?;
+                            }
                         }
                     }
+                    (PendingRequest::Acknowledgement { .. }, Err(error))
+                        if error.code == ErrorCode::DamagedWrite
+                            && reports_lost_frame(&cluster.nodes[node_index]) => {}
                     (PendingRequest::Widening(scope, expectation), Ok(_)) => {
                         leaf.widenings.push(scope.clone());
                         expectation.check_leaf(
