@@ -124,6 +124,8 @@ pub const MAX_WORKING_TREE_THREAD_COUNT: usize = 16;
 pub const MAX_IGNORE_FILE_BYTES: usize = 16 << 20;
 /// The largest frame between the command line and its daemon. It exceeds Linux's limit on a command line.
 pub const MAX_COMMAND_FRAME_BYTES: usize = 8 << 20;
+/// The connections of one sandboxed tree to its daemon. Each takes a thread; a further one gets a retryable error.
+pub const MAX_SANDBOX_CONNECTION_COUNT: usize = 32;
 /// The most content that `cat --json` or `diff --json` puts in its document. Without `--json` they stream.
 pub const MAX_JSON_CONTENT_BYTES: usize = 64 << 20;
 /// The largest file whose content `diff` prints. For a larger one it says only that the sides differ.

@@ -7,8 +7,12 @@ use std::process::{Command, ExitStatus, Stdio};
 
 use weir_node::LEAF_DIRECTORY;
 use weir_os::process::build_detached_command;
-use weir_worktree::mount::{detach_dead_mount, is_served, was_mounted_in_other_namespace};
+use weir_worktree::mount::{
+    detach_dead_mount, find_dead_mount, is_exported_mount, is_served,
+    was_mounted_in_other_namespace,
+};
 
+use crate::location::SANDBOX_MARKER_FILE;
 use crate::{ApiError, ApiResult, ErrorCode, ErrorDocument, PathContext};
 
 /// Runs `weir -C root ARGUMENTS` in a session of its own, and returns once it has printed that it is ready.
@@ -78,6 +82,18 @@ pub fn start_mount_server(root: &Path) -> ApiResult<()> {
 pub fn restart_mount_server(root: &Path) -> ApiResult<()> {
     const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);
     const MAX_POLL_COUNT: usize = 200;
+    if is_exported_mount(root) {
+        for _ in 0..MAX_POLL_COUNT {
+            let marker_path = root.join(LEAF_DIRECTORY).join(SANDBOX_MARKER_FILE);
+            if find_dead_mount(root).is_none() && marker_path.exists() {
+                return Ok(());
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        let message = format!("the daemon has not mounted {} again", root.display());
+        return Err(ApiError::new(ErrorCode::Unavailable, message)
+            .with_hint("the host must run `weir daemon start`, or the tree has been removed"));
+    }
     detach_dead_mount(root)?;
     for _ in 0..MAX_POLL_COUNT {
         if is_served(root) || !was_mounted_in_other_namespace(root) {

@@ -52,6 +52,15 @@ pub struct Environment {
     pub tree_caller: weir_worktree::Caller,
 }
 
+/// Where a caller sees a sandboxed tree, which is at another path for the daemon.
+#[derive(Clone, Debug)]
+pub struct CallerView {
+    /// The tree's root.
+    pub root: PathBuf,
+    /// The directory, at or below `root`, that relative paths start from.
+    pub directory: PathBuf,
+}
+
 /// The caller of one operation. The operation may run inside the daemon, so it never uses the
 /// process's streams, environment variables or current directory.
 #[derive(Clone)]
@@ -60,6 +69,8 @@ pub struct Context {
     pub environment: Environment,
     /// The value of `--timeout`, if it was given.
     pub explicit_timeout: Option<Duration>,
+    /// It is set for the client of a sandboxed tree.
+    pub caller_view: Option<CallerView>,
     start_time: Instant,
     caller: Arc<dyn Caller>,
 }
@@ -74,9 +85,20 @@ impl Context {
         Context {
             environment,
             explicit_timeout,
+            caller_view: None,
             start_time: Instant::now(),
             caller,
         }
+    }
+
+    /// Returns the context in which the host's command uses the sandboxed tree at `root`. The caller has shown that it
+    /// may write the leaf.
+    pub(crate) fn for_host_command(&self, root: &Path) -> Self {
+        let mut context = self.clone();
+        context.environment.working_directory = root.to_owned();
+        context.environment.token = None;
+        context.caller = Arc::new(HostCaller(self.caller.clone()));
+        context
     }
 
     /// Returns the bound for a wait that starts now. An explicit `--timeout` bounds the sum of the command's
@@ -111,6 +133,39 @@ impl Context {
     /// Returns the caller.
     pub fn get_caller(&self) -> &Arc<dyn Caller> {
         &self.caller
+    }
+}
+
+/// A caller whose access to a sandboxed tree needs no check.
+struct HostCaller(Arc<dyn Caller>);
+
+impl Caller for HostCaller {
+    fn write_output(&self, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_output(bytes)
+    }
+
+    fn open_input(&self, path: &Path) -> ApiResult<Box<dyn Read + Send>> {
+        self.0.open_input(path)
+    }
+
+    fn check_tree_access(&self, _root: &Path) -> ApiResult<Vec<PathBuf>> {
+        Ok(Vec::new())
+    }
+
+    fn check_new_directory(&self, directory: &Path) -> ApiResult<()> {
+        self.0.check_new_directory(directory)
+    }
+
+    fn report_notice(&self, message: &str) {
+        self.0.report_notice(message);
+    }
+
+    fn report_progress(&self, update: Option<&ProgressUpdate>) {
+        self.0.report_progress(update);
+    }
+
+    fn is_disconnected(&self) -> bool {
+        self.0.is_disconnected()
     }
 }
 

@@ -159,6 +159,15 @@ impl ApiError {
         self
     }
 
+    /// Writes `new_path` wherever the message or the hint has `old_path`.
+    #[must_use]
+    pub fn replace_path(mut self, old_path: &Path, new_path: &Path) -> Self {
+        for text in [&mut self.message].into_iter().chain(&mut self.hint) {
+            *text = text.replace(&*old_path.to_string_lossy(), &new_path.to_string_lossy());
+        }
+        self
+    }
+
     /// Prefixes the message with `context`, such as the path that was being read.
     #[must_use]
     pub fn with_context(mut self, context: impl fmt::Display) -> Self {

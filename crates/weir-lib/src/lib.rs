@@ -30,12 +30,12 @@ mod worktree_errors;
 
 pub use self::leaf::stored_token::read_leaf_config;
 pub use catalog::StoreCatalog;
-pub use context::{Caller, Context, DEFAULT_TIMEOUT, Environment};
+pub use context::{Caller, CallerView, Context, DEFAULT_TIMEOUT, Environment};
 pub use diff::{Diff, DiffFormat, DiffResult, DiffSource, FileChangeRecord, NewMode};
 pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument, PathContext, is_absent};
 pub use hub_client::HubClient;
 pub use json_content::Encoding;
-pub use leaf::{Leaf, Session};
+pub use leaf::{ConfinedThread, Leaf, SandboxedTree, Session};
 pub use local::{
     BlameResult, LandingStatus, LineRecord, LocalQueries, MergeBaseResult, TimelinePosition,
 };

@@ -15,14 +15,20 @@ use crate::leaf::restore_deleted_leaf;
 use crate::{ApiError, ApiResult, ErrorCode};
 
 const LOCK_FILE: &str = "daemon.lock";
+/// The name of the daemon's socket, in the `.weir` of a leaf or of a sandboxed tree.
+pub const SOCKET_FILE: &str = "daemon.sock";
+/// Exists in the `.weir` that the sandbox of a tree sees.
+pub(crate) const SANDBOX_MARKER_FILE: &str = "sandboxed";
 
 /// A working tree, and the leaf whose store it uses.
 #[derive(Clone, Debug)]
 pub struct Location {
     /// The canonical path of the working tree.
     pub tree_root: PathBuf,
-    /// The metadata directory of the tree that `clone` created.
+    /// The metadata directory of the tree that `clone` created, or that of a sandboxed tree.
     pub leaf_directory: PathBuf,
+    /// Whether the tree has its own token. Its leaf is then out of reach, apart from the socket.
+    pub is_sandboxed: bool,
 }
 
 impl Location {
@@ -31,6 +37,7 @@ impl Location {
         Location {
             leaf_directory: tree_root.join(LEAF_DIRECTORY),
             tree_root,
+            is_sandboxed: false,
         }
     }
 
@@ -78,8 +85,33 @@ impl Location {
         }
         Ok(Some(Location {
             tree_root: root.to_owned(),
+            is_sandboxed: path.join(SANDBOX_MARKER_FILE).exists(),
             leaf_directory: find_linked_leaf(root)?.unwrap_or(path),
         }))
+    }
+
+    /// As [`Self::find`], for a `command` that needs the leaf's files.
+    pub fn find_leaf(directory: &Path, command: &str) -> ApiResult<Self> {
+        let location = Self::find(directory)?;
+        if !location.is_sandboxed {
+            return Ok(location);
+        }
+        let message = format!("`{command}` is not allowed in a tree with its own token");
+        Err(ApiError::new(ErrorCode::Forbidden, message)
+            .with_hint("it concerns the whole leaf, so the host must run it there"))
+    }
+
+    /// Fails in the daemon's view of a sandboxed tree, which only a confined thread may use.
+    pub fn refuse_private_view(&self) -> ApiResult<()> {
+        if !weir_worktree::mount::is_sandboxed_tree(&self.tree_root) {
+            return Ok(());
+        }
+        let message = format!(
+            "{} is the daemon's view of a tree with its own token",
+            self.tree_root.display()
+        );
+        Err(ApiError::new(ErrorCode::Forbidden, message)
+            .with_hint("use the directory that `weir worktree list` shows"))
     }
 
     /// Returns the root of the tree that `clone` created.
@@ -89,7 +121,7 @@ impl Location {
 
     /// Returns the path of the socket on which the daemon accepts commands.
     pub fn get_socket_path(&self) -> PathBuf {
-        self.leaf_directory.join("daemon.sock")
+        self.leaf_directory.join(SOCKET_FILE)
     }
 
     /// Returns the path of the file that holds the running daemon's process id.

@@ -1,5 +1,6 @@
 //! The tokens of a leaf's trees on disk, and the handles that write under them (I16).
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -7,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use weir_format::{Artifact, Kind, Reference};
 use weir_os::files::{allow_absence, sync_directory};
+use weir_store::VerifiedRecords;
 use weir_sync::{Identity, IdentityStatus, Request, Response};
 
 use crate::LeafHandle;
@@ -18,6 +21,10 @@ use crate::files::{create_private_directory, write_private_file};
 /// Has a file for each identity, named by its number. Archivers and searches skip a directory called `.git`.
 const TOKEN_DIRECTORY: &str = "identities/.git";
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a write waits for a parent that another identity has yet to push.
+const PARENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The content after which copies start another write.
+const MAX_COPY_BYTES: u64 = 1 << 20;
 /// No leaf has this identity, so the state machine refuses its requests.
 const REMOVED_IDENTITY: Identity = Identity(u32::MAX);
 
@@ -146,6 +153,55 @@ impl LeafHandle {
             _ => sync_directory(path.parent().expect("the file has a directory")),
         }
         .with_operation(|| format!("delete {}", path.display()))
+    }
+
+    /// Makes the write of `records` independent of the other identities' outboxes: it first copies the content that it
+    /// needs from there into its own, and waits until the hubs have the manifests.
+    pub(crate) fn secure_dependencies(&self, records: &VerifiedRecords) -> Result<(), NodeError> {
+        let bases = records.records().iter().filter_map(|record| {
+            let id = record.base()?;
+            Some(Reference {
+                kind: record.kind,
+                id,
+            })
+        });
+        let references = records.artifacts().iter().flat_map(Artifact::references);
+        let withheld =
+            (self.shared()).select_withheld(bases.chain(references), self.get_identity());
+        let mut withheld = BTreeSet::from_iter(withheld);
+        for record in records.records() {
+            withheld.remove(&record.reference());
+        }
+        let (mut copies, mut copied_bytes) = (Vec::new(), 0);
+        while let Some(reference) = withheld.pop_first() {
+            if reference.kind == Kind::Manifest {
+                self.wait_until_published(reference.id)?;
+            } else if let Some(record) = self.store().read_whole_record(reference)? {
+                copied_bytes += u64::from(record.content_length);
+                copies.push(record);
+            }
+            if !copies.is_empty() && (copied_bytes >= MAX_COPY_BYTES || withheld.is_empty()) {
+                self.begin_write(&std::mem::take(&mut copies))?
+                    .wait(FLUSH_TIMEOUT)?;
+                copied_bytes = 0;
+            }
+        }
+        Ok(())
+    }
+
+    fn wait_until_published(&self, id: weir_format::Id) -> Result<(), NodeError> {
+        match self
+            .begin_request(Request::WaitUntilPublished { id })
+            .wait(PARENT_TIMEOUT)
+        {
+            Err(NodeError::Timeout { timeout, .. }) => Err(NodeError::Timeout {
+                timeout,
+                detail: Some(format!(
+                    "another tree of this leaf has not pushed {id:.12} yet"
+                )),
+            }),
+            result => result.map(drop),
+        }
     }
 
     fn bind(&self, binding: &Arc<Binding>) -> Self {

@@ -237,6 +237,7 @@ impl LeafHandle {
                 .map(|_| self.store().verify_records(records))?,
             result => result,
         }?;
+        self.secure_dependencies(&records)?;
         Ok(self.begin_request(Request::Write { records }))
     }
 

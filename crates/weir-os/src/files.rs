@@ -56,6 +56,40 @@ pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
         .try_for_each(sync_directory)
 }
 
+/// Deletes the directory `path`, whose subdirectories another user may still be writing. It first moves each of those
+/// directly into `path`, so that it follows no symlink, and depth costs neither stack nor descriptors.
+pub fn remove_untrusted_directory(path: &Path) -> io::Result<()> {
+    let list_paths = |directory: &Path| -> io::Result<Vec<_>> {
+        fs::read_dir(directory)?
+            .map(|entry| Ok(entry?.path()))
+            .collect()
+    };
+    let mut paths = list_paths(path)?;
+    let mut number = 0_u64;
+    while let Some(child) = paths.pop() {
+        if !child.symlink_metadata()?.is_dir() {
+            fs::remove_file(&child)?;
+            continue;
+        }
+        for entry in list_paths(&child)? {
+            match allow_absence(fs::remove_file(&entry)) {
+                Err(error) if error.kind() == ErrorKind::IsADirectory => {
+                    let is_unused = |path: &std::path::PathBuf| path.symlink_metadata().is_err();
+                    let mut new_paths = std::iter::repeat_with(|| {
+                        number += 1;
+                        path.join(number.to_string())
+                    });
+                    let new_path = new_paths.find(is_unused).expect("the numbers do not end");
+                    paths.extend(allow_absence(fs::rename(&entry, &new_path))?.map(|()| new_path));
+                }
+                result => drop(result?),
+            }
+        }
+        fs::remove_dir(&child)?;
+    }
+    fs::remove_dir(path)
+}
+
 /// Creates `temporary_path` with `mode` less the umask, fills it with `write`, fsyncs it and renames it to `path`.
 /// The rename is durable after a [`sync_directory`]. A file that a crash left at `temporary_path` is removed first.
 pub fn replace_file(

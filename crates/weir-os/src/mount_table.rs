@@ -43,6 +43,36 @@ impl MountTable {
         mount_points.filter_map(move |path| path.strip_prefix(root).ok())
     }
 
+    /// Iterates over the paths that lead to the root directory of the file system `device`, which is `MAJOR:MINOR`.
+    pub fn iterate_roots_of<'a>(&'a self, device: &'a [u8]) -> impl Iterator<Item = &'a Path> {
+        let mounts = self.0.iter().filter(move |mount| mount.device == device);
+        mounts.map(|mount| &*mount.mount_point).filter(move |path| {
+            (self.resolve_path(path))
+                .is_some_and(|file| file.device == device && file.source_path == Path::new("/"))
+        })
+    }
+
+    /// Returns the mount points at and below `root`, relative to it and sorted, that lead to other files than its file
+    /// system has there or, if `needs_write`, are read-only.
+    pub fn list_masked_paths(&self, root: &Path, needs_write: bool) -> Vec<PathBuf> {
+        let root_file = self.resolve_path(root);
+        let is_masked = |path: &&Path| match (&root_file, self.resolve_path(&root.join(path))) {
+            (Some(root_file), Some(file)) => {
+                file.device != root_file.device
+                    || file.source_path != root_file.source_path.join(path)
+                    || (needs_write && file.is_read_only)
+            }
+            _ => true,
+        };
+        let paths = BTreeSet::from_iter(self.iterate_mount_points(root));
+        (paths.into_iter().filter(is_masked).map(Path::to_owned)).collect()
+    }
+
+    /// Returns what the canonical `path` leads to, from the root of that file system.
+    pub fn find_source_path(&self, path: &Path) -> Option<PathBuf> {
+        Some(self.resolve_path(path)?.source_path)
+    }
+
     /// Returns whether the canonical `path` is the same file here and for `caller`, and one that
     /// `caller` has mounted for writing if `needs_write`.
     pub fn is_shared(&self, caller: &MountTable, path: &Path, needs_write: bool) -> bool {

@@ -61,6 +61,10 @@ impl UnpublishedArtifacts {
         }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(crate) fn contains(&self, id: Id) -> bool {
         self.0.contains_key(&id)
     }

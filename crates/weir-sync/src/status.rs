@@ -259,6 +259,21 @@ impl SharedState {
         self.read_unpublished().is_withheld(id, identity)
     }
 
+    /// Returns those of `references` for which [`Self::is_withheld`] holds.
+    pub fn select_withheld(
+        &self,
+        references: impl Iterator<Item = Reference>,
+        identity: Identity,
+    ) -> Vec<Reference> {
+        let unpublished = self.read_unpublished();
+        if unpublished.is_empty() {
+            return Vec::new();
+        }
+        references
+            .filter(|reference| unpublished.is_withheld(reference.id, identity))
+            .collect()
+    }
+
     pub(crate) fn set_identity_status(&self, identity: Identity, status: Option<IdentityStatus>) {
         let statuses = self.0.identities.write();
         let mut statuses = statuses.unwrap_or_else(PoisonError::into_inner);

@@ -14,12 +14,13 @@ use weir_os::files::allow_absence;
 
 use crate::error::IoContext;
 use crate::git_presence::{has_git_mask, has_mount_at, record_git_presence};
+use crate::mount::is_sandboxed_tree;
 use crate::scan::GlobalExcludes;
 use crate::{Caller, Result};
 
 /// An empty repository in a git directory that weir made. Unlike a link to the enclosing one, a link to it also keeps
 /// `git stash --all` from copying `.weir`, but git must be told to ignore `.weir`.
-pub(crate) const GUARD_REPOSITORY: &str = "weir/guard";
+pub const GUARD_REPOSITORY: &str = "weir/guard";
 
 /// Answers `query` from the configuration of git that this process has in `tree_root`.
 pub(crate) fn query_config<T>(
@@ -144,10 +145,12 @@ pub fn protect_metadata_directory(tree_root: &Path) -> Result<()> {
         .is_dir()
         && tree_root.join(".git").exists()
     {
-        match move_info_directory(&tree_root.join(".weir").join(&target)) {
+        // The daemon follows no symlink in the `.git` of a sandboxed tree.
+        let git_directory = tree_root.join(".weir").join(&target);
+        match (!is_sandboxed_tree(tree_root)).then(|| move_info_directory(&git_directory)) {
             // This is the guard, and after `rm -rf .git && git init` the new repository.
-            Ok(()) => target.push("info/.."),
-            Err(_) => target.push(GUARD_REPOSITORY),
+            Some(Ok(())) => target.push("info/.."),
+            _ => target.push(GUARD_REPOSITORY),
         }
     }
     let link = tree_root.join(".weir/.git");

@@ -54,7 +54,7 @@ pub use commands::{
 };
 pub use context::{StageTimings, TreeContext};
 pub use error::{Error, Result, list_paths};
-pub use git::{find_git_directory, protect_metadata_directory};
+pub use git::{GUARD_REPOSITORY, find_git_directory, protect_metadata_directory};
 pub use journal::{PendingMerge, TreeState};
 pub use links::{TreeRegistry, find_linked_leaf};
 pub use removal::{NestedContent, is_partly_removed, remove_tree};

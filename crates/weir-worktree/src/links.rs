@@ -56,9 +56,19 @@ impl<'a> TreeRegistry<'a> {
 
     /// Creates the links between the tree at `root` and the leaf that do not exist.
     pub fn link_tree(&self, root: &Path) -> Result<()> {
-        create_link(self.leaf_directory, &root.join(LEAF_LINK))?;
+        self.link_unlisted_tree(root)?;
         create_relative_link(&self.get_entry_path(root), &root.join(REGISTRATION_LINK))?;
         self.register_tree(root)
+    }
+
+    /// Lets the tree at `root` find the leaf, which does not list it.
+    pub fn link_unlisted_tree(&self, root: &Path) -> Result<()> {
+        let link = root.join(LEAF_LINK);
+        if root.starts_with(self.leaf_directory) {
+            create_relative_link(self.leaf_directory, &link)
+        } else {
+            create_link(self.leaf_directory, &link)
+        }
     }
 
     /// Lists the tree at `root`, which may have been moved or copied there.

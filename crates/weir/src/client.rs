@@ -133,7 +133,16 @@ impl<'a> LeafClient<'a> {
         write_stdout(&[])?;
         for (record, error_code) in self.finished_records.into_inner() {
             // The outcome is printed, so this cannot become the command's error.
-            if let Err(error) = record.acknowledge_outcome(error_code) {
+            let result = if !self.location.is_sandboxed {
+                record.acknowledge_outcome(error_code)
+            } else if OperationRecord::is_changed_by_outcome(error_code) {
+                self.daemon
+                    .borrow_mut()
+                    .acknowledge_outcome(&record, error_code)
+            } else {
+                Ok(())
+            };
+            if let Err(error) = result {
                 self.context.report_notice(&format!(
                     "the same command will count as a retry of this one: {error}"
                 ));
@@ -190,6 +199,7 @@ impl<'a> LeafClient<'a> {
     }
 
     fn open_leaf(&self, lock: LeafLock, connectivity: Connectivity) -> ApiResult<LocalLeaf> {
+        self.location.refuse_private_view()?;
         Ok(LocalLeaf {
             leaf: match connectivity {
                 Connectivity::Offline => Leaf::open_offline(&lock, &self.context)?,

@@ -56,13 +56,17 @@ pub(crate) fn wait_for_revision(
     context: &Context,
 ) -> ApiResult<Revision> {
     let wait_for_id = &|id| wait_for_manifest_or_git_id(id, session, context);
-    Resolver {
+    let resolver = Resolver {
         queries: &session.leaf.queries,
         wait_for_id,
         session,
         context,
+    };
+    let revision = resolver.resolve(text)?;
+    if text != CURRENT_REVISION {
+        session.leaf.wait_until_published(revision.id, context)?;
     }
-    .resolve(text)
+    Ok(revision)
 }
 
 /// Waits for the manifest `id`. A scoped leaf meanwhile asks whether `id` is a git commit's, and then waits for that.

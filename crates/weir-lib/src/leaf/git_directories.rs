@@ -160,7 +160,7 @@ impl GitDirectories {
     }
 
     /// Runs the updates that cannot wait for a reader. The command's own outcome stands if one fails.
-    pub(super) fn update_unleased(&self, leaf: &Leaf, context: &Context) {
+    pub(crate) fn update_unleased(&self, leaf: &Leaf, context: &Context) {
         for entry in self.list_entries() {
             // The command that holds the lock does this when it ends.
             if let Some(mut directory) = entry.directory.try_lock()

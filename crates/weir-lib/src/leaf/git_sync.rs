@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::symlink;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use weir_format::{Id, escape_path};
 use weir_gitdir::settings::find_submodule_repository;
@@ -54,16 +54,7 @@ pub(crate) fn create_git_directory(session: &Session, context: &Context) -> ApiR
         .with_path(&path)?
         .is_none()
     {
-        let staged_path = root.join(LEAF_DIRECTORY).join("git");
-        allow_absence(fs::remove_dir_all(&staged_path))
-            .and_then(|_| {
-                context
-                    .environment
-                    .tree_caller
-                    .create_directory(&staged_path)
-            })
-            .and_then(|()| GitDirectory::initialize(&staged_path))
-            .with_path(&path)?;
+        let staged_path = stage_git_directory(root, context)?;
         // Leases need a real file system, which in a mounted tree only `.weir` is.
         if is_mounted_tree(root)? {
             link_git_directory(&staged_path, &path).with_path(&path)?;
@@ -74,6 +65,21 @@ pub(crate) fn create_git_directory(session: &Session, context: &Context) -> ApiR
     }
     protect_metadata_directory(root)?;
     invalidate_git_directory(session, context)
+}
+
+/// Creates a new git directory in the `.weir` of the tree at `root`, and returns its path.
+pub(crate) fn stage_git_directory(root: &Path, context: &Context) -> ApiResult<PathBuf> {
+    let staged_path = root.join(LEAF_DIRECTORY).join("git");
+    allow_absence(fs::remove_dir_all(&staged_path))
+        .and_then(|_| {
+            context
+                .environment
+                .tree_caller
+                .create_directory(&staged_path)
+        })
+        .and_then(|()| GitDirectory::initialize(&staged_path))
+        .with_path(&root.join(".git"))?;
+    Ok(staged_path)
 }
 
 /// Makes `link_path` a symlink to `git_directory`, which is `.weir/git`. Go would ignore a `gitdir:` file.

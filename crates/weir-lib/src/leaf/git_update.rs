@@ -24,7 +24,7 @@ use crate::tree_state::verified_tips::VerifiedTips;
 use crate::{ApiError, ApiResult, ErrorCode, HubClient, Queries};
 
 /// The directory, in the leaf's, through which its working trees share packs.
-const SHARED_PACK_DIRECTORY: &str = "git-packs";
+pub(super) const SHARED_PACK_DIRECTORY: &str = "git-packs";
 /// Bounds the fetch of a tag, and that of a task's history. The kernel lets a reader wait for 45 s by default.
 pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -7,6 +7,7 @@ mod git_head;
 mod git_sync;
 mod git_update;
 mod link_location;
+mod sandboxes;
 mod session;
 mod sink;
 mod store_links;
@@ -15,22 +16,24 @@ mod trees;
 mod wait;
 
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use weir_history::History;
-use weir_node::{Connectivity, LEAF_CONFIG_FILE, LeafHandle};
+use weir_node::{Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LeafHandle};
 use weir_os::files::allow_absence;
 use weir_protocol::{BranchRecord, BranchRule, find_depth};
-use weir_sync::Request;
+use weir_sync::{Identity, Request};
 
 use self::git_directories::GitDirectories;
 pub(crate) use self::git_sync::{
     TreeAccess, create_git_directory, finish_command, list_git_fork_points,
-    require_no_private_commits,
+    require_no_private_commits, stage_git_directory,
 };
 pub(crate) use self::git_update::{FETCH_TIMEOUT, convert_git_error, find_merge_bases};
+use self::sandboxes::SandboxedTrees;
+pub use self::sandboxes::{ConfinedThread, SandboxedTree};
 pub use self::session::Session;
 use self::sink::OutboxSink;
 pub(crate) use self::store_links::{require_store_links, restore_deleted_leaf};
@@ -45,7 +48,7 @@ use crate::{ApiError, ApiResult, ErrorCode, HubClient, LocalQueries, PathContext
 
 /// The store, network connection and working trees of one leaf.
 pub struct Leaf {
-    /// The `.weir` directory of the tree that `clone` created.
+    /// The `.weir` directory of the tree that `clone` created or, for a sandboxed tree, of that tree.
     pub directory: PathBuf,
     /// Whether the leaf connects to hubs, and runs in a daemon.
     pub connectivity: Connectivity,
@@ -53,6 +56,8 @@ pub struct Leaf {
     pub trees: TreeCache,
     /// The `.git` of each working tree. A daemon must serve their readers.
     pub git_directories: GitDirectories,
+    /// The trees that have their own tokens. They are in neither of the two fields above.
+    pub sandboxes: SandboxedTrees,
     /// The queries of the local store.
     pub queries: LocalQueries,
     /// The store, as the git bridge reads it.
@@ -62,7 +67,7 @@ pub struct Leaf {
     /// The error of every operation but a query, if this process may only read the leaf.
     pub(crate) write_access: ApiResult<()>,
     stored_token: StoredToken,
-    is_stopping: AtomicBool,
+    is_stopping: Arc<AtomicBool>,
 }
 
 impl Leaf {
@@ -135,11 +140,35 @@ impl Leaf {
             catalog: StoreCatalog(node.store().clone()),
             node,
             stored_token,
-            is_stopping: AtomicBool::new(false),
+            sandboxes: SandboxedTrees::default(),
+            is_stopping: Arc::default(),
         };
+        leaf.sandboxes.load(&leaf)?;
         // An earlier release, or a process that was killed, has made no links.
         store_links::protect_unpushed_commits(&leaf);
         Ok(leaf)
+    }
+
+    /// Returns the leaf as the sandboxed tree at `root` uses it, with the identity of `node`.
+    fn create_view(&self, node: LeafHandle, root: &Path) -> Self {
+        Leaf {
+            directory: root.join(LEAF_DIRECTORY),
+            connectivity: self.connectivity,
+            trees: self.trees.create_view(),
+            git_directories: GitDirectories::new(false),
+            sandboxes: SandboxedTrees::default(),
+            queries: self.queries.clone(),
+            catalog: StoreCatalog(node.store().clone()),
+            node,
+            write_access: self.write_access.clone(),
+            stored_token: StoredToken::create_absent(),
+            is_stopping: self.is_stopping.clone(),
+        }
+    }
+
+    /// Whether this is the leaf as a sandboxed tree uses it.
+    pub fn is_sandboxed(&self) -> bool {
+        self.node.get_identity() != Identity::LEAF
     }
 
     /// Connects to the HTTP API of the hub `hub_name`, with the caller's token if it has one.
@@ -195,12 +224,17 @@ impl Leaf {
         self.is_stopping.load(Ordering::Relaxed)
     }
 
-    /// Syncs the working trees and the latest acknowledgements, and stops the node. Nothing confirmed depends
-    /// on this: it spares the next process a recovery and a repeated push.
-    pub fn close(&self) {
+    fn close_trees(&self) {
         self.git_directories.close_all(self);
         self.restore_token_file();
         self.trees.release_all();
+    }
+
+    /// Syncs the working trees and the latest acknowledgements, and stops the node. Nothing confirmed depends
+    /// on this: it spares the next process a recovery and a repeated push.
+    pub fn close(&self) {
+        self.sandboxes.close_all();
+        self.close_trees();
         if let Err(error) = self.wait_until_durable(self.node.begin_request(Request::Flush)) {
             tracing::warn!(%error, "cannot flush the store before closing it");
         }

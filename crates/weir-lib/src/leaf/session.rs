@@ -252,7 +252,10 @@ impl<'a> Session<'a> {
             return Err(ApiError::new(ErrorCode::Usage, "a path is empty")
                 .with_hint("the current directory is `.`"));
         }
-        let convert = |path: &LocalPath| to_tree_path(self.tree_root, &context.resolve_path(path));
+        let convert = |path: &LocalPath| match &context.caller_view {
+            Some(view) => to_tree_path(&view.root, &view.directory.join(&**path), false),
+            None => to_tree_path(self.tree_root, &context.resolve_path(path), true),
+        };
         paths.iter().map(convert).collect()
     }
 
@@ -273,9 +276,9 @@ fn build_foreign_mount_error(path: &Path) -> ApiError {
     ApiError::new(ErrorCode::Forbidden, message).with_hint(FOREIGN_MOUNT_HINT)
 }
 
-/// Returns the absolute `path` relative to `tree_root`. Symlinks are followed only on the way to the root: inside
-/// the tree they are files, and the path need not exist.
-fn to_tree_path(tree_root: &Path, path: &Path) -> ApiResult<Vec<u8>> {
+/// Returns the absolute `path` relative to `tree_root`. Symlinks are followed only on the way to the root, and
+/// only if the paths are in this process's view: inside the tree they are files, and the path need not exist.
+fn to_tree_path(tree_root: &Path, path: &Path, is_own_view: bool) -> ApiResult<Vec<u8>> {
     let mut resolved = PathBuf::new();
     for component in path.components() {
         let is_in_tree = resolved.starts_with(tree_root);
@@ -285,7 +288,7 @@ fn to_tree_path(tree_root: &Path, path: &Path) -> ApiResult<Vec<u8>> {
             }
             component => resolved.push(component),
         }
-        if !is_in_tree && !tree_root.starts_with(&resolved) {
+        if is_own_view && !is_in_tree && !tree_root.starts_with(&resolved) {
             resolved = resolved.canonicalize().unwrap_or(resolved);
         }
     }
@@ -320,7 +323,7 @@ mod tests {
         symlink(&root, base.join("alias")).unwrap();
         symlink(&base, root.join("link")).unwrap();
         let convert =
-            |path: &str| to_tree_path(&root, &base.join(path)).map_err(|error| error.code);
+            |path: &str| to_tree_path(&root, &base.join(path), true).map_err(|error| error.code);
 
         assert_eq!(
             convert("alias/a/./b/../deleted/"),

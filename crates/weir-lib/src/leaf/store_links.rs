@@ -41,6 +41,7 @@ const LINKED_DIRECTORIES: [&str; 5] = [
 /// Makes the links current, or deletes them if the hubs have every commit. A failure is only logged.
 pub(super) fn protect_unpushed_commits(leaf: &Leaf) {
     if leaf.write_access.is_ok()
+        && !leaf.is_sandboxed()
         && let Err(error) = update_store_links(leaf)
     {
         tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits");

@@ -50,6 +50,14 @@ impl StoredToken {
         )
     }
 
+    /// Returns the value for a sandboxed tree, which never writes a token.
+    pub(crate) fn create_absent() -> Self {
+        Self {
+            leaf_directory: PathBuf::new(),
+            secret: None,
+        }
+    }
+
     /// A token in the configuration is the newest, since a user or 0.5.0 has written it.
     pub(crate) fn read(leaf_directory: &Path) -> ApiResult<Self> {
         let mut stored = Self {

@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use weir_history::History;
 use weir_node::LEAF_DIRECTORY;
-use weir_worktree::mount::{ContentService, find_dead_mount, is_mounted_tree};
+use weir_worktree::mount::{ContentService, find_dead_mount, is_mounted_tree, is_served};
 use weir_worktree::{Options, TreeRegistry, WorkingTree, find_linked_leaf};
 
-use crate::ApiResult;
 use crate::background::start_mount_server;
 use crate::error::PathContext;
 use crate::location::FileIdentity;
+use crate::{ApiError, ApiResult, ErrorCode};
 
 /// How many file descriptors an open tree holds.
 const DESCRIPTORS_PER_TREE: u64 = 9;
@@ -29,7 +29,8 @@ pub struct TreeCache {
     options: Options,
     /// Each entry has a lock of its own, so opening one tree delays no command in another.
     entries: Mutex<HashMap<FileIdentity, Arc<Mutex<Option<OpenTree>>>>>,
-    leaf_directory: PathBuf,
+    /// `None` for the cache of a sandboxed tree, whose threads can neither reach the leaf nor mount.
+    leaf_directory: Option<PathBuf>,
     history: History,
     /// Runs if the leaf has ever had a mounted tree.
     content_service: Mutex<Option<ContentService>>,
@@ -58,7 +59,7 @@ impl TreeCache {
         let cache = TreeCache {
             options,
             entries: Mutex::default(),
-            leaf_directory: leaf_directory.to_owned(),
+            leaf_directory: Some(leaf_directory.to_owned()),
             history,
             content_service: Mutex::default(),
         };
@@ -68,13 +69,35 @@ impl TreeCache {
         Ok(cache)
     }
 
-    fn start_content_service(&self) -> ApiResult<()> {
+    /// Returns an empty cache for one sandboxed tree.
+    pub(super) fn create_view(&self) -> Self {
+        TreeCache {
+            options: self.options,
+            entries: Mutex::default(),
+            leaf_directory: None,
+            history: self.history.clone(),
+            content_service: Mutex::default(),
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.lock().is_empty()
+    }
+
+    fn start_mount_server(&self, root: &Path) -> ApiResult<()> {
+        if self.leaf_directory.is_some() || is_served(root) {
+            return start_mount_server(root);
+        }
+        let message = "the server of the tree's mount has ended";
+        Err(ApiError::new(ErrorCode::Unavailable, message).with_hint("run the command again"))
+    }
+
+    pub(crate) fn start_content_service(&self) -> ApiResult<()> {
         let mut service = self.content_service.lock();
-        if service.is_none() {
-            *service = Some(ContentService::start(
-                &self.leaf_directory,
-                self.history.clone(),
-            )?);
+        if service.is_none()
+            && let Some(leaf_directory) = &self.leaf_directory
+        {
+            *service = Some(ContentService::start(leaf_directory, self.history.clone())?);
         }
         Ok(())
     }
@@ -84,7 +107,7 @@ impl TreeCache {
         let path = root.join(LEAF_DIRECTORY);
         let mut result = File::open(&path);
         if result.is_err() && find_dead_mount(root) == Some(root) {
-            start_mount_server(root)?;
+            self.start_mount_server(root)?;
             result = File::open(&path);
         }
         let metadata_directory = result.with_path(&path)?;
@@ -94,21 +117,22 @@ impl TreeCache {
         if let Some(open_tree) = entry.as_mut().filter(|open_tree| open_tree.root == root) {
             open_tree.last_use_time = Instant::now();
             if open_tree.tree.is_disconnected() {
-                start_mount_server(root)?;
+                self.start_mount_server(root)?;
             }
             return Ok(open_tree.tree.clone());
         }
         *entry = None;
         self.release_least_recently_used();
         // A tree that was moved or copied, or that an earlier release made, gets the links that it lacks.
-        if let Some(leaf_directory) = find_linked_leaf(root)?
+        if self.leaf_directory.is_some()
+            && let Some(leaf_directory) = find_linked_leaf(root)?
             && let Err(error) = TreeRegistry::new(&leaf_directory).link_tree(root)
         {
             tracing::info!(%error, "cannot register the working tree");
         }
         if is_mounted_tree(root)? && WorkingTree::exists(root)? {
             self.start_content_service()?;
-            start_mount_server(root)?;
+            self.start_mount_server(root)?;
         }
         let tree = Arc::new(WorkingTree::open(root, self.options)?);
         *entry = Some(OpenTree {

@@ -21,6 +21,9 @@ const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a landing may take before [`WithoutMajority::Fail`] checks for a majority. It outlasts an election.
 const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
+const REFUSED_TOKEN_HINT: &str =
+    "the host gave this tree its token; its commits and edits stay on this machine";
+
 /// What a landing does while the hubs have no majority.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WithoutMajority {
@@ -269,6 +272,34 @@ impl Leaf {
         }
     }
 
+    /// Waits until the visible manifest `id` is not only in the outboxes of the leaf's other tokens (I16).
+    pub(crate) fn wait_until_published(&self, id: Id, context: &Context) -> ApiResult<()> {
+        if !self.node.shared().is_withheld(id, self.node.get_identity()) {
+            return Ok(());
+        }
+        let result = self.run_request(Request::WaitUntilPublished { id }, context);
+        result.map(drop).map_err(|error| {
+            let message = format!("another tree of this leaf has not pushed {id:.12} yet");
+            error.with_context(message).with_detail("id", id)
+        })
+    }
+
+    /// Fails if the hubs refuse the token of this sandboxed tree. Otherwise keeps its connection open, so that it learns
+    /// of a revocation, and its next push needs no handshake.
+    pub fn check_own_token(&self) -> ApiResult<()> {
+        drop(self.node.begin_request(Request::Connect));
+        match self
+            .node
+            .get_identity_status()
+            .and_then(|status| status.refusal)
+        {
+            Some(error) => Err(ApiError::from(error)
+                .with_context("the hubs refuse this tree's token")
+                .with_hint(REFUSED_TOKEN_HINT)),
+            None => Ok(()),
+        }
+    }
+
     /// Waits until the store has no damaged artifact, and returns whether that happened before `deadline`.
     pub fn wait_for_repairs(&self, deadline: Instant, context: &Context) -> bool {
         loop {
@@ -341,6 +372,9 @@ impl Leaf {
 
     /// A daemon keeps the token that it started with, which the configuration may have replaced since.
     fn describe_refusal(&self, error: ApiError, context: &Context) -> ApiError {
+        if self.is_sandboxed() && error.code == ErrorCode::Unauthenticated {
+            return error.with_hint(REFUSED_TOKEN_HINT);
+        }
         let config_path = self.directory.join(LEAF_CONFIG_FILE);
         let token = self.node.get_config().token;
         let is_replaced = |stored: StoredToken| stored.secret.is_some_and(|secret| secret != token);

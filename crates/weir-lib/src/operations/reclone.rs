@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use weir_format::{Id, Kind, Origin, Record, Reference, parse_records};
+use weir_format::{Id, Kind, Record, Reference, parse_records};
 use weir_node::{
     ClientConfig, Connectivity, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, LeafHandle, ScopeConfig,
     replace_leaf_store,
@@ -203,6 +203,14 @@ fn catch_up(
     push_surviving_writes(old_leaf, context).map_err(|error| {
         error.with_context("the old store is kept until its commits are on the hubs")
     })?;
+    for node in old_leaf.node.list_identities() {
+        if node.get_status()?.unacknowledged_count > 0 {
+            node.push(context.get_timeout()).map_err(|error| {
+                ApiError::from(error).with_context("the old store is kept until the commits of every tree's token are on the hubs")
+                    .with_hint("`weir worktree list --json` shows each tree's `unacknowledged_count`")
+            })?;
+        }
+    }
     let old_store = old_leaf.node.store();
     for rule in list_scope_rules(old_store)?.into_iter().skip(1) {
         repeat_widening(new_leaf, old_store, rule, context)?;
@@ -442,41 +450,12 @@ impl RetainedSet {
         let mut roots = TreeRegistry::new(&leaf.directory).list_roots()?;
         roots.extend(leaf.directory.parent().map(Path::to_owned));
         for root in &roots {
-            let session = Session::new(leaf, root);
-            let state = read_tree_state(&session, context)?;
-            let mut used_ids = Vec::from_iter(state.id);
-            if let Some(id) = state.id
-                && !leaf.is_protected(&state.branch, context)?
-            {
-                ids.extend(list_task_commits(leaf, id, &state.branch)?);
-            }
-            if is_mounted_tree(root)? {
-                retained.contents.extend(list_mounted_contents(&session)?);
-            }
-            if let Some(merge) = state.merge {
-                retained.contents.extend(merge.list_contents());
-                used_ids.extend(&merge.parents);
-                retained
-                    .merges
-                    .push((root.clone(), state.id, merge.parents));
-            }
-            let commits = session.load_saved_state()?.commits.into_iter();
-            // git may return to a commit that is not pending.
-            let commits = commits.filter(|(status, _)| *status != CommitStatus::Provisional);
-            let commits = commits
-                .map(|(_, commit)| commit)
-                .chain(list_imports(&session)?);
-            used_ids.extend(
-                commits
-                    .map(|commit| commit.id)
-                    .filter(|id| !unresolvable_ids.contains(id)),
-            );
-            retained.uses.extend(used_ids.iter().map(|&id| CommitUse {
-                id,
-                is_checked_out: state.id == Some(id),
-                root: root.clone(),
-            }));
-            ids.extend(used_ids);
+            ids.extend(retained.add_tree(leaf, root, context)?);
+        }
+        for tree in leaf.sandboxes.list() {
+            tree.mount_private_view()?;
+            let context = &context.for_host_command(&tree.root);
+            ids.extend(tree.run_confined(|leaf| retained.add_tree(leaf, &tree.root, context))?);
         }
         for id in ids {
             if let Some(info) = leaf.node.store().get_manifest_info(id)? {
@@ -486,6 +465,46 @@ impl RetainedSet {
             }
         }
         Ok(retained)
+    }
+
+    /// Adds what the tree at `root` needs, apart from its manifests, which it returns.
+    fn add_tree(&mut self, leaf: &Leaf, root: &Path, context: &Context) -> ApiResult<Vec<Id>> {
+        let unresolvable_ids = leaf.list_unresolvable_commits()?;
+        let mut ids = Vec::new();
+        let session = Session::new(leaf, root);
+        let state = read_tree_state(&session, context)?;
+        let mut used_ids = Vec::from_iter(state.id);
+        if let Some(id) = state.id
+            && !leaf.is_protected(&state.branch, context)?
+        {
+            ids.extend(list_task_commits(leaf, id, &state.branch)?);
+        }
+        if is_mounted_tree(root)? {
+            self.contents.extend(list_mounted_contents(&session)?);
+        }
+        if let Some(merge) = state.merge {
+            self.contents.extend(merge.list_contents());
+            used_ids.extend(&merge.parents);
+            self.merges.push((root.to_owned(), state.id, merge.parents));
+        }
+        let commits = session.load_saved_state()?.commits.into_iter();
+        // git may return to a commit that is not pending.
+        let commits = commits.filter(|(status, _)| *status != CommitStatus::Provisional);
+        let commits = commits
+            .map(|(_, commit)| commit)
+            .chain(list_imports(&session)?);
+        used_ids.extend(
+            commits
+                .map(|commit| commit.id)
+                .filter(|id| !unresolvable_ids.contains(id)),
+        );
+        self.uses.extend(used_ids.iter().map(|&id| CommitUse {
+            id,
+            is_checked_out: state.id == Some(id),
+            root: root.to_owned(),
+        }));
+        ids.extend(used_ids);
+        Ok(ids)
     }
 }
 
@@ -518,10 +537,11 @@ pub(crate) fn list_unpushed_manifests(leaf: &Leaf) -> ApiResult<Vec<Id>> {
 pub(crate) fn list_latest_writes(leaf: &Leaf) -> ApiResult<Vec<Vec<Reference>>> {
     let store = leaf.node.store();
     let write_count = leaf.node.get_status()?.unacknowledged_count;
-    let last_sequence = store.get_durable_sequence(Origin::OUTBOX);
+    let origin = leaf.node.get_identity().get_origin();
+    let last_sequence = store.get_durable_sequence(origin);
     let mut writes = Vec::new();
     for sequence in last_sequence.saturating_sub(write_count) + 1..=last_sequence {
-        let batch = match store.read_batch(Origin::OUTBOX, sequence) {
+        let batch = match store.read_batch(origin, sequence) {
             Err(StoreError::Damaged(_) | StoreError::UnreadableBatch { .. })
                 if leaf.has_lost_frame() =>
             {

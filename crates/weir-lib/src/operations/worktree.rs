@@ -1,5 +1,7 @@
 //! `worktree add`, `list` and `remove`.
 
+mod sandboxed;
+
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -37,6 +39,12 @@ pub struct AddWorktreeRequest {
     /// Whether the tree is a mounted one.
     #[serde(default)]
     pub mount: bool,
+    /// The caller's file that holds the tree's own token. The tree is then one for a sandbox.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_file: Option<LocalPath>,
+    /// The user that owns the files of such a tree, or else the daemon's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<u32>,
 }
 
 /// The result of an [`AddWorktreeRequest`].
@@ -57,6 +65,10 @@ impl Operation for AddWorktreeRequest {
 
     fn get_access(&self) -> Access {
         Access::Network
+    }
+
+    fn list_input_paths(&self) -> &[LocalPath] {
+        self.token_file.as_slice()
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<AddWorktreeResult> {
@@ -142,6 +154,9 @@ pub struct WorktreeRecord {
     pub id: Option<Id>,
     /// The branch of the next commit.
     pub branch: String,
+    /// The writes in the outbox of a tree with its own token.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unacknowledged_count: Option<u64>,
 }
 
 impl Operation for ListWorktreesRequest {
@@ -174,6 +189,9 @@ pub struct RemoveWorktreeRequest {
 pub struct RemoveWorktreeResult {
     /// The working tree's root.
     pub directory: LocalPath,
+    /// The commits that stay in the outbox of a tree with its own token.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unpushed: Vec<Id>,
 }
 
 impl Operation for RemoveWorktreeRequest {
@@ -205,6 +223,13 @@ fn add_worktree(
     if request.mount {
         check_mounting_is_permitted()?;
     }
+    let token = match &request.token_file {
+        Some(path) => Some(sandboxed::check_request(request, path, leaf, context)?),
+        None if request.owner.is_some() => {
+            return Err(super::build_usage_error("`--owner` needs `--token-file`"));
+        }
+        None => None,
+    };
     let id = match &request.revision {
         Some(text) => {
             // The tree's branch may be `main`, from which other tasks start.
@@ -216,6 +241,9 @@ fn add_worktree(
         None => find_start_revision(DEFAULT_BRANCH, session, context)?,
     };
     context.get_caller().check_new_directory(directory)?;
+    if let Some(token) = &token {
+        return sandboxed::add_tree((directory, id), (request, token), session, context);
+    }
     let directory = NewDirectory::claim_for_caller(
         directory,
         leaf.directory.as_os_str().as_bytes(),
@@ -284,8 +312,21 @@ fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<WorktreeList> {
             directory: root.into(),
             id: state.id,
             branch: state.branch,
+            unacknowledged_count: None,
         });
     }
+    for tree in leaf.sandboxes.list() {
+        // The journal is out of the sandbox's reach, so it cannot delay this.
+        let state = WorkingTree::read_stored_state(&tree.root).ok().flatten();
+        let status = tree.get_node().get_identity_status().unwrap_or_default();
+        worktrees.push(WorktreeRecord {
+            directory: tree.directory.clone().into(),
+            id: state.as_ref().and_then(|state| state.id),
+            branch: state.map(|state| state.branch).unwrap_or_default(),
+            unacknowledged_count: Some(status.unacknowledged_count),
+        });
+    }
+    worktrees[1..].sort_by(|left, right| left.directory.cmp(&right.directory));
     Ok(WorktreeList { worktrees })
 }
 
@@ -295,6 +336,13 @@ fn remove_worktree(
     leaf: &Leaf,
     context: &Context,
 ) -> ApiResult<RemoveWorktreeResult> {
+    // The mount of a killed server cannot be resolved.
+    let mount_point = (directory.parent().zip(directory.file_name()))
+        .and_then(|(parent, name)| Some(parent.canonicalize().ok()?.join(name)));
+    let paths = mount_point.into_iter().chain(directory.canonicalize().ok());
+    if let Some(tree) = paths.filter_map(|path| leaf.sandboxes.find(&path)).next() {
+        return sandboxed::remove_tree(tree, force, leaf, context);
+    }
     let root = allow_absence(directory.canonicalize())
         .with_path(directory)?
         .unwrap_or_else(|| directory.to_owned());
@@ -328,14 +376,7 @@ fn remove_worktree(
     }
     check_nested_content(&root, &registry, may_discard)?;
     if !may_discard {
-        require_no_private_commits(&session, context)?;
-        session.require_no_private_changes(context)?;
-        require_clean_tree(
-            &session,
-            "commit them, or pass `--force` to discard them",
-            context,
-        )?;
-        require_no_unlanded_commits(&session, context)?;
+        require_no_lost_work(&session, context)?;
     }
     leaf.trees.discard_tree(&root);
     unmount_tree(&root)?;
@@ -343,7 +384,20 @@ fn remove_worktree(
     registry.unregister_tree(&root);
     Ok(RemoveWorktreeResult {
         directory: root.into(),
+        unpushed: Vec::new(),
     })
+}
+
+/// Fails if deleting the session's tree would lose an edit or a commit.
+fn require_no_lost_work(session: &Session, context: &Context) -> ApiResult<()> {
+    require_no_private_commits(session, context)?;
+    session.require_no_private_changes(context)?;
+    require_clean_tree(
+        session,
+        "commit them, or pass `--force` to discard them",
+        context,
+    )?;
+    require_no_unlanded_commits(session, context)
 }
 
 /// Fails if the session's tree has a commit that no other tree lists or lands.

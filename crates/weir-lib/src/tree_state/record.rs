@@ -77,6 +77,16 @@ impl OperationRecord {
         }
     }
 
+    /// Returns the record with the file name `name` in the tree at `tree_root`, unless no record has such a name.
+    pub fn from_name(name: &str, tree_root: &Path) -> Option<Self> {
+        let key = (name.strip_prefix(REQUEST_LINK_PREFIX)).or(name.strip_prefix(LINK_PREFIX))?;
+        key.bytes()
+            .all(|byte| byte.is_ascii_hexdigit())
+            .then(|| OperationRecord {
+                link_path: tree_root.join(LEAF_DIRECTORY).join(name),
+            })
+    }
+
     /// Returns the path of the record, which need not exist.
     pub fn get_path(&self) -> &Path {
         &self.link_path
@@ -97,6 +107,11 @@ impl OperationRecord {
             })?;
         }
         Ok(())
+    }
+
+    /// Returns whether acknowledging a success, or else `error_code`, may change the record.
+    pub fn is_changed_by_outcome(error_code: Option<ErrorCode>) -> bool {
+        Self::is_final_outcome(error_code) || error_code == Some(ErrorCode::OutcomeUnknown)
     }
 
     /// Returns whether acknowledging a success, or else `error_code`, deletes the record.

@@ -153,10 +153,11 @@ impl Disk for FileDisk {
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.directory.join(name);
-        let file = self
-            .get_open_options()
-            .open(&path)
-            .map_err(|error| add_path(error, &path))?;
+        let options = self.get_open_options();
+        // A sandboxed tree's commands read the store, but no path may lead them to it.
+        let file = weir_os::confinement::run_unconfined(move || {
+            options.open(&path).map_err(|error| add_path(error, &path))
+        })?;
         Ok(self.wrap_file(name, file))
     }
 

@@ -31,6 +31,10 @@ impl Disk {
         if cached_table.as_ref().is_some_and(|file| !has_changed(file)) {
             return Ok(Scope::default());
         }
+        // No process works in the daemon's view of a sandboxed tree. The mounts of its clients come with their requests.
+        if weir_os::confinement::is_thread_confined() {
+            return Ok(Scope::default());
+        }
         *cached_table = None;
         let table_path = Path::new(MOUNT_TABLE_PATH);
         let mut file = File::open(table_path).at_path("open", table_path)?;

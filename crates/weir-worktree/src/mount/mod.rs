@@ -7,6 +7,7 @@
 
 mod connection;
 mod content;
+mod export;
 mod files;
 mod listener;
 mod lost_stores;
@@ -18,6 +19,10 @@ use std::path::Path;
 
 use self::connection::ServerConnection;
 pub use self::content::ContentService;
+pub use self::export::{
+    PUBLIC_DIRECTORY, detach_exports, export_tree, has_server, is_exported_mount,
+    is_sandboxed_tree, is_tree_attached, prepare_private_view, read_device,
+};
 pub(crate) use self::files::MountedFiles;
 use self::protocol::ControlRequest;
 pub(crate) use self::protocol::read_monotonic_time;

@@ -55,7 +55,7 @@ pub(crate) struct ServeArguments {
 /// Runs `git serve` until SIGTERM or SIGINT.
 pub(crate) fn run_serve(arguments: &ServeArguments, context: &CommandContext) -> ApiResult<()> {
     let context = &context.with_default_timeout();
-    let location = Location::find(&context.environment.working_directory)?;
+    let location = Location::find_leaf(&context.environment.working_directory, "git serve")?;
     let leaf = DaemonLeaf::new(&location, context)?;
     let directory = location.leaf_directory.join(SERVER_DIRECTORY);
     let _lock = lock_server_directory(&directory)?;

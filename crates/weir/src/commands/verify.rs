@@ -92,7 +92,9 @@ fn find_store_directory(
 ) -> ApiResult<PathBuf> {
     let directory = match data_directory {
         Some(directory) => context.resolve_path(directory),
-        None => Location::find(&context.environment.working_directory)?.leaf_directory,
+        None => {
+            Location::find_leaf(&context.environment.working_directory, "verify")?.leaf_directory
+        }
     };
     let candidates = [
         locate_leaf_store(&directory.join(LEAF_DIRECTORY)),

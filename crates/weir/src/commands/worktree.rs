@@ -30,6 +30,12 @@ pub(crate) enum WorktreeCommand {
         /// Serve the files from the store through FUSE, instead of writing them
         #[arg(long)]
         mount: bool,
+        /// Make a tree for a sandbox, whose writes use the token in FILE; `-` is stdin
+        #[arg(long, value_name = "FILE", requires = "mount")]
+        token_file: Option<PathBuf>,
+        /// The user id that owns such a tree, and that its sandbox runs as [default: the daemon's]
+        #[arg(long, value_name = "UID", requires = "token_file")]
+        owner: Option<u32>,
     },
     /// List this leaf's working trees
     List,
@@ -64,12 +70,16 @@ pub(crate) fn run_worktree(
             revision,
             no_git,
             mount,
+            token_file,
+            owner,
         } => {
             let request = AddWorktreeRequest {
                 directory: directory.into(),
                 revision,
                 no_git,
                 mount,
+                token_file: token_file.map(Into::into),
+                owner,
             };
             context.print_output(&client.run(&request)?, |result| {
                 let files = format_count(result.changed_file_count, "file");
@@ -87,7 +97,11 @@ pub(crate) fn run_worktree(
                 force,
             };
             context.print_output(&client.run(&request)?, |result| {
-                format!("Removed {}.", result.directory.display())
+                let mut text = format!("Removed {}.", result.directory.display());
+                for id in &result.unpushed {
+                    text += &format!("\n{id} is not pushed, and stays on this leaf.");
+                }
+                text
             })
         }
     }

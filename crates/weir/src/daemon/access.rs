@@ -64,6 +64,20 @@ impl AccessChecker {
         })
     }
 
+    /// Returns the checks for a client of the sandboxed tree at `root`, from which mounts hide `masked_paths`.
+    pub(crate) fn for_sandbox(
+        connection: Arc<Connection>,
+        root: &Path,
+        masked_paths: Vec<PathBuf>,
+    ) -> Self {
+        AccessChecker {
+            connection,
+            needs_write: true,
+            mount_tables: None,
+            checked_trees: Mutex::new(HashMap::from([(root.to_owned(), masked_paths)])),
+        }
+    }
+
     /// Returns the canonical form of the client's absolute `path`, if it is the same directory for
     /// the daemon.
     pub(crate) fn resolve_directory(&self, path: &Path) -> ApiResult<PathBuf> {
@@ -191,28 +205,46 @@ fn read_mount_tables(
     process_directory: Option<&Path>,
     connection: &Connection,
 ) -> ApiResult<Option<MountTables>> {
-    let client_text = match process_directory.map(|directory| fs::read(directory.join("mountinfo")))
-    {
-        Some(Ok(text)) => text,
-        // The client is in a sibling container, or /proc hides it.
-        _ => connection.run_callback(Callback::ReadFile {
-            path: OWN_MOUNT_TABLE.into(),
-        })?,
-    };
+    let client_text = read_client_mounts(process_directory, connection)?;
     let daemon_text = fs::read(OWN_MOUNT_TABLE).with_path(Path::new(OWN_MOUNT_TABLE))?;
     if client_text == daemon_text {
         return Ok(None);
     }
-    match (
-        MountTable::parse(&daemon_text),
-        MountTable::parse(&client_text),
-    ) {
-        (Some(daemon), Some(client)) => Ok(Some(MountTables { daemon, client })),
-        _ => Err(ApiError::new(
+    Ok(Some(MountTables {
+        daemon: parse_mount_table(&daemon_text)?,
+        client: parse_mount_table(&client_text)?,
+    }))
+}
+
+/// Returns the mounts that the client of `connection` sees.
+pub(super) fn read_client_mount_table(connection: &Connection) -> ApiResult<MountTable> {
+    let process_directory = connection.read_peer()?.pid.and_then(find_process_directory);
+    parse_mount_table(&read_client_mounts(
+        process_directory.as_deref(),
+        connection,
+    )?)
+}
+
+fn read_client_mounts(
+    process_directory: Option<&Path>,
+    connection: &Connection,
+) -> ApiResult<Vec<u8>> {
+    match process_directory.map(|directory| fs::read(directory.join("mountinfo"))) {
+        Some(Ok(text)) => Ok(text),
+        // The client is in a sibling container, or /proc hides it.
+        _ => connection.run_callback(Callback::ReadFile {
+            path: OWN_MOUNT_TABLE.into(),
+        }),
+    }
+}
+
+fn parse_mount_table(text: &[u8]) -> ApiResult<MountTable> {
+    MountTable::parse(text).ok_or_else(|| {
+        ApiError::new(
             ErrorCode::InvalidInput,
             format!("cannot parse {OWN_MOUNT_TABLE}"),
-        )),
-    }
+        )
+    })
 }
 
 /// Reads a file for [`Callback::ReadFile`]. Whoever else can write its directory must not be able

@@ -7,7 +7,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::value::to_raw_value;
 use weir_format::Id;
 use weir_lib::location::{LeafLock, Location, is_trusted_user};
-use weir_lib::operations::Operation;
+use weir_lib::operations::{Operation, OperationRecord};
 use weir_lib::{ApiError, ApiResult, Context, ErrorCode, LocalPath, PathContext};
 use weir_sync::Release;
 
@@ -17,6 +17,7 @@ use super::protocol::{
     CallbackResult, DaemonStatus, HEARTBEAT_INTERVAL, Reply, Request, STATUS_OPERATION,
     STOP_OPERATION, VERSION, encode_message, hash_token, read_message, read_payload,
 };
+use super::sandbox_client::{ACKNOWLEDGE_OPERATION, Acknowledgement};
 use super::transport::{Transport, connect_to_daemon, is_denied};
 use super::upgrade::{is_daemon_being_replaced, replace_daemon};
 
@@ -30,6 +31,9 @@ const REFUSAL_PREFIXES: [&str; 3] = [
     "the daemon (version ",
     "the daemon runs weir ",
 ];
+
+const HOST_HINT: &str =
+    "the host must run `weir daemon start` in the leaf; then run the same command again";
 
 /// Who runs a request.
 pub(crate) enum Dispatch<T> {
@@ -135,7 +139,8 @@ impl DaemonClient {
                 Delivery::Outdated(release) => self.replace_outdated_daemon(release)?,
                 Delivery::NotStarted | Delivery::Denied(_) => {}
             }
-            if (self.is_new_daemon || !is_daemon_being_replaced(&self.location))
+            if !self.location.is_sandboxed
+                && (self.is_new_daemon || !is_daemon_being_replaced(&self.location))
                 && let Some(lock) = LeafLock::try_acquire(&self.location.leaf_directory)?
             {
                 return Ok(Dispatch::Locked(lock));
@@ -148,6 +153,13 @@ impl DaemonClient {
             }
             // The first attempt may have reached a daemon that has ended since.
             if is_overdue && retry_interval > MIN_LOCK_RETRY_INTERVAL {
+                if self.location.is_sandboxed {
+                    return Err(ApiError::new(
+                        ErrorCode::Unavailable,
+                        "the daemon of this tree's leaf is not running",
+                    )
+                    .with_hint(HOST_HINT));
+                }
                 let directory = self.location.leaf_directory.display();
                 let message = format!("another command is still using {directory}");
                 return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(
@@ -157,6 +169,25 @@ impl DaemonClient {
             std::thread::sleep(retry_interval);
             retry_interval = MAX_LOCK_RETRY_INTERVAL.min(retry_interval * 2);
         }
+    }
+
+    /// Has the daemon do [`OperationRecord::acknowledge_outcome`], since a sandbox cannot write the record.
+    pub(crate) fn acknowledge_outcome(
+        &mut self,
+        record: &OperationRecord,
+        error_code: Option<ErrorCode>,
+    ) -> ApiResult<()> {
+        let name = record.get_path().file_name().unwrap_or_default();
+        let parameters = Acknowledgement {
+            record: name.to_string_lossy().into_owned(),
+            error_code,
+        };
+        let request = Request {
+            operation: ACKNOWLEDGE_OPERATION.to_owned(),
+            parameters: Some(to_raw_value(&parameters).expect("requests serialize to JSON")),
+            ..Request::default()
+        };
+        self.send_or_lock::<IgnoredAny>(&request, &[]).map(drop)
     }
 
     /// Returns a request of the context's caller, without parameters.
@@ -196,7 +227,9 @@ impl DaemonClient {
         };
         match self.send_request::<DaemonStatus>(&query, &[]) {
             Ok(Delivery::Finished(status)) => match status.version.parse() {
-                Ok(release) if release < Release::CURRENT => Ok(Delivery::Outdated(release)),
+                Ok(release) if release < Release::CURRENT && !self.location.is_sandboxed => {
+                    Ok(Delivery::Outdated(release))
+                }
                 _ => Err(refusal),
             },
             // The daemon is stopping, as it does when another command replaces it.
@@ -326,7 +359,12 @@ impl DaemonClient {
     }
 
     fn describe_failure(&self, error: io::Error) -> ApiError {
-        if is_daemon_absent(&error) {
+        if self.location.is_sandboxed
+            && (is_daemon_absent(&error) || error.kind() == io::ErrorKind::WouldBlock)
+        {
+            let message = "the daemon has exited or does not respond";
+            ApiError::new(ErrorCode::Unavailable, message).with_hint(HOST_HINT)
+        } else if is_daemon_absent(&error) {
             let message = "the daemon exited while it was running the command";
             ApiError::new(ErrorCode::Unavailable, message)
                 .with_hint("run `weir daemon start`, then the same command again")
@@ -345,6 +383,9 @@ impl DaemonClient {
     fn build_denied_error(&self, error: io::Error) -> ApiError {
         let socket_path = self.location.get_socket_path();
         let message = format!("cannot connect to {}: {error}", socket_path.display());
+        if self.location.is_sandboxed {
+            return ApiError::new(ErrorCode::Forbidden, message).with_hint("run as the tree's owner, which `worktree add --owner` sets, and allow Unix sockets");
+        }
         ApiError::new(ErrorCode::Forbidden, message).with_hint(
             "let the sandbox connect to that socket or write its directory, or run `weir daemon stop` outside it",
         )

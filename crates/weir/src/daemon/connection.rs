@@ -3,6 +3,7 @@
 use std::io::{self, BufReader, Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -17,6 +18,7 @@ use super::peer::PeerCredentials;
 use super::protocol::{
     Callback, CallbackResult, Reply, Request, encode_message, read_message, read_payload,
 };
+use super::sandbox_listeners::SandboxName;
 
 /// Carries one client's requests, one at a time.
 pub(crate) struct Connection {
@@ -29,6 +31,10 @@ pub(crate) struct Connection {
     pub has_own_view: OnceLock<bool>,
     /// Whether the other end of `stream` is this process's relay to a pair of FIFOs.
     pub is_relayed: bool,
+    /// The tree whose socket accepted it, unless that was the leaf's.
+    pub(super) sandbox: Option<Arc<SandboxName>>,
+    /// The root of such a tree for the daemon and for the client. Errors and notices name the second.
+    pub root_paths: Mutex<Option<(PathBuf, PathBuf)>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -59,6 +65,8 @@ impl Connection {
             write_lock: Mutex::default(),
             has_own_view: OnceLock::new(),
             is_relayed: false,
+            sandbox: None,
+            root_paths: Mutex::default(),
             state: Mutex::new(ConnectionState::Idle),
         }
     }
@@ -69,6 +77,25 @@ impl Connection {
             is_relayed: true,
             ..Self::new(stream)
         }
+    }
+
+    /// Wraps the socket of a client of the sandboxed tree `name`.
+    pub(super) fn from_sandbox(stream: UnixStream, name: Arc<SandboxName>) -> Self {
+        Connection {
+            sandbox: Some(name),
+            ..Self::new(stream)
+        }
+    }
+
+    /// Sends `message` as a notice, unless the client has gone.
+    pub(crate) fn send_notice(&self, message: &str) {
+        let message = match &*self.root_paths.lock() {
+            Some((own, client)) => {
+                message.replace(&*own.to_string_lossy(), &client.to_string_lossy())
+            }
+            None => message.to_owned(),
+        };
+        let _ = self.send_reply(&Reply::Notice(message), &[]);
     }
 
     /// Waits for the client's next request.
@@ -90,6 +117,10 @@ impl Connection {
 
     /// Sends the last reply to a request.
     pub(crate) fn finish_request(&self, result: ApiResult<impl Serialize>) -> io::Result<()> {
+        let result = result.map_err(|error| match &*self.root_paths.lock() {
+            Some((own, client)) => error.replace_path(own, client),
+            None => error,
+        });
         let line = encode_message(&result.map_or_else(Reply::Error, Reply::Result), &[]);
         // The state changes under the write lock, so that no heartbeat follows the last reply.
         let _guard = self.write_lock.lock();

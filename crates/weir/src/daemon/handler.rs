@@ -14,11 +14,14 @@ use serde_json::value::{RawValue, to_raw_value};
 use weir_console::options::convert_seconds;
 use weir_lib::location::{FileIdentity, Location, is_trusted_user};
 use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneResult, StagedStore};
+use weir_lib::operations::worktree::{AddWorktreeRequest, RemoveWorktreeRequest};
 use weir_lib::operations::{
     Access, OPERATION_NAMES, Operation, OperationRecord, OperationVisitor, run_operation,
     visit_operation,
 };
-use weir_lib::{ApiError, ApiResult, Context, Environment, ErrorCode, Leaf, PathContext, Session};
+use weir_lib::{
+    ApiError, ApiResult, Context, Environment, ErrorCode, Leaf, PathContext, SandboxedTree, Session,
+};
 use weir_node::Connectivity;
 
 use super::access::{AccessChecker, check_relayed_write};
@@ -30,6 +33,10 @@ use super::protocol::{
 };
 use super::record_locks::RecordLocks;
 use super::remote_caller::RemoteCaller;
+use super::sandbox_client::{
+    ACKNOWLEDGE_OPERATION, Acknowledgement, SandboxClient, check_operation,
+};
+use super::sandbox_listeners::SandboxListeners;
 use super::unread_results::UnreadResults;
 
 /// What the connections of one opening of the leaf share.
@@ -43,6 +50,7 @@ pub(crate) struct RequestHandler {
     pub base_cache_sizer: Mutex<BaseCacheSizer>,
     pub record_locks: RecordLocks,
     pub unread_results: UnreadResults,
+    pub sandbox_listeners: Arc<SandboxListeners>,
     /// A byte that is written here stops the daemon.
     pub stop_sender: Arc<UnixStream>,
 }
@@ -52,12 +60,13 @@ impl RequestHandler {
     pub(crate) fn serve_connection(&self, connection: &Arc<Connection>) -> io::Result<()> {
         // The socket's mode allows no other user, but someone may have changed it.
         let uid = connection.read_peer()?.uid;
-        if !is_trusted_user(uid) {
+        if connection.sandbox.is_none() && !is_trusted_user(uid) {
             let message = format!("the daemon serves only its own user and root, not uid {uid}");
             let error = ApiError::new(ErrorCode::Forbidden, message)
                 .with_hint("give each user a leaf of its own");
             return connection.finish_request(Err::<(), _>(error));
         }
+        let mut sandbox_client = None;
         loop {
             let request = match connection.read_request() {
                 Ok(request) => request,
@@ -76,7 +85,7 @@ impl RequestHandler {
             connection.start_request()?;
             let mut record = None;
             let result = catch_unwind(AssertUnwindSafe(|| {
-                self.run_request(&request, connection, &mut record)
+                self.run_request(&request, connection, &mut sandbox_client, &mut record)
             }))
             .unwrap_or_else(|_| Err(build_panic_error()));
             let error_code = result.as_ref().err().map(|error| error.code);
@@ -151,13 +160,18 @@ impl RequestHandler {
         Ok(guard)
     }
 
-    /// Sets `record` if the daemon is to acknowledge the outcome for the client.
+    /// Sets `record` if the daemon is to acknowledge the outcome for the client. The first request of a sandboxed
+    /// tree's connection sets `sandbox_client`.
     fn run_request(
         &self,
         request: &Request,
         connection: &Arc<Connection>,
+        sandbox_client: &mut Option<SandboxClient>,
         record: &mut Option<OperationRecord>,
     ) -> ApiResult<Box<RawValue>> {
+        if connection.sandbox.is_some() {
+            check_operation(&request.operation)?;
+        }
         if request.operation == STOP_OPERATION {
             (&*self.stop_sender).write_all(&[0])?;
             return Ok(encode_status());
@@ -170,8 +184,19 @@ impl RequestHandler {
             let message = format!("the daemon cannot open the leaf again yet: {cause}");
             ApiError::new(ErrorCode::Unavailable, message).with_hint("run the command again")
         })?;
+        let tree = connection.sandbox.as_ref().map(|name| {
+            leaf.sandboxes.get(&name.0).ok_or_else(|| {
+                ApiError::new(ErrorCode::NotARepository, "the host has removed this tree")
+            })
+        });
+        let tree = tree.transpose()?;
+        if let Some(tree) = tree.as_ref().filter(|_| sandbox_client.is_none()) {
+            *sandbox_client = Some(SandboxClient::admit(connection, tree)?);
+        }
+        let sandbox = sandbox_client.as_ref().zip(tree.as_deref());
         let call = OperationCall {
-            leaf,
+            leaf: sandbox.map_or(leaf, |(client, tree)| client.get_leaf(tree)),
+            sandbox,
             request,
             connection,
             record,
@@ -181,6 +206,20 @@ impl RequestHandler {
         if request.operation == STATUS_OPERATION {
             call.check_token()?;
             return Ok(encode_status());
+        }
+        if let Some((_, tree)) = sandbox {
+            if request.operation == ACKNOWLEDGE_OPERATION {
+                let Acknowledgement { record, error_code } = call.parse_parameters()?;
+                let record = OperationRecord::from_name(&record, &tree.root).ok_or_else(|| {
+                    ApiError::new(
+                        ErrorCode::Usage,
+                        format!("{record:?} is not the name of a record"),
+                    )
+                })?;
+                record.acknowledge_outcome(error_code)?;
+                return Ok(encode_result(&NoParameters {}));
+            }
+            call.leaf.check_own_token()?;
         }
         if request.operation == RECLONE_OPERATION {
             call.parse_parameters::<NoParameters>()?;
@@ -193,16 +232,23 @@ impl RequestHandler {
         self.base_cache_sizer
             .lock()
             .handle_command(leaf.node.store());
-        visit_operation(&request.operation, call).unwrap_or_else(|| {
+        let result = visit_operation(&request.operation, call).unwrap_or_else(|| {
             let message = format!("there is no operation {:?}", request.operation);
             let hint = format!("the operations are {}", OPERATION_NAMES.join(", "));
             Err(ApiError::new(ErrorCode::Usage, message).with_hint(hint))
-        })
+        });
+        if [AddWorktreeRequest::NAME, RemoveWorktreeRequest::NAME].contains(&&*request.operation)
+            && let Err(error) = self.sandbox_listeners.synchronize(leaf)
+        {
+            tracing::warn!(%error, "cannot listen for a tree");
+        }
+        result
     }
 }
 
 struct OperationCall<'a> {
     leaf: &'a Leaf,
+    sandbox: Option<(&'a SandboxClient, &'a SandboxedTree)>,
     request: &'a Request,
     connection: &'a Arc<Connection>,
     record: &'a mut Option<OperationRecord>,
@@ -227,8 +273,17 @@ impl OperationVisitor for OperationCall<'_> {
             self.leaf.check_caller(&context)?;
             self.unread_results.settle_record(&record);
             if self.request.keep_record {
+                let path = match &context.caller_view {
+                    Some(view) => &view.root.join(
+                        record
+                            .get_path()
+                            .strip_prefix(&tree_root)
+                            .expect("it is in the tree"),
+                    ),
+                    None => record.get_path(),
+                };
                 self.connection
-                    .send_reply(&Reply::Record(record.get_path().into()), &[])?;
+                    .send_reply(&Reply::Record(path.into()), &[])?;
             } else {
                 *self.record = Some(record);
             }
@@ -240,7 +295,7 @@ impl OperationVisitor for OperationCall<'_> {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct NoParameters {}
 
@@ -257,6 +312,21 @@ impl OperationCall<'_> {
 
     /// Returns the request's working tree and its context.
     fn describe_caller(&self, needs_write: bool) -> ApiResult<(PathBuf, Context)> {
+        if let Some((client, tree)) = self.sandbox {
+            let (view, masked_paths) = client.locate_tree(self.request, tree, needs_write)?;
+            *self.connection.root_paths.lock() = Some((tree.root.clone(), view.root.clone()));
+            let access =
+                AccessChecker::for_sandbox(self.connection.clone(), &tree.root, masked_paths);
+            let mut context = self.build_context(&tree.root, access)?;
+            let directory = view
+                .directory
+                .strip_prefix(&view.root)
+                .expect("it is below the root");
+            context.environment.working_directory = tree.root.join(directory);
+            context.environment.token = None;
+            context.caller_view = Some(view);
+            return Ok((tree.root.clone(), context));
+        }
         let Some(tree) = self.request.tree.as_ref().filter(|path| path.is_absolute()) else {
             let message = "`tree` must be the absolute path of a working tree";
             return Err(ApiError::new(ErrorCode::Usage, message));
@@ -279,7 +349,7 @@ impl OperationCall<'_> {
             && (location.leaf_directory == self.leaf.directory
                 || identify(&location.leaf_directory)? == identify(&self.leaf.directory)?)
         {
-            return Ok(());
+            return location.refuse_private_view();
         }
         let message = format!(
             "{} is not the root of a working tree of this daemon's leaf",
@@ -324,7 +394,7 @@ impl OperationCall<'_> {
         let token_hash = self.request.token.as_deref().map(hash_token);
         match token_hash.or(self.request.token_hash) {
             Some(hash) if hash != hash_token(&self.leaf.node.get_config().token) => {
-                Err(build_token_error())
+                Err(build_token_error(self.sandbox.is_some()))
             }
             _ => Ok(()),
         }
@@ -342,8 +412,13 @@ fn encode_result(result: &impl Serialize) -> Box<RawValue> {
     to_raw_value(result).expect("results serialize to JSON")
 }
 
-/// The daemon pushes and fetches for all of its working trees over one connection, and so with one token.
-fn build_token_error() -> ApiError {
+/// The trees that have no token of their own all push with the daemon's.
+fn build_token_error(is_sandboxed: bool) -> ApiError {
+    if is_sandboxed {
+        let message =
+            "WEIR_TOKEN is not the token that the host gave this tree, so the command was not run";
+        return ApiError::new(ErrorCode::InvalidState, message).with_hint("unset WEIR_TOKEN");
+    }
     let message =
         "WEIR_TOKEN is not the token that this leaf's daemon uses, so the command was not run";
     ApiError::new(ErrorCode::InvalidState, message).with_hint(

@@ -14,6 +14,8 @@ pub(crate) mod protocol;
 mod record_locks;
 mod remote_caller;
 pub(crate) mod remote_store;
+pub(crate) mod sandbox_client;
+mod sandbox_listeners;
 mod server;
 mod transport;
 mod unread_results;
@@ -42,6 +44,9 @@ pub(crate) fn run_command(command: DaemonCommand, context: &CommandContext) -> A
         return context.print_result(&json!({ "running": false }), || {
             "The daemon is stopped.".to_owned()
         });
+    }
+    if let DaemonCommand::Run = command {
+        Location::find_leaf(&location.tree_root, "daemon run")?;
     }
     let client = DaemonClient::new(&location, context);
     let client = match command {

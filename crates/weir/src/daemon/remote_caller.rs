@@ -35,9 +35,7 @@ impl Caller for RemoteCaller {
     }
 
     fn report_notice(&self, message: &str) {
-        let _ = self
-            .connection
-            .send_reply(&Reply::Notice(message.to_owned()), &[]);
+        self.connection.send_notice(message);
     }
 
     fn report_progress(&self, update: Option<&ProgressUpdate>) {

@@ -20,6 +20,7 @@ use super::handler::RequestHandler;
 use super::ownership::LeafOwnership;
 use super::pipes::PipeListener;
 use super::protocol::HEARTBEAT_INTERVAL;
+use super::sandbox_listeners::SandboxListeners;
 
 /// How long a stopping daemon lets running requests finish. Every operation is safe to interrupt.
 pub(super) const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,6 +63,10 @@ pub(crate) fn run_daemon(
         connections: Vec::new(),
         heap_trimmer,
     };
+    let sandbox_listeners = Arc::new(SandboxListeners::new()?);
+    if let Ok(leaf) = &leaf {
+        sandbox_listeners.maintain_trees(leaf);
+    }
     // The process that started the daemon may have been killed.
     let _ = super::print_running(std::process::id(), context);
     loop {
@@ -71,6 +76,7 @@ pub(crate) fn run_daemon(
             base_cache_sizer: Default::default(),
             record_locks: Default::default(),
             unread_results: Default::default(),
+            sandbox_listeners: sandbox_listeners.clone(),
             ownership: ownership.clone(),
             stop_sender: stop_sender.clone(),
         });
@@ -133,6 +139,7 @@ impl Server {
                 PollFd::new(listener, PollFlags::IN),
                 PollFd::new(&self.stop_receiver, PollFlags::IN),
                 PollFd::new(&self.git_readers.signal_receiver, PollFlags::IN),
+                PollFd::new(&handler.sandbox_listeners.poller, PollFlags::IN),
             ];
             let pipe = self
                 .pipe_listener
@@ -145,6 +152,7 @@ impl Server {
                 is_client_waiting,
                 is_stop_requested,
                 has_file_signal,
+                is_sandbox_waiting,
                 is_pipe_open,
             ] = std::array::from_fn(|index| {
                 descriptors
@@ -169,12 +177,17 @@ impl Server {
                 Some(pipes) if is_pipe_open => Some(pipes.accept().map(Connection::from_relay)),
                 _ => is_client_waiting.then(|| Ok(Connection::new(listener.accept()?.0))),
             };
-            if let Some(connection) = connection
-                && let Err(error) =
+            let mut connections = Vec::from_iter(connection);
+            if is_sandbox_waiting {
+                connections.extend(handler.sandbox_listeners.accept_clients());
+            }
+            for connection in connections {
+                if let Err(error) =
                     connection.and_then(|connection| self.serve_client(connection, handler))
-            {
-                tracing::warn!(%error, "cannot accept a client");
-                std::thread::sleep(DRAIN_POLL_INTERVAL);
+                {
+                    tracing::warn!(%error, "cannot accept a client");
+                    std::thread::sleep(DRAIN_POLL_INTERVAL);
+                }
             }
             if last_heartbeat_time.elapsed() >= HEARTBEAT_INTERVAL {
                 last_heartbeat_time = Instant::now();
@@ -222,11 +235,14 @@ impl Server {
     }
 
     /// Replaces dead mounts, and releases unused memory.
-    fn maintain_leaf(&mut self, handler: &RequestHandler) {
+    fn maintain_leaf(&mut self, handler: &Arc<RequestHandler>) {
         let leaf_guard = handler.leaf.try_read();
         let Some(Ok(leaf)) = leaf_guard.as_deref() else {
             return;
         };
+        if leaf.sandboxes.needs_maintenance() {
+            SandboxListeners::start_maintenance(handler);
+        }
         leaf.trees.replace_dead_mounts();
         leaf.trees.release_deleted();
         leaf.git_directories.release_deleted();

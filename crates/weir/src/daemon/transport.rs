@@ -39,7 +39,7 @@ pub(super) fn connect_to_daemon(
             let daemon = PeerCredentials::read(&stream)?;
             Ok((Box::new(stream), daemon))
         }
-        Err(error) if is_denied(&error) => {
+        Err(error) if is_denied(&error) && !location.is_sandboxed => {
             let stream = PipeStream::connect(&location.leaf_directory, timeout)?;
             let daemon = PeerCredentials {
                 pid: None,

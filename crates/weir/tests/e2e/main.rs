@@ -23,6 +23,7 @@ mod git_server;
 mod handoff;
 mod history_check;
 mod http;
+mod identities;
 mod images;
 mod known_issues;
 mod landing;

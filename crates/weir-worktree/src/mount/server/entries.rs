@@ -10,7 +10,7 @@ use rustix::fs::{Advice, FileType, OFlags, RenameFlags};
 use rustix::io::Errno;
 use weir_format::limits::MAX_PATH_COMPONENT_BYTES;
 
-use super::nodes::{Attributes, Content, NodeId, NodeTable};
+use super::nodes::{Attributes, Content, METADATA_NODE, NodeId, NodeTable};
 use super::requester::Requester;
 use super::volume::{NodeStat, Volume};
 
@@ -121,9 +121,18 @@ pub(super) fn remove_entry(
 ) -> io::Result<()> {
     let mut state = volume.state.lock();
     let id = state.table.find_child(parent, name).ok_or(Errno::NOENT)?;
+    check_is_movable(id)?;
     check_is_removable(&state.table, id, is_directory)?;
     state.record_change(parent, Some(name));
     state.run_transaction(|transaction| transaction.set_entry(parent, name, None))
+}
+
+/// The kernel protects `.weir` only in the namespaces where it is a mount point, and would detach the others' mounts.
+fn check_is_movable(id: NodeId) -> io::Result<()> {
+    match id {
+        METADATA_NODE => Err(Errno::BUSY.into()),
+        _ => Ok(()),
+    }
 }
 
 fn check_is_removable(table: &NodeTable, id: NodeId, expects_directory: bool) -> io::Result<()> {
@@ -149,6 +158,7 @@ pub(super) fn rename_entry(
         .ok_or(Errno::NOENT)?;
     let content = state.table.get(id)?.content;
     let replaced_id = state.table.find_child(new_parent, new_name);
+    ([id].into_iter().chain(replaced_id)).try_for_each(check_is_movable)?;
     let mut exchanged_id = None;
     if flags == RenameFlags::EXCHANGE {
         exchanged_id = Some(replaced_id.ok_or(Errno::NOENT)?);

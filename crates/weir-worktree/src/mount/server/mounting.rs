@@ -115,7 +115,7 @@ impl Drop for StagedMount<'_> {
 }
 
 /// Opens the directory at the canonical `path` without reading it.
-pub(super) fn open_path(path: &Path) -> io::Result<OwnedFd> {
+pub(in crate::mount) fn open_path(path: &Path) -> io::Result<OwnedFd> {
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
     Ok(rustix::fs::openat2(
         CWD,

@@ -6,7 +6,6 @@ use std::io::{self, Write};
 use bytes::Bytes;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
-use rustix::process::{getegid, geteuid};
 use weir_format::Mode;
 use weir_format::path::{iterate_ancestors, split_path, to_path};
 
@@ -75,14 +74,15 @@ pub(super) fn apply_changes(
     start_time: u64,
     inline_ids: &InlineIds,
 ) -> Result<(), UpdateError> {
+    let root_attributes = volume.stat_node(transaction.table, ROOT)?.attributes;
     let mut updater = Updater {
         volume,
         request,
         start_time,
         directory_attributes: Attributes {
             permissions: get_permissions(Mode::Executable, request.umask),
-            user_id: geteuid().as_raw(),
-            group_id: getegid().as_raw(),
+            user_id: root_attributes.user_id,
+            group_id: root_attributes.group_id,
             modified: transaction.time,
             changed: transaction.time,
         },

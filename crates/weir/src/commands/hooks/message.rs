@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use weir_gitdir::settings::Hook;
+use weir_lib::location::Location;
 use weir_lib::operations::commit::CommitRequest;
 use weir_lib::{ApiResult, PathContext};
 use weir_node::LEAF_DIRECTORY;
@@ -49,7 +50,11 @@ pub(super) fn run_message_hooks(
 }
 
 fn get_edited_message_path(tree_root: &Path) -> PathBuf {
-    tree_root.join(LEAF_DIRECTORY).join(EDITED_MESSAGE_FILE)
+    // A sandbox cannot write `.weir`.
+    let is_sandboxed = Location::read(tree_root)
+        .is_ok_and(|location| location.is_some_and(|location| location.is_sandboxed));
+    let directory = if is_sandboxed { ".git" } else { LEAF_DIRECTORY };
+    tree_root.join(directory).join(EDITED_MESSAGE_FILE)
 }
 
 fn save_edited_message(messages: (Option<&str>, &str), tree_root: &Path) -> ApiResult<()> {

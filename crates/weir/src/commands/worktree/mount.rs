@@ -41,7 +41,7 @@ pub(super) fn run_unmount(context: &CommandContext) -> ApiResult<()> {
 }
 
 fn find_location(context: &CommandContext) -> ApiResult<Location> {
-    let location = Location::find(&context.environment.working_directory)?;
+    let location = Location::find_leaf(&context.environment.working_directory, "worktree")?;
     if !is_mounted_tree(&location.tree_root)? {
         let message = format!("{} is a tree of plain files", location.tree_root.display());
         return Err(ApiError::new(ErrorCode::InvalidState, message)

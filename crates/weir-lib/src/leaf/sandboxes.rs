@@ -1,0 +1,405 @@
+//! The trees that have a token of their own, and that a sandbox may write (I16, I17).
+//!
+//! | In the leaf's `sandboxes/` | Holds |
+//! |---|---|
+//! | `NAME.json` | The [`SandboxRecord`] |
+//! | `NAME/tree` | The daemon's view of the tree, which is an ordinary mounted one |
+//! | `NAME/git` | Its `.git` |
+//!
+//! Each has a [`Leaf`] of its own, which shares the node and the caches, and writes under the tree's token. Only a thread
+//! that is confined to `NAME` gets that value. The leaf's other code does not list such trees, and refuses to open them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+use weir_node::LeafHandle;
+use weir_os::confinement::{confine_thread, set_file_owner};
+use weir_os::files::{
+    allow_absence, create_directory, remove_untrusted_directory, replace_file, sync_directory,
+};
+use weir_sync::{Request, Response};
+use weir_worktree::mount::{
+    PUBLIC_DIRECTORY, detach_exports, export_tree, has_server, is_served, is_tree_attached,
+    prepare_private_view, unmount_tree,
+};
+
+use super::Leaf;
+use super::git_update::SHARED_PACK_DIRECTORY;
+use crate::background::start_mount_server;
+use crate::{ApiError, ApiResult, DEFAULT_TIMEOUT, ErrorCode, LocalPath, PathContext};
+
+const SANDBOX_DIRECTORY: &str = "sandboxes";
+const RECORD_EXTENSION: &str = "json";
+
+/// What the host has decided about a tree. It is outside the directory that the tree's threads may write.
+#[derive(Clone, Serialize, Deserialize)]
+struct SandboxRecord {
+    directory: LocalPath,
+    identity: u32,
+    owner: Option<u32>,
+    /// It is false while the tree is being created or removed. The next daemon deletes such a tree.
+    is_complete: bool,
+}
+
+/// A working tree with its own token.
+pub struct SandboxedTree {
+    /// No other tree of any leaf has had it.
+    pub name: String,
+    /// The canonical path at which the host sees the tree.
+    pub directory: PathBuf,
+    /// The user and group that own its files, if that is not the daemon's.
+    pub owner: Option<u32>,
+    /// The root of the daemon's view.
+    pub root: PathBuf,
+    home: PathBuf,
+    shared_pack_directory: PathBuf,
+    leaf: Leaf,
+    /// It is locked while the mounts change.
+    mount_state: Mutex<MountState>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum MountState {
+    Unknown,
+    Exported,
+    Removed,
+}
+
+impl SandboxedTree {
+    fn new(name: &str, record: &SandboxRecord, node: LeafHandle, host: &Leaf) -> Arc<Self> {
+        let home = host.directory.join(SANDBOX_DIRECTORY).join(name);
+        let root = home.join("tree");
+        Arc::new(Self {
+            name: name.to_owned(),
+            directory: record.directory.to_path_buf(),
+            owner: record.owner,
+            leaf: host.create_view(node, &root),
+            shared_pack_directory: host.directory.join(SHARED_PACK_DIRECTORY),
+            root,
+            home,
+            mount_state: Mutex::new(MountState::Unknown),
+        })
+    }
+
+    /// Confines this thread to the tree for the rest of its life.
+    pub fn confine_thread(&self) -> ApiResult<ConfinedThread> {
+        (self.owner.map_or(Ok(()), set_file_owner))
+            .and_then(|()| confine_thread(&self.home, &self.shared_pack_directory))
+            .with_path(&self.directory)?;
+        Ok(ConfinedThread {
+            name: self.name.clone(),
+            _not_send: std::marker::PhantomData,
+        })
+    }
+
+    /// Returns the leaf as this tree uses it.
+    pub fn get_leaf(&self, thread: &ConfinedThread) -> &Leaf {
+        assert_eq!(thread.name, self.name);
+        &self.leaf
+    }
+
+    /// Calls `work` on a confined thread.
+    pub(crate) fn run_confined<T: Send>(
+        &self,
+        work: impl FnOnce(&Leaf) -> ApiResult<T> + Send,
+    ) -> ApiResult<T> {
+        std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new()
+                .spawn_scoped(scope, || work(self.get_leaf(&self.confine_thread()?)))?;
+            (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
+    /// Returns the node, for the tree's identity.
+    pub fn get_node(&self) -> &LeafHandle {
+        &self.leaf.node
+    }
+
+    /// Returns the directory that the sandbox sees as `.weir`.
+    pub fn get_public_directory(&self) -> PathBuf {
+        self.root.join(PUBLIC_DIRECTORY)
+    }
+
+    pub(crate) fn get_git_directory(&self) -> PathBuf {
+        self.home.join("git")
+    }
+
+    /// Returns the tree's durable commits that the hubs have not acknowledged.
+    pub(crate) fn list_unpushed_commits(&self) -> ApiResult<Vec<Id>> {
+        let mut request = (self.get_node()).begin_request(Request::ListUnacknowledgedCommits);
+        match request.wait(DEFAULT_TIMEOUT)? {
+            Response::Commits(ids) => Ok(ids),
+            response => unreachable!("a request for commits was answered with {response:?}"),
+        }
+    }
+
+    /// Whether [`Self::mount`] has work to do.
+    pub fn needs_mounting(&self) -> bool {
+        match self.mount_state.try_lock().as_deref() {
+            Some(MountState::Unknown) => true,
+            Some(MountState::Exported) => !has_server(&self.root),
+            Some(MountState::Removed) | None => false,
+        }
+    }
+
+    /// Starts the tree's server if it has none, and mounts both views.
+    pub fn mount(&self) -> ApiResult<()> {
+        let mut state = self.mount_state.lock();
+        if *state == MountState::Removed {
+            return Ok(());
+        }
+        *state = MountState::Unknown;
+        self.mount_private_view()?;
+        fs::create_dir_all(&self.directory).or_else(|error| match error.kind() {
+            // That is a dead mount.
+            io::ErrorKind::AlreadyExists => Ok(()),
+            _ => Err(error).with_path(&self.directory),
+        })?;
+        export_tree(&self.root, &self.directory)?;
+        *state = MountState::Exported;
+        Ok(())
+    }
+
+    pub(crate) fn mount_private_view(&self) -> ApiResult<()> {
+        // Unmounting a leaf's first tree detaches the mounts in its `.weir`.
+        if is_served(&self.root) && !is_tree_attached(&self.root) {
+            unmount_tree(&self.root)?;
+        }
+        start_mount_server(&self.root)?;
+        Ok(prepare_private_view(&self.root, &self.get_git_directory())?)
+    }
+
+    fn get_record_path(&self) -> PathBuf {
+        self.home.with_extension(RECORD_EXTENSION)
+    }
+
+    fn save_record(&self, is_complete: bool) -> ApiResult<()> {
+        let record = SandboxRecord {
+            directory: self.directory.clone().into(),
+            identity: self.get_node().get_identity().0,
+            owner: self.owner,
+            is_complete,
+        };
+        let content = serde_json::to_vec(&record).expect("a record serializes");
+        let path = self.get_record_path();
+        let directory = path.parent().expect("the file has a directory");
+        create_directory(directory, 0o700)
+            .and_then(|()| {
+                replace_file(&path, &path.with_extension("new"), 0o600, |file| {
+                    file.write_all(&content)
+                })
+            })
+            .and_then(|()| sync_directory(directory))
+            .with_path(&path)
+    }
+
+    /// Deletes the tree's mounts and files, and last its record. It waits for none of its commands.
+    fn delete(&self) -> ApiResult<()> {
+        *self.mount_state.lock() = MountState::Removed;
+        self.leaf.trees.discard_tree(&self.root);
+        unmount_tree(&self.root)?;
+        detach_exports(&self.directory)?;
+        allow_absence(remove_untrusted_directory(&self.home)).with_path(&self.home)?;
+        // The directory stays if someone has used it while the tree was not mounted.
+        let _ = fs::remove_dir(&self.directory);
+        let path = self.get_record_path();
+        allow_absence(fs::remove_file(&path))
+            .and_then(|_| sync_directory(path.parent().expect("the file has a directory")))
+            .with_path(&path)
+    }
+}
+
+/// Shows that the current thread is confined to one tree.
+pub struct ConfinedThread {
+    name: String,
+    _not_send: std::marker::PhantomData<*const ()>,
+}
+
+/// The sandboxed trees of a leaf.
+#[derive(Default)]
+pub struct SandboxedTrees {
+    trees: RwLock<BTreeMap<String, Arc<SandboxedTree>>>,
+    /// The directories of the trees that are being created.
+    claimed_directories: Mutex<Vec<PathBuf>>,
+    /// The trees that an interrupted or failed command has left in part.
+    incomplete_trees: Mutex<Vec<Arc<SandboxedTree>>>,
+    /// The identities of removed trees. Each is kept until its outbox is empty.
+    retired_identities: Mutex<Vec<LeafHandle>>,
+}
+
+impl SandboxedTrees {
+    /// Reads the records of `host`, whose field this is.
+    pub(super) fn load(&self, host: &Leaf) -> ApiResult<()> {
+        let directory = host.directory.join(SANDBOX_DIRECTORY);
+        let identities = host.node.list_identities().into_iter();
+        let mut nodes = BTreeMap::from_iter(identities.map(|node| (node.get_identity().0, node)));
+        let entries = allow_absence(fs::read_dir(&directory)).with_path(&directory)?;
+        for entry in entries.into_iter().flatten() {
+            let path = entry.with_path(&directory)?.path();
+            let Some(name) = (path.file_stem().and_then(|stem| stem.to_str()))
+                .filter(|_| path.extension() == Some(RECORD_EXTENSION.as_ref()))
+            else {
+                continue;
+            };
+            let record: SandboxRecord = fs::read(&path)
+                .and_then(|content| Ok(serde_json::from_slice(&content)?))
+                .with_path(&path)?;
+            let Some(node) = nodes.remove(&record.identity) else {
+                let message = format!("{} names a token that the leaf lacks", path.display());
+                return Err(ApiError::new(ErrorCode::InvalidState, message)
+                    .with_hint("restore .weir/identities, or move that file out of the leaf"));
+            };
+            let tree = SandboxedTree::new(name, &record, node, host);
+            if record.is_complete {
+                self.trees.write().insert(tree.name.clone(), tree);
+            } else {
+                self.incomplete_trees.lock().push(tree);
+            }
+        }
+        self.retired_identities.lock().extend(nodes.into_values());
+        Ok(())
+    }
+
+    /// Returns the tree `name`, unless it has been removed.
+    pub fn get(&self, name: &str) -> Option<Arc<SandboxedTree>> {
+        self.trees.read().get(name).cloned()
+    }
+
+    /// Lists the trees.
+    pub fn list(&self) -> Vec<Arc<SandboxedTree>> {
+        self.trees.read().values().cloned().collect()
+    }
+
+    /// Returns the tree that the host sees at the canonical path `directory`.
+    pub(crate) fn find(&self, directory: &Path) -> Option<Arc<SandboxedTree>> {
+        let trees = self.trees.read();
+        (trees.values().find(|tree| tree.directory == directory)).cloned()
+    }
+
+    /// Creates a tree for the empty `directory` with `token`. It is listed once `populate` has succeeded.
+    pub(crate) fn create<T>(
+        &self,
+        host: &Leaf,
+        (directory, owner): (&Path, Option<u32>),
+        token: &str,
+        populate: impl FnOnce(&SandboxedTree) -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        self.claim_directory(directory)?;
+        let result = host.node.add_identity(token).map_err(ApiError::from);
+        let result = result.and_then(|node| {
+            let record = SandboxRecord {
+                directory: directory.into(),
+                identity: node.get_identity().0,
+                owner,
+                is_complete: false,
+            };
+            let name = format!("{:016x}", rand::random::<u64>());
+            let tree = SandboxedTree::new(&name, &record, node, host);
+            let result = tree.save_record(false).and_then(|()| {
+                let output = populate(&tree)?;
+                tree.mount()?;
+                tree.save_record(true).map(|()| output)
+            });
+            if result.is_ok() {
+                self.trees.write().insert(name, tree);
+            } else if let Err(error) = self.delete_tree(tree) {
+                tracing::warn!(%error, "cannot delete an incomplete tree");
+            }
+            result
+        });
+        (self.claimed_directories.lock()).retain(|other| other != directory);
+        result
+    }
+
+    fn claim_directory(&self, directory: &Path) -> ApiResult<()> {
+        let mut claimed = self.claimed_directories.lock();
+        let trees = self.trees.read();
+        let mut others = (claimed.iter()).chain(trees.values().map(|tree| &tree.directory));
+        // One tree's sandbox would see the other's socket.
+        if let Some(other) =
+            others.find(|other| other.starts_with(directory) || directory.starts_with(other))
+        {
+            let message = format!("{} is a working tree already", other.display());
+            return Err(ApiError::new(ErrorCode::AlreadyExists, message)
+                .with_hint("name a new or empty directory outside it"));
+        }
+        claimed.push(directory.to_owned());
+        Ok(())
+    }
+
+    /// Deletes `tree`. Its unacknowledged writes stay in its outbox.
+    pub(crate) fn remove(&self, tree: Arc<SandboxedTree>) -> ApiResult<()> {
+        let mut state = tree.mount_state.lock();
+        if *state == MountState::Removed {
+            return Ok(());
+        }
+        tree.save_record(false)?;
+        *state = MountState::Removed;
+        drop(state);
+        self.trees.write().remove(&tree.name);
+        self.delete_tree(tree)
+    }
+
+    fn delete_tree(&self, tree: Arc<SandboxedTree>) -> ApiResult<()> {
+        if let Err(error) = tree.delete() {
+            self.incomplete_trees.lock().push(tree);
+            return Err(error);
+        }
+        self.retire_identity(tree.get_node().clone());
+        Ok(())
+    }
+
+    fn retire_identity(&self, node: LeafHandle) {
+        let status = node.get_identity_status().unwrap_or_default();
+        if status.unacknowledged_count > 0 || node.remove_identity().is_err() {
+            self.retired_identities.lock().push(node);
+        }
+    }
+
+    /// Whether there is a tree whose mounts to check, or work for [`Self::finish_removals`].
+    pub fn needs_maintenance(&self) -> bool {
+        let is_drained = |node: &LeafHandle| {
+            (node.get_identity_status()).is_none_or(|status| status.unacknowledged_count == 0)
+        };
+        !self.trees.read().is_empty()
+            || !self.incomplete_trees.lock().is_empty()
+            || self.retired_identities.lock().iter().any(is_drained)
+    }
+
+    /// Deletes the incomplete trees, and the tokens of removed trees whose outboxes are empty.
+    pub fn finish_removals(&self) {
+        let trees = std::mem::take(&mut *self.incomplete_trees.lock());
+        for tree in trees {
+            if let Err(error) = self.delete_tree(tree) {
+                tracing::warn!(%error, "cannot delete an incomplete tree");
+            }
+        }
+        let nodes = std::mem::take(&mut *self.retired_identities.lock());
+        for node in nodes {
+            self.retire_identity(node);
+        }
+    }
+
+    /// Closes the trees that are open. Their mounts stay.
+    pub(super) fn close_all(&self) {
+        for tree in self
+            .list()
+            .iter()
+            .filter(|tree| !tree.leaf.trees.is_empty())
+        {
+            let result = tree.run_confined(|leaf| {
+                leaf.close_trees();
+                Ok(())
+            });
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot close a tree");
+            }
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! The two views of a sandboxed tree (journal/design/sandbox-boundary.md).
+//!
+//! | Path | In the daemon's view, which follows no symlink of the tree | In the sandbox's view |
+//! |---|---|---|
+//! | The root | The server's mount, in the leaf | The same files, at the directory that the host chose |
+//! | `.weir` | The tree's state | Only [`PUBLIC_DIRECTORY`], read-only |
+//! | `.git` | A directory beside the root | The same |
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::path::Path;
+
+use libc::{MOUNT_ATTR_NODEV, MOUNT_ATTR_NOSUID, MOUNT_ATTR_NOSYMFOLLOW, MOUNT_ATTR_RDONLY};
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::io::Errno;
+use rustix::mount::{
+    MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change, move_mount,
+    open_tree, unmount,
+};
+use weir_os::files::allow_absence;
+use weir_os::mount_table::MountTable;
+
+use super::server::{is_attached, open_path};
+use super::{MOUNT_DIRECTORY, find_dead_mount};
+use crate::Result;
+use crate::disk::is_mount_point;
+use crate::error::IoContext;
+
+/// What the sandbox sees as `.weir`, relative to the daemon's root. Only a sandboxed tree has it.
+pub const PUBLIC_DIRECTORY: &str = ".weir/public";
+
+/// Returns whether `root` is the daemon's view of a sandboxed tree.
+pub fn is_sandboxed_tree(root: &Path) -> bool {
+    root.join(PUBLIC_DIRECTORY).is_dir()
+}
+
+/// Returns whether a server of the tree at `root` is running or starting.
+pub fn has_server(root: &Path) -> bool {
+    File::open(root.join(MOUNT_DIRECTORY))
+        .is_ok_and(|directory| directory.try_lock_shared().is_err())
+}
+
+/// Returns whether this mount namespace has the server's mounts at `root`.
+pub fn is_tree_attached(root: &Path) -> bool {
+    is_attached(root).unwrap_or(false)
+}
+
+/// Completes the daemon's view of the mounted tree at `root`, with `git_directory` as its `.git` if that exists.
+pub fn prepare_private_view(root: &Path, git_directory: &Path) -> Result<()> {
+    let prepare = || {
+        set_attributes(&open_path(root)?, MOUNT_ATTR_NOSYMFOLLOW, 0, 0)?;
+        let path = root.join(".git");
+        if !git_directory.try_exists()? {
+            return Ok(());
+        }
+        match fs::create_dir(&path) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+        // A sandbox that has replaced the mount point has a `.git` of its own.
+        if path.symlink_metadata()?.is_dir() && !is_mounted_on(&path)? {
+            bind_directory(git_directory, &path, MOUNT_ATTR_NOSYMFOLLOW)?;
+        }
+        Ok(())
+    };
+    prepare().at_path("mount .git in", root)
+}
+
+/// Gives the tree whose daemon's view is `root` its sandbox's view at `directory`, unless it has that.
+///
+/// The mount of a killed server stays beneath the new one, since only a mount on top of it reaches the sandboxes that
+/// have bound it.
+pub fn export_tree(root: &Path, directory: &Path) -> Result<()> {
+    let export = || {
+        if read_device(directory)? != read_device(root)? {
+            if is_tree_attached(directory) {
+                return Err(io::Error::other("another tree is mounted there"));
+            }
+            bind_directory(root, directory, 0)?;
+            mount_change(directory, MountPropagationFlags::SHARED)?;
+        }
+        let [source, target] = [root, directory].map(|path| path.join(".git"));
+        if is_mounted_on(&source)? && !is_mounted_on(&target)? {
+            bind_directory(&source, &target, 0)?;
+        }
+        let target = directory.join(".weir");
+        if !is_mounted_on(&target)? {
+            bind_directory(&root.join(PUBLIC_DIRECTORY), &target, MOUNT_ATTR_RDONLY)?;
+        }
+        Ok(())
+    };
+    export().at_path("mount the tree at", directory)
+}
+
+/// Detaches the views at `directory`, whose servers have all stopped.
+pub fn detach_exports(directory: &Path) -> Result<()> {
+    while find_dead_mount(directory) == Some(directory) {
+        match unmount(directory, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW) {
+            Err(Errno::INVAL) => break,
+            result => result.at_path("unmount", directory)?,
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether the dead mount at `root` is a sandbox's view, which only the daemon may replace.
+pub fn is_exported_mount(root: &Path) -> bool {
+    let text = fs::read("/proc/thread-self/mountinfo").unwrap_or_default();
+    let table = MountTable::parse(&text);
+    let source = (table.as_ref()).and_then(|table| table.find_source_path(&root.join(".weir")));
+    source.is_some_and(|path| path.ends_with(PUBLIC_DIRECTORY))
+}
+
+/// Returns the major and minor number of the file system at `directory`, without a request to its server.
+pub fn read_device(directory: &Path) -> io::Result<(u32, u32)> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let status = rustix::fs::statx(open_path(directory)?, "", flags, StatxFlags::empty())?;
+    Ok((status.stx_dev_major, status.stx_dev_minor))
+}
+
+fn is_mounted_on(path: &Path) -> io::Result<bool> {
+    let result = is_mount_point(CWD, path.as_os_str().as_encoded_bytes());
+    Ok(allow_absence(result.map_err(io::Error::from))? == Some(true))
+}
+
+/// Mounts `source`, without its submounts and with `attributes`, on `target`. Neither path may have a symlink.
+fn bind_directory(source: &Path, target: &Path, attributes: u64) -> io::Result<()> {
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE
+        | OpenTreeFlags::OPEN_TREE_CLOEXEC
+        | OpenTreeFlags::AT_EMPTY_PATH;
+    let mount = open_tree(open_path(source)?, "", flags)?;
+    // As a peer of `source`, it would pass its own submounts on to that.
+    set_attributes(
+        &mount,
+        attributes | MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV,
+        MOUNT_ATTR_NOSYMFOLLOW & !attributes,
+        libc::MS_PRIVATE,
+    )?;
+    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
+    Ok(move_mount(&mount, "", open_path(target)?, "", flags)?)
+}
+
+/// Calls mount_setattr(2), which rustix lacks.
+fn set_attributes(mount: &OwnedFd, set: u64, cleared: u64, propagation: u64) -> io::Result<()> {
+    let attributes = libc::mount_attr {
+        attr_set: set,
+        attr_clr: cleared,
+        propagation,
+        userns_fd: 0,
+    };
+    // SAFETY: the descriptor is open, the path ends with a zero byte, and the size is that of `attributes`.
+    let status = unsafe {
+        libc::syscall(
+            libc::SYS_mount_setattr,
+            mount.as_fd().as_raw_fd(),
+            c"".as_ptr(),
+            libc::AT_EMPTY_PATH,
+            &raw const attributes,
+            size_of::<libc::mount_attr>(),
+        )
+    };
+    if status != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(())
+}

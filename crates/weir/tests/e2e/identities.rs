@@ -1,0 +1,319 @@
+//! Trees with their own tokens, in bubblewrap sandboxes (I16).
+
+mod boundary;
+mod support;
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::MetadataExt;
+use std::process::Stdio;
+
+use serde_json::json;
+
+use self::support::Host;
+use crate::support::{
+    CommandExt, Signal, collect_field, get_string, is_process_running, send_signal, wait_until,
+};
+
+#[test]
+fn sandboxes_hand_off_land_tag_and_check_under_their_own_tokens() {
+    for clone_options in [&[][..], &["--branch=main", "--depth=1", "--mount"]] {
+        let Some(host) = Host::start_with(clone_options) else {
+            return;
+        };
+        let author = host.add_sandbox("author");
+        let tester = host.add_sandbox_with("tester", &["--check", "unit"], Some(4321));
+        assert_eq!(author.run_script("cat README; git status --short"), "one\n");
+        author.run_json("checkout main --new-branch task");
+        let first_id = author.commit_file("src/first", "1", "--push");
+
+        tester.run_json(&format!("checkout {first_id}"));
+        let script =
+            "echo 2 >> src/first; mkdir new; echo 3 > new/file; git add new; git status --short";
+        assert_eq!(tester.run_script(script), "A  new/file\n M src/first\n");
+        let diff = tester.run_script("cd src; weir diff -- first /workspace/new ../README");
+        assert!(diff.contains("+2") && diff.contains("+3"), "{diff}");
+        let second_id = tester.commit_file("second", "2", "--push");
+        tester.run_script("git clean -fdx; git gc --quiet; git fsck; git diff --exit-code HEAD");
+        let owner = fs::metadata(tester.directory.join("README")).unwrap().uid();
+        assert_eq!(owner, 4321);
+
+        let check = format!("check set {second_id} unit passed");
+        author.try_json(&check).expect_error(1, "forbidden");
+        tester.run_json(&check);
+        tester.run_json("land");
+        author.run_json(&format!("tag v1 {second_id}"));
+        assert_eq!(host.find_pusher(&first_id), "author");
+        assert_eq!(host.find_pusher(&second_id), "tester");
+        host.remote.run_json(&["pull"]);
+        host.remote.run_json(&["checkout", "main"]);
+        assert_eq!(host.remote.read_file("src/first"), "1\n2\n");
+        let tags = host.remote.run_json(&["tag"]);
+        assert_eq!(tags["tags"][0]["created_by"], "author", "{tags}");
+
+        for sandbox in [&author, &tester] {
+            host.remove_sandbox(sandbox, &[]).expect_success();
+            assert!(!sandbox.directory.exists());
+        }
+        assert_eq!(
+            (host.list_private_roots().len(), host.count_stored_tokens()),
+            (0, 0)
+        );
+    }
+}
+
+#[test]
+fn hooks_run_in_the_sandbox_and_a_repeated_command_is_a_new_one() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("agent");
+    sandbox.run_script(
+        "mkdir -p .git/hooks; printf '#!/bin/sh\\necho $(id -u) $PWD >> $1\\n' > .git/hooks/commit-msg
+         chmod +x .git/hooks/commit-msg; weir checkout main --new-branch task",
+    );
+    let id = sandbox.commit_file("file", "1", "");
+    let log = sandbox.run_json("log --limit 1");
+    assert_eq!(log["manifests"][0]["message"], "file\n4000 /workspace");
+    (sandbox.try_json("commit -m file")).expect_error(1, "nothing_to_commit");
+    assert_ne!(sandbox.commit_file("file", "2", ""), id);
+}
+
+#[test]
+fn a_running_sandbox_outlives_its_daemon_and_its_server() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("agent");
+    sandbox.run_json("checkout main --new-branch task");
+    let mut command =
+        sandbox.build_command("while read line; do eval \"$line\" | tr -d '\\n'; echo; done");
+    let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()).unwrap();
+    let mut input = child.stdin.take().unwrap();
+    let mut output = BufReader::new(child.stdout.take().unwrap()).lines();
+    let mut read_result =
+        || serde_json::from_str::<serde_json::Value>(&output.next().unwrap().unwrap()).unwrap();
+
+    host.leaf.kill_daemon();
+    writeln!(input, "weir --json --timeout 0.2 daemon start").unwrap();
+    assert_eq!(read_result()["error"]["code"], "unavailable");
+    assert_eq!(host.leaf.get_daemon_pid(), None);
+    writeln!(input, "echo 1 > first; weir --json commit -m First --push").unwrap();
+    host.leaf.run_json(&["daemon", "start"]);
+    assert_eq!(host.find_pusher(&get_string(&read_result(), "id")), "agent");
+
+    writeln!(input, "echo 2 > second; sync second; echo 0").unwrap();
+    read_result();
+    let pid_path = host.list_private_roots()[0].join(".weir/mount/server.pid");
+    let pid = fs::read_to_string(pid_path)
+        .unwrap()
+        .trim()
+        .parse()
+        .unwrap();
+    send_signal(pid, Signal::KILL);
+    wait_until("the server has exited", || !is_process_running(pid));
+    writeln!(input, "weir --json commit -m Second --push").unwrap();
+    let id = get_string(&read_result(), "id");
+    assert_eq!(host.find_pusher(&id), "agent");
+    assert_eq!(
+        host.remote.run(&["cat", &id, "second"]).expect_success(),
+        "2\n"
+    );
+
+    host.leaf.run_json(&["reclone"]);
+    writeln!(
+        input,
+        "cd /workspace; git diff --quiet && echo 3 > third && weir --json commit -m Third --push"
+    )
+    .unwrap();
+    assert_eq!(host.find_pusher(&get_string(&read_result(), "id")), "agent");
+    drop(input);
+    assert!(child.wait().unwrap().success());
+    host.remove_sandbox(&sandbox, &[]).expect_success();
+    assert!(!sandbox.directory.exists());
+}
+
+#[test]
+fn a_write_carries_the_content_of_another_outbox_and_waits_for_its_commits() {
+    let Some(host) = Host::start() else { return };
+    let refused = host.add_sandbox_with("refused", &["--read-only"], None);
+    let other = host.add_sandbox("other");
+    // The second file is stored in chunks.
+    let write_files = "seq 100 > small; seq 3000000 > large";
+    refused.run_script(&format!(
+        "weir checkout main --new-branch first; {write_files}"
+    ));
+    let withheld_id = get_string(&refused.run_json("commit -m Withheld"), "id");
+    refused.try_json("push").expect_error(1, "forbidden");
+
+    for command in [
+        "checkout",
+        "merge",
+        "cherry-pick",
+        "revert",
+        "close",
+        "tag v1",
+    ] {
+        let outcome = other.try_json(&format!("--timeout 0.3 {command} {withheld_id}"));
+        assert_eq!(
+            outcome.exit_status,
+            Some(4),
+            "{command}: {}",
+            outcome.get_text()
+        );
+        assert!(
+            outcome.get_text().contains("has not pushed"),
+            "{command}: {}",
+            outcome.get_text()
+        );
+    }
+    other.run_script(&format!(
+        "weir checkout main --new-branch second; {write_files}"
+    ));
+    let id = get_string(&other.run_json("commit -m Same --push"), "id");
+    assert_eq!(host.find_pusher(&id), "other");
+    let outcome = host
+        .remote
+        .try_json(&["--timeout=0.3", "wait", &withheld_id]);
+    outcome.expect_error(4, "timeout");
+}
+
+#[test]
+fn removal_drains_the_outbox_or_names_what_remains() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("first");
+    sandbox.run_script("weir checkout main --new-branch task; echo 1 > file");
+    (host.remove_sandbox(&sandbox, &[])).expect_error(1, "uncommitted_changes");
+    host.cluster.stop();
+    let id = sandbox.commit_file("file", "1", "");
+    let error =
+        (host.remove_sandbox(&sandbox, &["--timeout=0.3"])).expect_error(4, "outcome_unknown");
+    assert_eq!(error["unpushed"], json!([id]));
+    let list = host.leaf.run_json(&["worktree", "list"]);
+    assert_eq!(list["worktrees"][1]["unacknowledged_count"], 1);
+    let result = host.remove_sandbox(&sandbox, &["--force"]).expect_json();
+    assert_eq!(result["unpushed"], json!([id]));
+
+    host.leaf.kill_daemon();
+    host.cluster.restart();
+    host.leaf.run_json(&["daemon", "start"]);
+    assert_eq!(host.find_pusher(&id), "first");
+    wait_until("the token is deleted", || host.count_stored_tokens() == 0);
+    let second = host.add_sandbox("second");
+    let id = second.commit_file("file", "2", "--push");
+    assert_eq!(host.find_pusher(&id), "second");
+}
+
+#[test]
+fn a_bad_token_file_or_directory_leaves_nothing_behind() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("agent");
+    let token_path = host.create_token("other", &[]);
+    let add_tree = |directory: &str, token_path: &str| {
+        (host.leaf).try_json(&[
+            "worktree",
+            "add",
+            "--mount",
+            directory,
+            "--token-file",
+            token_path,
+        ])
+    };
+    let config_path = host.cluster.get_client_config();
+    add_tree("../new", config_path.to_str().unwrap()).expect_error(1, "invalid_input");
+    add_tree("../new", "absent").expect_error(1, "not_found");
+    for directory in [
+        "../trees",
+        "../trees/agent",
+        "../trees/agent/new",
+        ".weir/new",
+        "README",
+    ] {
+        add_tree(directory, &token_path).expect_error(1, "already_exists");
+    }
+    host.revoke_token("other");
+    wait_until("the hubs refuse the token", || {
+        let outcome = add_tree("../new", &token_path);
+        // A tree is created if no hub has answered in time.
+        host.leaf.run(&["worktree", "remove", "--force", "../new"]);
+        outcome.parse_json()["error"]["code"] == "unauthenticated"
+    });
+    assert!(!host.cluster.get_root().join("new").exists());
+    assert_eq!(
+        (host.list_private_roots().len(), host.count_stored_tokens()),
+        (1, 1)
+    );
+    let outcome = sandbox
+        .build_command("WEIR_TOKEN=other weir --json push")
+        .run();
+    outcome.expect_error(1, "invalid_state");
+}
+
+/// `WEIR_TEST_SANDBOX_COUNT` sets the number of sandboxes.
+#[test]
+fn among_many_sandboxes_a_refused_token_and_a_killed_daemon_lose_no_commit() {
+    const COMMIT_COUNT: usize = 4;
+    let Some(host) = Host::start() else { return };
+    let count = std::env::var("WEIR_TEST_SANDBOX_COUNT").map_or(24, |text| text.parse().unwrap());
+    let revoked = host.add_sandbox("revoked");
+    let refused = host.add_sandbox_with("refused", &["--read-only"], None);
+    let refused_id = refused.commit_file("file", "refused", "--branch refused");
+    let sandboxes =
+        Vec::from_iter((0..count).map(|index| host.add_sandbox(&format!("agent-{index}"))));
+    host.cluster.stop();
+    let revoked_id = revoked.commit_file("file", "revoked", "--branch revoked");
+    host.leaf.run_json(&["daemon", "stop"]);
+    host.cluster.restart();
+    host.revoke_token("revoked");
+    host.leaf.run_json(&["daemon", "start"]);
+
+    // Every sandbox writes the same contents, so each finds some in another's outbox.
+    let script = format!(
+        "for number in $(seq {COMMIT_COUNT}); do
+             echo $number > file; echo $BRANCH > name
+             until weir --json commit -m $number --branch $BRANCH --push > /tmp/result; do
+                 grep -q '\"retryable\": *true' /tmp/result || {{ cat /tmp/result >&2; exit 1; }}
+             done
+             grep -oE '\"id\": *\"[0-9a-f]+' /tmp/result | grep -oE '[0-9a-f]{{64}}'
+         done"
+    );
+    let mut children = Vec::from_iter(sandboxes.iter().enumerate().map(|(index, sandbox)| {
+        let mut command = sandbox.build_command(&format!("BRANCH=task-{index}; {script}"));
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        (child, lines.map(Result::unwrap).peekable())
+    }));
+    children[count - 1].1.peek();
+    host.leaf.kill_daemon();
+    host.leaf.run_json(&["daemon", "start"]);
+
+    for (index, (mut child, lines)) in children.into_iter().enumerate() {
+        let ids = Vec::from_iter(lines);
+        assert!(child.wait().unwrap().success());
+        assert_eq!(ids.len(), COMMIT_COUNT);
+        host.remote.run_json(&["wait", &ids[COMMIT_COUNT - 1]]);
+        let limit = COMMIT_COUNT.to_string();
+        let log = (host.remote).run_json(&["log", &ids[COMMIT_COUNT - 1], "--limit", &limit]);
+        let mut logged_ids = collect_field(&log["manifests"], "id");
+        logged_ids.reverse();
+        assert_eq!(logged_ids, ids);
+        let expected_names = vec![format!("agent-{index}"); COMMIT_COUNT];
+        assert_eq!(
+            collect_field(&log["manifests"], "pushed_by"),
+            expected_names
+        );
+    }
+    revoked.try_json("push").expect_error(1, "unauthenticated");
+    revoked.try_json("log").expect_error(1, "unauthenticated");
+    refused.try_json("push").expect_error(1, "forbidden");
+    for (sandbox, id, content) in [
+        (revoked, revoked_id, "revoked\n"),
+        (refused, refused_id, "refused\n"),
+    ] {
+        assert_eq!(
+            host.remove_sandbox(&sandbox, &["--force"]).expect_json()["unpushed"],
+            json!([id])
+        );
+        assert_eq!(
+            host.leaf.run(&["cat", &id, "file"]).expect_success(),
+            content
+        );
+        (host.remote.try_json(&["--timeout=0.3", "wait", &id])).expect_error(4, "timeout");
+    }
+}
