@@ -608,6 +608,12 @@ paths:
           in: query
           description: List only manifests whose author contains this text.
           schema: { type: string }
+        - { name: pushed_by, in: query, description: List only manifests whose token has this name or matches this glob., schema: { type: string } }
+        - name: since
+          in: query
+          description: List only manifests of this time or later. It is RFC 3339, a date in UTC, or an age such as `90m`.
+          schema: { type: string }
+        - { name: grep, in: query, description: List only manifests whose message matches this extended regular expression., schema: { type: string } }
         - name: path
           in: query
           description: List only manifests that change this file or directory.
@@ -638,6 +644,14 @@ paths:
       parameters:
         - { name: branch, in: query, schema: { type: string } }
         - { name: open, in: query, description: Leave out closed heads., schema: { type: boolean, default: false } }
+        - name: path
+          in: query
+          description: List only heads whose unlanded work changes this file or directory.
+          schema: { $ref: "#/components/schemas/Path" }
+        - name: long
+          in: query
+          description: Add each head's `author`, `pushed_by`, `time`, `subject` and `checks`.
+          schema: { type: boolean, default: false }
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Cursor"
       responses:
@@ -785,7 +799,41 @@ paths:
   /commits/{id}:
     get:
       operationId: getCommitPage
-      summary: A manifest's message, and the first 512 KiB of its diff from its first parent.
+      summary: A manifest's message and checks, and the first 512 KiB of its diff from its first parent.
+      security:
+        - bearerToken: []
+        - browserToken: []
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: A page without scripts.
+          content:
+            text/html: {}
+        "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /tasks:
+    get:
+      operationId: getTaskList
+      summary: The open heads other than tips, with their checks.
+      security:
+        - bearerToken: []
+        - browserToken: []
+      parameters:
+        - { name: path, in: query, description: List only those that change this file or directory., schema: { type: string } }
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200":
+          description: A page without scripts.
+          content:
+            text/html: {}
+        default: { $ref: "#/components/responses/Error" }
+
+  /tasks/{id}:
+    get:
+      operationId: getTaskPage
+      summary: A head's checks, its unlanded commits, and the first 512 KiB of their diff.
       security:
         - bearerToken: []
         - browserToken: []
@@ -1040,6 +1088,11 @@ components:
       required: [id, branch, closed, fork]
       properties:
         fork: { type: boolean, description: "An open head of a protected branch, other than its tip." }
+        author: { type: string }
+        pushed_by: { type: [string, "null"] }
+        time: { type: string, format: date-time }
+        subject: { type: string, description: The first 200 characters of the first line of the message. }
+        checks: { type: array, items: { $ref: "#/components/schemas/Check" }, description: The results that this hub shows. }
         id: { $ref: "#/components/schemas/Id" }
         branch: { type: string }
         closed: { type: boolean }

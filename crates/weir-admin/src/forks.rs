@@ -57,6 +57,7 @@ pub(super) fn list_forks(
     let query = HeadsQuery {
         branch: Some(branch.to_owned()),
         open: true,
+        ..HeadsQuery::default()
     };
     let (mut ids, mut request) = (Vec::new(), PageRequest::default());
     loop {

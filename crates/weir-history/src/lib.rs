@@ -58,8 +58,8 @@ pub use history::History;
 pub use memory::MemoryRepository;
 pub use merge::{
     Conflict, ConflictKind, GitAttributes, Merge, MergeCache, MergeRequest, PathMerge,
-    PathMergeRequest, PickDirection, RESTORED_EXTENSION, Rename, SubmoduleCache, Submodules,
-    TreeMerge, UndoneQuery, encode_submodules, find_submodules, is_git_id, is_occupied,
+    PathMergeRequest, PickDirection, RESTORED_EXTENSION, Rename, RevertConflict, SubmoduleCache,
+    Submodules, TreeMerge, UndoneQuery, encode_submodules, find_submodules, is_git_id, is_occupied,
 };
 pub use patch::{count_changed_lines, get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};

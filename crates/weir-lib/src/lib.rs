@@ -37,12 +37,13 @@ pub use hub_client::HubClient;
 pub use json_content::Encoding;
 pub use leaf::{ConfinedThread, Leaf, SandboxedTree, Session};
 pub use local::{
-    BlameResult, LandingStatus, LineRecord, LocalQueries, MergeBaseResult, TimelinePosition,
+    BlameResult, LandingStatus, LineRecord, LocalQueries, MergeBaseResult, Task, TimelinePosition,
+    parse_time,
 };
 pub use local_path::{LocalPath, refuse_url};
 pub use queries::{DeferredQuery, HeadsQuery, LogQuery, PageRequest, Queries};
 pub use records::{
-    BranchList, DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HeadsPage,
-    HubStatus, LogPage, ManifestRecord, MissingRecord, Page, ProtectedBranch, Revision, TagList,
-    TagRecord, Timings, VisibleSummary, to_microseconds,
+    BranchList, DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadDetails, HeadRecord,
+    HeadsPage, HubStatus, LogPage, ManifestRecord, MissingRecord, Page, ProtectedBranch, Revision,
+    TagList, TagRecord, Timings, VisibleSummary, to_microseconds,
 };

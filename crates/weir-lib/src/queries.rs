@@ -48,6 +48,12 @@ pub struct LogQuery {
     pub first_parent: bool,
     /// Only manifests whose author contains this text.
     pub author: Option<String>,
+    /// Only manifests whose token has this name, or matches this glob.
+    pub pushed_by: Option<String>,
+    /// Only manifests of this time or later.
+    pub since: Option<jiff::Timestamp>,
+    /// Only manifests whose message has a match of this regular expression.
+    pub grep: Option<String>,
 }
 
 /// Which heads [`Queries::list_heads`] returns.
@@ -58,6 +64,12 @@ pub struct HeadsQuery {
     /// Whether to leave out closed heads.
     #[serde(default)]
     pub open: bool,
+    /// Only the heads whose unlanded work changes this file or directory, in the text form of
+    /// [`weir_format::escape_path`].
+    pub path: Option<String>,
+    /// Whether each record has its [`crate::HeadDetails`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub long: bool,
 }
 
 /// Which manifests [`Queries::list_deferred`] returns.

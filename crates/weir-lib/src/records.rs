@@ -7,6 +7,8 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, escape_path};
 
+use crate::operations::check::CheckRecord;
+
 /// A visible manifest, without its entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestRecord {
@@ -84,6 +86,24 @@ pub struct HeadRecord {
     pub closed: bool,
     /// Whether it is an open head of a protected branch, other than the tip.
     pub fork: bool,
+    /// What a long listing adds.
+    #[serde(flatten)]
+    pub details: Option<HeadDetails>,
+}
+
+/// Who made a head, what it is for, and how its checks stand.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeadDetails {
+    /// The name that the committer gave.
+    pub author: String,
+    /// The token that pushed it.
+    pub pushed_by: Option<String>,
+    /// By the author's clock.
+    pub time: Timestamp,
+    /// The start of the first line of its message.
+    pub subject: String,
+    /// The latest result of each check that the answering node shows, in order of name.
+    pub checks: Vec<CheckRecord>,
 }
 
 /// The protected branches.

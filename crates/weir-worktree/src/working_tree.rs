@@ -311,6 +311,18 @@ impl WorkingTree {
         })
     }
 
+    /// Commits the revert of each of `targets`, in that order, as one commit. If one conflicts, the tree is unchanged.
+    pub fn revert_all(
+        &self,
+        context: TreeContext<'_>,
+        targets: &[Id],
+        description: Description<'_>,
+    ) -> Result<Result<MergeOutcome, weir_history::RevertConflict>> {
+        self.run_command(context, |tree| {
+            commands::revert_all(tree, context, targets, description)
+        })
+    }
+
     /// As [`Self::revert`], but applies the changes of `target`.
     pub fn cherry_pick(
         &self,

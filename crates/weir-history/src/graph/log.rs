@@ -46,6 +46,9 @@ pub struct LogFilter {
     pub first_parent: bool,
     /// Text that a manifest's author must contain.
     pub author: String,
+    /// Older manifests are left out. As in git, the walk also ends at them, but only if their parents are older too, so
+    /// that one wrong clock hides nothing.
+    pub min_time_microseconds: Option<i64>,
 }
 
 /// The order of the manifests of a log that do not descend from each other.
@@ -167,6 +170,15 @@ impl History {
         ))
     }
 
+    /// Returns whether the trees of `old` and `new` differ in one of `paths`. `None` is the empty tree.
+    pub fn differ_in_paths(&self, old: Option<Id>, new: Id, paths: &[Vec<u8>]) -> Result<bool> {
+        Ok(has_changes(
+            &self.load_tree(old)?,
+            &self.load_tree(new)?,
+            paths,
+        ))
+    }
+
     fn find_path_effect(&self, manifest: &Manifest, paths: &[Vec<u8>]) -> Result<PathEffect> {
         if paths.is_empty() {
             return Ok(PathEffect::Changed);
@@ -273,11 +285,25 @@ impl Log {
             return Ok(None);
         };
         let manifest = self.history.read_manifest(id)?;
-        Ok(manifest
-            .header()
-            .author
-            .contains(&self.filter.author)
-            .then_some(manifest))
+        let header = manifest.header();
+        let is_listed = header.author.contains(&self.filter.author)
+            && !self.is_too_old(header.time_microseconds);
+        Ok(is_listed.then_some(manifest))
+    }
+
+    fn is_too_old(&self, time_microseconds: i64) -> bool {
+        Some(time_microseconds) < self.filter.min_time_microseconds
+    }
+
+    /// Whether each visible parent of `id` is older than the filter allows.
+    fn are_parents_too_old(&self, id: Id) -> Result<bool> {
+        for parent in self.history.get_visible_node(id)?.parents {
+            let node = self.history.repository().get_graph_node(parent)?;
+            if node.is_some_and(|node| !self.is_too_old(node.time_microseconds)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether the log has so far left out something that is beyond a scoped leaf's horizon.
@@ -333,7 +359,9 @@ impl Log {
         let Some(key @ (rank, time_microseconds, id)) = self.queue.pop_last() else {
             return Ok(None);
         };
-        if self.is_excluded(key)? {
+        if self.is_excluded(key)?
+            || self.is_too_old(time_microseconds) && self.are_parents_too_old(id)?
+        {
             return Ok(None);
         }
         self.trace.add_visit(id);

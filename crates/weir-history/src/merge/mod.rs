@@ -13,6 +13,7 @@ mod paths;
 mod record;
 mod rename;
 mod replay;
+mod reverts;
 mod submodules;
 mod three_way;
 mod tree;
@@ -31,6 +32,7 @@ use self::heads::HeadMerger;
 use self::output::build_output;
 pub use self::paths::{PathMerge, PathMergeRequest};
 use self::record::MergeRecord;
+pub use self::reverts::RevertConflict;
 pub(crate) use self::submodules::inherit_submodules;
 pub use self::submodules::{
     RESTORED_EXTENSION, SubmoduleCache, Submodules, encode_submodules, find_submodules, is_git_id,

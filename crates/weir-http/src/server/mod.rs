@@ -144,6 +144,8 @@ fn create_router(context: ServerContext) -> Router {
         ));
     let browser_routes = Router::new()
         .route("/commits/{id}", get(status_page::commit::get_commit_page))
+        .route("/tasks", get(status_page::tasks::get_task_list))
+        .route("/tasks/{id}", get(status_page::tasks::get_task_page))
         .route_layer(from_fn_with_state(
             context.clone(),
             access::require_caught_up,

@@ -41,6 +41,9 @@ pub(super) struct TimelineParameters {
     #[serde(default)]
     first_parent: bool,
     author: Option<String>,
+    pushed_by: Option<String>,
+    since: Option<String>,
+    grep: Option<String>,
     #[serde(default, deserialize_with = "deserialize_limit")]
     limit: Option<usize>,
     cursor: Option<String>,
@@ -52,6 +55,9 @@ pub(super) struct LeavesParameters {
     branch: Option<String>,
     #[serde(default, deserialize_with = "deserialize_flag")]
     open: bool,
+    path: Option<String>,
+    #[serde(default, deserialize_with = "deserialize_flag")]
+    long: bool,
     #[serde(default, deserialize_with = "deserialize_limit")]
     limit: Option<usize>,
     cursor: Option<String>,
@@ -192,6 +198,9 @@ pub(super) async fn list_timeline(
         exclude,
         first_parent,
         author,
+        pushed_by,
+        since,
+        grep,
         limit,
         cursor,
     }): Parameters<TimelineParameters>,
@@ -202,6 +211,11 @@ pub(super) async fn list_timeline(
         exclude,
         first_parent,
         author,
+        pushed_by,
+        since: since
+            .map(|text| weir_lib::parse_time(&text, jiff::Timestamp::now()))
+            .transpose()?,
+        grep,
     };
     let page = PageRequest { limit, cursor };
     context
@@ -215,11 +229,21 @@ pub(super) async fn list_heads(
     Parameters(LeavesParameters {
         branch,
         open,
+        path,
+        long,
         limit,
         cursor,
     }): Parameters<LeavesParameters>,
 ) -> HttpResult {
-    let (query, page) = (HeadsQuery { branch, open }, PageRequest { limit, cursor });
+    let (query, page) = (
+        HeadsQuery {
+            branch,
+            open,
+            path,
+            long,
+        },
+        PageRequest { limit, cursor },
+    );
     context
         .answer_query(move |queries| queries.list_heads(&query, &page))
         .await

@@ -83,6 +83,7 @@ pub(super) fn read_heads_page(
                 branch: tip.branch.clone(),
                 closed: false,
                 fork: false,
+                details: None,
             }
         } else if let Some(head) = heads.next() {
             let tip = tips[..tip_index]
@@ -99,6 +100,7 @@ pub(super) fn read_heads_page(
                 branch: head.branch,
                 closed: head.closed,
                 fork: record.is_some_and(|record| record.are_heads_forks()) && !head.closed,
+                details: None,
             }
         } else {
             return Ok(HeadsPage {

@@ -11,6 +11,7 @@ use weir_history::{Log, LogFilter};
 use weir_store::ManifestInfo;
 
 use super::cursor::{create_malformed_cursor_error, decode_cursor, encode_cursor};
+use super::log_filter::RecordFilter;
 use super::{LocalQueries, fill_page};
 use crate::{ApiError, ApiResult, ErrorCode, LogPage, LogQuery, ManifestRecord, PageRequest};
 
@@ -216,7 +217,7 @@ impl LocalQueries {
                 self.read_scoped_timeline_page(query, paths, limit, cursor)
             }
             None => Ok(LocalLogPage {
-                page: self.read_timeline_page(&paths, query.author.as_deref(), limit, cursor)?,
+                page: self.read_timeline_page(&paths, query, limit, cursor)?,
                 is_truncated: false,
             }),
             Some(start) => self.read_ancestry_page(query, start, paths, limit, cursor),
@@ -227,13 +228,14 @@ impl LocalQueries {
     fn read_timeline_page(
         &self,
         paths: &[Vec<u8>],
-        author: Option<&str>,
+        query: &LogQuery,
         limit: usize,
         cursor: Option<&str>,
     ) -> ApiResult<LogPage> {
         let position = cursor.map_or_else(|| self.get_timeline_end(), str::parse)?;
         self.check_timeline_position(position)?;
-        let scan_count = if paths.is_empty() && author.is_none() {
+        let filter = RecordFilter::new(query)?;
+        let scan_count = if paths.is_empty() && !query.has_record_filter() {
             limit
         } else {
             PATH_SCAN_COUNT
@@ -245,20 +247,12 @@ impl LocalQueries {
         let records = infos.iter().filter_map(|info| {
             remaining_count = info.ordinal - 1;
             let describe_if_selected = || {
-                if let Some(author) = author
-                    && !self
-                        .history
-                        .read_manifest(info.id)?
-                        .header()
-                        .author
-                        .contains(author)
+                if Some(info.time_microseconds) < query.since.map(|time| time.as_microsecond())
+                    || !paths.is_empty() && !self.history.changes_paths(info.id, paths)?
                 {
                     return Ok(None);
                 }
-                let is_selected = paths.is_empty() || self.history.changes_paths(info.id, paths)?;
-                is_selected
-                    .then(|| self.describe_manifest(info.id))
-                    .transpose()
+                Ok(Some(self.describe_manifest(info.id)?).filter(|record| filter.accepts(record)))
             };
             describe_if_selected().transpose()
         });
@@ -349,7 +343,7 @@ impl LocalQueries {
             .is_some_and(|info| info.has_complete_history))
     }
 
-    /// `make_cursor` takes the number of manifests in the page, and the walk.
+    /// `make_cursor` takes the number of manifests that `log` has returned for the page, and the walk.
     fn read_walk_page(
         &self,
         query: &LogQuery,
@@ -365,14 +359,22 @@ impl LocalQueries {
             has_time = start_time.elapsed() < max_duration;
             visit
         });
+        let filter = RecordFilter::new(query)?;
+        let mut visited_count = 0;
         let records = visits
             .filter_map(Result::transpose)
-            .map(|manifest| self.create_record(&manifest?));
+            .inspect(|_| visited_count += 1)
+            .map(|manifest| self.create_record(&manifest?))
+            .filter(|record| {
+                record
+                    .as_ref()
+                    .map_or(true, |record| filter.accepts(record))
+            });
         let manifests = fill_page(records, limit, count_record_bytes)?;
         let is_truncated = log.is_truncated();
         let mut next_cursor = None;
         if log.get_next_id().is_some() {
-            let cursor = make_cursor(manifests.len() as u64, &mut log);
+            let cursor = make_cursor(visited_count, &mut log);
             self.suspended_logs.insert(query, &cursor, log);
             next_cursor = Some(cursor);
         }
@@ -424,6 +426,7 @@ fn create_filter(query: &LogQuery) -> LogFilter {
         excluded_id: query.exclude,
         first_parent: query.first_parent,
         author: query.author.clone().unwrap_or_default(),
+        min_time_microseconds: query.since.map(|time| time.as_microsecond()),
     }
 }
 

@@ -4,10 +4,12 @@ mod cursor;
 mod deferred;
 mod heads;
 mod log;
+mod log_filter;
 mod passed_tip;
 mod review;
 mod revision;
 mod tags;
+mod tasks;
 #[cfg(test)]
 mod tests;
 
@@ -21,8 +23,10 @@ use weir_sync::SharedState;
 
 use self::cursor::{decode_cursor, encode_cursor};
 pub use self::log::TimelinePosition;
+pub use self::log_filter::parse_time;
 pub use self::review::{BlameResult, LandingStatus, LineRecord, MergeBaseResult};
 pub(crate) use self::tags::{is_qualified_tag, strip_branch_prefix};
+pub use self::tasks::Task;
 use crate::{
     ApiError, ApiResult, BranchList, DeferredPage, DeferredQuery, ErrorCode, FileRecord, FilesPage,
     HeadsPage, HeadsQuery, LogPage, LogQuery, PageRequest, Queries, Revision, TagList,
@@ -39,6 +43,7 @@ pub struct LocalQueries {
     history: History,
     shared_state: SharedState,
     suspended_logs: std::sync::Arc<log::SuspendedLogs>,
+    landed_commits: std::sync::Arc<tasks::LandedCommitCache>,
 }
 
 impl LocalQueries {
@@ -49,6 +54,7 @@ impl LocalQueries {
             history,
             shared_state,
             suspended_logs: Default::default(),
+            landed_commits: Default::default(),
         }
     }
 
@@ -145,6 +151,9 @@ impl Queries for LocalQueries {
         if let Some(id) = cursor.last_head {
             self.require_visible(id)
                 .map_err(|error| error.with_context("cannot resume at the cursor"))?;
+        }
+        if query.long || query.path.is_some() {
+            return self.read_tasks_page(query, cursor, limit);
         }
         heads::read_heads_page(&self.store, query, cursor, limit)
     }

@@ -1,10 +1,12 @@
 //! `heads`.
 
 use serde::{Deserialize, Serialize};
+use weir_format::escape_path;
 
 use super::branch::{refresh_branch, refresh_tips};
 use super::{Access, Operation};
-use crate::{ApiResult, Context, HeadsPage, HeadsQuery, PageRequest, Session};
+use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
+use crate::{ApiResult, Context, HeadsPage, HeadsQuery, LocalPath, PageRequest, Queries, Session};
 
 /// Lists one page of the heads.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -15,6 +17,12 @@ pub struct HeadsRequest {
     /// Whether to leave out closed heads.
     #[serde(default)]
     pub open: bool,
+    /// List only the heads whose unlanded work changes this file or directory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub path: Option<LocalPath>,
+    /// Whether to add each head's author, token, time, subject and checks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub long: bool,
     /// The most records in the page.
     pub limit: Option<usize>,
     /// The `next_cursor` of the previous page.
@@ -32,21 +40,45 @@ impl Operation for HeadsRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<HeadsPage> {
+        let paths = session.to_tree_paths(self.path.as_slice(), context)?;
+        let query = HeadsQuery {
+            branch: self.branch.clone(),
+            open: self.open,
+            path: paths.first().map(|path| escape_path(path).into_owned()),
+            long: self.long,
+        };
+        let page = PageRequest {
+            limit: self.limit,
+            cursor: self.cursor.clone(),
+        };
+        let heads = self.list_heads(&query, &page, session, context)?;
+        if heads.leaves.is_empty() && heads.next_cursor.is_none() && self.cursor.is_none() {
+            session.refuse_patterns(&paths)?;
+        }
+        Ok(heads)
+    }
+}
+
+impl HeadsRequest {
+    fn list_heads(
+        &self,
+        query: &HeadsQuery,
+        page: &PageRequest,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<HeadsPage> {
         if self.hub.is_none() {
+            if (self.long || self.path.is_some()) && session.leaf.queries.store().is_scoped() {
+                return ask_hubs(session, context, HUB_TIMEOUT, |hub| {
+                    hub.list_heads(query, page)
+                });
+            }
             match &self.branch {
                 Some(branch) => refresh_branch(branch, session, context)?,
                 None => refresh_tips(session, context)?,
             }
         }
         let queries = session.open_queries(self.hub.as_deref(), context)?;
-        let query = HeadsQuery {
-            branch: self.branch.clone(),
-            open: self.open,
-        };
-        let page = PageRequest {
-            limit: self.limit,
-            cursor: self.cursor.clone(),
-        };
-        queries.list_heads(&query, &page)
+        queries.list_heads(query, page)
     }
 }

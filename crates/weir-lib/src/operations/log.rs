@@ -14,7 +14,7 @@ use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use crate::history::revision::resolve_revision;
 use crate::{
     ApiError, ApiResult, Context, ErrorCode, LocalPath, LogPage, LogQuery, PageRequest, Queries,
-    Revision, Session,
+    Revision, Session, parse_time,
 };
 
 /// Marks the cursors of a history that a scoped leaf began to list by itself, and not through a hub.
@@ -38,6 +38,15 @@ pub struct LogRequest {
     pub first_parent: bool,
     /// List only the manifests whose author contains this text.
     pub author: Option<String>,
+    /// List only the manifests whose token has this name, or matches this glob.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pushed_by: Option<String>,
+    /// List only the manifests of this time or later, in a form of [`parse_time`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since: Option<String>,
+    /// List only the manifests whose message has a match of this regular expression.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grep: Option<String>,
     /// The most records in the page.
     pub limit: Option<usize>,
     /// The `next_cursor` of the previous page. It continues the same list, whatever `revision` means by now.
@@ -116,6 +125,13 @@ impl Operation for LogRequest {
             exclude: excluded_id,
             first_parent: self.first_parent,
             author: self.author.clone(),
+            pushed_by: self.pushed_by.clone(),
+            since: self
+                .since
+                .as_deref()
+                .map(|text| parse_time(text, jiff::Timestamp::now()))
+                .transpose()?,
+            grep: self.grep.clone(),
         };
         let read_page = |cursor| {
             let request = PageRequest {
@@ -161,6 +177,10 @@ pub(super) fn read_leaf_page(
     context: &Context,
 ) -> ApiResult<(LogPage, bool)> {
     let queries = &session.leaf.queries;
+    // A scoped leaf gets no tokens' names.
+    if query.pushed_by.is_some() && queries.store().is_scoped() {
+        return Ok((read_hub_page(query, &request, session, context)?, false));
+    }
     let lacks_history = match query.start {
         Some(start) => {
             queries.store().is_scoped()
@@ -172,7 +192,7 @@ pub(super) fn read_leaf_page(
     let prefers_hub = query.path.is_some()
         || query.exclude.is_some()
         || query.first_parent
-        || query.author.is_some()
+        || query.has_record_filter()
         || queries.store().get_visible_count() > MAX_SORTED_MANIFEST_COUNT;
     if lacks_history {
         match request

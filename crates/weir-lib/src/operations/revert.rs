@@ -1,13 +1,17 @@
 //! `revert` and `cherry-pick`.
 
+mod several;
+
+use std::collections::HashSet;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Manifest};
 use weir_protocol::BranchRequest;
 use weir_sync::Request;
-use weir_worktree::Description;
+use weir_worktree::{Description, MergeOutcome};
 
+use self::several::{MAX_REVERTED_COUNT, revert_all};
 use super::branch::is_ancestor;
 use super::commit_and_land::Delivery;
 use super::log::read_leaf_page;
@@ -34,7 +38,11 @@ pub type CherryPickRequest = PickRequest<false>;
 #[serde(deny_unknown_fields)]
 pub struct PickRequest<const REVERTS: bool> {
     /// The revision whose changes to undo or to apply.
+    #[serde(default)]
     pub revision: String,
+    /// Revisions that a revert undoes in the same commit, with `revision` or in its place.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revisions: Vec<String>,
     /// The commit message. It has a default.
     pub message: Option<String>,
     /// Whether to wait until two hubs have acknowledged the commit.
@@ -62,6 +70,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
         check_message(self.message.as_deref())?;
+        let revisions = self.list_revisions()?;
         session.require_shared_head(context)?;
         let record = &OperationRecord::locate(self, session.tree_root, context);
         let delivery = Delivery {
@@ -75,8 +84,12 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
         delivery.check_target(None, session, context)?;
 
         // This comes first, so that if `REV` already means an earlier attempt's commit, that attempt's record exists.
-        let named_id = wait_for_revision(&self.revision, session, context)?.id;
-        let named_id = find_named_commit(named_id, session, context)?;
+        let (mut named_ids, mut seen_ids) = (Vec::new(), HashSet::new());
+        for revision in revisions {
+            let id = wait_for_revision(revision, session, context)?.id;
+            let id = find_named_commit(id, session, context)?;
+            named_ids.extend(seen_ids.insert(id).then_some(id));
+        }
         let start_time = Instant::now();
         if let Some(outcome) = find_pending_outcome(record, false, session, context)?
             && !is_other_pick_pending(record, outcome.id, session)?
@@ -88,18 +101,58 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
             );
         }
         let command = ResolvedCommand {
-            named_ids: &[named_id],
+            named_ids: &named_ids,
             is_merge: false,
             push: self.push,
         };
-        let target_id = match classify_repeat(record, command, session, context)? {
-            Repeat::New => named_id,
-            Repeat::Resume(attempt) => attempt.target_ids[0],
+        let target_ids = match classify_repeat(record, command, session, context)? {
+            Repeat::New => named_ids,
+            Repeat::Resume(attempt) => attempt.target_ids,
             Repeat::Finish(attempt, id) => {
                 record.record_result(id)?;
                 return delivery.finish(load_outcome(&attempt, id, session)?, session, context);
             }
         };
+        let outcome = match target_ids[..] {
+            [id] => self.pick_commit(id, record, session, context)?,
+            _ => revert_all(
+                &target_ids,
+                self.message.as_deref(),
+                record,
+                session,
+                context,
+            )?,
+        };
+        let commit = require_commit(outcome, start_time, delivery)?;
+        record.record_result(commit.id)?;
+        session.update_saved_state(Durability::Unsynced, |saved| Ok(saved.pick.take()))?;
+        delivery.finish(commit, session, context)
+    }
+}
+
+impl<const REVERTS: bool> PickRequest<REVERTS> {
+    fn list_revisions(&self) -> ApiResult<Vec<&String>> {
+        let first = Some(&self.revision).filter(|text| !text.is_empty());
+        let revisions = Vec::from_iter(first.into_iter().chain(&self.revisions));
+        let max_count = if REVERTS { MAX_REVERTED_COUNT } else { 1 };
+        if !(1..=max_count).contains(&revisions.len()) {
+            let message = format!(
+                "{} takes at least 1 revision and at most {max_count}, not {}",
+                Self::NAME,
+                revisions.len()
+            );
+            return Err(ApiError::new(ErrorCode::Usage, message));
+        }
+        Ok(revisions)
+    }
+
+    fn pick_commit(
+        &self,
+        target_id: Id,
+        record: &OperationRecord,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<MergeOutcome> {
         let message = self.format_message(target_id, session)?;
         let target = session.leaf.queries.history().read_manifest(target_id)?;
         if REVERTS {
@@ -132,7 +185,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
                 tree.cherry_pick(tree_context, target_id, Some(description))
             })
         });
-        let outcome = outcome.map_err(|error| match error.code {
+        outcome.map_err(|error| match error.code {
             ErrorCode::NothingToCommit if !REVERTS => ApiError::new(
                 error.code,
                 format!("the checked-out commit already has the changes of {target_id:.12}"),
@@ -143,15 +196,9 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
             )
             .with_hint("run `weir log` to see whether they are reverted already"),
             _ => error,
-        })?;
-        let commit = require_commit(outcome, start_time, delivery)?;
-        record.record_result(commit.id)?;
-        session.update_saved_state(Durability::Unsynced, |saved| Ok(saved.pick.take()))?;
-        delivery.finish(commit, session, context)
+        })
     }
-}
 
-impl<const REVERTS: bool> PickRequest<REVERTS> {
     fn format_message(&self, target_id: Id, session: &Session) -> ApiResult<String> {
         let target = session.leaf.queries.history().read_manifest(target_id)?;
         let original = target.header().message.trim_end();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_format::{Id, Manifest, Record, validate_branch};
-use weir_history::{Change, Conflict, PickDirection, TreeMerge};
+use weir_history::{Change, Conflict, PickDirection, RevertConflict, TreeMerge};
 
 use super::checkout::checkout;
 use super::git_checks::check_git_state;
@@ -130,15 +130,7 @@ pub(crate) fn pick_changes(
     direction: PickDirection,
     description: Option<Description<'_>>,
 ) -> Result<MergeOutcome> {
-    if tree.state().merge.is_some() {
-        return Err(Error::MergeInProgress(match direction {
-            PickDirection::Forward => "cherry-pick",
-            PickDirection::Reverse => "revert",
-        }));
-    }
-    check_git_state(tree, context, &Scope::default())?;
-    let ours = tree.state().id.ok_or(Error::NoCommit)?;
-    let state = TreeState::new(Some(ours), tree.state().branch.clone());
+    let ours = begin_pick(tree, context, direction)?;
     let output = MergeOutput::default();
     let history = context.history;
     let mut result = history.pick_changes(ours, target, direction, &output)?;
@@ -149,6 +141,49 @@ pub(crate) fn pick_changes(
         &mut result,
     )?;
     let conflict_records = output.take_conflict_records(&result, context.sink)?;
+    finish_pick(tree, context, ours, result, conflict_records, description)
+}
+
+pub(crate) fn revert_all(
+    tree: &mut OpenTree,
+    context: TreeContext<'_>,
+    targets: &[Id],
+    description: Description<'_>,
+) -> Result<Result<MergeOutcome, RevertConflict>> {
+    let ours = begin_pick(tree, context, PickDirection::Reverse)?;
+    match context.history.revert_all(ours, targets, context.sink)? {
+        Ok(result) => {
+            finish_pick(tree, context, ours, result, Vec::new(), Some(description)).map(Ok)
+        }
+        Err(conflict) => Ok(Err(conflict)),
+    }
+}
+
+/// Returns the checked-out manifest, unless the tree's state forbids a pick.
+fn begin_pick(
+    tree: &mut OpenTree,
+    context: TreeContext<'_>,
+    direction: PickDirection,
+) -> Result<Id> {
+    if tree.state().merge.is_some() {
+        return Err(Error::MergeInProgress(match direction {
+            PickDirection::Forward => "cherry-pick",
+            PickDirection::Reverse => "revert",
+        }));
+    }
+    check_git_state(tree, context, &Scope::default())?;
+    tree.state().id.ok_or(Error::NoCommit)
+}
+
+fn finish_pick(
+    tree: &mut OpenTree,
+    context: TreeContext<'_>,
+    ours: Id,
+    mut result: TreeMerge,
+    conflict_records: Vec<Record>,
+    description: Option<Description<'_>>,
+) -> Result<MergeOutcome> {
+    let state = TreeState::new(Some(ours), tree.state().branch.clone());
     match description {
         _ if result.changes.is_empty()
             && result.conflicts.is_empty()

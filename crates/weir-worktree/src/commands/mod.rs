@@ -27,7 +27,7 @@ pub(crate) use git_checks::{check_git_state, list_forced_files};
 pub(crate) use lost_commit::leave_lost_commit;
 pub(crate) use lost_pages::{list_changed_files, read_marks};
 pub use merge::{MergeCommit, MergeOutcome, MergeRequest};
-pub(crate) use merge::{abort_merge, merge, pick_changes};
+pub(crate) use merge::{abort_merge, merge, pick_changes, revert_all};
 pub use merge_results::MergedFile;
 pub(crate) use merge_results::list_merged_files;
 pub use status::{ChangeKind, PathChange, Status};

@@ -11,9 +11,9 @@ use crate::client::LeafClient;
 
 #[derive(Debug, Args)]
 pub(crate) struct PickArguments {
-    /// The revision that made the changes; those of a merge are what it took from other branches
-    #[arg(value_name = "REV")]
-    revision: String,
+    /// The revision that made the changes; those of a merge are what it took from other branches. `revert` takes several
+    #[arg(value_name = "REV", required = true)]
+    revisions: Vec<String>,
     #[command(flatten)]
     message: MessageOption,
     /// Wait until two hubs have acknowledged the commit, and land it if its branch is protected
@@ -25,12 +25,13 @@ pub(crate) struct PickArguments {
 
 /// Runs `revert` if `REVERTS` is true, and otherwise `cherry-pick`.
 pub(crate) fn run_pick<const REVERTS: bool>(
-    arguments: PickArguments,
+    mut arguments: PickArguments,
     client: &LeafClient,
     context: &CommandContext,
 ) -> ApiResult<()> {
     let request = PickRequest::<REVERTS> {
-        revision: arguments.revision,
+        revision: arguments.revisions.remove(0),
+        revisions: arguments.revisions,
         message: arguments.message.join_paragraphs(),
         push: arguments.push,
         land: arguments.landing.land,

@@ -42,7 +42,7 @@ pub(crate) fn run_show(
     context.print_output(&client.run(&request)?, |_| String::new())
 }
 
-fn format_header(manifest: &ManifestRecord) -> String {
+pub(super) fn format_header(manifest: &ManifestRecord) -> String {
     let ManifestRecord {
         id,
         parents,

@@ -57,6 +57,7 @@ mod submodules;
 mod support;
 mod sync_order;
 mod tags;
+mod tasks;
 mod tls;
 mod unintended_landings;
 mod upgrades;

@@ -8,6 +8,7 @@ use weir_format::Id;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiResult, Diff, DiffFormat, LocalQueries, ManifestRecord};
 
+use super::tasks::render_checks;
 use super::{HTML_CONTENT_TYPE, TIME_FORMAT, render_document, render_link, render_text};
 use crate::server::context::ServerContext;
 use crate::server::request::{NoParameters, Parameters};
@@ -33,6 +34,25 @@ fn render_page(queries: &LocalQueries, id: Id) -> ApiResult<Markup> {
     let source = queries.history();
     let manifest = queries.describe_manifest(id)?;
     let parent = source.find_first_parent(source.read_manifest(id)?.header())?;
+    let body = html! {
+        p { a href="/" { "Status" } " · " a href={ "/tasks/" (id) } { "All unlanded work up to this commit" } }
+        h1 { (render_text(&manifest.message)) }
+        (render_header(&manifest))
+        div #message.text { @for line in manifest.message.lines() { (render_line(line, None)) } }
+        (render_checks(queries, id))
+        (render_diff(queries, parent, id, &format!("weir show {id:.12}"))?)
+    };
+    Ok(render_document(&format!("{id:.12}"), None, body))
+}
+
+/// Shows the changes from `parent` to `id`, or their start and the `command` that prints all.
+pub(super) fn render_diff(
+    queries: &LocalQueries,
+    parent: Option<Id>,
+    id: Id,
+    command: &str,
+) -> ApiResult<Markup> {
+    let source = queries.history();
     let diff = Diff {
         changes: source.diff(parent, Some(id))?,
         source,
@@ -45,24 +65,19 @@ fn render_page(queries: &LocalQueries, id: Id) -> ApiResult<Markup> {
     if !is_truncated {
         result?;
     }
-    let body = html! {
-        p { a href="/" { "Status" } }
-        h1 { (render_text(&manifest.message)) }
-        (render_header(&manifest))
-        div #message.text { @for line in manifest.message.lines() { (render_line(line, None)) } }
+    Ok(html! {
         h2 {
             "Changed files: " (diff.changes.len())
             @if let Some(parent) = parent { span.muted { ", since " (render_link(parent)) } }
         }
         (render_patch(&String::from_utf8_lossy(&buffer[..patch_length])))
         @if is_truncated {
-            p.bad { "The diff is cut off. " code { (format!("weir show {id:.12}")) } " prints all of it." }
+            p.bad { "The diff is cut off. " code { (command) } " prints all of it." }
         }
-    };
-    Ok(render_document(&format!("{id:.12}"), None, body))
+    })
 }
 
-fn render_header(manifest: &ManifestRecord) -> Markup {
+pub(super) fn render_header(manifest: &ManifestRecord) -> Markup {
     html! {
         table.fields {
             tr { th { "Manifest" } td { code { (manifest.id) } } }
@@ -91,6 +106,6 @@ fn render_patch(patch: &str) -> Markup {
 }
 
 /// Shows control characters as escapes, so that a reviewer sees them.
-fn render_line(line: &str, class: Option<&str>) -> Markup {
+pub(super) fn render_line(line: &str, class: Option<&str>) -> Markup {
     html! { div class=[class] { (escape_text(&line.replace('\t', "    "))) } }
 }

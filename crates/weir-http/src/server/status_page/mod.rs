@@ -2,6 +2,7 @@
 
 pub(super) mod commit;
 mod graph;
+pub(super) mod tasks;
 
 use axum::extract::State;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
@@ -101,7 +102,7 @@ fn render_document(title: &str, refresh_seconds: Option<u32>, body: Markup) -> M
     }
 }
 
-/// Shows the tips that have moved last, and the latest landings on `main`.
+/// Shows the tips that have moved last, the latest landings on `main`, and the first open tasks.
 fn render_branches(queries: &LocalQueries) -> ApiResult<Markup> {
     let mut records = weir_sync::list_branch_records(queries.store())?;
     records.sort_by_key(|record| std::cmp::Reverse(record.position));
@@ -120,8 +121,30 @@ fn render_branches(queries: &LocalQueries) -> ApiResult<Markup> {
     Ok(html! {
         h3 { "Tips" }
         (render_list(&tips, |tips| render_commits("tips", tips)))
+        @for record in records.iter().take(TIP_ROW_COUNT) { (render_controls(queries, &record.branch)?) }
         h3 { "Latest on main" }
         (render_list(&Ok(landings), |landings| render_commits("landings", landings)))
+        h2 { "Open tasks" }
+        (tasks::render_task_summary(queries))
+    })
+}
+
+/// Shows the passed tip and the pause of `branch`, if it has tip checks or is paused.
+fn render_controls(queries: &LocalQueries, branch: &str) -> ApiResult<Markup> {
+    let controls = weir_sync::read_controls(queries.store(), branch)?;
+    Ok(html! {
+        @if !controls.tip_checks.is_empty() {
+            p {
+                (render_text(branch)) "@passed, by " (controls.tip_checks.join(", ")) ": "
+                @match weir_sync::read_passed_tip(queries.store(), branch)? {
+                    Some(id) => (render_link(id)),
+                    None => "none yet",
+                }
+            }
+        }
+        @if let Some(name) = &controls.paused_by {
+            p.bad { (render_text(branch)) " is paused: only " (render_text(name)) " may land." }
+        }
     })
 }
 

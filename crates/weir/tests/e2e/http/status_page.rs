@@ -55,7 +55,7 @@ fn check_page(page: &str) {
         !page.contains("<script") && !page.contains("<img"),
         "{page}"
     );
-    assert_eq!(page.matches(ESCAPED_MARKUP).count(), 4, "{page}");
+    assert_eq!(page.matches(ESCAPED_MARKUP).count(), 6, "{page}");
     assert_eq!(page.matches("<circle").count(), 7, "{page}");
     for expected in [
         "<title>hub-1 - weir</title>",
@@ -156,6 +156,123 @@ fn chromium_renders_the_page_with_text_as_text() {
         &(hub_url + &link),
         "WEIR_COMMIT_SCREENSHOT",
     ));
+}
+
+/// Follows the links from the status page to a task of two commits, and checks each page that `fetch_page` returns.
+fn check_task_pages(fetch_page: impl Fn(&Cluster, &str) -> String) {
+    use crate::passed_tips::{land_task, push_task, start_with_runner};
+
+    let (cluster, agent, runner) = start_with_runner(2, &["--tip-check", "unit"]);
+    let reviewer = cluster.clone_with_token("reviewer", &["--check", "review"]);
+    push_task(&agent, "faster-lexer", "lexer.rs");
+    agent.write_file("parser.rs", MARKUP);
+    let head = agent.commit_and_push(MARKUP);
+    agent.run_json(&["checkout", "main"]);
+    let tip = land_task(&agent, "landed", "landed.rs");
+    push_task(&agent, "manual", "README");
+    let script_url = "javascript:document.title='ran'";
+    let message = format!("Two problems:\n{MARKUP}");
+    reviewer.run_json(&[
+        "check",
+        "set",
+        &head,
+        "review",
+        "failed",
+        "--message",
+        &message,
+        "--url",
+        script_url,
+    ]);
+    runner.run_json(&[
+        "check",
+        "set",
+        &head,
+        "unit",
+        "pending",
+        "--url",
+        "https://ci.example/runs/7?a=1&b=2",
+    ]);
+    runner.run_json(&["check", "set", &tip, "unit", "passed"]);
+    runner.run_json(&["branch", "pause", "main"]);
+    let api = Api::connect(&cluster, "hub-1");
+    wait_until("the hub shows the pause and the results", || {
+        let branch = &api.get("/v1/branches").expect_json()["branches"][0];
+        branch["paused_by"] == "runner" && branch["passed_tip"] == tip
+    });
+
+    let link = format!("/tasks/{head}");
+    let check_page = |path: &str, expected_texts: &[&str], unexpected_texts: &[&str]| {
+        let page = fetch_page(&cluster, path);
+        for text in expected_texts
+            .iter()
+            .chain(&[ESCAPED_MARKUP, " - weir</title>"])
+        {
+            assert!(page.contains(text), "expected {text:?} in {page}");
+        }
+        for text in unexpected_texts
+            .iter()
+            .chain(&["<script", "<img", "href=\"javascript"])
+        {
+            assert!(!page.contains(text), "unexpected {text:?} in {page}");
+        }
+    };
+    let failure = "review <strong class=\"bad\">failed</strong>";
+    check_page(
+        "/",
+        &[
+            "href=\"/tasks\"",
+            &link,
+            failure,
+            "is paused: only <bdi>runner",
+            "@passed, by unit: <a",
+        ],
+        &[],
+    );
+    check_page("/tasks?path=", &[&link, failure, "Do manual"], &[&tip]);
+    check_page(
+        "/tasks?path=lexer.rs",
+        &[&link, "value=\"lexer.rs\""],
+        &["Do manual"],
+    );
+    let check_texts = [
+        "<div>Two problems:</div>",
+        script_url,
+        "<a href=\"https://ci.example/runs/7?a=1&amp;b=2\"",
+    ];
+    check_page(
+        &format!("/commits/{head}"),
+        &[&check_texts[..], &[&link]].concat(),
+        &["lexer.rs"],
+    );
+    check_page(
+        &link,
+        &[
+            &check_texts[..],
+            &["+faster-lexer", "b/parser.rs", "lacks: 2"],
+        ]
+        .concat(),
+        &["landed.rs"],
+    );
+}
+
+#[test]
+fn a_task_has_a_page_with_its_whole_diff_and_its_checks() {
+    check_task_pages(|cluster, path| {
+        String::from_utf8(Api::connect(cluster, "hub-1").get(path).expect_bytes()).unwrap()
+    });
+}
+
+/// Set `WEIR_TASK_SCREENSHOT` to a PNG file's path to keep a screenshot.
+#[test]
+#[ignore = "needs chromium on PATH"]
+fn chromium_renders_a_task_with_its_checks_as_text() {
+    check_task_pages(|cluster, path| {
+        render_in_chromium(
+            cluster,
+            &(cluster.get_hub("hub-1").api_url + path),
+            "WEIR_TASK_SCREENSHOT",
+        )
+    });
 }
 
 /// Returns the document at `url`, after any script has run.
