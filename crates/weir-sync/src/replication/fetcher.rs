@@ -27,9 +27,12 @@ fn read_artifacts(
     let (mut records, mut total_bytes, mut decoded_bytes, mut searched_count) =
         (Vec::new(), 0, 0, 0);
     for &reference in references {
-        let is_withheld = is_unpublished(reference.id)
-            || is_scoped && reference.kind == Kind::Manifest && !store.is_visible(reference.id)?;
-        if !is_withheld && let Some(record) = read_intact_record(store, reference)? {
+        let is_withheld =
+            is_scoped && reference.kind == Kind::Manifest && !store.is_visible(reference.id)?;
+        if !is_withheld
+            && !is_unpublished(reference.id)
+            && let Some(record) = read_intact_record(store, reference)?
+        {
             total_bytes += record.get_encoded_length();
             decoded_bytes += record.content_length as usize;
             if (total_bytes > budget_bytes || decoded_bytes > MAX_DECODED_BATCH_BYTES)

@@ -146,7 +146,9 @@ fn readme_commands_succeed() {
 
 #[test]
 fn fleet_guide_commands_succeed() {
-    run_page_with_own_cluster("docs/guide/fleet.md", "");
+    if crate::identities::support::can_run_sandboxes() {
+        run_page_with_own_cluster("docs/guide/fleet.md", "");
+    }
 }
 
 #[test]

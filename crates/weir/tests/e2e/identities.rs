@@ -1,7 +1,7 @@
 //! Trees with their own tokens, in bubblewrap sandboxes (I16).
 
 mod boundary;
-mod support;
+pub mod support;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
@@ -243,6 +243,37 @@ fn a_bad_token_file_or_directory_leaves_nothing_behind() {
         .build_command("WEIR_TOKEN=other weir --json push")
         .run();
     outcome.expect_error(1, "invalid_state");
+}
+
+#[test]
+fn the_example_runs_a_task_in_a_sandbox_and_lands_it() {
+    let Some(host) = Host::start() else { return };
+    let token_path = host.create_token("agent", &[]);
+    let run_task = |script: &str| {
+        let path = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/../../examples/run_sandboxed_task.sh"
+        );
+        let mut command = std::process::Command::new(path);
+        command.env("WEIR_BINARY", env!("CARGO_BIN_EXE_weir"));
+        command
+            .arg(&host.leaf.directory)
+            .args([&token_path, "task", "sh", "-ec", script]);
+        command.run()
+    };
+    let output =
+        run_task("id -u > user; git status --short; weir commit -m Task --land").expect_success();
+    assert!(output.contains("?? user"), "{output}");
+    host.remote.run_json(&["pull"]);
+    assert_eq!(
+        host.remote.run(&["cat", "main", "user"]).expect_success(),
+        "65534\n"
+    );
+    assert_eq!(host.count_stored_tokens(), 0);
+
+    let outcome = run_task("echo 1 > uncommitted");
+    assert_eq!(outcome.exit_status, Some(1), "{}", outcome.get_text());
+    assert_eq!(host.count_stored_tokens(), 1);
 }
 
 /// `WEIR_TEST_SANDBOX_COUNT` sets the number of sandboxes.

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::process::CommandExt as _;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -15,6 +14,17 @@ use crate::support::{
 /// Where each sandbox sees its tree.
 pub const WORKSPACE: &str = "/workspace";
 
+/// Returns false, and says that the test is skipped, if this machine lacks what a sandbox's tree or its tests need.
+pub fn can_run_sandboxes() -> bool {
+    let run_tool = |name| Command::new(name).arg("--version").output().map(drop);
+    let result = weir_os::confinement::check_confinement_is_supported()
+        .and_then(|()| ["bwrap", "jq"].into_iter().try_for_each(run_tool));
+    if let Err(error) = &result {
+        report_skip(&format!("it needs Landlock, bwrap and jq: {error}"));
+    }
+    result.is_ok() && can_mount_trees()
+}
+
 /// A machine of a fleet. Dropping it removes its trees.
 pub struct Host {
     pub leaf: Agent,
@@ -24,17 +34,13 @@ pub struct Host {
 }
 
 impl Host {
-    /// Returns `None`, and says that the test is skipped, if this process may not mount or lacks bubblewrap.
+    /// Returns `None` unless [`can_run_sandboxes`].
     pub fn start() -> Option<Self> {
         Self::start_with(&[])
     }
 
     pub fn start_with(clone_options: &[&str]) -> Option<Self> {
-        if !can_mount_trees() {
-            return None;
-        }
-        if let Err(error) = Command::new("bwrap").arg("--version").output() {
-            report_skip(&format!("cannot run bwrap: {error}"));
+        if !can_run_sandboxes() {
             return None;
         }
         let cluster = Cluster::start(2);
@@ -160,17 +166,26 @@ impl Sandbox {
     pub fn build_command(&self, script: &str) -> Command {
         let mut command = Command::new("bwrap");
         command.args([
-            "--unshare-all",
-            "--unshare-user",
+            "--unshare-net",
+            "--unshare-pid",
+            "--unshare-ipc",
+            "--die-with-parent",
+            "--clearenv",
             "--cap-drop",
             "ALL",
-            "--die-with-parent",
         ]);
-        command.args(["--uid", "4000", "--gid", "4000", "--clearenv"]);
+        // Only root may be able to reach the program, so another user's sandbox changes its ids last.
+        match self.uid {
+            Some(_) => command.args(["--cap-add", "CAP_SETUID", "--cap-add", "CAP_SETGID"]),
+            None => command.args(["--unshare-user", "--uid", "4000", "--gid", "4000"]),
+        };
         for path in ["/usr", "/bin", "/lib", "/lib64"] {
             command.args(["--ro-bind-try", path, path]);
         }
-        command.args(["--proc", "/proc", "--dev", "/dev", "--tmpfs", "/tmp"]);
+        command.args([
+            "--proc", "/proc", "--dev", "/dev", "--perms", "1777", "--tmpfs", "/tmp",
+        ]);
+        command.args(["--perms", "0755", "--dir", "/opt"]);
         command.args(["--ro-bind", env!("CARGO_BIN_EXE_weir"), "/opt/weir"]);
         command
             .arg("--bind")
@@ -183,10 +198,17 @@ impl Sandbox {
         ] {
             command.args(["--setenv", name, value]);
         }
-        command.args(["sh", "-ec", script]).stdin(Stdio::null());
-        if let Some(uid) = self.uid {
-            command.uid(uid).gid(uid).current_dir("/");
+        if let Some(uid) = self.uid.map(|uid| uid.to_string()) {
+            command.args([
+                "setpriv",
+                "--reuid",
+                &uid,
+                "--regid",
+                &uid,
+                "--clear-groups",
+            ]);
         }
+        command.args(["sh", "-ec", script]).stdin(Stdio::null());
         command
     }
 

@@ -1,0 +1,50 @@
+# An outbox and connections for each tree's token
+
+## Problem
+
+Agents on one machine are fastest on one leaf, and a leaf had one token. With 0.5.0 in sandboxes made by `unshare`:
+
+| The sandbox | Result |
+|---|---|
+| Sets its own `WEIR_TOKEN` | Refused. `pushed_by` was always the leaf's |
+| The leaf's token is revoked | Every push failed. After a restart with the token `b`, another agent's pending commit had `pushed_by: b` |
+| Is deleted while the hubs are down | Its commit was pushed later, with nothing to say that it was pending |
+
+So no policy, quota or revocation could name one agent.
+
+## Decision
+
+Each token is an *identity* with its own stream in the log, its own `Outbox` and its own `HubLinks`. The wire protocol is unchanged: a hub sees one more client.
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| Where the writes are | One stream with a tag on each write; a stream each | A stream each. The outbox, with its audit, coverage and damage rules, then needs only an origin and a suffix for its notes. A tag would have put a filter into each of them, and 0.5.0 would push tagged writes under its own token |
+| Streams without end | A new origin for each tree; numbers that are used again | Used again, since the store's vector and its notes never shrink. A note holds the last write of the earlier tokens, below which no audit goes. A handle of a removed identity is disabled before its number is free |
+| Connections | One connection with a token on each message; the leaf's hub and failover; failover for each | Failover for each. The first changes the protocol and the hubs' accounting. With the second, one throttled token looks like a slow hub and moves a thousand others |
+| When to connect | For each push; always; on use | On any command of the tree, for two minutes. The handshake then precedes the push, and a revocation closes a live connection, so no periodic check of the token is needed |
+| Cost of a poll | All identities; those with work | Those with work. A heartbeat does not make an identity active |
+
+`HubLinks` dials by itself, so a connection's owner is found from the numbers that were allocated during its call. A list of its connections would have been one more thing to keep
+right in every later change of the failover, and a miss would send the leaf's token. A push also asserts its connection's identity.
+
+## Independence
+
+Three things could still tie one identity to another.
+
+1. **Content.** A commit leaves out a blob that the store has. If only a refused outbox has it, no hub does.
+2. **Fetches.** A hub asks any client for what it lacks, so it would take a revoked token's commit over another connection, with no `pushed_by`.
+3. **Parents.** A tree could check out a neighbour's unpushed commit and build on it.
+
+One table of unacknowledged ids, with their owners, answers all three. It is empty in a leaf with one identity.
+
+- The first idea for content was a `Repository` whose `contains_artifact` hides such blobs. That misses every path that names a blob without writing it, such as a mounted tree's stored file.
+  Instead `begin_write`, through which every write passes, copies what its records reference from other outboxes.
+- The table is conservative: after a restart it lists all that the unacknowledged writes hold, although an acknowledgement may only have been lost.
+  Keeping it exact would need a note for each write. Instead a waiting command asks the hub, and a manifest that the hub shows leaves the table.
+- A manifest that was visible already is not listed. `land` writes its commit again, and a revoked token could otherwise withhold the tip of `main` from the whole machine.
+- Hiding such manifests from `log` and `heads` too would need a visible set for each identity in the store. It gains no secrecy, since a commit reaches the hubs within milliseconds and every token reads everything. Not built.
+
+## Removal
+
+A forced removal keeps the identity until its outbox is empty. Dropping it would lose commits whenever the hubs are down, and the leaf would then show manifests that no hub ever gets.
+A refused token's identity therefore stays, and tries again once a minute. `reclone` cannot replace such a store yet, because it moves commits through the hubs.
