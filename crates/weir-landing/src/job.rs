@@ -10,7 +10,7 @@ use weir_store::{ManifestInfo, Store, StoreError, UnverifiedRecords, VerifiedRec
 
 use crate::batch::Batch;
 use crate::closing::ClosingOutput;
-use crate::landing::Landing;
+use crate::landing::{Landing, SlowWork};
 use crate::ledger::PageOutput;
 use crate::sequencer::Sequencer;
 use crate::writer::Body;
@@ -98,8 +98,13 @@ pub(crate) enum Output {
 
 pub(crate) enum QueueOutput {
     Sequenced(Box<Sequencer>, Batch),
-    /// A landing's slow work is done.
-    Prepared(Box<Landing>),
+    /// A landing's job has ended.
+    Prepared {
+        landing: Box<Landing>,
+        was_long: bool,
+        /// The merge, if it has turned out to be long.
+        unfinished_work: Option<SlowWork>,
+    },
     Encoded(Result<Vec<Body>, StoreError>),
 }
 

@@ -15,7 +15,7 @@ use crate::heads::is_abandoned;
 use crate::job::JobContext;
 use crate::mainline::{MainlineIndex, Relation};
 use crate::prepared::{PreparedMerge, SourceTree, list_explained_paths};
-use crate::view::ProposalView;
+use crate::view::{MeteredView, ProposalView};
 
 /// Who asked for a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +53,8 @@ pub(crate) struct Landing {
     /// The last merge that a job of its own has made.
     pub(crate) prepared_merge: Option<PreparedMerge>,
     pub(crate) preparation_count: u32,
+    /// Whether its merge has exceeded the budget of a [`MeteredView`].
+    pub(crate) is_large: bool,
     /// The error of its last job.
     pub(crate) failure: Option<LandingError>,
 }
@@ -85,6 +87,7 @@ impl Landing {
             cache: MergeCache::default(),
             prepared_merge: None,
             preparation_count: 0,
+            is_large: false,
             failure: None,
         }
     }
@@ -107,26 +110,42 @@ impl Landing {
         Ok(())
     }
 
-    /// Does `work`, and keeps its result or its error for the next turn in the queue.
+    /// Whether `work` may take seconds.
+    pub(crate) fn is_long_work(&self, work: &SlowWork) -> bool {
+        self.is_large || matches!(work, SlowWork::Search { .. })
+    }
+
+    /// Does `work`, and keeps its result or its error for the next turn in the queue. A merge that turns out to be
+    /// large is returned instead, so that it waits for a job among the long ones.
     pub(crate) fn prepare(
         &mut self,
         context: &JobContext,
         view: Arc<ProposalView>,
         work: SlowWork,
-    ) {
+    ) -> Option<SlowWork> {
+        let metered_view = Arc::new(MeteredView::new(view.clone()));
         let result = refuse_on_panic(|| {
-            match work {
+            match &work {
                 SlowWork::Search { tip } => {
-                    let relation = MainlineIndex::search_exhaustively(context, tip, self.source)?;
+                    let relation = MainlineIndex::search_exhaustively(context, *tip, self.source)?;
                     self.relation = Some(relation);
                 }
                 SlowWork::Merge { tip, bases } => {
-                    self.fill_cache(&context.history.with_repository(view), tip, &bases)?
+                    let history = match self.is_large {
+                        true => context.history.with_repository(view),
+                        false => context.history.with_repository(metered_view.clone()),
+                    };
+                    self.fill_cache(&history, tip.clone(), bases)?
                 }
             }
             Ok(())
         });
+        if metered_view.is_over_budget() {
+            self.is_large = true;
+            return Some(work);
+        }
         self.failure = result.err();
+        None
     }
 
     fn fill_cache(

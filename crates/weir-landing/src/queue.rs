@@ -25,8 +25,11 @@ use crate::{Answer, Host, Job, LedgerHeads};
 const MAX_BATCH_TASK_COUNT: usize = 128;
 /// The uncommitted steps at which the sequencer pauses.
 const MAX_STEP_COUNT: usize = 4096;
-/// The most concurrent jobs of one branch for slow work. Searches, which may take seconds, get only half of them.
+/// The most concurrent jobs of one branch for slow work. Searches and large merges, which may take seconds, get
+/// only half of them.
 const MAX_SLOW_JOB_COUNT: usize = 32;
+/// The jobs that those get while small merges wait.
+const RESERVED_LONG_JOB_COUNT: usize = 2;
 
 /// How far the leader is in landing the heads that the branch had when it became protected.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,9 +65,13 @@ pub(crate) struct Queue {
     writer: Result<Writer, SyncError>,
     tasks: VecDeque<Task>,
     blocked_tasks: Vec<Task>,
-    /// The landings whose slow work has not started.
+    /// The landings whose merge has not started, and is not known to be large.
     slow_landings: VecDeque<(Box<Landing>, SlowWork)>,
+    /// Those whose search or large merge has not started.
+    long_landings: VecDeque<(Box<Landing>, SlowWork)>,
     slow_job_count: usize,
+    /// How many of those jobs are long.
+    long_job_count: usize,
     /// The steps from the first one whose tip is not visible yet.
     unproposed_steps: VecDeque<Step>,
     /// The earlier steps, each proposal with its position in the log.
@@ -101,7 +108,9 @@ impl Queue {
             tasks: VecDeque::new(),
             blocked_tasks: Vec::new(),
             slow_landings: VecDeque::new(),
+            long_landings: VecDeque::new(),
             slow_job_count: 0,
+            long_job_count: 0,
             unproposed_steps: VecDeque::new(),
             proposed_steps: VecDeque::new(),
             adoption: Adoption::Inactive,
@@ -182,6 +191,7 @@ impl Queue {
             && self.tasks.is_empty()
             && self.blocked_tasks.is_empty()
             && self.slow_landings.is_empty()
+            && self.long_landings.is_empty()
             && self.slow_job_count == 0
             && self.count_steps() == 0
             && !self.is_adopting()
@@ -265,8 +275,16 @@ impl Queue {
                 self.sequencer = SequencerSlot::Idle(sequencer);
                 self.add_batch(batch, host);
             }
-            QueueOutput::Prepared(landing) => {
+            QueueOutput::Prepared {
+                landing,
+                was_long,
+                unfinished_work,
+            } => {
                 self.slow_job_count -= 1;
+                self.long_job_count -= usize::from(was_long);
+                if let Some(work) = unfinished_work {
+                    return self.add_slow_landing(landing, work);
+                }
                 // The sooner it runs, the likelier its merged contents are still current.
                 let is_older = |task: &&Task| matches!(task, Task::Land(other) if other.number < landing.number);
                 let index = self.tasks.iter().take_while(is_older).count();
@@ -313,6 +331,7 @@ impl Queue {
         self.tasks.extend(
             self.slow_landings
                 .drain(..)
+                .chain(self.long_landings.drain(..))
                 .map(|(landing, _)| Task::Land(landing)),
         );
         Ok(())
@@ -324,7 +343,9 @@ impl Queue {
         }
         self.unproposed_steps.extend(batch.steps);
         self.inclusions.append(&mut batch.inclusions);
-        self.slow_landings.extend(batch.slow_landings);
+        for (landing, work) in batch.slow_landings {
+            self.add_slow_landing(landing, work);
+        }
         self.blocked_tasks.append(&mut batch.blocked_tasks);
         if batch.has_released_paths {
             batch.returned_tasks.append(&mut self.blocked_tasks);
@@ -358,6 +379,17 @@ impl Queue {
         }
     }
 
+    fn add_slow_landing(&mut self, landing: Box<Landing>, work: SlowWork) {
+        if !landing.is_long_work(&work) {
+            self.slow_landings.push_back((landing, work));
+        } else if landing.preparation_count > 0 {
+            // It has reserved paths, for which small landings may be waiting.
+            self.long_landings.push_front((landing, work));
+        } else {
+            self.long_landings.push_back((landing, work));
+        }
+    }
+
     fn get_committed_state(&self) -> BranchState {
         self.record
             .as_ref()
@@ -371,11 +403,9 @@ impl Queue {
     /// Returns how many of the first tasks the sequencer takes next.
     ///
     /// A slow merge uses the tip of the time at which it was queued, and is repeated if its files have changed since.
-    /// So while many are queued, no new landing starts: each would cost more the longer the backlog is.
+    /// So while many small ones are queued, no new landing starts: each would cost more the longer the backlog is.
     fn count_ready_tasks(&self) -> usize {
-        let slow_landings = self.slow_landings.iter();
-        let mut merges = slow_landings.filter(|(_, work)| matches!(work, SlowWork::Merge { .. }));
-        let is_backlogged = merges.nth(MAX_BATCH_TASK_COUNT).is_some();
+        let is_backlogged = self.slow_landings.len() > MAX_BATCH_TASK_COUNT;
         let is_new =
             |task: &Task| matches!(task, Task::Land(landing) if landing.relation.is_none());
         let tasks = self.tasks.iter().take(MAX_BATCH_TASK_COUNT);
@@ -429,29 +459,48 @@ impl Queue {
     }
 
     fn start_slow_jobs(&mut self, host: &mut dyn Host) -> Result<(), StoreError> {
+        let max_long_job_count = match self.slow_landings.is_empty() {
+            true => MAX_SLOW_JOB_COUNT / 2,
+            false => RESERVED_LONG_JOB_COUNT,
+        };
         let mut index = 0;
-        while self.slow_job_count < MAX_SLOW_JOB_COUNT
-            && let Some((_, work)) = self.slow_landings.get(index)
+        while self.long_job_count < max_long_job_count
+            && self.slow_job_count < MAX_SLOW_JOB_COUNT
+            && let Some((_, work)) = self.long_landings.get(index)
         {
             if let SlowWork::Search { tip } = work
-                && (self.slow_job_count >= MAX_SLOW_JOB_COUNT / 2 || !host.is_visible(*tip)?)
+                && !host.is_visible(*tip)?
             {
                 index += 1;
                 continue;
             }
-            let (mut landing, work) = self
-                .slow_landings
+            let (landing, work) = self
+                .long_landings
                 .remove(index)
                 .expect("the index is valid");
-            let context = self.context.clone();
-            let view = self.view.clone();
-            self.slow_job_count += 1;
-            host.run_job(Job::for_queue(&self.branch, move || {
-                landing.prepare(&context, view, work);
-                QueueOutput::Prepared(landing)
-            }));
+            self.start_slow_job(landing, work, host);
+        }
+        while self.slow_job_count < MAX_SLOW_JOB_COUNT
+            && let Some((landing, work)) = self.slow_landings.pop_front()
+        {
+            self.start_slow_job(landing, work, host);
         }
         Ok(())
+    }
+
+    fn start_slow_job(&mut self, mut landing: Box<Landing>, work: SlowWork, host: &mut dyn Host) {
+        let (context, view) = (self.context.clone(), self.view.clone());
+        let was_long = landing.is_long_work(&work);
+        self.slow_job_count += 1;
+        self.long_job_count += usize::from(was_long);
+        host.run_job(Job::for_queue(&self.branch, move || {
+            let unfinished_work = landing.prepare(&context, view, work);
+            QueueOutput::Prepared {
+                landing,
+                was_long,
+                unfinished_work,
+            }
+        }));
     }
 
     fn propose_steps(

@@ -9,7 +9,8 @@ use weir_format::{Artifact, Id, Kind, Record, Reference};
 use weir_history::{GraphNode, HistoryError, Repository};
 use weir_store::Store;
 
-/// The content that one merge may read on the sequencer's thread. A larger merge gets a job of its own.
+/// The content that a small merge may read. A larger one runs neither on the sequencer's thread nor in the jobs that
+/// are kept for small ones.
 const MAX_INLINE_READ_BYTES: usize = 512 << 10;
 
 /// The store, and the content of one branch's proposed tips that is on its way there.

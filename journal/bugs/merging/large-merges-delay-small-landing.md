@@ -15,7 +15,9 @@ Its merge is still checked against the tip on which it lands.
 
 **Cost.** Such a landing learns of its conflict only after the older ones are decided.
 
-**Left.** Each landing's first merge still takes a job in order of arrival, so a small one waits for a backlog of merges of different large files, as a second tester (a model) showed. Turns between tokens were not built:
-a fleet often shares one, and the leader does not learn a request's client. `small_landing_overtakes_a_backlog_of_large_merges` is expected to fail.
+**Merges of different large files.** Each landing's first merge still took a job in order of arrival, so a small one waited for that backlog, as a second tester (a model) showed. Turns between tokens were not built:
+a fleet often shares one, and the leader does not learn a request's client. Now the first attempt stops after 512 KiB, and a larger merge goes to a queue of its own, which holds back no new landing.
+With half of the jobs for that queue, 177 of 200 large merges still landed first, since the first attempts shared the rest. So it gets two while small merges wait. A large merge reads its first file twice.
+`small_landing_overtakes_a_backlog_of_large_merges` failed before.
 
 **Test.** `landings_of_one_large_file_repeat_few_merges_and_let_a_small_landing_pass` in weir-landing. Without the fix it exceeds its limit of ten jobs for each landing.

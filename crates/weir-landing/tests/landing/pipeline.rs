@@ -333,16 +333,21 @@ fn conflicts_of_a_slow_merge_include_those_with_a_landing_during_its_job() {
     assert_eq!(paths, [&b"deleted"[..], b"edited"]);
 }
 
-/// A merge with the tip of the backlog's start would be outdated, and the last landing would overtake its repetition.
+/// A merge with the tip of the backlog's start would be outdated, and the last landing, which is as large, would
+/// overtake its repetition.
 #[test]
 fn landing_at_the_end_of_a_backlog_is_merged_once() {
     let text = make_text(LARGE_LINE_COUNT, &[]);
-    let (mut fixture, root) = Fixture::with_root(&[("large", &text)]);
+    let (mut fixture, root) = Fixture::with_root(&[("large", &text), ("other", &text)]);
+    let text = make_text(LARGE_LINE_COUNT, &[(0, "edit")]);
+    let source = fixture.commit("first", &[root], &[("large", &text), ("other", &text)]);
+    fixture.land_cleanly(source);
     let mut tickets = Vec::new();
     for index in 0..1000 {
         let name = format!("task-{index}");
         let (path, text) = match index {
             500 | 998 => ("large", make_text(LARGE_LINE_COUNT, &[(index, "edit")])),
+            999 => ("other", make_text(LARGE_LINE_COUNT, &[(index, "edit")])),
             _ => (&*name, name.clone()),
         };
         let source = fixture.commit(&name, &[root], &[(path, &text)]);
@@ -434,7 +439,6 @@ fn landings_of_one_large_file_repeat_few_merges_and_let_a_small_landing_pass() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a small landing waits for another client's large merges")]
 fn small_landing_overtakes_a_backlog_of_large_merges() {
     let text = make_text(LARGE_LINE_COUNT, &[]);
     let paths = Vec::from_iter((0..200).map(|index| format!("large-{index}")));
@@ -456,8 +460,9 @@ fn small_landing_overtakes_a_backlog_of_large_merges() {
     let changes = fixture
         .history
         .diff(Some(tip), Some(fixture.get_landing(ticket).0));
+    let change_count = changes.unwrap().len();
     assert!(
-        changes.unwrap().len() <= paths.len() / 2,
-        "known issue: a small landing waits for another client's large merges"
+        change_count <= paths.len() / 2,
+        "{change_count} landed first"
     );
 }
