@@ -27,6 +27,7 @@ use crate::files::create_private_directory;
 use crate::identities::{Binding, read_tokens};
 use crate::storage::{open_read_only_store, open_store};
 use crate::store_replacement::{finish_store_replacement, locate_leaf_store};
+use crate::tcp::prefetch_address;
 use crate::tls::{WIRE_PROTOCOL, build_client_config};
 
 /// The name of a leaf's directory inside its first working tree.
@@ -176,6 +177,12 @@ impl LeafHandle {
         let driver = start_driver(machine, Instant::now(), dialer, None)?;
         if let Some(listener) = feed_listener {
             tokio::spawn(serve_feed(driver.clone(), listener));
+            let hubs = config.hubs.clone();
+            tokio::spawn(async move {
+                for hub in hubs {
+                    prefetch_address(&hub.address).await;
+                }
+            });
         }
         drop(context);
         let thread_driver = driver.clone();

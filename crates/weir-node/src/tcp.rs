@@ -25,23 +25,23 @@ const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// The result of a lookup is reused for this many times the lookup's duration. So a slow one serves
 /// the next attempt, and a fast one hides no change of address.
 const LOOKUP_REUSE_FACTOR: u32 = 8;
+/// A lookup that takes longer than this is replaced by the last good one, if there is any.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// The result of each host's last successful lookup. It outlasts an outage of the resolver, and TLS rejects a server
+/// that has taken over one of its addresses.
+static GOOD_ADDRESSES: Mutex<BTreeMap<String, Vec<SocketAddr>>> = Mutex::new(BTreeMap::new());
 /// The latest lookup of each host. It may take longer than the attempt that started it.
 static LOOKUPS: Mutex<BTreeMap<String, Arc<SetOnce<Lookup>>>> = Mutex::new(BTreeMap::new());
 
 /// Connects to `address`, which is `HOST:PORT`. With `allows_proxy` it uses `HTTPS_PROXY` or
 /// `ALL_PROXY`, unless the host is in `NO_PROXY` or is this machine.
 pub(crate) async fn connect_tcp(address: &str, allows_proxy: bool) -> io::Result<TcpStream> {
-    let uri: Uri = format!("https://{address}")
-        .parse()
-        .map_err(io::Error::other)?;
+    let uri = parse_address(address)?;
     let mut connector = HttpConnector::new_with_resolver(Resolver);
     connector.enforce_http(false);
     connector.set_connection_attempt_delay(Some(CONNECTION_ATTEMPT_DELAY));
-    if allows_proxy
-        && !uri.host().is_some_and(is_loopback)
-        && let Some(proxy) = Matcher::from_env().intercept(&uri)
-    {
+    if allows_proxy && let Some(proxy) = find_proxy(&uri) {
         return connect_through_proxy(uri, &proxy, connector)
             .await
             .map_err(|error| {
@@ -56,6 +56,30 @@ pub(crate) async fn connect_tcp(address: &str, allows_proxy: bool) -> io::Result
         .await
         .map_err(convert_error)?
         .into_inner())
+}
+
+/// Looks up the host of `address`, so that a client can still connect to it if the resolver fails later.
+pub(crate) async fn prefetch_address(address: &str) {
+    if let Ok(uri) = parse_address(address)
+        && address.parse::<SocketAddr>().is_err()
+        && find_proxy(&uri).is_none()
+        && let Some(host) = uri.host()
+    {
+        // The next connection reports any error.
+        let _ = resolve_host(host.to_owned(), query_addresses).await;
+    }
+}
+
+fn parse_address(address: &str) -> io::Result<Uri> {
+    format!("https://{address}")
+        .parse()
+        .map_err(io::Error::other)
+}
+
+fn find_proxy(uri: &Uri) -> Option<Intercept> {
+    Matcher::from_env()
+        .intercept(uri)
+        .filter(|_| !uri.host().is_some_and(is_loopback))
 }
 
 async fn connect_through_proxy(
@@ -109,7 +133,8 @@ struct Lookup {
     expiry_time: Instant,
 }
 
-/// Joins the lookup of `host` that is running or recent, or else calls `query_addresses`.
+/// Joins the lookup of `host` that is running or recent, or else calls `query_addresses`. If that fails or is slow,
+/// returns the last good addresses.
 async fn resolve_host(
     host: String,
     query_addresses: impl FnOnce(&str) -> io::Result<Vec<SocketAddr>> + Send + 'static,
@@ -129,6 +154,9 @@ async fn resolve_host(
                 let lookup = lookup.clone();
                 move || {
                     let addresses = query_addresses(&host).map_err(|error| error.to_string());
+                    if let Ok(addresses) = &addresses {
+                        GOOD_ADDRESSES.lock().insert(host, addresses.clone());
+                    }
                     let expiry_time = Instant::now() + start_time.elapsed() * LOOKUP_REUSE_FACTOR;
                     let _ = lookup.set(Lookup {
                         addresses,
@@ -140,12 +168,21 @@ async fn resolve_host(
         }
         lookups[&host].clone()
     };
-    lookup
-        .wait()
-        .await
-        .addresses
-        .clone()
-        .map_err(io::Error::other)
+    let _ = tokio::time::timeout(LOOKUP_TIMEOUT, lookup.wait()).await;
+    let good_addresses = GOOD_ADDRESSES.lock().get(&host).cloned();
+    match good_addresses {
+        Some(addresses) => Ok(addresses),
+        None => lookup
+            .wait()
+            .await
+            .addresses
+            .clone()
+            .map_err(io::Error::other),
+    }
+}
+
+fn query_addresses(host: &str) -> io::Result<Vec<SocketAddr>> {
+    Ok((host, 0).to_socket_addrs()?.collect())
 }
 
 #[derive(Clone)]
@@ -161,7 +198,6 @@ impl Service<Name> for Resolver {
     }
 
     fn call(&mut self, name: Name) -> Self::Future {
-        let query_addresses = |host: &str| Ok((host, 0).to_socket_addrs()?.collect());
         let addresses = resolve_host(name.to_string(), query_addresses);
         Box::pin(async { Ok(addresses.await?.into_iter()) })
     }
@@ -184,5 +220,28 @@ mod tests {
         let finish_lookup = async { sender.send(expected_addresses.clone()).unwrap() };
         let (addresses, ()) = tokio::join!(biased; second, finish_lookup);
         assert_eq!(addresses.unwrap(), expected_addresses);
+    }
+
+    #[tokio::test]
+    async fn last_good_addresses_outlast_a_failing_or_hung_resolver_until_it_gives_others() {
+        let host = || "outage.test".to_owned();
+        let [old, new] = [1, 2].map(|byte| vec![SocketAddr::from(([127, 0, 0, byte], 0))]);
+        let result = old.clone();
+        resolve_host(host(), |_| Ok(result)).await.unwrap();
+
+        LOOKUPS.lock().remove(&host());
+        let failed = resolve_host(host(), |_| Err(io::Error::other("no resolver")));
+        assert_eq!(failed.await.unwrap(), old);
+
+        LOOKUPS.lock().remove(&host());
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let hung = resolve_host(host(), move |_| Ok(receiver.recv().unwrap()));
+        assert_eq!(hung.await.unwrap(), old);
+
+        let lookup = LOOKUPS.lock()[&host()].clone();
+        sender.send(new.clone()).unwrap();
+        lookup.wait().await;
+        let failed = resolve_host(host(), |_| Err(io::Error::other("no resolver")));
+        assert_eq!(failed.await.unwrap(), new);
     }
 }
