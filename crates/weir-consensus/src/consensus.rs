@@ -308,6 +308,16 @@ impl Consensus {
         Ok(position)
     }
 
+    /// Starts to transfer the leadership to the hub `name`. Returns false unless this hub leads, is not transferring
+    /// yet, and has heard that `name` is a voter that can lead.
+    pub fn transfer_leadership(&mut self, name: &str) -> bool {
+        let replica = self.replica.as_mut();
+        let has_started =
+            replica.is_some_and(|replica| replica.transfer_leadership(self.environment.now, name));
+        self.needs_poll |= has_started;
+        has_started
+    }
+
     /// Starts to confirm with a majority that this hub leads. One [`Output::ReadFinished`] follows.
     pub fn start_read(&mut self, read_id: u64) -> Result<(), NotLeader> {
         self.replica

@@ -282,6 +282,7 @@ impl OrderingMessage {
             | Self::QueryVector { .. }
             | Self::DurableVector { .. }
             | Self::Lineage { .. } => Capabilities::NONE,
+            Self::LinkProbe { .. } | Self::LinkAnswer { .. } => Capabilities::RELEASE_0_6,
         }
     }
 }

@@ -48,7 +48,7 @@ pub use manifest_patch::ManifestPatch;
 pub use message::{
     BatchHash, BatchIdentity, Condition, Digest, Message, NodeState, PeerState, Progress,
 };
-pub use ordering::OrderingMessage;
+pub use ordering::{LinkQuality, OrderingMessage};
 pub use policy::Policy;
 pub use release::Release;
 pub use tag::{Tag, TagOutcome, is_remote_branch_name, split_tag_requests};

@@ -1,5 +1,7 @@
 //! What hubs exchange to order the tips of protected branches: the body of [`crate::Message::Ordering`].
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use weir_format::codec::{Reader, write_varint};
 use weir_format::{FormatError, Id, VersionVector};
@@ -74,6 +76,29 @@ pub enum OrderingMessage {
     },
     /// A message about the landings of deferred HTTP writes.
     DeferredLandings(DeferredLandingMessage),
+    /// Measures a round trip.
+    LinkProbe {
+        /// The sender's monotonic time, which the answer repeats.
+        send_time: Duration,
+        /// Whether the sender leads, and is looking for a voter with better links.
+        needs_report: bool,
+    },
+    /// Answers a [`Self::LinkProbe`].
+    LinkAnswer {
+        /// The time in the probe.
+        send_time: Duration,
+        /// The report, once the sender has measured a majority of the voters.
+        quality: Option<LinkQuality>,
+    },
+}
+
+/// How well a voter reaches the other hubs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkQuality {
+    /// The members besides the leader that have answered all its recent probes.
+    pub reached_count: u64,
+    /// The time within which enough voters answer it for a majority.
+    pub round_trip: Duration,
 }
 
 impl OrderingMessage {
@@ -158,6 +183,23 @@ impl OrderingMessage {
                 output.push(11);
                 message.write_to(&mut output);
             }
+            Self::LinkProbe {
+                send_time,
+                needs_report,
+            } => {
+                output.push(13);
+                write_varint(&mut output, send_time.as_nanos() as u64);
+                output.push(u8::from(*needs_report));
+            }
+            Self::LinkAnswer { send_time, quality } => {
+                output.push(14);
+                write_varint(&mut output, send_time.as_nanos() as u64);
+                output.push(u8::from(quality.is_some()));
+                if let Some(quality) = quality {
+                    write_varint(&mut output, quality.reached_count);
+                    write_varint(&mut output, quality.round_trip.as_nanos() as u64);
+                }
+            }
         }
         output.into()
     }
@@ -204,6 +246,20 @@ impl OrderingMessage {
                 vector: VersionVector::read_from(&mut reader)?,
             },
             11 => Self::DeferredLandings(DeferredLandingMessage::read_from(&mut reader)?),
+            13 => Self::LinkProbe {
+                send_time: Duration::from_nanos(reader.read_varint("send time")?),
+                needs_report: reader.read_byte("report flag")? == 1,
+            },
+            14 => Self::LinkAnswer {
+                send_time: Duration::from_nanos(reader.read_varint("send time")?),
+                quality: match reader.read_byte("report flag")? {
+                    1 => Some(LinkQuality {
+                        reached_count: reader.read_varint("hub count")?,
+                        round_trip: Duration::from_nanos(reader.read_varint("round trip")?),
+                    }),
+                    _ => None,
+                },
+            },
             tag => {
                 let reason = format!("unknown value {tag}");
                 return Err(FormatError::malformed("ordering message", reason));

@@ -6,7 +6,7 @@
 
 **Cause.** A hub forwards requests only on its own connection to the leader. The others still hear that leader, so no election follows.
 
-**Open.** No code was tried. Forwarding through a third hub needs a new message, and has to carry fences and revocations across it.
+**Fix.** The leader [transfers its role](../../design/leader-placement.md) to a voter that reaches more hubs.
 Failing `/healthz` would take every hub out of a load balancer while there is no leader, although pushes and reads work.
 
-**Test:** `a_hub_that_is_cut_off_only_from_the_leader_lands` in weir-sync is expected to fail.
+**Test:** `a_hub_that_is_cut_off_only_from_the_leader_lands` in weir-sync failed before.

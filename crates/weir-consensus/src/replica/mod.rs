@@ -222,6 +222,18 @@ impl Replica {
         Ok(leader.propose_changes(node, changes))
     }
 
+    pub(crate) fn transfer_leadership(&mut self, now: Time, name: &str) -> bool {
+        let mut voters = self.node.get_state().configuration.voters.iter();
+        let target = voters.find(|&(&id, voter)| voter == name && self.contacts.can_lead(now, id));
+        let Some((&id, _)) =
+            target.filter(|_| self.get_leadership().is_some() && !self.node.is_transferring())
+        else {
+            return false;
+        };
+        self.node.raw.transfer_leader(id);
+        true
+    }
+
     pub(crate) fn start_read(&mut self, read_id: u64) -> Result<(), NotLeader> {
         self.get_leadership().ok_or(NotLeader)?;
         self.get_leader_mut()?.0.reads.push(read_id);

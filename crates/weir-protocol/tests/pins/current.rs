@@ -1,10 +1,12 @@
 //! A sample of each variant that 0.6.0 adds. Append new ones.
 
+use std::time::Duration;
+
 use weir_format::{Id, LandingNumber, LandingTerm};
 use weir_protocol::{
     AdminChange, BranchMessage, BranchRequest, BranchResponse, Capabilities, Hello, LandingKind,
-    LandingRequest, LockAction, LockOutcome, LockRequest, Message, OrderingMessage, Release,
-    Welcome,
+    LandingRequest, LinkQuality, LockAction, LockOutcome, LockRequest, Message, OrderingMessage,
+    Release, Welcome,
 };
 
 use crate::previous::{create_hello, create_welcome};
@@ -63,7 +65,24 @@ fn create_request(request: BranchRequest) -> Message {
 }
 
 pub(crate) fn list_ordering_messages() -> Vec<OrderingMessage> {
-    Vec::new()
+    let send_time = Duration::from_nanos(5);
+    vec![
+        OrderingMessage::LinkProbe {
+            send_time,
+            needs_report: true,
+        },
+        OrderingMessage::LinkAnswer {
+            send_time,
+            quality: None,
+        },
+        OrderingMessage::LinkAnswer {
+            send_time,
+            quality: Some(LinkQuality {
+                reached_count: 2,
+                round_trip: Duration::from_nanos(3),
+            }),
+        },
+    ]
 }
 
 pub(crate) fn list_admin_changes() -> Vec<AdminChange> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use weir_protocol::{EncodedMessage, OrderingMessage};
+use weir_protocol::{Capabilities, EncodedMessage, OrderingMessage};
 
 use crate::ConnectionId;
 use crate::replica::Replica;
@@ -62,6 +62,17 @@ impl Mesh {
         }
         let &id = self.connections.get(hub)?;
         replica.is_responsive(id).then_some(Route::Peer(id))
+    }
+
+    /// Whether `hub` is connected, and has not announced `capabilities`.
+    pub(super) fn lacks_capabilities(
+        &self,
+        replica: &Replica,
+        hub: &str,
+        capabilities: Capabilities,
+    ) -> bool {
+        let id = self.connections.get(hub);
+        id.is_some_and(|&id| !replica.has_capabilities(id, capabilities))
     }
 
     /// Sends `message`, or drops it if `hub` is not connected.

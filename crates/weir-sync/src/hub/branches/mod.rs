@@ -10,6 +10,7 @@ mod forwarder;
 mod job_timer;
 mod landing_host;
 mod leading;
+mod links;
 mod mesh;
 mod pages;
 mod records;
@@ -33,6 +34,7 @@ use self::feed::RecordFeed;
 use self::forwarder::Forwarder;
 use self::job_timer::JobTimer;
 use self::leading::{Leading, Origin};
+use self::links::LinkMonitor;
 use self::mesh::Mesh;
 use self::records::StoredBranchRecords;
 use self::replies::{Caller, HeldReplies};
@@ -65,6 +67,7 @@ pub(super) struct Branches {
     /// Outlives each leadership, for its cache of manifests.
     history: History,
     mesh: Mesh,
+    links: LinkMonitor,
     forwarder: Forwarder,
     replies: HeldReplies,
     watches: SourceWatches,
@@ -102,6 +105,7 @@ impl Branches {
             committed_epoch: 0,
             history: History::new(Arc::new(replica.store.clone())),
             mesh: Mesh::default(),
+            links: LinkMonitor::default(),
             forwarder: Forwarder::new(replica),
             replies: HeldReplies::default(),
             watches: SourceWatches::default(),
@@ -333,6 +337,8 @@ impl Branches {
             );
             leading.redirect_requests(replica, &mut self.mesh);
         }
+        self.links
+            .poll(replica, &mut self.consensus, &mut self.mesh);
         loop {
             self.forwarder
                 .poll(replica, &self.consensus, &mut self.mesh);
@@ -442,6 +448,22 @@ impl Branches {
             OrderingMessage::DeferredLandings(message) => {
                 let event = DeferredLandingEvent::Received(message);
                 self.deferred_landings.add_event(replica, &sender, event);
+            }
+            OrderingMessage::LinkProbe {
+                send_time,
+                needs_report,
+            } => {
+                let quality =
+                    needs_report.then(|| self.links.make_report(replica, &self.consensus, &sender));
+                let answer = OrderingMessage::LinkAnswer {
+                    send_time,
+                    quality: quality.flatten(),
+                };
+                self.mesh.send(replica, &sender, answer);
+            }
+            OrderingMessage::LinkAnswer { send_time, quality } => {
+                self.links
+                    .handle_answer(replica.now, &sender, send_time, quality)
             }
             OrderingMessage::Visible(ids) => {
                 if let Some(leading) = &mut self.leading {

@@ -3,6 +3,7 @@
 mod disk_faults;
 mod following;
 mod forks;
+mod gray_failures;
 mod leader_changes;
 mod minority;
 mod protection;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
+use rand::{Rng, SeedableRng};
 use weir_store::disk::MemoryDisk;
 use weir_sync::{
     Action, ConnectionId, Endpoint, FRAME_HEADER_BYTES, Inbound, Input, Job, JobKind, Message,
@@ -12,6 +13,8 @@ use weir_sync::{
 
 const LATENCY: Duration = Duration::from_millis(1);
 const JOB_TIME: Duration = Duration::from_micros(500);
+/// The least time after which TCP sends a lost segment again. Each further loss doubles it.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// One side of a connection.
 type Socket = (String, ConnectionId);
@@ -30,6 +33,12 @@ pub(crate) struct Node {
     /// The bytes a second of a first-in, first-out link that all of the node's connections send through.
     pub link_rate: Option<f64>,
     link_free_time: Time,
+    /// The delay of all that the node sends or receives.
+    pub added_latency: Duration,
+    /// The probability with which each transmission from or to the node is lost.
+    pub loss_probability: f64,
+    /// How many connections the node has opened.
+    pub dial_count: usize,
     pub replies: BTreeMap<u64, Result<Response, SyncError>>,
     pub inbox: Vec<Message>,
     /// The real time spent in the state machine, without decoding and jobs.
@@ -78,6 +87,7 @@ pub(crate) struct Network {
     /// Keyed by the receiving socket and the sender's name.
     pipes: BTreeMap<(Socket, String), Pipe>,
     last_number: u64,
+    loss_seed: u64,
 }
 
 impl Network {
@@ -93,6 +103,9 @@ impl Network {
             flush_time: JOB_TIME,
             link_rate: None,
             link_free_time: Time::ZERO,
+            added_latency: Duration::ZERO,
+            loss_probability: 0.0,
+            dial_count: 0,
             replies: BTreeMap::new(),
             inbox: Vec::new(),
             busy_time: Duration::ZERO,
@@ -195,6 +208,21 @@ impl Network {
             return;
         };
         let direction = (socket.0.clone(), remote.0.clone());
+        let mut latency = LATENCY + self.added_latency;
+        for node in [&socket.0, &remote.0]
+            .into_iter()
+            .filter_map(|name| self.nodes.get(name))
+        {
+            latency += node.added_latency;
+            if node.loss_probability > 0.0 {
+                self.loss_seed += 1;
+                let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(self.loss_seed);
+                let loss_count = (0..)
+                    .take_while(|_| random.random_bool(node.loss_probability))
+                    .count();
+                latency += RETRANSMISSION_TIMEOUT * ((1 << loss_count) - 1);
+            }
+        }
         let pipe = self
             .pipes
             .entry((remote.clone(), socket.0.clone()))
@@ -203,7 +231,7 @@ impl Network {
             .packets
             .back()
             .map_or(Time::ZERO, |(time, _)| *time)
-            .max(self.now + LATENCY + self.added_latency);
+            .max(self.now + latency);
         let Packet::Data(mut data) = packet else {
             return pipe.packets.push_back((time, packet));
         };
@@ -364,6 +392,7 @@ impl Network {
                 connection,
                 endpoint,
             } => {
+                node.dial_count += 1;
                 let target = match endpoint {
                     Endpoint::Hub(hub) => hub.name,
                     Endpoint::Relay => node.relay.clone().expect("the leaf has a relay"),
