@@ -32,6 +32,8 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [explicit-bootstrap](design/explicit-bootstrap.md) | Only a signed command starts a group |
 | [failing-calls](design/failing-calls.md) | Failing each system call in turn |
 | [failover](design/failover.md) | Leaving a bad hub within a second |
+| [overload](design/overload.md) | A shortage of CPU costs throughput in proportion |
+| [leader-placement](design/leader-placement.md) | The leadership moves to a voter with better links |
 | [fairness](design/fairness.md) | Sharing a hub between clients |
 | [fan-out](design/fan-out.md) | Getting every push to 3,000 leaves |
 | [faults-and-final-answers](design/faults-and-final-answers.md) | Final answers under faults |

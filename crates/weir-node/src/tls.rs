@@ -173,7 +173,12 @@ pub(crate) fn parse_pem<T: PemObject>(key_name: &str, text: &str) -> Result<T, N
     reason = "ring has no post-quantum key exchange, which docs/reference/deployment.md states"
 )]
 pub(crate) fn build_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::{default_provider, kx_group};
+    // A server prefers P-384 whenever both sides list it, and ring has no assembly for that curve.
+    Arc::new(CryptoProvider {
+        kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
+        ..default_provider()
+    })
 }
 
 pub(crate) fn describe_tls_error(error: impl std::fmt::Display) -> NodeError {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
@@ -135,7 +135,7 @@ struct AdmittedConnection {
 impl Admission {
     async fn admit_connection(self, socket: TcpStream) -> Option<AdmittedConnection> {
         let start_time = Instant::now();
-        let handshake = self.acceptor.accept(prepare_socket(socket).ok()?);
+        let handshake = run_handshake(&self.acceptor, prepare_socket(socket).ok()?);
         let result =
             tokio::time::timeout(Duration::from_secs(MAX_HANDSHAKE_SECONDS), handshake).await;
         let metrics = self.hub.driver.metrics();
@@ -175,6 +175,15 @@ impl Admission {
             _client_permit: client_permit,
         })
     }
+}
+
+/// Does no work for a client that has left, as a leaf does when its own hub answers first. The busier this hub is, the
+/// longer a connection waits to be accepted, and the more of them that skips.
+async fn run_handshake(acceptor: &TlsAcceptor, socket: TcpStream) -> io::Result<ServerStream> {
+    if socket.ready(Interest::READABLE).await?.is_read_closed() {
+        return Err(io::ErrorKind::ConnectionAborted.into());
+    }
+    acceptor.accept(socket).await
 }
 
 async fn count_blocking_reads(hub: HubHandle, task: impl Future<Output = ()>) {
@@ -230,7 +239,76 @@ pub(super) fn is_wire_protocol(stream: &ServerStream) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::AsyncReadExt;
+    use weir_sync::HubAddress;
+
     use super::*;
+    use crate::provision::{generate_cluster, generate_hub_config};
+    use crate::tls::{build_client_config, build_server_config};
+
+    /// Sends a ClientHello to a hub's handshake, and returns the key exchange group that the hub has chosen, if it
+    /// answers.
+    async fn send_client_hello(has_left: bool) -> Option<rustls::NamedGroup> {
+        let hubs = ["a", "b"].map(|name| HubAddress {
+            name: name.to_owned(),
+            address: format!("{name}.test:1"),
+        });
+        let (admin, _) = generate_cluster(hubs.to_vec()).unwrap();
+        let config = generate_hub_config(&admin, "a").unwrap();
+        let server_config =
+            build_server_config(&config.ca_certificate, &config.get_certified_key());
+        let acceptor = TlsAcceptor::from(server_config.unwrap());
+        let client_config = build_client_config(&config.ca_certificate, WIRE_PROTOCOL, None);
+        let name = crate::certificates::format_hub_identity("a")
+            .try_into()
+            .unwrap();
+        let mut client = rustls::ClientConnection::new(client_config.unwrap(), name).unwrap();
+        let mut hello = Vec::new();
+        client.write_tls(&mut hello).unwrap();
+
+        let listener = bind_listener("127.0.0.1:0".parse().unwrap()).await.unwrap();
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        socket.write_all(&hello).await.unwrap();
+        let (accepted, _) = listener.accept().await.unwrap();
+        if has_left {
+            socket.shutdown().await.unwrap();
+            while !accepted
+                .ready(Interest::READABLE)
+                .await
+                .unwrap()
+                .is_read_closed()
+            {
+                tokio::task::yield_now().await;
+            }
+        }
+        tokio::spawn(async move { run_handshake(&acceptor, accepted).await });
+        let mut answer = Vec::with_capacity(16 << 10);
+        while socket
+            .read_buf(&mut answer)
+            .await
+            .is_ok_and(|count| count > 0)
+        {
+            client
+                .read_tls(&mut &std::mem::take(&mut answer)[..])
+                .unwrap();
+            client.process_new_packets().unwrap();
+            if let Some(group) = client.negotiated_key_exchange_group() {
+                return Some(group.name());
+            }
+        }
+        None
+    }
+
+    #[tokio::test]
+    async fn a_handshake_uses_x25519_and_is_skipped_if_the_client_has_left() {
+        assert_eq!(
+            send_client_hello(false).await,
+            Some(rustls::NamedGroup::X25519)
+        );
+        assert_eq!(send_client_hello(true).await, None);
+    }
 
     #[tokio::test]
     async fn the_unspecified_ipv6_address_accepts_ipv4() {

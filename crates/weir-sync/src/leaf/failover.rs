@@ -14,7 +14,7 @@ use weir_store::Store;
 use super::metadata::{decode_hub_changes, encode_hub_changes};
 use super::outbox::Outbox;
 use super::push_hedge::PushHedge;
-use crate::replica::{Replica, compute_backoff};
+use crate::replica::{DialBudget, Replica, compute_backoff};
 use crate::{
     Action, AdminChange, ConnectionId, Endpoint, ErrorCode, HubAddress, LeafOptions, Membership,
     NodeState, SyncError, Time,
@@ -194,6 +194,11 @@ impl HubLinks {
         link.get_small_connection()
     }
 
+    /// Returns the connection on which to ask for a manifest by its id, whose answer cannot be stale.
+    pub(crate) fn get_fetch_connection(&self) -> Option<ConnectionId> {
+        self.current.as_ref()?.get_small_connection()
+    }
+
     /// Whether the leaf has tried every hub, and has found none that is serving.
     pub(crate) fn is_cut_off(&self) -> bool {
         !self.is_serving() && self.failure_count >= self.order.len()
@@ -273,16 +278,28 @@ impl HubLinks {
         self.update_silence_backoff(replica);
         let is_silent = self.is_awaited_hub_silent(replica, usage)
             || self.get_connections()[0].is_some_and(|id| self.is_feed_silent(replica, usage, id));
-        let is_slow = self.is_hub_slow(replica, usage);
+        let is_slow = self.is_hub_slow(replica, usage, Duration::ZERO);
         let is_hedge_due = self
             .get_hedge_deadline(usage.outbox)
             .is_some_and(|deadline| deadline <= replica.now);
-        let is_suspect = is_slow
-            || is_hedge_due
-            || !self.is_hub_healthy(replica, usage)
-            || is_silent
-            || usage.lacks_majority
-            || usage.is_stalled;
+        let suspicions = [
+            (is_silent, "is silent"),
+            (
+                !self.is_hub_healthy(replica, usage),
+                "is not serving, or lags",
+            ),
+            (usage.lacks_majority, "does not answer for the leader"),
+            (usage.is_stalled, "withholds data"),
+            (
+                self.is_hub_slow(replica, usage, DialBudget::EXHAUSTED_TIMEOUT),
+                "does not answer",
+            ),
+        ];
+        let fault = suspicions
+            .into_iter()
+            .find_map(|(holds, text)| holds.then_some(text));
+        let suspicion = fault.or((is_slow || is_hedge_due).then_some("is slow"));
+        let is_suspect = suspicion.is_some();
         for candidate in self
             .candidates
             .extract_if(.., |link| link.state.is_some())
@@ -303,7 +320,11 @@ impl HubLinks {
                 if is_hedge_due {
                     self.push_hedge.record_move();
                 }
-                self.switch_to_hub(replica, candidate);
+                self.switch_to_hub(
+                    replica,
+                    candidate,
+                    suspicion.unwrap_or("is not the first choice"),
+                );
                 replica.wake_at(replica.now);
                 return true;
             }
@@ -321,7 +342,12 @@ impl HubLinks {
             self.failure_count = 0;
             self.lagging_hubs.clear();
             self.next_dial_time = now;
-            if now >= self.next_return_time {
+            // A hub skips the handshake of a client that has left.
+            let is_needless = |link: &mut Link| self.order.first() != Some(&link.hub);
+            for candidate in self.candidates.extract_if(.., is_needless) {
+                candidate.close(replica);
+            }
+            if now >= self.next_return_time && replica.dial_budget.has_dial(now) {
                 let interval =
                     compute_backoff(MIN_RETURN_INTERVAL, self.return_count, MAX_RETURN_INTERVAL);
                 self.next_return_time =
@@ -337,10 +363,16 @@ impl HubLinks {
                     self.dial_hub(replica, hub);
                 }
             }
-        } else if now >= self.next_dial_time && self.candidates.len() < MAX_CANDIDATE_COUNT {
+        } else if now >= self.next_dial_time
+            && self.candidates.len() < MAX_CANDIDATE_COUNT
+            && (fault.is_some() || replica.dial_budget.has_dial(now))
+        {
             // A paused hub accepts the connection and never answers, so the next attempt does not wait for this one.
             self.next_dial_time = now + replica.tuning.failover_timeout;
             if let Some(hub) = self.choose_hub() {
+                if fault.is_none() {
+                    replica.dial_budget.charge_dial(now);
+                }
                 self.dial_hub(replica, hub);
             }
         }
@@ -425,14 +457,15 @@ impl HubLinks {
         outbox.get_hedge_deadline(self.push_hedge.get_timeout()?)
     }
 
-    /// Whether the current hub has left a push or a pull unanswered for too long.
-    fn is_hub_slow(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
+    /// Whether the current hub has left a push or a pull unanswered for too long, and at least for `min_timeout`.
+    fn is_hub_slow(&self, replica: &Replica, usage: &HubUsage<'_>, min_timeout: Duration) -> bool {
         let tuning = &replica.tuning;
         let timeout = compute_backoff(
             tuning.failover_timeout,
             self.timeout_backoff_exponent,
             MAX_ANSWER_TIMEOUT,
-        );
+        )
+        .max(min_timeout);
         usage.outbox.is_overdue(replica.now, timeout)
             || usage
                 .oldest_pull_time
@@ -440,7 +473,8 @@ impl HubLinks {
     }
 
     /// Shortens the time that an answer may take again, after one that took only `latency`.
-    pub(super) fn record_answer_latency(&mut self, replica: &Replica, latency: Duration) {
+    pub(super) fn record_answer_latency(&mut self, replica: &mut Replica, latency: Duration) {
+        replica.dial_budget.record_answer();
         self.push_hedge.record_answer(latency);
         let timeout = compute_backoff(
             replica.tuning.failover_timeout,
@@ -464,10 +498,10 @@ impl HubLinks {
         self.candidates.push(link);
     }
 
-    fn switch_to_hub(&mut self, replica: &mut Replica, mut link: Link) {
+    fn switch_to_hub(&mut self, replica: &mut Replica, mut link: Link, reason: &str) {
         if let Some(previous) = self.current.take() {
             replica.log_info(format!(
-                "moving from {} to {}",
+                "moving from {} to {}: the former {reason}",
                 previous.hub.name, link.hub.name
             ));
             replica.counters.failover_count += 1;

@@ -568,7 +568,8 @@ impl Leaf {
             let [_, bulk_connection] = self.feed.get_connections();
             for output in scope.advance(
                 &mut self.replica,
-                [connection, bulk_connection],
+                [self.hubs.get_fetch_connection(), bulk_connection],
+                connection.is_some(),
                 self.hubs.list_other_hubs(),
             ) {
                 match output {
@@ -592,6 +593,7 @@ impl Leaf {
             }
             self.replication.missing_artifacts.is_suspended = scope.is_fetching();
         } else {
+            let connection = self.hubs.get_fetch_connection();
             self.overdue
                 .advance(&mut self.replica, connection, self.hubs.list_other_hubs());
         }

@@ -9,6 +9,7 @@ mod bulk_rate;
 mod bulk_sender;
 mod closure_lookups;
 mod connection;
+mod dial_budget;
 mod fetch;
 #[cfg(test)]
 pub(crate) mod fixture;
@@ -37,6 +38,7 @@ pub(crate) use self::batches::read_batches;
 use self::bulk_sender::BulkSender;
 pub(crate) use self::closure_lookups::ClosureLookups;
 pub(crate) use self::connection::{Connection, Role};
+pub(crate) use self::dial_budget::DialBudget;
 pub(crate) use self::fetch::{FetchPurpose, FetchReply, FetchRequest};
 pub(crate) use self::preload::preload_message;
 pub(crate) use self::stream_costs::compute_cost;
@@ -117,6 +119,8 @@ pub(crate) struct Replica {
     /// Sends batches that are durable on two hubs to clients.
     pub feed: publisher::Publisher,
     pub bulk_sender: BulkSender,
+    /// Only a leaf uses it.
+    pub dial_budget: DialBudget,
     pub batch_hashes: batch_hashes::BatchHashes,
     pub stream_costs: stream_costs::StreamCosts,
     cache: batches::BatchCache,
@@ -162,6 +166,7 @@ impl Replica {
             feed: publisher::Publisher::default(),
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),
             bulk_sender: BulkSender::for_leaf(now, &tuning),
+            dial_budget: DialBudget::default(),
             batch_hashes: batch_hashes::BatchHashes::default(),
             stream_costs: stream_costs::StreamCosts::default(),
             cache: batches::BatchCache::default(),

@@ -175,6 +175,83 @@ fn a_leaf_hedges_once_if_every_hub_is_slow() {
     assert_eq!(cluster.get_status("writer").counters.failover_count, 1);
 }
 
+/// Runs handoffs between pairs of scoped leaves for 30 s, while each hub runs for 10 ms in every 100, as under a CPU quota.
+fn run_handoffs_on_throttled_hubs(pair_count: usize) -> (Cluster, usize) {
+    let hubs = ["hub-a", "hub-b", "hub-c"];
+    let mut cluster = Cluster::start(3);
+    for index in 0..2 * pair_count {
+        cluster.start_leaf_with(&format!("leaf-{index}"), hubs[index % 3], |options| {
+            options.scope = Some(weir_sync::Scope {
+                branches: vec!["main".to_owned()],
+                ..Default::default()
+            })
+        });
+    }
+    cluster.run_for(seconds(1.0));
+    let (mut requests, mut handoff_count) = (vec![None; pair_count], 0);
+    for step in 0..3000 {
+        for (index, hub) in hubs.into_iter().enumerate() {
+            cluster.network.get_node(hub).is_paused = step % 10 != 3 * index;
+        }
+        for (index, request) in requests.iter_mut().enumerate() {
+            let [writer, reader] = [0, 1].map(|offset| format!("leaf-{}", 2 * index + offset));
+            handoff_count += request
+                .take_if(|id| cluster.has_reply(&reader, *id))
+                .iter()
+                .count();
+            if request.is_none() && (step + 7 * index) % 103 == 0 {
+                let id = cluster.commit(&writer, "task", &[]);
+                cluster.begin_request(&writer, Request::WaitUntilAcknowledged);
+                *request = Some(cluster.begin_request(&reader, Request::WaitUntilVisible { id }));
+            }
+        }
+        cluster.run_for(seconds(0.01));
+    }
+    for hub in hubs {
+        cluster.network.get_node(hub).is_paused = false;
+    }
+    (cluster, handoff_count)
+}
+
+#[test]
+fn leaves_make_few_connections_if_every_hub_is_short_of_cpu() {
+    const PAIR_COUNT: usize = 6;
+    let (cluster, handoff_count) = run_handoffs_on_throttled_hubs(PAIR_COUNT);
+    assert!(handoff_count >= 28 * PAIR_COUNT, "{handoff_count} handoffs");
+    let count_dials = |index| cluster.network.nodes[&format!("leaf-{index}")].dial_count;
+    let dial_counts = Vec::from_iter((0..2 * PAIR_COUNT).map(count_dials));
+    println!("{dial_counts:?}");
+    // The first hub and each move take two connections.
+    assert!(dial_counts.iter().all(|&count| count <= 12));
+}
+
+#[test]
+fn a_leaf_that_has_used_its_dials_still_leaves_a_dead_paused_or_hung_hub() {
+    type InjectFault = fn(&mut Cluster, &str);
+    let faults: [(InjectFault, f64); 3] = [
+        (|cluster, hub| cluster.network.kill(hub), 0.05),
+        (
+            |cluster, hub| cluster.network.get_node(hub).is_paused = true,
+            0.4,
+        ),
+        (
+            |cluster, hub| cluster.network.get_node(hub).hung_job_kind = Some(JobKind::StoreFlush),
+            1.0,
+        ),
+    ];
+    for (inject_fault, max_seconds) in faults {
+        let (mut cluster, _) = run_handoffs_on_throttled_hubs(1);
+        cluster.run_for(seconds(1.0));
+        let hub = cluster.get_status("leaf-0").hub.unwrap();
+        inject_fault(&mut cluster, &hub);
+        let start_time = cluster.network.now;
+        cluster.commit("leaf-0", "task", &[]);
+        cluster.push("leaf-0");
+        let duration = cluster.network.now - start_time;
+        assert!(duration < seconds(max_seconds), "{duration:?}");
+    }
+}
+
 #[test]
 fn a_paused_leaf_keeps_its_hub() {
     let mut cluster = Cluster::start(3);

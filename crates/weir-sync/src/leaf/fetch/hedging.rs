@@ -121,16 +121,17 @@ impl Hedging {
         progress: &FetchProgress,
     ) -> bool {
         let sources = self.get_connections(own);
-        let min_timeout = if progress.is_awaited && progress.is_large {
+        let is_urgent = progress.is_awaited && replica.dial_budget.has_dial(replica.now);
+        let min_timeout = if is_urgent && progress.is_large {
             MIN_LARGE_TIMEOUT
-        } else if progress.is_awaited {
+        } else if is_urgent {
             MIN_AWAITED_TIMEOUT
         } else {
             MIN_BACKGROUND_TIMEOUT
         };
         let timeout = (self.latency * LATENCY_FACTOR).clamp(min_timeout, MAX_TIMEOUT);
         let is_slow = self.check_timeout(replica, sources, timeout, progress.is_in_flight);
-        let max_miss_count = if progress.is_awaited {
+        let max_miss_count = if is_urgent {
             MAX_AWAITED_MISS_COUNT
         } else {
             MAX_BACKGROUND_MISS_COUNT
@@ -140,6 +141,7 @@ impl Hedging {
                 if (is_slow || progress.miss_count >= max_miss_count)
                     && replica.now >= self.next_round_time =>
             {
+                replica.dial_budget.charge_dial(replica.now);
                 let mut hubs: Vec<_> = other_hubs.collect();
                 hubs.sort_by_key(|hub| {
                     self.last_useful.is_none()

@@ -227,11 +227,13 @@ impl Lookups {
         }
     }
 
-    /// Sends the queries that are due, and appends the branches that have been fetched to `outputs`.
+    /// Sends the queries that are due, and appends the branches that have been fetched to `outputs`. Unless the hub
+    /// `is_readable`, it is asked only for merge bases, and only while its lack of a head is not final.
     pub(super) fn advance(
         &mut self,
         replica: &mut Replica,
         connection: ConnectionId,
+        is_readable: bool,
         fetcher: &Fetcher,
         outputs: &mut Vec<ScopeOutput>,
     ) {
@@ -242,6 +244,12 @@ impl Lookups {
         }
         self.pending.retain(|&request_id, (lookup, stage)| {
             let connection = match lookup {
+                Lookup::Branch(_) if !is_readable => return true,
+                Lookup::MergeBases(_)
+                    if !is_readable && replica.get_state() != NodeState::Serving =>
+                {
+                    return true;
+                }
                 Lookup::Branch(_) => connection,
                 Lookup::MergeBases(_) if is_new_source => {
                     *stage = Stage::Unsent {

@@ -471,15 +471,19 @@ impl ScopedSync {
         }
     }
 
-    /// Sends the requests that are due on `connections`, and returns the local requests that are complete.
+    /// Sends the requests that are due on `connections`, and returns the local requests that are complete. Unless the
+    /// hub `is_readable`, its heads may be stale, so only the requests by id advance.
     pub(super) fn advance(
         &mut self,
         replica: &mut Replica,
         connections: [Option<ConnectionId>; 2],
+        is_readable: bool,
         other_hubs: impl Iterator<Item = HubAddress>,
     ) -> Vec<ScopeOutput> {
         let mut outputs = Vec::new();
-        let Some(connection) = connections[0] else {
+        let has_request_by_id =
+            replica.list_awaited_manifests().len() > 0 || self.lookups.get_miss_count().is_some();
+        let Some(connection) = connections[0].filter(|_| is_readable || has_request_by_id) else {
             return outputs;
         };
         if matches!(self.stage, Stage::Restarting)
@@ -509,9 +513,16 @@ impl ScopedSync {
             }
             self.heads.retire_heads(replica);
         }
-        self.send_query(replica, connection);
-        self.lookups
-            .advance(replica, connection, &self.fetcher, &mut outputs);
+        if is_readable || !matches!(self.stage, Stage::Timeline { .. }) {
+            self.send_query(replica, connection);
+        }
+        self.lookups.advance(
+            replica,
+            connection,
+            is_readable,
+            &self.fetcher,
+            &mut outputs,
+        );
         self.barriers.retain(|&request_id, barrier| {
             let Barrier::Fetching(ids) = barrier else {
                 return true;

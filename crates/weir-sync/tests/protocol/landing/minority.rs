@@ -1,7 +1,7 @@
 //! A leaf that prefers a hub of a minority that is cut off from the other hubs.
 
 use weir_format::Id;
-use weir_sync::Request;
+use weir_sync::{NodeState, Request, Response, Scope};
 
 use crate::support::{Cluster, seconds};
 
@@ -46,22 +46,23 @@ fn leaf_that_starts_at_a_minority_confirms_tips() {
     assert_eq!(cluster.confirm_tip("leaf"), Ok(Some(root)));
 }
 
-/// Starts a leaf in a site with 4 of 12 hubs, which reaches none of the others.
-fn start_leaf_in_partitioned_site() -> Cluster {
-    let (mut cluster, _) = Cluster::start_with_root(12);
+/// Starts a leaf in a site with 4 of 12 hubs, which reaches none of the others. Also returns the root commit.
+fn start_leaf_in_partitioned_site(scope: Option<Scope>) -> (Cluster, Id) {
+    let (mut cluster, root) = Cluster::start_with_root(12);
     let hubs = Vec::from_iter(('a'..='l').map(|letter| format!("hub-{letter}")));
     let remote_hubs = Vec::from_iter(hubs[..8].iter().map(String::as_str));
     for name in hubs[8..].iter().map(String::as_str).chain(["leaf"]) {
         cluster.partition(name, &remote_hubs);
     }
     cluster.run_for(seconds(10.0));
-    cluster.start_leaf("leaf", "hub-i");
-    cluster
+    cluster.start_leaf_with("leaf", "hub-i", |options| options.scope = scope);
+    cluster.wait_for_state("leaf", NodeState::Serving);
+    (cluster, root)
 }
 
 #[test]
 fn only_the_first_read_of_a_leaf_in_a_partitioned_site_waits() {
-    let mut cluster = start_leaf_in_partitioned_site();
+    let (mut cluster, _) = start_leaf_in_partitioned_site(None);
     cluster.request("leaf", Request::Pull).unwrap();
     for _ in 0..150 {
         cluster.run_for(seconds(1.0));
@@ -72,30 +73,40 @@ fn only_the_first_read_of_a_leaf_in_a_partitioned_site_waits() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a read in a partitioned site waits for the silent hubs")]
-fn a_read_in_a_partitioned_site_does_not_wait_for_the_silent_hubs() {
-    let mut cluster = start_leaf_in_partitioned_site();
+#[should_panic(expected = "known issue: a pull in a partitioned site waits for the silent hubs")]
+fn a_pull_in_a_partitioned_site_does_not_wait_for_the_silent_hubs() {
+    let (mut cluster, _) = start_leaf_in_partitioned_site(None);
     let start_time = cluster.network.now;
     cluster.request("leaf", Request::Pull).unwrap();
     assert!(
         cluster.network.now < start_time + seconds(2.0),
-        "known issue: a read in a partitioned site waits for the silent hubs"
+        "known issue: a pull in a partitioned site waits for the silent hubs"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: the hub lands nothing while it cannot reach the leader")]
-fn a_hub_that_is_cut_off_only_from_the_leader_lands() {
-    let (mut cluster, root) = Cluster::start_with_root(3);
-    let (leader, others) = cluster.find_roles("hub-a");
-    cluster.partition(&others[0], &[&leader]);
-    cluster.run_for(seconds(30.0));
-    let source = cluster.push_task(&others[0], root);
-    let request_id = cluster.begin_landing(&others[0], source);
-    let result = cluster.wait_for_reply(&others[0], request_id);
-    cluster.land(&others[1], source);
-    assert!(
-        result.is_ok(),
-        "known issue: the hub lands nothing while it cannot reach the leader"
-    );
+fn requests_by_id_in_a_partitioned_site_wait_for_no_silent_hub() {
+    let scope = Scope {
+        branches: vec!["main".to_owned()],
+        ..Scope::default()
+    };
+    let (mut cluster, root) = start_leaf_in_partitioned_site(Some(scope));
+    let start_time = cluster.network.now;
+    let branch = "task".to_owned();
+    let by_name = cluster.begin_request("leaf", Request::FetchBranch { branch });
+    let pull = cluster.begin_request("leaf", Request::Pull);
+    let heads = [(); 2].map(|()| cluster.push_task("hub-j", root));
+    cluster
+        .request("leaf", Request::WaitUntilVisible { id: heads[0] })
+        .unwrap();
+    let bases = cluster.request("leaf", Request::FindMergeBases { heads });
+    assert_eq!(bases, Ok(Response::MergeBases(vec![root])));
+    cluster.commit("leaf", "own", &[heads[0]]);
+    cluster.push("leaf");
+    assert!(cluster.network.now < start_time + seconds(0.2));
+    // Another hub may have newer heads.
+    cluster.run_for(seconds(1.0));
+    assert!(!cluster.has_reply("leaf", by_name) && !cluster.has_reply("leaf", pull));
+    cluster.wait_for_reply("leaf", by_name).unwrap();
+    cluster.wait_for_reply("leaf", pull).unwrap();
 }
