@@ -14,7 +14,7 @@ use weir_store::Store;
 use super::metadata::{decode_hub_changes, encode_hub_changes};
 use super::outbox::Outbox;
 use super::push_hedge::PushHedge;
-use crate::replica::{DialBudget, Replica, compute_backoff};
+use crate::replica::{Replica, compute_backoff};
 use crate::{
     Action, AdminChange, ConnectionId, Endpoint, ErrorCode, HubAddress, LeafOptions, Membership,
     NodeState, SyncError, Time,
@@ -63,6 +63,7 @@ pub(super) struct HubLinks {
     next_index: usize,
     current: Option<Link>,
     candidates: Vec<Link>,
+    search: Search,
     next_dial_time: Time,
     /// The attempts that have failed since the leaf last had a good hub.
     failure_count: usize,
@@ -85,6 +86,14 @@ pub(super) struct HubLinks {
     push_hedge: PushHedge,
     next_return_time: Time,
     return_count: u32,
+}
+
+/// How far the leaf is in looking for another hub.
+enum Search {
+    Inactive,
+    /// The hub has been suspect since this time, and the budget for dials is empty.
+    Delayed(Time),
+    Running,
 }
 
 struct Link {
@@ -137,6 +146,7 @@ impl HubLinks {
             next_index: 0,
             current: None,
             candidates: Vec::new(),
+            search: Search::Inactive,
             next_dial_time: replica.now,
             failure_count: 0,
             refusing_hubs: BTreeSet::new(),
@@ -278,7 +288,7 @@ impl HubLinks {
         self.update_silence_backoff(replica);
         let is_silent = self.is_awaited_hub_silent(replica, usage)
             || self.get_connections()[0].is_some_and(|id| self.is_feed_silent(replica, usage, id));
-        let is_slow = self.is_hub_slow(replica, usage, Duration::ZERO);
+        let is_slow = self.is_hub_slow(replica, usage);
         let is_hedge_due = self
             .get_hedge_deadline(usage.outbox)
             .is_some_and(|deadline| deadline <= replica.now);
@@ -290,15 +300,11 @@ impl HubLinks {
             ),
             (usage.lacks_majority, "does not answer for the leader"),
             (usage.is_stalled, "withholds data"),
-            (
-                self.is_hub_slow(replica, usage, DialBudget::EXHAUSTED_TIMEOUT),
-                "does not answer",
-            ),
+            (is_slow || is_hedge_due, "is slow"),
         ];
-        let fault = suspicions
+        let suspicion = suspicions
             .into_iter()
             .find_map(|(holds, text)| holds.then_some(text));
-        let suspicion = fault.or((is_slow || is_hedge_due).then_some("is slow"));
         let is_suspect = suspicion.is_some();
         for candidate in self
             .candidates
@@ -339,6 +345,7 @@ impl HubLinks {
         }
         let now = replica.now;
         if !is_suspect {
+            self.search = Search::Inactive;
             self.failure_count = 0;
             self.lagging_hubs.clear();
             self.next_dial_time = now;
@@ -363,20 +370,39 @@ impl HubLinks {
                     self.dial_hub(replica, hub);
                 }
             }
-        } else if now >= self.next_dial_time
+        } else if self.begin_search(replica)
+            && now >= self.next_dial_time
             && self.candidates.len() < MAX_CANDIDATE_COUNT
-            && (fault.is_some() || replica.dial_budget.has_dial(now))
         {
             // A paused hub accepts the connection and never answers, so the next attempt does not wait for this one.
             self.next_dial_time = now + replica.tuning.failover_timeout;
             if let Some(hub) = self.choose_hub() {
-                if fault.is_none() {
-                    replica.dial_budget.charge_dial(now);
-                }
                 self.dial_hub(replica, hub);
             }
         }
         false
+    }
+
+    /// Returns whether the search for another hub than the suspect one may run. Each is charged as one dial.
+    fn begin_search(&mut self, replica: &mut Replica) -> bool {
+        let now = replica.now;
+        let suspicion_time = match self.search {
+            Search::Running => return true,
+            Search::Inactive => now,
+            Search::Delayed(time) => time,
+        };
+        if self
+            .get_current_name()
+            .is_some_and(|name| !replica.dial_budget.has_left(now, name))
+        {
+            if now < suspicion_time + replica.dial_budget.get_delay(now) {
+                self.search = Search::Delayed(suspicion_time);
+                return false;
+            }
+            replica.dial_budget.charge_dial(now);
+        }
+        self.search = Search::Running;
+        true
     }
 
     /// Starts to accept lagging hubs once a search has come to one for the second time.
@@ -457,15 +483,14 @@ impl HubLinks {
         outbox.get_hedge_deadline(self.push_hedge.get_timeout()?)
     }
 
-    /// Whether the current hub has left a push or a pull unanswered for too long, and at least for `min_timeout`.
-    fn is_hub_slow(&self, replica: &Replica, usage: &HubUsage<'_>, min_timeout: Duration) -> bool {
+    /// Whether the current hub has left a push or a pull unanswered for too long.
+    fn is_hub_slow(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
         let tuning = &replica.tuning;
         let timeout = compute_backoff(
             tuning.failover_timeout,
             self.timeout_backoff_exponent,
             MAX_ANSWER_TIMEOUT,
-        )
-        .max(min_timeout);
+        );
         usage.outbox.is_overdue(replica.now, timeout)
             || usage
                 .oldest_pull_time
@@ -506,8 +531,14 @@ impl HubLinks {
             ));
             replica.counters.failover_count += 1;
             previous.close(replica);
+            replica
+                .dial_budget
+                .charge_move(replica.now, &previous.hub.name);
         }
         if link.state == Some(NodeState::Serving) {
+            if !link.is_lagging {
+                self.search = Search::Inactive;
+            }
             for candidate in self.candidates.drain(..) {
                 candidate.close(replica);
             }

@@ -38,7 +38,7 @@ pub(crate) use self::batches::read_batches;
 use self::bulk_sender::BulkSender;
 pub(crate) use self::closure_lookups::ClosureLookups;
 pub(crate) use self::connection::{Connection, Role};
-pub(crate) use self::dial_budget::DialBudget;
+use self::dial_budget::DialBudget;
 pub(crate) use self::fetch::{FetchPurpose, FetchReply, FetchRequest};
 pub(crate) use self::preload::preload_message;
 pub(crate) use self::stream_costs::compute_cost;

@@ -318,3 +318,24 @@ fn under_random_faults_every_commit_arrives_under_its_own_token_or_stays_in_its_
         }
     }
 }
+
+#[test]
+fn all_identities_leave_a_paused_hub_on_one_budget_for_dials() {
+    let mut leaf = SharedLeaf::start(Tuning::default());
+    let identities =
+        Vec::from_iter((0..13).map(|index| leaf.add_identity(&format!("agent-{index}"))));
+    for is_paused in [false, true] {
+        leaf.cluster.network.get_node("hub-a").is_paused = is_paused;
+        let start_time = leaf.cluster.network.now;
+        let mut request_ids = Vec::new();
+        for &identity in &identities {
+            leaf.commit(identity, "task", &[]);
+            request_ids.push(leaf.begin_request(identity, Request::WaitUntilAcknowledged));
+        }
+        for request_id in request_ids {
+            leaf.cluster.wait_for_reply(LEAF, request_id).unwrap();
+        }
+        let duration = leaf.cluster.network.now - start_time;
+        assert!(duration < seconds(0.1), "{duration:?}");
+    }
+}

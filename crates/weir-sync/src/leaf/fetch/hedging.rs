@@ -121,6 +121,7 @@ impl Hedging {
         progress: &FetchProgress,
     ) -> bool {
         let sources = self.get_connections(own);
+        // Without a dial in the budget, a request waits as long as a fetch in the background.
         let is_urgent = progress.is_awaited && replica.dial_budget.has_dial(replica.now);
         let min_timeout = if is_urgent && progress.is_large {
             MIN_LARGE_TIMEOUT
