@@ -1,25 +1,29 @@
 //! Keeps every reader from seeing a git directory that is out of date (journal/design/git-directory.md).
 //!
-//! `HEAD`, `index` and `packed-refs` are replaced with placeholders, on which git fails. While this process holds
-//! leases on those, the kernel also blocks each `open`, so a reader waits for the real content and does not fail.
+//! While a command changes the tree, `HEAD`, `index` and `packed-refs` are placeholders, on which git fails. Otherwise a
+//! crash would show a checkout as edits.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use weir_os::files::{allow_absence, sync_directory};
-use weir_os::lease::{is_write_lease_broken, release_lease, try_take_write_lease_for_process};
 
 use crate::files::{Files, PRIVATE_DIRECTORY, delete_file, link_or_copy_file};
+use crate::index::Index;
 
 /// Exists while an update is pending. A copy of the directory may have it beside files that are no placeholders.
 /// Once the tree has moved, it has the text of the next `HEAD`, with which weir-worktree evaluates `includeIf`.
 const PENDING_MARKER: &str = "weir/pending";
 /// Exists from the start of an update until the next barrier saves a real `packed-refs`.
 const UPDATE_MARKER: &str = "weir/update-started";
+/// The index from before the tree moved. The next one is derived from it.
+pub(crate) const DISCARDED_INDEX_FILE: &str = "weir/discarded-index";
+const INDEX_LOCK_FILE: &str = "index.lock";
+/// An older lock belongs to a git that has died or waits for its user. Deleting it makes that command fail.
+const INDEX_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A file that a barrier replaces. No reader learns what is checked out without opening one of them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +45,6 @@ impl GuardedFile {
         }
     }
 
-    /// Returns the placeholder, or for `HEAD` its prefix.
     fn get_placeholder(self) -> &'static [u8] {
         match self {
             // git validates the header line, but not the entries that it skips.
@@ -69,22 +72,14 @@ impl GuardedFile {
         let mut prefix = Vec::new();
         file.take(placeholder.len() as u64 + 1)
             .read_to_end(&mut prefix)?;
+        // 0.5.0 overwrote the placeholder in place, and a power loss could keep its length. No header has that length.
         Ok(matches!(prefix.first(), None | Some(0))
             || prefix.starts_with(placeholder)
-            || prefix.len() == placeholder.len() && self.is_truncated(&prefix))
+            || prefix.len() == placeholder.len() && prefix.starts_with(b"#"))
     }
 
-    /// Whether `content`, which has the placeholder's length, is no whole file. A power loss during an overwrite in
-    /// place can keep the new data with the old length.
-    fn is_truncated(self, content: &[u8]) -> bool {
-        match self {
-            // A header with a ref is longer, and one without is shorter.
-            Self::PackedRefs => content.starts_with(b"#"),
-            // The placeholder has the length of the content.
-            Self::Head => false,
-            // These bytes count the entries, each of which is longer than the placeholder.
-            Self::Index => content[8..12] != [0; 4],
-        }
+    fn install_placeholder(self, files: &Files) -> io::Result<()> {
+        files.replace_without_sync(self.get_name(), self.get_placeholder())
     }
 }
 
@@ -92,20 +87,17 @@ impl GuardedFile {
 pub(crate) struct GuardedContent {
     pub packed_refs: Vec<u8>,
     pub head: Vec<u8>,
-    pub index: Vec<u8>,
-    /// git trusts the stat data only of files that are older than the index.
-    pub index_time: SystemTime,
+    /// `None` keeps git's index. git trusts the stat data only of files that are older than the given mtime.
+    pub index: Option<(Index, SystemTime)>,
 }
 
-/// The placeholders of a pending update. Dropping it ends the leases, and leaves the placeholders.
+/// The placeholders of a pending update. Dropping it leaves them.
 pub(crate) struct Barrier {
     files: Files,
-    /// In the order of [`GuardedFile::ALL`]. Empty if there are no leases.
-    leased_files: Vec<File>,
 }
 
 impl Barrier {
-    /// Whether `files` has a barrier, whole or in part. This process must hold no lease on it.
+    /// Whether `files` has a barrier, whole or in part.
     pub(crate) fn exists(files: &Files) -> io::Result<bool> {
         for guarded in GuardedFile::ALL {
             if guarded.is_placeholder(files)? {
@@ -115,42 +107,25 @@ impl Barrier {
         files.join(PENDING_MARKER).try_exists()
     }
 
-    /// Saves the guarded files, and replaces them. The placeholders are new inodes, so no reader prevents a lease.
-    pub(crate) fn install(files: &Files, mut should_lease: bool) -> io::Result<Self> {
-        let mut leased_files = Vec::new();
+    /// Saves the guarded files, and replaces them.
+    pub(crate) fn install(files: &Files) -> io::Result<Self> {
         let mut has_saved_file = false;
         for guarded in GuardedFile::ALL {
-            let path = files.join(guarded.get_name());
             if !guarded.is_placeholder(files)? {
                 if guarded == GuardedFile::PackedRefs {
                     delete_file(&files.join(UPDATE_MARKER))?;
                 }
+                let path = files.join(guarded.get_name());
                 let saved = link_or_copy_file(&path, &guarded.get_saved_path(files));
                 has_saved_file |= allow_absence(saved)?.is_some();
             } else if guarded.is_placeholder_at(&guarded.get_saved_path(files))? {
                 // git does not sync these files either.
                 delete_file(&guarded.get_saved_path(files))?;
             }
-            let (file, temporary_path) = files.create_temporary_file("placeholder")?;
-            if guarded == GuardedFile::Head {
-                let metadata = allow_absence(path.metadata())?;
-                write_head_placeholder(
-                    &file,
-                    metadata.map_or(0, |metadata| metadata.len() as usize),
-                )?;
-            } else {
-                file.write_all_at(guarded.get_placeholder(), 0)?;
-            }
-            should_lease =
-                should_lease && try_take_write_lease_for_process(file.as_fd()).unwrap_or(false);
-            fs::rename(temporary_path, path)?;
-            leased_files.push(file);
+            guarded.install_placeholder(files)?;
         }
         if !files.join(PENDING_MARKER).try_exists()? {
             files.replace_without_sync(PENDING_MARKER, b"")?;
-        }
-        if !should_lease {
-            leased_files.clear();
         }
         // A power loss must not bring the old files back after the working tree has moved on.
         if has_saved_file {
@@ -158,24 +133,12 @@ impl Barrier {
         }
         Ok(Self {
             files: files.clone(),
-            leased_files,
         })
     }
 
     /// Announces that the next `HEAD` has `content`, apart from the digits of a commit id.
     pub(crate) fn announce_head(&self, content: &[u8]) -> io::Result<()> {
-        self.set_head_length(content.len())?;
         self.files.replace_without_sync(PENDING_MARKER, content)
-    }
-
-    /// Announces that the next `HEAD` has `length` bytes.
-    pub(crate) fn set_head_length(&self, length: usize) -> io::Result<()> {
-        match self.leased_files.get(GuardedFile::Head as usize) {
-            Some(file) if file.metadata()?.len() != length as u64 => {
-                write_head_placeholder(file, length)
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Records that the refs are about to change. Until [`Self::publish`] they are a mix of git's and weir's.
@@ -188,92 +151,74 @@ impl Barrier {
         self.files.join(UPDATE_MARKER).try_exists()
     }
 
-    pub(crate) fn has_leases(&self) -> bool {
-        !self.leased_files.is_empty()
-    }
-
-    /// Whether a process has tried to open a leased file.
-    pub(crate) fn has_reader(&self) -> bool {
-        self.leased_files
-            .iter()
-            .any(|file| is_write_lease_broken(file.as_fd()).unwrap_or(true))
-    }
-
-    /// Returns the leased placeholder, unless a git command that began before the barrier has replaced it.
-    fn find_leased_file(&self, guarded: GuardedFile) -> io::Result<Option<&File>> {
-        let Some(file) = self.leased_files.get(guarded as usize) else {
-            return Ok(None);
-        };
-        let current = allow_absence(self.files.join(guarded.get_name()).metadata())?;
-        let inode = file.metadata()?.ino();
-        Ok(current
-            .is_some_and(|current| current.ino() == inode)
-            .then_some(file))
-    }
-
-    /// Returns the path of the last real content of `guarded`. It may not exist.
+    /// Returns the path of the last real content of `guarded`. It may not exist. A git command that began before the
+    /// barrier can have replaced the placeholder.
     pub(crate) fn locate_previous(&self, guarded: GuardedFile) -> io::Result<PathBuf> {
-        if self.find_leased_file(guarded)?.is_some() || guarded.is_placeholder(&self.files)? {
+        if guarded.is_placeholder(&self.files)? {
             Ok(guarded.get_saved_path(&self.files))
         } else {
             Ok(self.files.join(guarded.get_name()))
         }
     }
 
-    /// Deletes the last real index, so that the next update replaces it and `HEAD`, in whichever process.
+    /// Sets the last real index aside, so that the next update replaces it and `HEAD`, in whichever process.
     pub(crate) fn discard_index(&self) -> io::Result<()> {
-        delete_file(&self.locate_previous(GuardedFile::Index)?)
+        let saved_path = GuardedFile::Index.get_saved_path(&self.files);
+        if !GuardedFile::Index.is_placeholder(&self.files)? {
+            delete_file(&saved_path)?;
+            GuardedFile::Index.install_placeholder(&self.files)?;
+        }
+        allow_absence(fs::rename(
+            saved_path,
+            self.files.join(DISCARDED_INDEX_FILE),
+        ))
+        .map(drop)
     }
 
-    /// Writes `content` durably, and lets the readers continue.
+    /// Writes `content`, and lets git run again. As in git, the index is not synced.
     pub(crate) fn publish(self, content: &GuardedContent) -> io::Result<()> {
-        self.write_file(GuardedFile::Head, &content.head, SystemTime::now())?;
-        delete_file(&self.files.join(PENDING_MARKER))?;
-        self.write_file(
-            GuardedFile::PackedRefs,
-            &content.packed_refs,
-            SystemTime::now(),
-        )?;
+        let files = &self.files;
+        if content.index.is_some() {
+            self.wait_for_index_lock()?;
+        }
+        files.replace_file(GuardedFile::Head.get_name(), &content.head)?;
+        delete_file(&files.join(PENDING_MARKER))?;
+        files.replace_file(GuardedFile::PackedRefs.get_name(), &content.packed_refs)?;
         // The index comes last. If the tree has moved, the next update after a crash then finds none, and starts again.
-        self.write_file(GuardedFile::Index, &content.index, content.index_time)?;
-        // The two small ones stay, for a power loss that brings the placeholders back.
-        delete_file(&GuardedFile::Index.get_saved_path(&self.files))
+        let index_path = files.join(GuardedFile::Index.get_name());
+        if let Some((index, time)) = &content.index {
+            let (file, temporary_path) = files.create_temporary_file("index")?;
+            index.write_to(&file)?;
+            file.set_modified(*time)?;
+            // ext4 would start to write the file's data at once in a rename that replaces another file.
+            renameat_with(
+                CWD,
+                &temporary_path,
+                CWD,
+                &index_path,
+                RenameFlags::EXCHANGE,
+            )
+            .or_else(|_| fs::rename(&temporary_path, &index_path))?;
+            delete_file(&temporary_path)?;
+        } else {
+            fs::rename(self.locate_previous(GuardedFile::Index)?, &index_path)?;
+        }
+        // The two small saved files stay, for a power loss that brings the placeholders back.
+        delete_file(&GuardedFile::Index.get_saved_path(files))?;
+        delete_file(&files.join(DISCARDED_INDEX_FILE))
     }
 
-    fn write_file(&self, guarded: GuardedFile, content: &[u8], time: SystemTime) -> io::Result<()> {
-        let write = |file: &File| {
-            file.write_all_at(content, 0)?;
-            file.set_len(content.len() as u64)?;
-            file.set_modified(time)?;
-            file.sync_data()
-        };
-        // A blocked `open` has already resolved the placeholder's inode. A copy from `cp -al` must keep the placeholder.
-        if let Some(file) = self.find_leased_file(guarded)?
-            && file.metadata()?.nlink() == 1
-        {
-            return write(file)
-                .inspect_err(|_| drop(file.write_all_at(guarded.get_placeholder(), 0)));
+    /// Waits until no git command can put an index of the old position in place. One that takes the lock later finds
+    /// that the index is not the one that it has read.
+    fn wait_for_index_lock(&self) -> io::Result<()> {
+        let (lock_path, start_time) = (self.files.join(INDEX_LOCK_FILE), Instant::now());
+        while start_time.elapsed() < INDEX_LOCK_TIMEOUT {
+            if !lock_path.try_exists()? && GuardedFile::Index.is_placeholder(&self.files)? {
+                return Ok(());
+            }
+            std::thread::sleep(Duration::from_millis(1));
+            self.discard_index()?;
         }
-        let (file, temporary_path) = self.files.create_temporary_file("file")?;
-        write(&file)?;
-        fs::rename(temporary_path, self.files.join(guarded.get_name()))
-    }
-}
-
-/// libgit2 takes the size of `HEAD` before it opens it, so the placeholder has the `length` of the content to come.
-fn write_head_placeholder(file: &File, length: usize) -> io::Result<()> {
-    let mut content = GuardedFile::Head.get_placeholder().to_vec();
-    content.resize(length.saturating_sub(1).max(content.len()), b'_');
-    content.push(b'\n');
-    file.write_all_at(&content, 0)?;
-    file.set_len(content.len() as u64)
-}
-
-impl Drop for Barrier {
-    fn drop(&mut self) {
-        for file in &self.leased_files {
-            // This fails if the kernel has ended the lease, after `fs.lease-break-time`.
-            let _ = release_lease(file.as_fd());
-        }
+        delete_file(&lock_path)
     }
 }

@@ -8,6 +8,7 @@ use weir_history::{
     ConflictKind, HistoryError, MergeRequest, PickDirection, RecordSink, Rename, Tree,
 };
 
+use crate::index::Replacement;
 use crate::objects::ObjectCache;
 use crate::tree::GitFile;
 use crate::{Result, Target};
@@ -28,14 +29,14 @@ impl RecordSink for DiscardingSink {
     }
 }
 
-/// Adds the versions that the merge base and the two sides have of each conflicted file.
+/// Returns the versions that the merge base and the two sides have of each conflicted file.
 ///
 /// A missing stage tells git that this side deleted the file, and a file without stages is untracked.
-pub(crate) fn add_conflicts(
-    state: &mut gix_index::State,
-    target: &Target<'_>,
+pub(crate) fn list_conflict_stages<'a>(
+    target: &Target<'a>,
     objects: &mut ObjectCache<'_>,
-) -> Result<()> {
+) -> Result<Vec<Replacement<'a>>> {
+    let mut stages = Vec::new();
     let mut trees: [Tree; 3] = Default::default();
     for (tree, id) in trees.iter_mut().zip(find_sides(target)) {
         *tree = target.history.load_tree(id)?;
@@ -82,14 +83,15 @@ pub(crate) fn add_conflicts(
             }
         }
         for (stage, file) in STAGES.into_iter().zip(git_files) {
-            if let Some(GitFile { id, mode }) = file {
-                let flags = Flags::from_stage(stage);
-                state.dangerously_push_entry(Stat::default(), id, flags, mode, path.into());
-            }
+            stages.push(Replacement {
+                path,
+                file,
+                flags: Flags::from_stage(stage),
+                stat: Stat::default(),
+            });
         }
     }
-    state.sort_entries();
-    Ok(())
+    Ok(stages)
 }
 
 /// Writes `merged`, or [`UNKNOWN_SIDE_CONTENT`] if the store lacks it, as it does most files with conflict markers.

@@ -1,135 +1,431 @@
-//! Builds git's index, in version 2, which every library reads.
+//! git's index in its own encoding (gitformat-index(5)). Only the entries that differ are decoded or encoded.
+//!
+//! weir writes version 2, which every library reads, or version 3 if an entry has extended flags.
 
-use std::collections::BTreeSet;
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
+use bstr::ByteSlice;
+use gix_hash::ObjectId;
 use gix_index::entry::{Flags, Mode, Stat};
-use gix_index::write::{Extensions, Options};
-use weir_history::{HistoryError, Submodules};
-use weir_os::threads::map_parallel;
+use sha1::{Digest, Sha1};
+use weir_os::threads::run_concurrently;
 
-use crate::conflicts::add_conflicts;
-use crate::error::convert_error;
-use crate::objects::{ObjectCache, choose_thread_count};
-use crate::pack::append_checksum;
-use crate::resets::hash_file;
-use crate::tree::TreeBuilder;
-use crate::{Error, HASH_KIND, IndexState, Result, Target};
+use crate::graph::CommitGraph;
+use crate::tree::GitFile;
+use crate::{Error, HASH_KIND, Result};
 
-/// Returns the index of the checked-out manifest, and its encoding.
-///
-/// A pending merge's result is staged with its submodules, as in git. Otherwise `git clean` and `git restore` would drop the other side's
-/// changes, and the merge commit would revert them. The added files and flags of `kept_state` stay.
-pub(crate) fn build_index(
-    target: &Target<'_>,
-    kept_state: &IndexState,
-    mut trees: TreeBuilder<'_>,
-    objects: &mut ObjectCache<'_>,
-) -> Result<(gix_index::State, Vec<u8>)> {
-    if let Some(&id) = target.position.parents.first() {
-        trees.write_manifest_tree(id, objects)?;
+const HEADER_BYTES: usize = 12;
+const CHECKSUM_BYTES: usize = HASH_KIND.len_in_bytes();
+/// The offsets of an entry's fields. The path, or the extended flags, start at `FIXED_ENTRY_BYTES`.
+const MODE_OFFSET: usize = 24;
+const ID_OFFSET: usize = 40;
+const FLAGS_OFFSET: usize = 60;
+const FIXED_ENTRY_BYTES: usize = 62;
+/// The length in the flags of a path that is at least this long.
+const MAX_ENCODED_PATH_LENGTH: usize = 0xfff;
+/// About 8 million files. Offsets have 32 bits.
+const MAX_INDEX_BYTES: u64 = 1 << 30;
+/// git reads each block on a thread of its own, and starts one for each 10,000 entries.
+const ENTRIES_PER_BLOCK: usize = 10_000;
+const MODES: [Mode; 4] = [
+    Mode::FILE,
+    Mode::FILE_EXECUTABLE,
+    Mode::SYMLINK,
+    Mode::COMMIT,
+];
+
+/// The signature and the data of an extension.
+pub(crate) type Extension = ([u8; 4], Vec<u8>);
+
+/// An index of version 2 or 3 that is neither split nor sparse.
+pub(crate) struct Index {
+    content: Vec<u8>,
+    /// Where each entry starts in `content`, and then where the last one ends.
+    offsets: Vec<u32>,
+    /// The entries that have flags, a stage, or no stat data.
+    irregular_indexes: Vec<usize>,
+}
+
+/// An encoded entry.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry<'a>(&'a [u8]);
+
+/// Replaces all entries of `path`. Several with one path follow each other in the order of their stages.
+pub(crate) struct Replacement<'a> {
+    pub path: &'a [u8],
+    pub file: Option<GitFile>,
+    pub flags: Flags,
+    /// git compares the content of a file whose stat data is zero.
+    pub stat: Stat,
+}
+
+fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
+    Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?))
+}
+
+impl<'a> Entry<'a> {
+    /// Returns the entry at the start of `bytes`, if it is whole.
+    fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let path_end = Entry(bytes.get(..FIXED_ENTRY_BYTES + 2).map(|_| bytes)?)
+            .locate_path()?
+            .end;
+        Some(Self(bytes.get(..(path_end + 8) & !7)?))
     }
-    let conflicted_paths = BTreeSet::from_iter(target.conflicted_paths.iter().copied());
-    let mut staged_files = target.merged_files.clone();
-    staged_files.retain(|(path, _)| !conflicted_paths.contains(path));
-    staged_files.extend(conflicted_paths.iter().map(|&path| (path, None)));
-    let merged_submodules = match &target.position.parents[..] {
-        parents @ [ours, other, ..] if ours != other => {
-            match target
-                .history
-                .load_inherited_submodules(parents, Some(*ours))
+
+    fn locate_path(self) -> Option<Range<usize>> {
+        let flags = u32::from(u16::from_be_bytes([
+            self.0[FLAGS_OFFSET],
+            self.0[FLAGS_OFFSET + 1],
+        ]));
+        let start = FIXED_ENTRY_BYTES + 2 * usize::from(flags & Flags::EXTENDED.bits() != 0);
+        let length = match flags as usize & MAX_ENCODED_PATH_LENGTH {
+            MAX_ENCODED_PATH_LENGTH => self.0[start..].find_byte(0)?,
+            length => length,
+        };
+        Some(start..start + length)
+    }
+
+    pub(crate) fn get_path(self) -> &'a [u8] {
+        &self.0[self.locate_path().unwrap_or_default()]
+    }
+
+    pub(crate) fn get_file(self) -> GitFile {
+        GitFile {
+            mode: Mode::from_bits_retain(read_u32(self.0, MODE_OFFSET).unwrap_or_default()),
+            id: ObjectId::from_bytes_or_panic(&self.0[ID_OFFSET..FLAGS_OFFSET]),
+        }
+    }
+
+    /// Returns the flags and the stage.
+    pub(crate) fn get_flags(self) -> Flags {
+        let bits = read_u32(self.0, FLAGS_OFFSET).unwrap_or_default();
+        let flags = Flags::from_bits_retain(bits >> 16 & !(MAX_ENCODED_PATH_LENGTH as u32));
+        match flags.contains(Flags::EXTENDED) {
+            true => flags | Flags::from_bits_retain(bits << 16),
+            false => flags,
+        }
+    }
+
+    pub(crate) fn has_stat(self) -> bool {
+        self.0[..MODE_OFFSET] != [0; MODE_OFFSET]
+    }
+}
+
+impl Replacement<'_> {
+    fn encode(&self, content: &mut Vec<u8>) {
+        let (Some(file), Stat { ctime, mtime, .. }) = (self.file, self.stat) else {
+            return;
+        };
+        let start = content.len();
+        let times = [ctime.secs, ctime.nsecs, mtime.secs, mtime.nsecs];
+        let Stat {
+            dev,
+            ino,
+            uid,
+            gid,
+            size,
+            ..
+        } = self.stat;
+        content.extend(times.map(u32::to_be_bytes).as_flattened());
+        content.extend(
+            [dev, ino, file.mode.bits(), uid, gid, size]
+                .map(u32::to_be_bytes)
+                .as_flattened(),
+        );
+        content.extend(file.id.as_slice());
+        let extended_flags = self.flags & (Flags::SKIP_WORKTREE | Flags::INTENT_TO_ADD);
+        let mut flags = self.flags & (Flags::ASSUME_VALID | Flags::STAGE_MASK);
+        flags.set(Flags::EXTENDED, !extended_flags.is_empty());
+        let length = self.path.len().min(MAX_ENCODED_PATH_LENGTH);
+        content.extend((flags.bits() as u16 | length as u16).to_be_bytes());
+        if !extended_flags.is_empty() {
+            content.extend(((extended_flags.bits() >> 16) as u16).to_be_bytes());
+        }
+        content.extend(self.path);
+        content.resize(start + ((content.len() - start + 8) & !7), 0);
+    }
+}
+
+impl Default for Index {
+    fn default() -> Self {
+        Self {
+            content: b"DIRC\0\0\0\x02\0\0\0\0".to_vec(),
+            offsets: vec![HEADER_BYTES as u32],
+            irregular_indexes: Vec::new(),
+        }
+    }
+}
+
+impl Index {
+    /// Returns `None` if the file at `path` starts as an index that weir writes, and is damaged, as after a power loss.
+    /// Only `verifies_checksum` finds all such damage.
+    pub(crate) fn load(
+        path: &Path,
+        graph: &CommitGraph<'_>,
+        verifies_checksum: bool,
+    ) -> Result<Option<Self>> {
+        let file = File::open(path)?;
+        let length = file.metadata()?.len();
+        if length > MAX_INDEX_BYTES {
+            let message = format!("its {length} bytes exceed the limit of {MAX_INDEX_BYTES}");
+            return Err(Error::UnreadableIndex(message));
+        }
+        let mut content = Vec::with_capacity(length as usize);
+        file.take(length).read_to_end(&mut content)?;
+        if let [b'D', b'I', b'R', b'C', 0, 0, 0, 2 | 3, ..] = content[..] {
+            let (body, checksum) = content.split_at(content.len().saturating_sub(CHECKSUM_BYTES));
+            // The checksum is zero with `index.skipHash`.
+            if verifies_checksum
+                && checksum != [0; CHECKSUM_BYTES]
+                && *Sha1::digest(body) != *checksum
             {
-                // The commit fetches that history, and then reports any difference from the index.
-                Err(HistoryError::HistoryMissing { .. }) => None,
-                result => Some(result?),
+                return Ok(None);
+            }
+            content.truncate(body.len());
+            match Self::parse(content) {
+                Some(index)
+                    if [b"link", b"sdir"]
+                        .iter()
+                        .any(|name| index.get_extension(name).is_some()) => {}
+                index => return Ok(index),
             }
         }
-        _ => None,
-    };
-    if merged_submodules.is_some() {
-        trees.set_submodules(Submodules::new());
-    }
-    trees.set_files(&staged_files, objects)?;
-    if let Some(submodules) = merged_submodules {
-        trees.set_submodules(submodules);
+        Self::convert(path, graph).map(Some)
     }
 
-    let changed_paths = foldhash::HashSet::from_iter(target.changed_paths.iter().copied());
-    let mut staged_paths = foldhash::HashSet::from_iter(staged_files.iter().map(|&(path, _)| path));
-    for (path, added) in &kept_state.added_files {
-        if !conflicted_paths.contains(&*path.0) {
-            trees.add_staged_file(&path.0, added.file);
-            staged_paths.insert(&path.0);
+    /// Converts an index that has version 4, or is split or sparse.
+    fn convert(path: &Path, graph: &CommitGraph<'_>) -> Result<Self> {
+        let source = gix_index::File::at(path, HASH_KIND, true, Default::default())
+            .map_err(|error| Error::UnreadableIndex(error.to_string()))?;
+        let mut rows = Vec::new();
+        for entry in source.entries() {
+            let (path, mode, id) = (entry.path(&source), entry.mode, entry.id);
+            // A sparse index has one entry for a whole directory.
+            if mode == Mode::DIR {
+                let files = graph
+                    .list_files_and_submodules(Some(id), path)?
+                    .into_iter()
+                    .flatten();
+                rows.extend(files.map(|(path, file)| (path, file, entry)));
+            } else {
+                rows.push((path.to_vec(), GitFile { mode, id }, entry));
+            }
+        }
+        rows.sort_by(|left, right| left.0.cmp(&right.0));
+        let replacements = Vec::from_iter(rows.iter().map(|(path, file, entry)| Replacement {
+            path,
+            file: Some(*file),
+            flags: entry.flags,
+            stat: entry.stat,
+        }));
+        Ok(Self::default().splice(&replacements))
+    }
+
+    /// `content` has no checksum.
+    fn parse(content: Vec<u8>) -> Option<Self> {
+        let count = read_u32(&content, 8)? as usize;
+        let mut offsets = Vec::with_capacity(count.min(content.len() / FIXED_ENTRY_BYTES) + 1);
+        let (mut offset, mut irregular_indexes) = (HEADER_BYTES, Vec::new());
+        for index in 0..count {
+            let entry = Entry::parse(&content[offset..])?;
+            let mode = Mode::from_bits_retain(read_u32(entry.0, MODE_OFFSET)?);
+            if !MODES.contains(&mode) && (mode != Mode::DIR || entry.get_flags().is_empty()) {
+                return None;
+            }
+            if !entry.get_flags().is_empty() || !entry.has_stat() {
+                irregular_indexes.push(index);
+            }
+            offsets.push(offset as u32);
+            offset += entry.0.len();
+        }
+        offsets.push(offset as u32);
+        let index = Self {
+            content,
+            offsets,
+            irregular_indexes,
+        };
+        let extensions = index.iterate_extensions();
+        let extension_bytes: usize = extensions.map(|(_, data)| 8 + data.len()).sum();
+        (offset + extension_bytes == index.content.len()).then_some(index)
+    }
+
+    pub(crate) fn get_entry_count(&self) -> usize {
+        self.offsets.len() - 1
+    }
+
+    pub(crate) fn get_entry(&self, index: usize) -> Entry<'_> {
+        Entry(&self.content[self.offsets[index] as usize..self.offsets[index + 1] as usize])
+    }
+
+    pub(crate) fn iterate_entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        (0..self.get_entry_count()).map(|index| self.get_entry(index))
+    }
+
+    /// Returns the path of the entry `index`, if there is one.
+    pub(crate) fn find_path(&self, index: usize) -> Option<&[u8]> {
+        (index < self.get_entry_count()).then(|| self.get_entry(index).get_path())
+    }
+
+    /// Iterates over the entries that have flags, a stage, or no stat data.
+    pub(crate) fn iterate_irregular_entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        self.irregular_indexes
+            .iter()
+            .map(|&index| self.get_entry(index))
+    }
+
+    /// Returns the first entry from `start` whose path `is_before` rejects. The time is logarithmic in the distance.
+    fn find_partition(&self, start: usize, is_before: impl Fn(&[u8]) -> bool) -> usize {
+        let (mut start, mut step) = (start, 1);
+        while self.find_path(start + step - 1).is_some_and(&is_before) {
+            (start, step) = (start + step, step * 2);
+        }
+        let offsets = &self.offsets[start..self.get_entry_count().min(start + step - 1)];
+        let get_path = |offset: u32| Entry(&self.content[offset as usize..]).get_path();
+        start + offsets.partition_point(|&offset| is_before(get_path(offset)))
+    }
+
+    /// Returns the entries of all stages of `path`, which are not before the entry `start`.
+    pub(crate) fn find_entries_from(&self, start: usize, path: &[u8]) -> Range<usize> {
+        let start = self.find_partition(start, |other| other < path);
+        start..self.find_partition(start, |other| other == path)
+    }
+
+    /// Returns the entries of all stages of `path`.
+    pub(crate) fn find_entries(&self, path: &[u8]) -> Range<usize> {
+        self.find_entries_from(0, path)
+    }
+
+    /// Returns the entries whose paths start with `prefix`.
+    pub(crate) fn find_prefix(&self, prefix: &[u8]) -> Range<usize> {
+        let start = self.find_partition(0, |path| path < prefix);
+        start..self.find_partition(start, |path| path.starts_with(prefix))
+    }
+
+    /// Returns what `path` has in its last stage.
+    pub(crate) fn find_file(&self, path: &[u8]) -> Option<GitFile> {
+        Some(
+            self.get_entry(self.find_entries(path).next_back()?)
+                .get_file(),
+        )
+    }
+
+    /// It ends before an extension that is damaged.
+    fn iterate_extensions(&self) -> impl Iterator<Item = (&[u8; 4], &[u8])> {
+        let mut rest = &self.content[self.offsets[self.get_entry_count()] as usize..];
+        std::iter::from_fn(move || {
+            let signature = rest.first_chunk::<4>().filter(|name| name[0] != 0)?;
+            let data;
+            (data, rest) = rest
+                .get(8..)?
+                .split_at_checked(read_u32(rest, 4)? as usize)?;
+            Some((signature, data))
+        })
+    }
+
+    pub(crate) fn get_extension(&self, signature: &[u8; 4]) -> Option<&[u8]> {
+        Some(
+            self.iterate_extensions()
+                .find(|(name, _)| *name == signature)?
+                .1,
+        )
+    }
+
+    /// Returns these entries after `replacements`, which are sorted by path. The result has no extension.
+    pub(crate) fn splice(&self, replacements: &[Replacement<'_>]) -> Self {
+        let mut new = Self::default();
+        let path_bytes: usize = replacements.iter().map(|row| row.path.len()).sum();
+        // A quarter more holds the extensions.
+        let length =
+            self.content.len() + path_bytes + (FIXED_ENTRY_BYTES + 10) * replacements.len();
+        new.content.reserve(length + length / 4);
+        new.offsets.reserve(self.offsets.len() + replacements.len());
+        let mut next_index = 0;
+        for replacement in replacements {
+            let replaced = self.find_entries_from(next_index, replacement.path);
+            new.copy_entries(self, next_index..replaced.start);
+            next_index = replaced.end;
+            if replacement.file.is_some() {
+                let index = new.get_entry_count();
+                replacement.encode(&mut new.content);
+                new.offsets.push(new.content.len() as u32);
+                let entry = new.get_entry(index);
+                if !entry.get_flags().is_empty() || !entry.has_stat() {
+                    new.irregular_indexes.push(index);
+                }
+            }
+        }
+        new.copy_entries(self, next_index..self.get_entry_count());
+        let is_extended = |entry: Entry<'_>| entry.get_flags().contains(Flags::EXTENDED);
+        let version = 2 + u8::from(new.iterate_irregular_entries().any(is_extended));
+        new.content[7] = version;
+        let count = new.get_entry_count() as u32;
+        new.content[8..HEADER_BYTES].copy_from_slice(&count.to_be_bytes());
+        new
+    }
+
+    fn copy_entries(&mut self, source: &Self, range: Range<usize>) {
+        let [start, end] = [range.start, range.end].map(|index| source.offsets[index]);
+        let (new_index, new_offset) = (self.get_entry_count(), self.content.len() as u32);
+        let [first, last] = [range.start, range.end].map(|bound| {
+            source
+                .irregular_indexes
+                .partition_point(|&index| index < bound)
+        });
+        let irregular_indexes = source.irregular_indexes[first..last].iter();
+        self.irregular_indexes
+            .extend(irregular_indexes.map(|index| index - range.start + new_index));
+        let end_offsets = source.offsets[range.start + 1..range.end + 1].iter();
+        self.offsets
+            .extend(end_offsets.map(|offset| offset - start + new_offset));
+        self.content
+            .extend(&source.content[start as usize..end as usize]);
+    }
+
+    /// Adds `extensions` to the result of [`Self::splice`], and the two with which git reads on several threads.
+    pub(crate) fn append_extensions(&mut self, mut extensions: Vec<Extension>) {
+        let (count, entries_end) = (self.get_entry_count(), self.content.len() as u32);
+        let has_blocks = count >= 2 * ENTRIES_PER_BLOCK;
+        if has_blocks {
+            let mut table = 1_u32.to_be_bytes().to_vec();
+            for start in (0..count).step_by(ENTRIES_PER_BLOCK) {
+                let block = [
+                    self.offsets[start],
+                    ENTRIES_PER_BLOCK.min(count - start) as u32,
+                ];
+                table.extend(block.map(u32::to_be_bytes).as_flattened());
+            }
+            extensions.insert(0, (*b"IEOT", table));
+        }
+        let mut header_hasher = Sha1::new();
+        for extension in &extensions {
+            header_hasher.update(self.append_extension(extension));
+        }
+        if has_blocks {
+            let data = [&entries_end.to_be_bytes()[..], &header_hasher.finalize()].concat();
+            self.append_extension(&(*b"EOIE", data));
         }
     }
-    let files = trees.list_files();
-    let stats = map_parallel(
-        &files,
-        choose_thread_count(),
-        || (),
-        |(), (path, file)| {
-            // `git merge --abort` fails on a staged file without stat data.
-            let is_verified = if staged_paths.contains(&path[..]) {
-                let path = target.tree_root.join(OsStr::from_bytes(path));
-                hash_file(&path).is_ok_and(|found| found == Some(*file))
-            } else {
-                !changed_paths.contains(&path[..])
-            };
-            Ok::<_, Error>(
-                is_verified
-                    .then(|| read_unchanged_stat(target, path))
-                    .flatten(),
-            )
-        },
-    )?;
-    let mut state = gix_index::State::new(HASH_KIND);
-    for ((path, file), stat) in files.iter().zip(stats) {
-        // A checkout has no directory for a submodule, which git would report as a deletion.
-        let flags = if file.mode == Mode::COMMIT {
-            Flags::ASSUME_VALID
-        } else {
-            kept_state.get_flags(path)
-        };
-        // git compares the content of a file whose stat data is zero.
-        state.dangerously_push_entry(
-            stat.unwrap_or_default(),
-            file.id,
-            flags,
-            file.mode,
-            path[..].into(),
+
+    /// Returns the extension's header.
+    fn append_extension(&mut self, (signature, data): &Extension) -> Vec<u8> {
+        let header = [*signature, (data.len() as u32).to_be_bytes()].concat();
+        self.content.extend(&header);
+        self.content.extend(data);
+        header
+    }
+
+    /// Writes the index to the empty `file`. The checksum is what keeps a concurrent `git status` from replacing it with
+    /// the index that it read earlier.
+    pub(crate) fn write_to(&self, file: &File) -> io::Result<()> {
+        let (checksum, result) = run_concurrently(
+            || Sha1::digest(&self.content),
+            || file.write_all_at(&self.content, 0),
         );
+        result?;
+        file.write_all_at(&checksum, self.content.len() as u64)
     }
-    if !conflicted_paths.is_empty() {
-        add_conflicts(&mut state, target, objects)?;
-    }
-    let content = encode_index(&state, trees.build_index_extension())?;
-    Ok((state, content))
-}
-
-/// gitoxide cannot attach `tree_ids` to a state. Without them `git status` reads every tree.
-fn encode_index(
-    state: &gix_index::State,
-    tree_ids: Option<gix_index::extension::Tree>,
-) -> Result<Vec<u8>> {
-    let mut content = Vec::new();
-    let options = Options {
-        extensions: Extensions::None,
-        skip_hash: true,
-    };
-    state
-        .write_to(&mut content, options)
-        .map_err(convert_error)?;
-    if let Some(tree_ids) = tree_ids {
-        tree_ids.write_to(&mut content)?;
-    }
-    append_checksum(&mut content)?;
-    Ok(content)
-}
-
-/// Returns the stat data of `path`, unless the file may have changed since the scan.
-fn read_unchanged_stat(target: &Target<'_>, path: &[u8]) -> Option<Stat> {
-    let path = target.tree_root.join(OsStr::from_bytes(path));
-    let stat = Stat::from_fs(&gix_index::fs::Metadata::from_path_no_follow(&path).ok()?).ok()?;
-    (std::time::SystemTime::from(stat.ctime) < target.scan_time).then_some(stat)
 }

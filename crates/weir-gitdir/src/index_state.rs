@@ -14,13 +14,13 @@ use weir_os::files::allow_absence;
 
 use crate::files::Files;
 use crate::graph::CommitGraph;
+use crate::index::{Entry, Index};
+use crate::index_diff::IndexDiff;
 use crate::record::Record;
 use crate::reflog::Reflog;
 use crate::resets::{ResetFile, hash_file, list_reset_files, list_resets};
-use crate::submodules::{
-    Entries, SubmoduleChange, list_merged_submodule_paths, list_submodule_changes,
-};
-use crate::tree::GitFile;
+use crate::submodules::{SubmoduleChange, list_submodule_changes};
+use crate::tree::{GitFile, TreeStore};
 use crate::{Error, HASH_KIND, Result};
 
 /// The files that exist while a sequence of commits is stopped, with the git command that continues it.
@@ -159,52 +159,63 @@ pub(crate) fn find_unfinished_command(files: &Files) -> io::Result<Option<String
     Ok(None)
 }
 
-fn load_index(files: &Files) -> Result<gix_index::File> {
-    gix_index::File::at(files.join("index"), HASH_KIND, true, Default::default())
-        .map_err(|error| Error::UnreadableIndex(error.to_string()))
-}
-
 impl IndexState {
-    /// Compares the index with the commit of the position in `record`. The index must exist, and not be leased.
-    pub(crate) fn read(files: &Files, record: &Record) -> Result<Self> {
-        let graph = CommitGraph::open(files, record)?;
-        let manifest_id = record.position.iter().flat_map(|at| &at.parents).next();
-        let mut commits = record.commits.iter();
-        let base = match commits.rfind(|commit| Some(&commit.manifest_id) == manifest_id) {
+    /// Compares `index` with the commit of the position in `record`.
+    pub(crate) fn read(
+        index: &Index,
+        files: &Files,
+        record: &Record,
+        graph: &CommitGraph<'_>,
+    ) -> Result<Self> {
+        let base = match record.find_position_commit() {
             Some(base) => Some(base),
             // A manifest that only gives a branch a head has the commit of its parent.
             None => graph.find_bases(record.head.commit.as_slice())?.pop(),
         };
         let base_tree = base.map(|base| graph.find_tree(base.git_id)).transpose()?;
-        let index = load_index(files)?;
-        let [mut base_files, base_submodules] = graph.list_files_and_submodules(base_tree, b"")?;
-        let (mut state, [staged_files, staged_submodules]) =
-            Self::read_entries(&index, record, &graph, |path, _, _| {
-                base_files.get(path).copied()
-            })?;
+        let store = &mut TreeStore::open(files)?;
+        let diff = IndexDiff::compute(index, base_tree, store)?;
+        let flagged_entries = index
+            .iterate_irregular_entries()
+            .filter(|entry| !entry.get_flags().is_empty());
+        let mut paths = BTreeSet::from_iter(flagged_entries.map(Entry::get_path));
+        paths.extend(diff.differences.iter().map(|(path, _)| &path[..]));
+        let entries = paths.into_iter().flat_map(|path| index.find_entries(path));
+        let mut state = Self::read_entries(
+            entries.map(|entry_index| index.get_entry(entry_index)),
+            record,
+            graph,
+            |entry| diff.find_tree_file(entry.get_path()),
+        )?;
         let reflog = Reflog::read(files, record)?;
-        let resets = list_resets(&reflog, record, &graph, &mut state.unrelated_rebases)?;
-        let sides = [&base_files, &staged_files];
-        state.reset_files = list_reset_files(files, record, &graph, (&reflog, &resets), sides)?;
-        let merged_paths = list_merged_submodule_paths(&base_submodules, record, &graph)?;
-        let sides = [&base_submodules, &staged_submodules];
-        state.submodule_changes =
-            list_submodule_changes(sides, &merged_paths, &staged_files, record, &graph)?;
-        base_files.retain(|path, _| !staged_files.contains_key(path));
-        state.removed_paths = base_files.into_keys().map(TreePath).collect();
+        let resets = list_resets(&reflog, record, graph, &mut state.unrelated_rebases)?;
+        state.reset_files = list_reset_files(files, record, graph, (&reflog, &resets), &diff)?;
+        state.submodule_changes = list_submodule_changes(&diff, base_tree, record, graph)?;
+        let removed_files = diff
+            .iterate_staged_changes()
+            .filter(|(_, file)| file.is_none());
+        state.removed_paths = removed_files
+            .map(|(path, _)| TreePath(path.to_vec()))
+            .collect();
         Ok(state)
     }
 
     /// As [`Self::read`], if the commit of the position was in a lost pack. Each hidden file counts as unchanged, and
     /// each other one as added. Fails after a reset that may have left files behind.
-    pub(crate) fn read_without_base(files: &Files, record: &Record) -> Result<Self> {
-        let graph = CommitGraph::open(files, record)?;
-        let (mut state, _) =
-            Self::read_entries(&load_index(files)?, record, &graph, |_, file, flags| {
-                flags.intersects(HIDING_FLAGS).then_some(file)
-            })?;
+    pub(crate) fn read_without_base(
+        index: &Index,
+        files: &Files,
+        record: &Record,
+        graph: &CommitGraph<'_>,
+    ) -> Result<Self> {
+        let mut state = Self::read_entries(index.iterate_entries(), record, graph, |entry| {
+            entry
+                .get_flags()
+                .intersects(HIDING_FLAGS)
+                .then(|| entry.get_file())
+        })?;
         let reflog = Reflog::read(files, record)?;
-        if !list_resets(&reflog, record, &graph, &mut state.unrelated_rebases)?.is_empty() {
+        if !list_resets(&reflog, record, graph, &mut state.unrelated_rebases)?.is_empty() {
             return Err(Error::LostPack);
         }
         state.reset_files.clone_from(&record.index.reset_files);
@@ -215,30 +226,16 @@ impl IndexState {
         Ok(state)
     }
 
-    /// Returns the state that the entries of the index show, and their files and submodules.
-    fn read_entries(
-        index: &gix_index::File,
+    /// Returns the state that `entries` show.
+    fn read_entries<'a>(
+        entries: impl Iterator<Item = Entry<'a>>,
         record: &Record,
         graph: &CommitGraph<'_>,
-        find_base_file: impl Fn(&[u8], GitFile, Flags) -> Option<GitFile>,
-    ) -> Result<(Self, [Entries; 2])> {
+        find_base_file: impl Fn(Entry<'_>) -> Option<GitFile>,
+    ) -> Result<Self> {
         let mut state = Self::default();
-        let (mut staged_files, mut staged_submodules) = (Entries::new(), Entries::new());
-        for entry in index.entries() {
-            let (path, mode, id) = (entry.path(index), entry.mode, entry.id);
-            // A sparse index has one entry for a whole directory.
-            let entries = Entries::from([(path.to_vec(), GitFile { mode, id })]);
-            let [entry_files, entry_submodules] = match mode {
-                Mode::DIR => graph.list_files_and_submodules(Some(id), path)?,
-                Mode::COMMIT => [Entries::new(), entries],
-                _ => [entries, Entries::new()],
-            };
-            staged_submodules.extend(entry_submodules);
-            for (path, file) in entry_files {
-                let base_file = find_base_file(&path, file, entry.flags);
-                state.add_entry(&path, file, entry.flags, base_file, graph)?;
-                staged_files.insert(path, file);
-            }
+        for entry in entries.filter(|entry| entry.get_file().is_blob()) {
+            state.add_entry(entry, find_base_file(entry), graph)?;
         }
         for (path, file) in record
             .index
@@ -257,19 +254,18 @@ impl IndexState {
             .iter()
             .chain(state.conflicts.keys());
         state.conflicted_paths = conflicted_paths.cloned().collect();
-        Ok((state, [staged_files, staged_submodules]))
+        Ok(state)
     }
 
     /// Entries must be added in the order of the index.
     fn add_entry(
         &mut self,
-        path: &[u8],
-        file: GitFile,
-        flags: Flags,
+        entry: Entry<'_>,
         base_file: Option<GitFile>,
         graph: &CommitGraph<'_>,
     ) -> Result<()> {
-        let path = || TreePath(path.to_vec());
+        let (file, flags) = (entry.get_file(), entry.get_flags());
+        let path = || TreePath(entry.get_path().to_vec());
         if base_file.is_none() {
             let is_intent_to_add = flags.contains(Flags::INTENT_TO_ADD);
             let added_file = AddedFile {
@@ -324,8 +320,6 @@ impl IndexState {
         if let Some(file) = self.added_files.get(&path) {
             flags.set(Flags::INTENT_TO_ADD, file.is_intent_to_add);
         }
-        let is_extended = flags.intersects(Flags::SKIP_WORKTREE | Flags::INTENT_TO_ADD);
-        flags.set(Flags::EXTENDED, is_extended);
         flags
     }
 }

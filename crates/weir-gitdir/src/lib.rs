@@ -2,8 +2,8 @@
 //! docs/reference/git-directory.md describes what they see.
 //!
 //! Before a command uses the working tree, the caller follows [`GitDirectory::find_head_change`], and calls
-//! [`GitDirectory::read_index`]. Before it changes the tree, it calls [`GitDirectory::invalidate`]. It calls
-//! [`GitDirectory::update`] once a reader waits, or at once if there are no leases.
+//! [`GitDirectory::read_index`]. Before it changes the tree, it calls [`GitDirectory::invalidate`], and afterwards
+//! [`GitDirectory::update`].
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
@@ -16,7 +16,9 @@ mod files;
 mod gaps;
 mod graph;
 mod index;
+mod index_diff;
 mod index_state;
+mod index_update;
 mod links;
 mod migration;
 mod objects;
@@ -74,6 +76,14 @@ pub struct RefVersion {
     pub main_tip: Option<Id>,
 }
 
+/// How the files of a working tree differ from its checked-out manifest.
+pub struct Scan {
+    /// A time of the file system's clock, after the command's writes and before the scan began.
+    pub time: SystemTime,
+    /// The sorted paths that were added, modified or deleted.
+    pub changed_paths: Vec<Vec<u8>>,
+}
+
 /// What an update makes a git directory show.
 pub struct Target<'a> {
     /// Reads manifests and blobs.
@@ -98,10 +108,8 @@ pub struct Target<'a> {
     pub position: Position,
     /// Whether git has detached `HEAD` at that position, so that a new `HEAD` must be detached too.
     pub is_detached: bool,
-    /// The paths at which the files differed from the checked-out manifest, in a scan that began after `scan_time`.
-    pub changed_paths: Vec<&'a [u8]>,
-    /// A time of the file system's clock.
-    pub scan_time: SystemTime,
+    /// Compares the files with the checked-out manifest. Only an update that replaces the index calls it.
+    pub scan_tree: &'a (dyn Fn() -> std::io::Result<Scan> + Sync),
     /// What the pending merge left at the paths that it changed.
     pub merged_files: Vec<(&'a [u8], Option<FileState>)>,
     /// The paths at which the pending merge had conflicts.

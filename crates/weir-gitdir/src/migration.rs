@@ -85,8 +85,8 @@ pub(crate) fn migrate_commits(
     let old_record = record.clone();
     let graph = CommitGraph::open(files, &old_record)?;
     let mut objects = ObjectCache::open(files, target.shared_pack_directory)?;
-    let mut trees = TreeBuilder::new(target.history);
     record.commits.clear();
+    let mut trees = TreeBuilder::open(files, record, target.history)?;
     let mut writer = CommitWriter {
         target,
         directory_id: &record.directory_id,

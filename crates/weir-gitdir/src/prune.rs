@@ -14,6 +14,7 @@ use crate::HASH_KIND;
 use crate::error::convert_error;
 use crate::files::{Files, PRIVATE_DIRECTORY, delete_file};
 use crate::graph::CommitGraph;
+use crate::index::Index;
 use crate::objects::ObjectCache;
 use crate::pack::Pack;
 use crate::record::Record;
@@ -22,7 +23,7 @@ use crate::record::Record;
 pub(crate) const MAX_PACK_COUNT: usize = 16;
 /// The entries that each reflog but the stash's keeps. Each can hold a version of `main` of its own.
 const MAX_REFLOG_ENTRY_COUNT: usize = 100;
-/// The entries of a git directory that are not searched for ids. The first three are leased.
+/// The entries of a git directory that are not searched for ids. The first three are placeholders.
 const SKIPPED_NAMES: [&str; 9] = [
     "HEAD",
     "index",
@@ -41,13 +42,16 @@ pub(crate) fn find_live_ids(
     files: &Files,
     record: &Record,
     texts: [&[u8]; 2],
-    index: &gix_index::State,
+    index: &Index,
 ) -> io::Result<HashSet<ObjectId>> {
     let mut root_ids: Vec<_> = texts
         .into_iter()
         .flat_map(iterate_hexadecimal_ids)
         .collect();
-    let mut staged_ids: Vec<_> = index.entries().iter().map(|entry| entry.id).collect();
+    let mut staged_ids: Vec<_> = index
+        .iterate_entries()
+        .map(|entry| entry.get_file().id)
+        .collect();
     for path in &list_state_files(files)? {
         if path.ends_with("index") && path.ancestors().nth(2) == Some(&files.join("worktrees")) {
             let index = gix_index::File::at(path, HASH_KIND, true, Default::default())

@@ -133,13 +133,10 @@ impl Record {
         files.replace_file(RECORD_FILE, &serde_json::to_vec(self)?)
     }
 
-    /// Whether the last update may have hidden a parent only because no hub answered.
-    pub(crate) fn awaits_verification(&self) -> bool {
-        self.lacks_history
-            && self
-                .commits
-                .iter()
-                .any(|commit| commit.hidden_parents.is_some() || commit.has_child_files)
+    /// Returns the newest commit of the checked-out manifest.
+    pub(crate) fn find_position_commit(&self) -> Option<&CommitRecord> {
+        let id = *self.position.as_ref()?.parents.first()?;
+        self.commits.iter().rfind(|commit| commit.manifest_id == id)
     }
 
     pub(crate) fn index_commits(&self) -> foldhash::HashMap<ObjectId, &CommitRecord> {

@@ -1,4 +1,4 @@
-//! Reads `HEAD` and the refs, and replaces those that weir owns. They are all in `packed-refs`, so one lease covers them.
+//! Reads `HEAD` and the refs, and replaces those that weir owns. They are all in `packed-refs`, so one placeholder covers them.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind::{InvalidFilename, IsADirectory};

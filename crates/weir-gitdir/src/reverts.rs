@@ -12,21 +12,23 @@ use weir_format::Id;
 
 use crate::files::Files;
 use crate::graph::CommitGraph;
+use crate::index::Index;
+use crate::index_diff::IndexDiff;
 use crate::record::{Ancestry, CommitRecord, Record};
 use crate::reflog::Reflog;
 use crate::resets::count_undone_lines;
-use crate::tree::GitFile;
+use crate::tree::{GitFile, TreeStore};
 use crate::{HASH_KIND, TreePath};
 
 /// The new version of each path that a private commit or the index changes, and whether a merge brought that version.
 type Edit = BTreeMap<Vec<u8>, (Option<GitFile>, bool)>;
 
 /// A later parent of a pending merge.
-struct MergedSide {
-    files: BTreeMap<Vec<u8>, GitFile>,
+struct MergedSide<'a> {
+    diff: IndexDiff<'a>,
     /// The commits that it reaches and the first parent does not.
     commit_ids: HashSet<ObjectId>,
-    /// The changes of the index against `files`.
+    /// The changes of the index against its files.
     edit: Edit,
 }
 
@@ -46,17 +48,23 @@ pub(crate) fn list_reverted_paths(
     record: &Record,
     graph: &CommitGraph<'_>,
     reflog: &Reflog,
-    current_files: &BTreeMap<Vec<u8>, GitFile>,
-    staged_files: &BTreeMap<Vec<u8>, GitFile>,
+    diff: &IndexDiff<'_>,
 ) -> io::Result<Vec<RevertedPath>> {
     let (bases, mut private_ids) = graph.walk_private_commits(record.head.commit.as_slice())?;
     let named_ids = list_named_ids(files, graph, &private_ids)?;
     // An amend or a reset drops a commit, and may keep some of its changes.
     let logged_ids = reflog.get_new_entries().iter().map(|entry| entry.new_id);
     private_ids.extend(logged_ids.filter(|&id| graph.find_record(id).is_none()));
-    let mut staged_edit = compare_index(current_files, staged_files);
+    let mut staged_edit = list_staged_changes(diff);
     let mut committed_edits = list_committed_edits(graph, &private_ids)?;
     let parents = record.position.as_ref().map_or(&[][..], |at| &at.parents);
+    if parents.len() < 2
+        && named_ids.is_empty()
+        && staged_edit.is_empty()
+        && committed_edits.is_empty()
+    {
+        return Ok(Vec::new());
+    }
     if matches!(parents, [ours, theirs] if ours == theirs) {
         for edit in committed_edits.iter_mut().chain([&mut staged_edit]) {
             mark_picked_files(record, edit);
@@ -65,7 +73,7 @@ pub(crate) fn list_reverted_paths(
         mark_merged_files(record, graph, parents, &mut staged_edit)?;
     }
     let contained_commits = graph.find_reachable_commits(&bases);
-    let merged_sides = read_merged_sides(record, graph, parents, staged_files)?;
+    let merged_sides = read_merged_sides(files, record, graph, parents, diff.index)?;
     let mut reverted_paths = Vec::new();
     for commit in &record.commits {
         let is_named = named_ids.contains(&commit.git_id);
@@ -111,14 +119,14 @@ pub(crate) fn list_reverted_paths(
             };
             for (path, _) in changes {
                 // A revert of the merged side's commit can leave the path as it is in the checked-out manifest.
-                let expected_files = match side {
-                    Some(side) if staged_files.get(&path) == current_files.get(&path) => {
-                        &side.files
+                let expected_diff = match side {
+                    Some(side) if diff.find_staged_file(&path) == diff.find_tree_file(&path) => {
+                        &side.diff
                     }
-                    _ => current_files,
+                    _ => diff,
                 };
                 reverted_paths.push(RevertedPath {
-                    expected: expected_files.get(&path).copied(),
+                    expected: expected_diff.find_tree_file(&path),
                     committed: (!is_staged).then(|| edit[&path].0),
                     path,
                 });
@@ -195,23 +203,20 @@ fn mark_picked_files(record: &Record, edit: &mut Edit) {
     }
 }
 
-fn compare_index(
-    old_files: &BTreeMap<Vec<u8>, GitFile>,
-    staged_files: &BTreeMap<Vec<u8>, GitFile>,
-) -> Edit {
-    let paths = old_files.keys().chain(staged_files.keys());
-    paths
-        .filter(|&path| staged_files.get(path) != old_files.get(path))
-        .map(|path| (path.clone(), (staged_files.get(path).copied(), false)))
+fn list_staged_changes(diff: &IndexDiff<'_>) -> Edit {
+    let changes = diff.iterate_staged_changes();
+    changes
+        .map(|(path, file)| (path.to_vec(), (file, false)))
         .collect()
 }
 
-fn read_merged_sides(
+fn read_merged_sides<'a>(
+    files: &Files,
     record: &Record,
     graph: &CommitGraph<'_>,
     parents: &[Id],
-    staged_files: &BTreeMap<Vec<u8>, GitFile>,
-) -> io::Result<Vec<MergedSide>> {
+    git_index: &'a Index,
+) -> io::Result<Vec<MergedSide<'a>>> {
     let mut sides = Vec::new();
     for index in (1..parents.len()).filter(|&index| parents[index] != parents[0]) {
         let [our_commits, their_commits] =
@@ -219,8 +224,9 @@ fn read_merged_sides(
         let Some(their_commit) = their_commits.first() else {
             continue;
         };
-        let files = graph.list_files(Some(graph.find_tree(their_commit.git_id)?), b"")?;
-        let mut edit = compare_index(&files, staged_files);
+        let tree_id = graph.find_tree(their_commit.git_id)?;
+        let diff = IndexDiff::compute(git_index, Some(tree_id), &mut TreeStore::open(files)?)?;
+        let mut edit = list_staged_changes(&diff);
         let mut parents = parents.to_vec();
         parents.swap(0, index);
         mark_merged_files(record, graph, &parents, &mut edit)?;
@@ -230,7 +236,7 @@ fn read_merged_sides(
             .filter(|id| !our_ancestors.contains_key(id))
             .collect();
         sides.push(MergedSide {
-            files,
+            diff,
             commit_ids,
             edit,
         });

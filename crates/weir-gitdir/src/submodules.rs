@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use gix_hash::ObjectId;
 use serde::{Deserialize, Serialize};
 use weir_format::path::{iterate_ancestors, to_prefix};
 use weir_history::{SHA1_ID_LENGTH, convert_submodule_id};
 
 use crate::TreePath;
 use crate::graph::CommitGraph;
+use crate::index_diff::IndexDiff;
 use crate::record::Record;
 use crate::tree::GitFile;
-
-pub(crate) type Entries = BTreeMap<Vec<u8>, GitFile>;
 
 /// An entry of [`crate::IndexState::submodule_changes`].
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,44 +25,49 @@ pub struct SubmoduleChange {
     pub is_committed: bool,
 }
 
-/// Returns the paths at which the other parents of the pending merge have other submodules than `base`.
-pub(crate) fn list_merged_submodule_paths(
-    base: &Entries,
-    record: &Record,
+/// Returns the paths at which `tree` has another submodule than `base_tree`, with the one in `tree`.
+fn compare_submodules(
+    [base_tree, tree]: [Option<ObjectId>; 2],
     graph: &CommitGraph<'_>,
-) -> io::Result<BTreeSet<Vec<u8>>> {
-    let mut paths = BTreeSet::new();
-    let parents = record
-        .position
-        .iter()
-        .flat_map(|position| &position.parents);
-    for &parent in parents.skip(1) {
-        let mut commits = record.commits.iter();
-        if let Some(commit) = commits.rfind(|commit| commit.manifest_id == parent) {
-            let tree = graph.find_tree(commit.git_id)?;
-            let [_, merged] = graph.list_files_and_submodules(Some(tree), b"")?;
-            let candidates = base.keys().chain(merged.keys());
-            paths.extend(
-                candidates
-                    .filter(|&path| base.get(path) != merged.get(path))
-                    .cloned(),
-            );
+) -> io::Result<BTreeMap<Vec<u8>, Option<ObjectId>>> {
+    let mut changes = BTreeMap::new();
+    graph.visit_changed_entries([base_tree, tree], |path, entries| {
+        let [old_id, new_id] = entries.map(get_commit_id);
+        if old_id != new_id {
+            changes.insert(path.to_vec(), new_id);
         }
-    }
-    Ok(paths)
+        true
+    })?;
+    Ok(changes)
 }
 
-/// Compares the submodules `base` with `staged`. One that `staged_files` replace is left out, since their commit does so.
-/// Those at `merged_paths` are listed even if they are equal, since the commit may inherit another parent's.
+fn get_commit_id(entry: Option<GitFile>) -> Option<ObjectId> {
+    Some(entry.filter(|entry| !entry.is_blob())?.id)
+}
+
+/// Compares the submodules of `base_tree` with those of the index, whose difference from that tree is `diff`. One that
+/// staged files replace is left out, since their commit does so. Those in which another parent of the pending merge
+/// differs are listed even if the index does not, since the commit may inherit that parent's.
 pub(crate) fn list_submodule_changes(
-    [base, staged]: [&Entries; 2],
-    merged_paths: &BTreeSet<Vec<u8>>,
-    staged_files: &Entries,
+    diff: &IndexDiff<'_>,
+    base_tree: Option<ObjectId>,
     record: &Record,
     graph: &CommitGraph<'_>,
 ) -> io::Result<BTreeMap<TreePath, SubmoduleChange>> {
+    let find_ids =
+        |path: &[u8]| [diff.find_tree_entry(path), diff.index.find_file(path)].map(get_commit_id);
+    let staged_paths = diff.differences.iter().map(|(path, _)| path);
+    let is_changed = |path: &&Vec<u8>| matches!(find_ids(path), [old, new] if old != new);
+    let mut paths = BTreeSet::from_iter(staged_paths.filter(is_changed).cloned());
+    for &parent in record.position.iter().flat_map(|at| &at.parents).skip(1) {
+        let mut commits = record.commits.iter();
+        if let Some(commit) = commits.rfind(|commit| commit.manifest_id == parent) {
+            let trees = [base_tree, Some(graph.find_tree(commit.git_id)?)];
+            paths.extend(compare_submodules(trees, graph)?.into_keys());
+        }
+    }
     let mut changes = BTreeMap::new();
-    if base == staged && merged_paths.is_empty() {
+    if paths.is_empty() {
         return Ok(changes);
     }
     let head_tree = record
@@ -70,20 +75,18 @@ pub(crate) fn list_submodule_changes(
         .commit
         .map(|id| graph.find_tree(id))
         .transpose()?;
-    let [_, committed] = graph.list_files_and_submodules(head_tree, b"")?;
-    for path in BTreeSet::from_iter(base.keys().chain(staged.keys()).chain(merged_paths)) {
-        let [old_commit, new_commit] =
-            [base, staged].map(|side| side.get(path).map(|entry| entry.id.to_string()));
-        if (old_commit != new_commit || merged_paths.contains(path))
-            && !has_overlapping_file(staged_files, path)
-        {
-            let change = SubmoduleChange {
-                old_commit: old_commit.map(|git_id| resolve_alias(git_id, record)),
-                new_commit: new_commit.map(|git_id| resolve_alias(git_id, record)),
-                is_committed: committed.get(path) == staged.get(path),
-            };
-            changes.insert(TreePath(path.clone()), change);
-        }
+    let committed_ids = compare_submodules([base_tree, head_tree], graph)?;
+    for path in paths
+        .into_iter()
+        .filter(|path| !has_overlapping_file(diff, path))
+    {
+        let [old_id, new_id] = find_ids(&path);
+        let change = SubmoduleChange {
+            old_commit: old_id.map(|id| resolve_alias(id.to_string(), record)),
+            new_commit: new_id.map(|id| resolve_alias(id.to_string(), record)),
+            is_committed: *committed_ids.get(&path).unwrap_or(&old_id) == new_id,
+        };
+        changes.insert(TreePath(path), change);
     }
     Ok(changes)
 }
@@ -95,9 +98,8 @@ fn resolve_alias(git_id: String, record: &Record) -> String {
     real_id.cloned().unwrap_or(git_id)
 }
 
-fn has_overlapping_file(files: &Entries, path: &[u8]) -> bool {
-    let prefix = to_prefix(path);
-    let next_file = files.range(prefix.clone()..).next();
-    next_file.is_some_and(|(next_path, _)| next_path.starts_with(&prefix))
-        || (iterate_ancestors(path).chain([path])).any(|path| files.contains_key(path))
+fn has_overlapping_file(diff: &IndexDiff<'_>, path: &[u8]) -> bool {
+    let mut entries_below = diff.index.find_prefix(&to_prefix(path));
+    entries_below.any(|index| diff.index.get_entry(index).get_file().is_blob())
+        || (iterate_ancestors(path).chain([path])).any(|path| diff.find_staged_file(path).is_some())
 }

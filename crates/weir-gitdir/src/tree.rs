@@ -1,18 +1,27 @@
-//! The git trees of one manifest at a time. Moving to another manifest encodes only the directories that differ.
+//! The git trees of manifests. Each is an edit of an earlier one, so only the directories that differ are read or encoded.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::io;
+use std::rc::Rc;
 
 use bstr::ByteSlice;
+use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
-use gix_object::Kind;
+use gix_object::{FindExt, Kind, TreeRefIter};
 use serde::{Deserialize, Serialize};
+use weir_format::limits::MAX_PATH_BYTES;
+use weir_format::path::iterate_ancestors;
 use weir_format::{FileState, Id};
 use weir_history::{History, SHA1_ID_LENGTH, Submodules, convert_submodule_id, find_submodules};
 
-use crate::Result;
-use crate::objects::ObjectCache;
+use crate::error::convert_error;
+use crate::files::Files;
+use crate::graph::CommitGraph;
+use crate::objects::{ObjectCache, hash_object};
+use crate::record::Record;
+use crate::{HASH_KIND, Result};
 
 /// A file, symlink or submodule, as git names it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +45,11 @@ impl From<GitFile> for (u32, ObjectId) {
 }
 
 impl GitFile {
+    /// Whether it is a file or a symlink.
+    pub(crate) fn is_blob(&self) -> bool {
+        self.mode != Mode::COMMIT && self.mode != Mode::DIR
+    }
+
     pub(crate) fn from_state(file: FileState, objects: &ObjectCache<'_>) -> Self {
         let mode = match file.mode {
             weir_format::Mode::File => Mode::FILE,
@@ -49,171 +63,285 @@ impl GitFile {
     }
 }
 
-enum Node {
-    File(GitFile),
-    Directory(Directory),
+/// The name of an entry of a tree object, and what it names.
+type TreeEntry<'a> = (&'a [u8], GitFile);
+
+pub(crate) fn parse_tree(object: &[u8]) -> io::Result<Vec<TreeEntry<'_>>> {
+    // An entry has at least 28 bytes.
+    let mut entries = Vec::with_capacity(object.len() / 28);
+    for entry in TreeRefIter::from_bytes(object, HASH_KIND) {
+        let entry = entry.map_err(convert_error)?;
+        let (mode, id) = (Mode::from(entry.mode), entry.oid.to_owned());
+        entries.push((entry.filename.as_bytes(), GitFile { mode, id }));
+    }
+    Ok(entries)
 }
 
-#[derive(Default)]
-struct Directory {
-    /// A directory's name ends in a slash, which gives the order of both a tree and the index.
-    children: BTreeMap<Box<[u8]>, Node>,
-    /// `None` if it has changed since it was written.
-    id: Option<ObjectId>,
+fn encode_entry((name, file): TreeEntry<'_>, object: &mut Vec<u8>) {
+    object.extend_from_slice(match file.mode {
+        Mode::DIR => b"40000 ",
+        Mode::FILE_EXECUTABLE => b"100755 ",
+        Mode::SYMLINK => b"120000 ",
+        Mode::COMMIT => b"160000 ",
+        _ => b"100644 ",
+    });
+    object.extend(name);
+    object.push(0);
+    object.extend(file.id.as_slice());
 }
 
-impl Directory {
-    fn set_file(&mut self, path: &[u8], file: Option<GitFile>) {
-        self.id = None;
-        let Some(slash_index) = path.iter().position(|&byte| byte == b'/') else {
-            match file {
-                Some(file) => self.children.insert(path.into(), Node::File(file)),
-                None => self.children.remove(path),
-            };
-            return;
+/// Searches for the directory or the file `name`. A directory sorts as if its name ended in a slash.
+fn search_entries(
+    entries: &[TreeEntry<'_>],
+    name: &[u8],
+    is_directory: bool,
+) -> Result<usize, usize> {
+    entries.binary_search_by(|&(other_name, file)| {
+        let length = name.len().min(other_name.len());
+        let get_next = |name: &[u8], is_directory: bool| {
+            name.get(length).copied().or(is_directory.then_some(b'/'))
         };
-        let (name, rest) = path.split_at(slash_index + 1);
-        if let Some(Node::Directory(child)) = self.children.get_mut(name) {
-            child.set_file(rest, file);
-            if child.children.is_empty() {
-                self.children.remove(name);
+        match other_name[..length].cmp(&name[..length]) {
+            Ordering::Equal => {
+                get_next(other_name, file.mode == Mode::DIR).cmp(&get_next(name, is_directory))
             }
-        } else if file.is_some() {
-            let mut child = Directory::default();
-            child.set_file(rest, file);
-            self.children.insert(name.into(), Node::Directory(child));
+            order => order,
         }
+    })
+}
+
+/// Bounds a recursion through tree objects, which form a cycle in a damaged pack.
+pub(crate) fn check_directory_depth(prefix_length: usize) -> io::Result<()> {
+    if prefix_length > MAX_PATH_BYTES {
+        return Err(io::Error::other(format!(
+            "a git tree has a path of over {MAX_PATH_BYTES} bytes"
+        )));
+    }
+    Ok(())
+}
+
+/// What an edit does where the tree has an entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum EditRule {
+    Replace,
+    /// It adds only the paths that have no file at, above or below them.
+    AddIfFree,
+    RemoveOnlySubmodules,
+}
+
+/// The tree objects of a git directory, and new ones.
+pub(crate) struct TreeStore {
+    database: gix_odb::Handle,
+    new_trees: HashMap<ObjectId, Rc<Vec<u8>>>,
+    /// Those of `new_trees` that no pack has got.
+    unwritten_ids: HashSet<ObjectId>,
+}
+
+impl TreeStore {
+    pub(crate) fn open(files: &Files) -> io::Result<Self> {
+        Ok(Self {
+            database: gix_odb::at(files.join("objects"), HASH_KIND)?,
+            new_trees: HashMap::from_iter([(HASH_KIND.empty_tree(), Rc::default())]),
+            unwritten_ids: HashSet::from_iter([HASH_KIND.empty_tree()]),
+        })
     }
 
-    /// Whether there is no file at, above or below `path`.
-    fn is_path_free(&self, path: &[u8]) -> bool {
-        let (name, rest) = path.split_once_str("/").unwrap_or((path, b""));
-        match self.children.get(&*[name, b"/"].concat()) {
-            Some(Node::Directory(child)) => !rest.is_empty() && child.is_path_free(rest),
-            _ => !self.children.contains_key(name),
-        }
-    }
-
-    fn write_trees(&mut self, objects: &mut ObjectCache<'_>) -> io::Result<ObjectId> {
-        if let Some(id) = self.id {
-            return Ok(id);
+    pub(crate) fn read_tree(&mut self, id: ObjectId) -> io::Result<Rc<Vec<u8>>> {
+        if let Some(object) = self.new_trees.get(&id) {
+            return Ok(Rc::clone(object));
         }
         let mut object = Vec::new();
-        for (name, node) in &mut self.children {
-            let (mode, name, id) = match node {
-                Node::File(file) => (file.mode, &name[..], file.id),
-                Node::Directory(child) => (
-                    Mode::DIR,
-                    &name[..name.len() - 1],
-                    child.write_trees(objects)?,
-                ),
-            };
-            io::Write::write_fmt(&mut object, format_args!("{:o} ", mode.bits()))?;
-            object.extend(name);
-            object.push(0);
-            object.extend(id.as_slice());
-        }
-        Ok(*self.id.insert(objects.write_object(Kind::Tree, &object)?))
+        let length = self
+            .database
+            .find(&id, &mut object)
+            .map_err(convert_error)?
+            .data
+            .len();
+        object.truncate(length);
+        Ok(Rc::new(object))
     }
 
-    fn collect_files(&self, prefix: &[u8], files: &mut Vec<(Vec<u8>, GitFile)>) {
-        for (name, node) in &self.children {
-            let path = [prefix, name].concat();
-            match node {
-                Node::File(file) => files.push((path, *file)),
-                Node::Directory(child) => child.collect_files(&path, files),
+    /// Returns the tree `id` after `changes`, which are sorted by path. Its directory's prefix has `prefix_length` bytes.
+    fn edit_tree(
+        &mut self,
+        id: ObjectId,
+        prefix_length: usize,
+        changes: &[(&[u8], Option<GitFile>)],
+        rule: EditRule,
+    ) -> io::Result<ObjectId> {
+        if changes.is_empty() {
+            return Ok(id);
+        }
+        check_directory_depth(prefix_length)?;
+        let old_object = self.read_tree(id)?;
+        let entries = parse_tree(&old_object)?;
+        let mut object = Vec::with_capacity(old_object.len());
+        let (mut changes, mut next_index) = (changes, 0);
+        while let Some(&(path, mut new_file)) = changes.first() {
+            let slash_index = path[prefix_length..].find_byte(b'/');
+            let name =
+                &path[prefix_length..slash_index.map_or(path.len(), |index| prefix_length + index)];
+            let is_directory = slash_index.is_some();
+            let found = search_entries(&entries[next_index..], name, is_directory);
+            let (Ok(count) | Err(count)) = found;
+            for &entry in &entries[next_index..][..count] {
+                encode_entry(entry, &mut object);
             }
-        }
-    }
+            let old_file = found.ok().map(|count| entries[next_index + count].1);
+            next_index += count + usize::from(found.is_ok());
 
-    fn build_index_extension(&self, name: &[u8]) -> Option<gix_index::extension::Tree> {
-        let (mut children, mut file_count) = (Vec::new(), 0);
-        for (name, node) in &self.children {
-            match node {
-                Node::File(_) => file_count += 1,
-                Node::Directory(directory) => {
-                    let child = directory.build_index_extension(&name[..name.len() - 1])?;
-                    file_count += child.num_entries?;
-                    children.push(child);
+            let mut change_count = 1;
+            if is_directory {
+                let prefix = &path[..=prefix_length + name.len()];
+                change_count = changes
+                    .iter()
+                    .take_while(|(path, _)| path.starts_with(prefix))
+                    .count();
+                let old_id = old_file.map_or(HASH_KIND.empty_tree(), |file| file.id);
+                let id = self.edit_tree(old_id, prefix.len(), &changes[..change_count], rule)?;
+                new_file = (!id.is_empty_tree()).then_some(GitFile {
+                    mode: Mode::DIR,
+                    id,
+                });
+            }
+            changes = &changes[change_count..];
+            let is_kept = match rule {
+                EditRule::Replace => false,
+                EditRule::AddIfFree => {
+                    !is_directory && old_file.is_some()
+                        || search_entries(&entries, name, !is_directory).is_ok()
                 }
+                EditRule::RemoveOnlySubmodules => old_file.is_some_and(|file| file.is_blob()),
+            };
+            if let Some(file) = if is_kept { old_file } else { new_file } {
+                encode_entry((name, file), &mut object);
             }
         }
-        Some(gix_index::extension::Tree {
-            name: name.into(),
-            id: self.id?,
-            num_entries: Some(file_count),
-            children,
-        })
+        for &entry in &entries[next_index..] {
+            encode_entry(entry, &mut object);
+        }
+        let id = hash_object(Kind::Tree, &object)?;
+        if self.new_trees.insert(id, Rc::new(object)).is_none() {
+            self.unwritten_ids.insert(id);
+        }
+        Ok(id)
+    }
+
+    /// Writes the new trees that `root_id` reaches.
+    fn write_trees(&mut self, root_id: ObjectId, objects: &mut ObjectCache<'_>) -> io::Result<()> {
+        let mut stack = vec![root_id];
+        while let Some(id) = stack.pop() {
+            if self.unwritten_ids.remove(&id) {
+                let object = &self.new_trees[&id];
+                objects.write_object(Kind::Tree, object)?;
+                let directories = parse_tree(object)?
+                    .into_iter()
+                    .filter(|(_, file)| file.mode == Mode::DIR);
+                stack.extend(directories.map(|(_, file)| file.id));
+            }
+        }
+        Ok(())
     }
 }
 
 pub(crate) struct TreeBuilder<'a> {
     history: &'a History,
+    pub store: TreeStore,
+    /// The manifest that `root_id` stands for, unless it has been edited since.
     manifest_id: Option<Id>,
-    submodule_paths: Vec<Vec<u8>>,
+    pub root_id: ObjectId,
+    /// The root trees that have been written, by manifest.
+    written_ids: HashMap<Id, ObjectId>,
     /// The SHA-256 ids of the submodules in the trees that were written.
     pub aliased_submodule_ids: BTreeSet<String>,
-    root: Directory,
 }
 
 impl<'a> TreeBuilder<'a> {
-    pub(crate) fn new(history: &'a History) -> Self {
-        Self {
+    /// Starts from the tree of the position in `record`, or of another of its commits, or from the empty tree.
+    pub(crate) fn open(files: &Files, record: &Record, history: &'a History) -> Result<Self> {
+        let mut builder = Self {
             history,
+            store: TreeStore::open(files)?,
             manifest_id: None,
-            submodule_paths: Vec::new(),
+            root_id: HASH_KIND.empty_tree(),
+            written_ids: HashMap::default(),
             aliased_submodule_ids: BTreeSet::new(),
-            root: Directory::default(),
+        };
+        let graph = CommitGraph::open(files, record)?;
+        // A reclone may have dropped the manifest.
+        if let Some(commit) = record.find_position_commit().or(record.commits.last())
+            && history.load_tree(commit.manifest_id).is_ok()
+        {
+            builder.manifest_id = Some(commit.manifest_id);
+            builder.root_id = graph.find_tree(commit.git_id)?;
         }
+        Ok(builder)
     }
 
     /// Moves to the manifest `id`, writes the blobs and trees that `objects` lacks, and returns the root tree.
     pub(crate) fn write_manifest_tree(
         &mut self,
-        id: Id,
+        id: Option<Id>,
         objects: &mut ObjectCache<'_>,
     ) -> Result<ObjectId> {
-        self.set_submodules(Submodules::new());
-        let tree = self.history.load_tree(id)?;
-        let changes = self
-            .history
-            .load_tree(self.manifest_id.replace(id))?
-            .diff(&tree);
-        self.set_files(
-            &Vec::from_iter(changes.iter().map(|change| (&*change.path, change.new))),
-            objects,
-        )?;
-        let submodules = find_submodules(self.history.read_manifest(id)?.header());
-        self.set_submodules(submodules.unwrap_or_default());
-        Ok(self.root.write_trees(objects)?)
+        if let Some(&root_id) = id.and_then(|id| self.written_ids.get(&id)) {
+            self.root_id = root_id;
+        } else if id.is_none() {
+            self.root_id = HASH_KIND.empty_tree();
+        } else if id != self.manifest_id {
+            self.remove_submodules()?;
+            let changes =
+                (self.history.load_tree(self.manifest_id)?).diff(&self.history.load_tree(id)?);
+            self.set_files(
+                &Vec::from_iter(changes.iter().map(|change| (&*change.path, change.new))),
+                objects,
+            )?;
+            self.add_submodules(self.list_submodules(id)?)?;
+            self.store.write_trees(self.root_id, objects)?;
+        }
+        self.manifest_id = id;
+        self.written_ids.extend(id.map(|id| (id, self.root_id)));
+        Ok(self.root_id)
     }
 
-    /// Replaces all submodules. Files take precedence.
-    pub(crate) fn set_submodules(&mut self, submodules: Submodules) {
-        for path in self.submodule_paths.drain(..) {
-            self.root.set_file(&path, None);
-        }
-        for (path, commit) in submodules {
-            let sha1_id = convert_submodule_id(&commit, SHA1_ID_LENGTH);
-            if sha1_id != commit {
-                self.aliased_submodule_ids.insert(commit);
+    fn list_submodules(&self, id: Option<Id>) -> Result<Submodules> {
+        let manifest = id.map(|id| self.history.read_manifest(id)).transpose()?;
+        Ok(manifest
+            .and_then(|manifest| find_submodules(manifest.header()))
+            .unwrap_or_default())
+    }
+
+    /// Removes the submodules of the current manifest.
+    pub(crate) fn remove_submodules(&mut self) -> Result<()> {
+        let submodules = self.list_submodules(self.manifest_id)?;
+        let changes = Vec::from_iter(submodules.keys().map(|path| (&path[..], None)));
+        self.edit_root(&changes, EditRule::RemoveOnlySubmodules)
+    }
+
+    /// Files take precedence.
+    pub(crate) fn add_submodules(&mut self, submodules: Submodules) -> Result<()> {
+        let mut changes = Vec::new();
+        for (path, commit) in &submodules {
+            let sha1_id = convert_submodule_id(commit, SHA1_ID_LENGTH);
+            if sha1_id != *commit {
+                self.aliased_submodule_ids.insert(commit.clone());
             }
             if let Ok(id) = ObjectId::from_hex(sha1_id.as_bytes())
-                && self.root.is_path_free(&path)
+                && !iterate_ancestors(path).any(|ancestor| submodules.contains_key(ancestor))
             {
-                self.root.set_file(
-                    &path,
+                changes.push((
+                    &path[..],
                     Some(GitFile {
                         mode: Mode::COMMIT,
                         id,
                     }),
-                );
-                self.submodule_paths.push(path);
+                ));
             }
         }
+        self.edit_root(&changes, EditRule::AddIfFree)
     }
 
-    /// Sets or removes `files`, and writes their blobs.
+    /// Sets or removes `files`, which are sorted by path, and writes their blobs.
     pub(crate) fn set_files(
         &mut self,
         files: &[(&[u8], Option<FileState>)],
@@ -223,29 +351,22 @@ impl<'a> TreeBuilder<'a> {
             self.history,
             files.iter().filter_map(|&(_, file)| Some(file?.content)),
         )?;
-        for &(path, file) in files {
-            self.root
-                .set_file(path, file.map(|file| GitFile::from_state(file, objects)));
-        }
+        let convert_file = |file: FileState| GitFile::from_state(file, objects);
+        let changes = Vec::from_iter(
+            files
+                .iter()
+                .map(|&(path, file)| (path, file.map(convert_file))),
+        );
+        self.edit_root(&changes, EditRule::Replace)
+    }
+
+    /// Applies `changes`, which are sorted by path, without writing a tree.
+    pub(crate) fn edit_root(
+        &mut self,
+        changes: &[(&[u8], Option<GitFile>)],
+        rule: EditRule,
+    ) -> Result<()> {
+        self.root_id = self.store.edit_tree(self.root_id, 0, changes, rule)?;
         Ok(())
-    }
-
-    /// Adds `file`, whose blob git has written, unless another file is in its way.
-    pub(crate) fn add_staged_file(&mut self, path: &[u8], file: GitFile) {
-        if self.root.is_path_free(path) {
-            self.root.set_file(path, Some(file));
-        }
-    }
-
-    /// Returns all files in the order of the index.
-    pub(crate) fn list_files(&self) -> Vec<(Vec<u8>, GitFile)> {
-        let mut files = Vec::new();
-        self.root.collect_files(b"", &mut files);
-        files
-    }
-
-    /// Returns the index's cache of tree ids, unless a file was set after the trees were written.
-    pub(crate) fn build_index_extension(&self) -> Option<gix_index::extension::Tree> {
-        self.root.build_index_extension(b"")
     }
 }

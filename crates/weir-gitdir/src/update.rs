@@ -8,14 +8,16 @@ use gix_hash::ObjectId;
 use weir_format::Id;
 use weir_format::path::is_within;
 use weir_os::files::allow_absence;
+use weir_os::threads::run_concurrently;
 
-use crate::barrier::{Barrier, GuardedContent, GuardedFile};
+use crate::barrier::{Barrier, DISCARDED_INDEX_FILE, GuardedContent, GuardedFile};
 use crate::commits::{CommitWriter, REMOTE_PREFIX, WrittenHistory};
 use crate::files::{Files, delete_file};
 use crate::gaps::remove_gap_commits;
 use crate::graph::CommitGraph;
-use crate::index::build_index;
+use crate::index::Index;
 use crate::index_state::{MERGE_AUTOSTASH_FILE, SEQUENCE_DIRECTORIES};
+use crate::index_update::build_index;
 use crate::links::KnownAncestry;
 use crate::objects::ObjectCache;
 use crate::pack::Pack;
@@ -66,13 +68,14 @@ struct LinkedHistory {
 
 /// Writes everything but the guarded files, whose content it returns, and makes `record` describe the result.
 ///
-/// Unless `has_moved`, git keeps its index and the private commits of its `HEAD`.
+/// Unless `has_moved`, git keeps its index and the private commits of its `HEAD`. `verifies_checksum` is as for
+/// [`Index::load`].
 pub(crate) fn prepare_update(
     files: &Files,
     barrier: &Barrier,
     record: &mut Record,
     target: &Target<'_>,
-    has_moved: bool,
+    (has_moved, verifies_checksum): (bool, bool),
 ) -> Result<GuardedContent> {
     let refs = Refs::open(files, &barrier.locate_previous(GuardedFile::PackedRefs)?)?;
     let old_head_path = barrier.locate_previous(GuardedFile::Head)?;
@@ -80,26 +83,46 @@ pub(crate) fn prepare_update(
         refs.delete_zeroed_head_ref(&old_head_path)?;
     }
     let old = read_old_state(files, &refs, refs.read_head(&old_head_path)?, record)?;
-    let old_index_path = barrier.locate_previous(GuardedFile::Index)?;
-    let old_index_metadata = allow_absence(old_index_path.metadata())?.filter(|_| !has_moved);
-    let has_moved = old_index_metadata.is_none();
+    let has_moved = has_moved || !barrier.locate_previous(GuardedFile::Index)?.try_exists()?;
+    if has_moved {
+        // If the process dies after it has saved `record`, the next update must not keep the old index.
+        barrier.discard_index()?;
+    }
 
     let mut objects = ObjectCache::open(files, target.shared_pack_directory)?;
-    let mut trees = TreeBuilder::new(target.history);
-    let mut history = write_history(files, record, target, &old, &mut trees, &mut objects)?;
+    let mut trees = TreeBuilder::open(files, record, target.history)?;
+    let read_index_inputs = || -> Result<_> {
+        let (path, record) = (files.join(DISCARDED_INDEX_FILE), Record::default());
+        // Without the old index, each file gets new stat data.
+        let old_index = Index::load(
+            &path,
+            &CommitGraph::open(files, &record)?,
+            verifies_checksum,
+        );
+        Ok((
+            old_index.ok().flatten().unwrap_or_default(),
+            (target.scan_tree)()?,
+        ))
+    };
+    let (history, index_inputs) = run_concurrently(
+        || write_history(files, record, target, &old, &mut trees, &mut objects),
+        || has_moved.then(read_index_inputs).transpose(),
+    );
+    let mut history = history?;
     let head = choose_head(record, target, &old, &mut history.written, has_moved);
     let mut changes = list_ref_changes(record, &old, &history.written.refs, has_moved);
     refs.preserve_linked_heads(&mut changes)?;
     write_replaced_refs(files, &mut changes)?;
 
-    let (new_index, index, index_time);
-    if let Some(metadata) = old_index_metadata {
-        (new_index, index, index_time) = (None, fs::read(old_index_path)?, metadata.modified()?);
-    } else {
-        // If the process dies after it has saved `record`, the next update must not keep the old index.
-        delete_file(&old_index_path)?;
-        let (state, encoding) = build_index(target, &record.index, trees, &mut objects)?;
-        (new_index, index, index_time) = (Some(state), encoding, target.scan_time);
+    let mut index = None;
+    if let Some((old_index, scan)) = index_inputs? {
+        index = Some(build_index(
+            target,
+            &record.index,
+            (&old_index, &scan),
+            trees,
+            &mut objects,
+        )?);
     }
     let mut packs = objects.finish()?;
 
@@ -108,18 +131,17 @@ pub(crate) fn prepare_update(
     if has_moved {
         reset_command_state(files, record, target)?;
     }
-    if let Some(state) = new_index.filter(|_| packs.len() > MAX_PACK_COUNT) {
+    if let Some((index, _)) = index.as_ref().filter(|_| packs.len() > MAX_PACK_COUNT) {
         // The replacements are no roots, since they link all commits. An amended commit does not reach its base.
         let base_lines = encode_id_lines(old.base_ids);
         let texts = [head.encode(), refs.apply_changes(&changes)?, base_lines].concat();
-        packs = prune_history(files, record, target, &mut history, packs, (&texts, &state))?;
+        packs = prune_history(files, record, target, &mut history, packs, (&texts, index))?;
     }
     changes.extend((history.replacements.into_iter()).map(|(name, id)| (name, Some(id))));
     let content = GuardedContent {
         packed_refs: refs.apply_changes(&changes)?,
         head: head.encode(),
         index,
-        index_time,
     };
     record.position = Some(target.position.clone());
     record.head = head;
@@ -355,7 +377,7 @@ fn prune_history(
     target: &Target<'_>,
     history: &mut LinkedHistory,
     packs: Vec<Pack>,
-    (root_text, index): (&[u8], &gix_index::State),
+    (root_text, index): (&[u8], &Index),
 ) -> Result<Vec<Pack>> {
     let bases = record
         .commits
@@ -372,7 +394,10 @@ fn prune_history(
         .commits
         .retain(|commit| live_ids.contains(&commit.git_id));
     // The gap commits are written again, for exactly the commits that remain.
-    let writers = (&mut TreeBuilder::new(target.history), &mut objects);
+    let writers = (
+        &mut TreeBuilder::open(files, record, target.history)?,
+        &mut objects,
+    );
     history.link_commits(files, record, target, &[], HashMap::default(), writers)?;
     Ok(objects.finish()?)
 }

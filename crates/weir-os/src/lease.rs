@@ -30,17 +30,6 @@ pub fn try_take_write_lease(file: BorrowedFd<'_>) -> io::Result<bool> {
     try_take_lease(file, libc::F_WRLCK)
 }
 
-/// As [`try_take_write_lease`], for a lease that outlasts the calling thread, which would otherwise get the signal.
-pub fn try_take_write_lease_for_process(file: BorrowedFd<'_>) -> io::Result<bool> {
-    run_fcntl(file, libc::F_SETOWN, std::process::id() as libc::c_int)?;
-    try_take_write_lease(file)
-}
-
-/// Returns whether an `open` has conflicted with the write lease on `file`.
-pub fn is_write_lease_broken(file: BorrowedFd<'_>) -> io::Result<bool> {
-    Ok(run_fcntl(file, libc::F_GETLEASE, 0)? != libc::F_WRLCK)
-}
-
 /// Makes each read of a file in `directory` send this process [`LEASE_BREAK_SIGNAL`] too. Unlike inotify, this has no
 /// limit for each user.
 pub fn request_signal_on_read(directory: BorrowedFd<'_>) -> io::Result<()> {
@@ -50,7 +39,7 @@ pub fn request_signal_on_read(directory: BorrowedFd<'_>) -> io::Result<()> {
 }
 
 /// Ends the lease on `file`, even if a child process has inherited the descriptor.
-pub fn release_lease(file: BorrowedFd<'_>) -> io::Result<()> {
+fn release_lease(file: BorrowedFd<'_>) -> io::Result<()> {
     run_fcntl(file, libc::F_SETLEASE, libc::F_UNLCK).map(drop)
 }
 

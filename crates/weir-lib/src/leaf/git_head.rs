@@ -20,6 +20,7 @@ impl Session<'_> {
         let entry = self.leaf.git_directories.get_entry(self.tree_root);
         let mut directory = entry.directory.lock();
         entry.refresh_handle(&mut directory)?;
+        self.note_pending_update(directory.as_ref());
         read(directory.as_ref())
     }
 

@@ -46,7 +46,7 @@ impl TreeAccess {
     }
 }
 
-/// Gives the session's new tree a `.git`, unless it has one. Nothing is written for its files until a tool reads it.
+/// Gives the session's new tree a `.git`, unless it has one.
 pub(crate) fn create_git_directory(session: &Session, context: &Context) -> ApiResult<()> {
     let root = session.tree_root;
     let path = root.join(".git");
@@ -55,7 +55,7 @@ pub(crate) fn create_git_directory(session: &Session, context: &Context) -> ApiR
         .is_none()
     {
         let staged_path = stage_git_directory(root, context)?;
-        // Leases need a real file system, which in a mounted tree only `.weir` is.
+        // Shared packs need a real file system, which in a mounted tree only `.weir` is.
         if is_mounted_tree(root)? {
             link_git_directory(&staged_path, &path).with_path(&path)?;
         } else {
@@ -64,7 +64,9 @@ pub(crate) fn create_git_directory(session: &Session, context: &Context) -> ApiR
         sync_directory(root).with_path(root)?;
     }
     protect_metadata_directory(root)?;
-    invalidate_git_directory(session, context)
+    invalidate_git_directory(session, context)?;
+    session.update_git_directory(context);
+    Ok(())
 }
 
 /// Creates a new git directory in the `.weir` of the tree at `root`, and returns its path.
@@ -145,11 +147,12 @@ pub(super) fn run_synchronized<T>(
                     || directory.get_position()
                         != Some(&build_position(&tree.get_state(tree_context)?)))
         {
-            let result = tree_context.measure("git", || directory.invalidate(entry.should_lease));
+            let result = tree_context.measure("git", || directory.invalidate());
             result.map_err(convert_error)?;
         }
         Ok(())
     });
+    session.note_pending_update(guard.as_ref());
     match prepared {
         Err(error) if access == TreeAccess::Read => session.report_git_error(&error, context),
         result => result?,
@@ -289,8 +292,8 @@ fn reset_index_state(
         .map_err(|error| convert_git_error(error, session.tree_root))
 }
 
-/// Makes the next reader of the tree's `.git` wait for an update.
-fn invalidate_git_directory(session: &Session, context: &Context) -> ApiResult<()> {
+/// Makes an update of the tree's `.git` pending.
+pub(super) fn invalidate_git_directory(session: &Session, context: &Context) -> ApiResult<()> {
     session.run_on_tree(context, "Reading files", TreeAccess::Write, |_, _| Ok(()))
 }
 
@@ -437,7 +440,7 @@ pub(crate) fn require_no_private_commits(session: &Session, context: &Context) -
     }
 }
 
-/// Ends a command: notes new tags and tips if it `may_write`, and runs the updates that cannot be deferred.
+/// Ends a command: notes new tags and tips if it `may_write`, and runs the pending update.
 pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Context) {
     let leaf = session.leaf;
     if leaf.write_access.is_err() {
@@ -454,6 +457,7 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
             return Ok(());
         };
         entry.refresh_handle(&mut guard)?;
+        session.note_pending_update(guard.as_ref());
         if let Some(directory) = guard.as_mut().filter(|directory| !directory.is_pending())
             && let Some(position) = directory.get_position()
             && (directory.needs_rebuild()?
@@ -467,7 +471,5 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
     if may_write && let Err(error) = invalidate_refs() {
         session.report_git_error(&error, context);
     }
-    leaf.git_directories
-        .update_used(session.tree_root, leaf, context);
-    leaf.git_directories.update_unleased(leaf, context);
+    session.update_git_directory(context);
 }

@@ -3,17 +3,19 @@
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::LazyLock;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 use weir_format::{Id, Kind, Ledger, escape_path};
-use weir_gitdir::{GitDirectory, Position, RefVersion, Target};
+use weir_gitdir::{GitDirectory, Position, RefVersion, Scan, Target};
 use weir_history::{History, SHA256_ID_LENGTH, find_submodules};
 use weir_node::Connectivity;
 use weir_protocol::Tag;
-use weir_sync::{Request, Response};
-use weir_worktree::TreeState;
+use weir_sync::{NodeState, Request, Response};
+use weir_worktree::{TreeState, WorkingTree};
 
+use super::git_sync::invalidate_git_directory;
 use super::{Leaf, OutboxSink, Session};
 use crate::operations::reclone::list_latest_writes;
 use crate::operations::{DEFAULT_BRANCH, build_leaf_query_config, is_awaiting_landing};
@@ -21,11 +23,11 @@ use crate::tree_state::detachment::Detachment;
 use crate::tree_state::saved::PickDescription;
 use crate::tree_state::unlanded::save_git_moves;
 use crate::tree_state::verified_tips::VerifiedTips;
-use crate::{ApiError, ApiResult, ErrorCode, HubClient, Queries};
+use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Queries};
 
 /// The directory, in the leaf's, through which its working trees share packs.
 pub(super) const SHARED_PACK_DIRECTORY: &str = "git-packs";
-/// Bounds the fetch of a tag, and that of a task's history. The kernel lets a reader wait for 45 s by default.
+/// Bounds the fetch of a tag, and that of a task's history.
 pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn build_position(state: &TreeState) -> Position {
@@ -53,36 +55,111 @@ pub(super) fn read_ref_version(branch: &str, leaf: &Leaf) -> ApiResult<RefVersio
     Ok(version)
 }
 
-pub(super) fn count_tracked_files(tree_root: &Path, leaf: &Leaf) -> ApiResult<usize> {
-    let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
-    let state = leaf
-        .trees
-        .open_tree(tree_root)?
-        .get_state(weir_worktree::TreeContext::new(history, &sink))?;
-    Ok(history.load_tree(state.id)?.iterate_files().count())
+impl Session<'_> {
+    /// Makes this session responsible for the update of `directory`, which is its tree's, if one is pending.
+    pub(super) fn note_pending_update(&self, directory: Option<&GitDirectory>) {
+        if directory.is_some_and(GitDirectory::is_pending) && self.leaf.write_access.is_ok() {
+            self.has_pending_git_update.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Runs the update of `.git` that this session has found or left pending. The command's own outcome stands if that
+    /// fails.
+    pub(super) fn update_git_directory(&self, context: &Context) {
+        // A command that needs no hub must not wait for one that is down.
+        let fetch_timeout = match (self.leaf.connectivity, self.leaf.node.shared().get_state()) {
+            (Connectivity::Daemon, NodeState::Serving) => FETCH_TIMEOUT.min(context.get_timeout()),
+            (Connectivity::Daemon, _) => Duration::ZERO,
+            _ => FETCH_TIMEOUT,
+        };
+        if let Err(error) = self.run_pending_update(fetch_timeout) {
+            context.report_notice(&format!("git fails in this tree for now: {error}"));
+        }
+    }
+
+    /// Updates a `.git` that a crash, an offline command or an earlier release has left incomplete.
+    pub fn repair_git_directory(&self, context: &Context) -> ApiResult<()> {
+        let is_incomplete = self.lock_git_directory(|directory| match directory {
+            Some(open) => {
+                Ok(open.is_pending() || open.awaits_verification() || open.needs_rebuild()?)
+            }
+            None => Ok(false),
+        })?;
+        if is_incomplete {
+            invalidate_git_directory(self, context)?;
+        }
+        self.run_pending_update(FETCH_TIMEOUT)
+    }
+
+    fn run_pending_update(&self, fetch_timeout: Duration) -> ApiResult<()> {
+        if !self.has_pending_git_update.swap(false, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let entry = self.leaf.git_directories.get_entry(self.tree_root);
+        let mut guard = entry.directory.lock();
+        if let Some(directory) = guard.take_if(|directory| directory.is_pending())
+            && !directory.is_replaced()?
+        {
+            let start_time = Instant::now();
+            *guard = Some(run_update(
+                directory,
+                self.tree_root,
+                self.leaf,
+                fetch_timeout,
+            )?);
+            *self.git_duration.lock() += start_time.elapsed();
+        }
+        Ok(())
+    }
 }
 
-/// Runs the pending update of `directory`.
-pub(super) fn update_git_directory(
+/// A command can use other trees than its own, and can end without [`super::finish_command`].
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        if !std::thread::panicking()
+            && let Err(error) = self.run_pending_update(Duration::ZERO)
+        {
+            tracing::warn!(%error, "a git directory stays pending");
+        }
+    }
+}
+
+/// Scans `tree`, whose files were last written before `start_time`.
+fn scan_tree(
+    tree: &WorkingTree,
+    start_time: SystemTime,
+    leaf: &Leaf,
+) -> weir_worktree::Result<Scan> {
+    let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
+    let time = wait_for_clock_tick_after(start_time);
+    let status = tree.get_status(weir_worktree::TreeContext::new(history, &sink))?;
+    Ok(Scan {
+        time,
+        changed_paths: status
+            .changes
+            .into_iter()
+            .map(|change| change.path)
+            .collect(),
+    })
+}
+
+fn run_update(
     directory: GitDirectory,
     tree_root: &Path,
     leaf: &Leaf,
     fetch_timeout: Duration,
 ) -> ApiResult<GitDirectory> {
-    let start_time = Instant::now();
+    let start_time = SystemTime::now();
     save_git_moves(&directory, &Session::new(leaf, tree_root))?;
     let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
-    let scan_time = wait_for_next_clock_tick();
-    let status = leaf
-        .trees
-        .open_tree(tree_root)?
-        .get_status(weir_worktree::TreeContext::new(history, &sink))?;
-    let merges = status.state.merge.iter();
-    let ref_version = read_ref_version(&status.state.branch, leaf)?;
+    let tree = leaf.trees.open_tree(tree_root)?;
+    let state = tree.get_state(weir_worktree::TreeContext::new(history, &sink))?;
+    let merges = state.merge.iter();
+    let ref_version = read_ref_version(&state.branch, leaf)?;
     let tags = list_visible_tags(Instant::now() + fetch_timeout, leaf)?;
     let deadline = Instant::now() + fetch_timeout;
     let mut pick = None;
-    if let Some(merge) = &status.state.merge {
+    if let Some(merge) = &state.merge {
         let description = PickDescription::find(&merge.parents, &Session::new(leaf, tree_root))?;
         pick = description.and_then(|description| description.get_pick());
     }
@@ -90,7 +167,7 @@ pub(super) fn update_git_directory(
     let get_ordinal = |id| Some(leaf.node.store().get_manifest_info(id).ok()??.ordinal);
     let verified_tips = LazyLock::new(|| VerifiedTips::load(&Session::new(leaf, tree_root)));
     let current_tip = LazyLock::new(|| find_current_main_tip(deadline, leaf));
-    let position = build_position(&status.state);
+    let position = build_position(&state);
     let target = Target {
         pick,
         is_unpushed: &|id, other_id| {
@@ -113,8 +190,7 @@ pub(super) fn update_git_directory(
         tree_root,
         is_detached: Detachment::load(tree_root)?.contains(&position),
         position,
-        changed_paths: status.changes.iter().map(|change| &*change.path).collect(),
-        scan_time,
+        scan_tree: &|| scan_tree(&tree, start_time, leaf).map_err(std::io::Error::other),
         merged_files: merges
             .clone()
             .flat_map(|merge| merge.iterate_results())
@@ -127,7 +203,6 @@ pub(super) fn update_git_directory(
         tags,
     };
     let result = directory.update(&target);
-    tracing::debug!(root = %tree_root.display(), duration = ?start_time.elapsed(), "updated .git");
     result.map_err(|error| convert_git_error(error, tree_root))
 }
 
@@ -213,10 +288,9 @@ pub(crate) fn find_merge_bases(heads: [Id; 2], deadline: Instant, leaf: &Leaf) -
     history.find_merge_bases(heads[0], heads[1]).ok()
 }
 
-/// Returns a time after the timestamps of all earlier writes, and not after those of any later one. File systems use
+/// Returns a time after the timestamps of all writes before `start_time`, and not after those of any later one. File systems use
 /// the coarse clock, which is up to 10 ms behind.
-fn wait_for_next_clock_tick() -> SystemTime {
-    let start_time = SystemTime::now();
+fn wait_for_clock_tick_after(start_time: SystemTime) -> SystemTime {
     loop {
         let duration =
             Duration::try_from(clock_gettime(ClockId::RealtimeCoarse)).unwrap_or_default();

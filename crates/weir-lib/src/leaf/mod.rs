@@ -126,12 +126,8 @@ impl Leaf {
             is_read_only: write_access.is_err(),
         };
         let trees = TreeCache::new(options, &directory, history.clone())?;
-        let git_directories = GitDirectories::new(connectivity == Connectivity::Daemon);
-        if connectivity == Connectivity::Daemon {
-            git_directories.open_all(&directory);
-        }
         let leaf = Leaf {
-            git_directories,
+            git_directories: GitDirectories::default(),
             write_access,
             directory,
             connectivity,
@@ -155,7 +151,7 @@ impl Leaf {
             directory: root.join(LEAF_DIRECTORY),
             connectivity: self.connectivity,
             trees: self.trees.create_view(),
-            git_directories: GitDirectories::new(false),
+            git_directories: GitDirectories::default(),
             sandboxes: SandboxedTrees::default(),
             queries: self.queries.clone(),
             catalog: StoreCatalog(node.store().clone()),
@@ -225,7 +221,6 @@ impl Leaf {
     }
 
     fn close_trees(&self) {
-        self.git_directories.close_all(self);
         self.restore_token_file();
         self.trees.release_all();
     }

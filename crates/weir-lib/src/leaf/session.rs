@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Once, OnceLock};
 use std::time::Duration;
 
@@ -36,6 +37,9 @@ pub struct Session<'a> {
     /// The working tree's warnings that the user has been told.
     warnings: Mutex<BTreeSet<Warning>>,
     git_error_notice: Once,
+    pub(super) has_pending_git_update: AtomicBool,
+    /// The time that the updates of `.git` have taken.
+    pub(crate) git_duration: Mutex<Duration>,
 }
 
 impl<'a> Session<'a> {
@@ -49,6 +53,8 @@ impl<'a> Session<'a> {
             repaired_file_count: OnceLock::new(),
             warnings: Mutex::default(),
             git_error_notice: Once::new(),
+            has_pending_git_update: AtomicBool::new(false),
+            git_duration: Mutex::default(),
         }
     }
 
@@ -208,6 +214,8 @@ impl<'a> Session<'a> {
                 .write_manifest(&self.leaf.queries.history().read_manifest(id)?)?;
             self.sink.flush()?;
         }
+        // git must not fail for as long as the hubs take. With a daemon, the push has begun.
+        self.update_git_directory(context);
         self.leaf.push_manifest(id, context)
     }
 

@@ -123,12 +123,12 @@ pub fn run_operation<R: Operation>(
     {
         tracing::warn!(%error, "cannot delete the marker of a finished commit");
     }
-    let start_time = Instant::now();
+    let (start_time, earlier_duration) = (Instant::now(), *session.git_duration.lock());
     crate::leaf::finish_command(session, request.get_access() != Access::Query, context);
     if let Some(timings) = result.as_mut().ok().and_then(R::get_timings) {
         timings.insert(
             "git".to_owned(),
-            crate::to_microseconds(start_time.elapsed()),
+            crate::to_microseconds(earlier_duration + start_time.elapsed()),
         );
     }
     result

@@ -105,7 +105,10 @@ impl CommitOutcome {
             acknowledged_by = Some(hubs);
             timings.insert(
                 "acknowledged".to_owned(),
-                to_microseconds(start_time.elapsed() - local_duration),
+                to_microseconds(
+                    (start_time.elapsed() - local_duration)
+                        .saturating_sub(*session.git_duration.lock()),
+                ),
             );
             // A leaf that was offline may have learned only now that the branch is protected.
             let target = match target {

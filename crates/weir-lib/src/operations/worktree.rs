@@ -383,7 +383,7 @@ fn remove_worktree(
     remove_tree(&root)?;
     registry.unregister_tree(&root);
     Ok(RemoveWorktreeResult {
-        directory: root.into(),
+        directory: root.clone().into(),
         unpushed: Vec::new(),
     })
 }

@@ -5,7 +5,6 @@ mod base_cache;
 mod callbacks;
 pub(crate) mod client;
 mod connection;
-mod git_readers;
 mod handler;
 mod ownership;
 mod peer;

@@ -12,10 +12,10 @@ use weir_console::memory::HeapTrimmer;
 use weir_lib::location::{LeafLock, Location};
 use weir_lib::{ApiError, ApiResult, ErrorCode, Leaf, PathContext};
 use weir_node::Connectivity;
+use weir_os::lease::LEASE_BREAK_SIGNAL;
 use weir_os::unix_socket::bind_unix_socket;
 
 use super::connection::Connection;
-use super::git_readers::GitReaders;
 use super::handler::RequestHandler;
 use super::ownership::LeafOwnership;
 use super::pipes::PipeListener;
@@ -40,7 +40,9 @@ pub(crate) fn run_daemon(
     for signal in [SIGINT, SIGTERM] {
         signal_hook::low_level::pipe::register(signal, stop_sender.try_clone()?)?;
     }
-    let git_readers = GitReaders::register()?;
+    let (read_signal_receiver, read_signal_sender) = UnixStream::pair()?;
+    read_signal_receiver.set_nonblocking(true)?;
+    signal_hook::low_level::pipe::register(LEASE_BREAK_SIGNAL, read_signal_sender)?;
     weir_console::process::unblock_signals();
     let stop_sender = Arc::new(stop_sender);
     let heap_trimmer = HeapTrimmer::start();
@@ -58,7 +60,7 @@ pub(crate) fn run_daemon(
     let ownership = Arc::new(LeafOwnership::new(lock, &socket_path)?);
     let mut server = Server {
         stop_receiver,
-        git_readers,
+        read_signal_receiver,
         pipe_listener,
         connections: Vec::new(),
         heap_trimmer,
@@ -66,6 +68,10 @@ pub(crate) fn run_daemon(
     let sandbox_listeners = Arc::new(SandboxListeners::new()?);
     if let Ok(leaf) = &leaf {
         sandbox_listeners.maintain_trees(leaf);
+        let session = weir_lib::Session::new(leaf, &location.tree_root);
+        if let Err(error) = session.repair_git_directory(context) {
+            tracing::warn!(%error, "cannot repair .git");
+        }
     }
     // The process that started the daemon may have been killed.
     let _ = super::print_running(std::process::id(), context);
@@ -119,7 +125,8 @@ enum StopCause {
 
 struct Server {
     stop_receiver: UnixStream,
-    git_readers: GitReaders,
+    /// Becomes readable when a sandboxed client has asked for FIFOs.
+    read_signal_receiver: UnixStream,
     pipe_listener: Option<PipeListener>,
     connections: Vec<Weak<Connection>>,
     heap_trimmer: HeapTrimmer,
@@ -138,7 +145,7 @@ impl Server {
             let mut descriptors = vec![
                 PollFd::new(listener, PollFlags::IN),
                 PollFd::new(&self.stop_receiver, PollFlags::IN),
-                PollFd::new(&self.git_readers.signal_receiver, PollFlags::IN),
+                PollFd::new(&self.read_signal_receiver, PollFlags::IN),
                 PollFd::new(&handler.sandbox_listeners.poller, PollFlags::IN),
             ];
             let pipe = self
@@ -171,7 +178,7 @@ impl Server {
                 return StopCause::NodeFailed;
             }
             if has_file_signal {
-                self.handle_file_signal(handler);
+                self.handle_file_signal();
             }
             let connection = match &mut self.pipe_listener {
                 Some(pipes) if is_pipe_open => Some(pipes.accept().map(Connection::from_relay)),
@@ -191,16 +198,16 @@ impl Server {
             }
             if last_heartbeat_time.elapsed() >= HEARTBEAT_INTERVAL {
                 last_heartbeat_time = Instant::now();
-                self.handle_file_signal(handler);
+                self.handle_file_signal();
                 self.send_heartbeats();
                 self.maintain_leaf(handler);
             }
         }
     }
 
-    /// Serves the processes that wait for a `.git` or for FIFOs.
-    fn handle_file_signal(&mut self, handler: &Arc<RequestHandler>) {
-        self.git_readers.start_updates(handler);
+    /// Serves the processes that wait for FIFOs.
+    fn handle_file_signal(&mut self) {
+        let _ = io::Read::read(&mut self.read_signal_receiver, &mut [0; 256]);
         if let Some(Err(error)) = self.pipe_listener.as_mut().map(PipeListener::update_pair) {
             tracing::warn!(%error, "cannot create the FIFOs for a sandboxed client");
         }

@@ -82,7 +82,8 @@ fn shallow_leaf_fetches_the_merge_base_or_says_that_history_is_missing() {
     let author = cluster.clone_agent("author", &[]);
     let [left_id, right_id] = build_fork(&author, 500);
     let [online, offline] = ["online", "offline"].map(|name| {
-        let agent = cluster.clone_agent(name, &["--depth", "1"]);
+        // A `.git` would fetch the checked-out branch's history.
+        let agent = cluster.clone_agent(name, &["--depth", "1", "--no-git"]);
         agent.run_json(&["checkout", &left_id]);
         agent.run_json(&["wait", &right_id]);
         assert!(

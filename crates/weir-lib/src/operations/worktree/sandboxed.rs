@@ -107,7 +107,6 @@ pub(super) fn add_tree(
                     id.map_or(Ok(0), |id| update_tree(id, None, false, &session, context))?;
                 if !request.no_git {
                     create_git_directory(&session, context)?;
-                    leaf.git_directories.update_unleased(leaf, context);
                 }
                 Ok(file_count)
             })?;

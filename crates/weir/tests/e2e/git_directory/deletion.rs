@@ -105,6 +105,8 @@ fn hard_link_copy_does_not_get_the_originals_update() {
     land_task(&alice, "first", &["library.txt"]);
     alice.run_json(&["worktree", "add", "../bob"]);
     let [bob, copy] = ["bob", "copy"].map(|name| Agent::new(cluster.get_root().join(name), name));
+    alice.kill_daemon();
+    super::leave_update_pending(&bob);
     Command::new("cp")
         .arg("-al")
         .args([&bob.directory, &copy.directory])

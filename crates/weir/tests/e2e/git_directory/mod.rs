@@ -93,6 +93,13 @@ pub(crate) fn land_task(agent: &Agent, branch: &str, paths: &[&str]) {
     agent.run_json(&["land"]);
 }
 
+/// Leaves the agent's `.git` as a command does that is killed before its update. No daemon may be running.
+fn leave_update_pending(agent: &Agent) {
+    let path = agent.directory.join(".git");
+    let mut directory = weir_gitdir::GitDirectory::open(&path).unwrap().unwrap();
+    directory.invalidate().unwrap();
+}
+
 fn list_changed_paths(agent: &Agent) -> Vec<String> {
     collect_field(&agent.run_json(&["status"])["changes"], "path")
 }

@@ -4,7 +4,9 @@ use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Command;
 
-use super::{GitUser, land_task, list_changed_paths, start_project, start_task};
+use super::{
+    GitUser, land_task, leave_update_pending, list_changed_paths, start_project, start_task,
+};
 use crate::support::{Agent, Cluster, CommandExt};
 
 const SCOPE: [&str; 4] = ["--branch", "main", "--depth", "1"];
@@ -64,20 +66,10 @@ fn no_reader_sees_the_previous_checkout() {
     let (_cluster, alice) = start_project();
     start_task(&alice, "task");
     let git_directory = alice.directory.join(".git");
-    assert!(
-        !git_directory.join("objects/pack").exists(),
-        "objects were written without a reader"
-    );
     for round in 0..12 {
         let branch = format!("task-{round}");
         alice.write_file(&branch, "");
         alice.run_json(&["commit", "-m", &branch, "--branch", &branch]);
-        // libgit2 reads as many bytes as the file had before its `open`.
-        let head_length = git_directory.join("HEAD").metadata().unwrap().len();
-        assert_eq!(
-            head_length as usize,
-            format!("ref: refs/heads/{branch}\n").len()
-        );
         std::thread::scope(|scope| {
             for name in ["HEAD", "index", "packed-refs"].into_iter().skip(round % 4) {
                 let (path, branch) = (git_directory.join(name), &branch);
@@ -91,16 +83,16 @@ fn no_reader_sees_the_previous_checkout() {
 }
 
 #[test]
-fn git_fails_after_the_daemon_is_killed_and_works_after_it_is_stopped() {
+fn git_fails_after_a_crash_during_a_command_until_weir_runs() {
     let (cluster, alice) = start_project();
     Agent::new(cluster.get_root().into(), "outer").run_git("init");
     alice.run_git("branch private");
     alice.run_git("pack-refs --all");
     for (branch, repair) in [("first", &["daemon", "start"][..]), ("second", &["status"])] {
-        // Only a `.git` that git has never read stays pending after a command.
         let agent = cluster.clone_agent(branch, &[]);
         land_task(&agent, branch, &["library.txt"]);
         agent.kill_daemon();
+        leave_update_pending(&agent);
         for command_line in [
             "status",
             "rev-parse HEAD",
@@ -283,6 +275,16 @@ fn forced_checkout_discards_a_private_commit_even_if_the_daemon_is_killed() {
         alice.run_git("show HEAD:library.txt :library.txt"),
         "old old"
     );
+}
+
+#[test]
+fn tar_reads_a_tree_in_which_git_has_never_run() {
+    let (_cluster, alice) = start_project();
+    Command::new("tar")
+        .args(["-cf", "../tree.tar", "--exclude=.weir", "."])
+        .current_dir(&alice.directory)
+        .run()
+        .expect_success();
 }
 
 #[test]

@@ -1,0 +1,240 @@
+//! Compares the index with a tree. The index's `TREE` extension has the tree id of each directory that git has not
+//! staged a change in, so only the other directories are read.
+
+use std::io::{self, Write};
+use std::ops::Range;
+
+use bstr::ByteSlice;
+use gix_hash::ObjectId;
+use gix_index::entry::{Flags, Mode};
+
+use crate::HASH_KIND;
+use crate::index::Index;
+use crate::tree::{GitFile, TreeStore, check_directory_depth, parse_tree};
+
+pub(crate) const TREE_EXTENSION: [u8; 4] = *b"TREE";
+
+/// How an index differs from a tree.
+pub(crate) struct IndexDiff<'a> {
+    pub index: &'a Index,
+    /// The tree's version of each path that differs or has a conflict, sorted by path.
+    pub differences: Vec<(Vec<u8>, Option<GitFile>)>,
+    /// The `TREE` extension of an index that equals the tree.
+    pub tree_extension: Vec<u8>,
+}
+
+/// A directory of the `TREE` extension, which lists each before its subdirectories.
+struct CachedTree<'a> {
+    name: &'a [u8],
+    /// The tree and the count of entries below it, unless git has invalidated them.
+    summary: Option<(ObjectId, usize)>,
+    /// The encoding of this directory and its descendants.
+    bytes: Range<usize>,
+    /// The index of the first directory after its descendants.
+    end_index: usize,
+}
+
+fn parse_cached_trees(data: &[u8]) -> Option<Vec<CachedTree<'_>>> {
+    let mut trees: Vec<CachedTree<'_>> = Vec::new();
+    // Each unfinished directory, with the count of its remaining subdirectories.
+    let mut stack: Vec<(usize, usize)> = Vec::new();
+    let mut rest = data;
+    loop {
+        let start = data.len() - rest.len();
+        let mut take_field = |separator| {
+            let (field, after) = rest.split_at(rest.iter().position(|&byte| byte == separator)?);
+            rest = &after[1..];
+            Some(field)
+        };
+        let parse_count = |field: &[u8]| {
+            field
+                .to_str()
+                .ok()?
+                .parse::<u32>()
+                .ok()
+                .map(|count| count as usize)
+        };
+        let name = take_field(0)?;
+        let entry_count = parse_count(take_field(b' ')?);
+        stack.push((trees.len(), parse_count(take_field(b'\n')?)?));
+        let mut summary = None;
+        if let Some(entry_count) = entry_count {
+            let id;
+            (id, rest) = rest.split_at_checked(HASH_KIND.len_in_bytes())?;
+            summary = Some((ObjectId::from_bytes_or_panic(id), entry_count));
+        }
+        trees.push(CachedTree {
+            name,
+            summary,
+            bytes: start..start,
+            end_index: 0,
+        });
+        while let Some((index, _)) = stack.pop_if(|(_, count)| *count == 0) {
+            (trees[index].bytes.end, trees[index].end_index) =
+                (data.len() - rest.len(), trees.len());
+        }
+        match stack.last_mut() {
+            Some((_, count)) => *count -= 1,
+            None => return Some(trees),
+        }
+    }
+}
+
+struct Walker<'a, 'b> {
+    diff: IndexDiff<'a>,
+    store: &'b mut TreeStore,
+    cached_data: &'a [u8],
+    cached_trees: &'b [CachedTree<'a>],
+    /// The first entry that has not been compared.
+    next_index: usize,
+    path: Vec<u8>,
+}
+
+impl Walker<'_, '_> {
+    /// Compares the directory whose prefix is `self.path` with the tree `id`, and returns the count of that tree's files.
+    fn compare_directory(
+        &mut self,
+        name: &[u8],
+        id: ObjectId,
+        cached_index: Option<usize>,
+    ) -> io::Result<usize> {
+        let (index, cached_trees) = (self.diff.index, self.cached_trees);
+        let is_inside = |entry_index| {
+            index
+                .find_path(entry_index)
+                .is_some_and(|path| path.starts_with(&self.path))
+        };
+        if let Some(cached) = cached_index.map(|index| &cached_trees[index])
+            && let Some((cached_id, count @ 1..)) = cached.summary
+            && cached_id == id
+            && is_inside(self.next_index + count - 1)
+            && !is_inside(self.next_index + count)
+        {
+            self.diff
+                .tree_extension
+                .extend(&self.cached_data[cached.bytes.clone()]);
+            self.next_index += count;
+            return Ok(count);
+        }
+        check_directory_depth(self.path.len())?;
+        let mut children = Vec::new();
+        if let Some(parent_index) = cached_index {
+            let mut child_index = parent_index + 1;
+            while child_index < cached_trees[parent_index].end_index {
+                children.push((cached_trees[child_index].name, child_index));
+                child_index = cached_trees[child_index].end_index;
+            }
+            children.sort_unstable();
+        }
+
+        let (prefix_length, header_offset) = (self.path.len(), self.diff.tree_extension.len());
+        let (mut file_count, mut directory_count) = (0, 0);
+        for (name, file) in parse_tree(&self.store.read_tree(id)?)? {
+            self.path.extend(name);
+            if file.mode == Mode::DIR {
+                self.path.push(b'/');
+                self.list_extra_entries(|path, current| path < current);
+                let child = children.binary_search_by_key(&name, |&(name, _)| name).ok();
+                file_count +=
+                    self.compare_directory(name, file.id, child.map(|index| children[index].1))?;
+                directory_count += 1;
+            } else {
+                self.compare_file(file);
+                file_count += 1;
+            }
+            self.path.truncate(prefix_length);
+        }
+        self.list_extra_entries(<[u8]>::starts_with);
+        let mut header = name.to_vec();
+        writeln!(header, "\0{file_count} {directory_count}")?;
+        header.extend(id.as_slice());
+        self.diff
+            .tree_extension
+            .splice(header_offset..header_offset, header);
+        Ok(file_count)
+    }
+
+    fn compare_file(&mut self, file: GitFile) {
+        let index = self.diff.index;
+        if index.find_path(self.next_index) != Some(&self.path) {
+            self.list_extra_entries(|path, current| path < current);
+        }
+        if index.find_path(self.next_index) == Some(&self.path)
+            && let entry = index.get_entry(self.next_index)
+            && entry.get_file() == file
+            && !entry.get_flags().intersects(Flags::STAGE_MASK)
+        {
+            self.next_index += 1;
+        } else {
+            self.next_index = index.find_entries_from(self.next_index, &self.path).end;
+            self.diff.differences.push((self.path.clone(), Some(file)));
+        }
+    }
+
+    /// Lists the next entries as absent from the tree, while `is_extra` accepts their path and `self.path`.
+    fn list_extra_entries(&mut self, is_extra: impl Fn(&[u8], &[u8]) -> bool) {
+        let index = self.diff.index;
+        while let Some(path) = index
+            .find_path(self.next_index)
+            .filter(|path| is_extra(path, &self.path))
+        {
+            self.next_index = index.find_entries_from(self.next_index, path).end;
+            self.diff.differences.push((path.to_vec(), None));
+        }
+    }
+}
+
+impl<'a> IndexDiff<'a> {
+    pub(crate) fn compute(
+        index: &'a Index,
+        tree_id: Option<ObjectId>,
+        store: &mut TreeStore,
+    ) -> io::Result<Self> {
+        let cached_data = index.get_extension(&TREE_EXTENSION).unwrap_or_default();
+        let cached_trees = parse_cached_trees(cached_data).unwrap_or_default();
+        let mut walker = Walker {
+            diff: Self {
+                index,
+                differences: Vec::new(),
+                tree_extension: Vec::new(),
+            },
+            store,
+            cached_data,
+            cached_trees: &cached_trees,
+            next_index: 0,
+            path: Vec::new(),
+        };
+        let tree_id = tree_id.unwrap_or(HASH_KIND.empty_tree());
+        walker.compare_directory(b"", tree_id, cached_trees.first().map(|_| 0))?;
+        Ok(walker.diff)
+    }
+
+    /// Returns the file, symlink or submodule that the tree has at `path`.
+    pub(crate) fn find_tree_entry(&self, path: &[u8]) -> Option<GitFile> {
+        match self
+            .differences
+            .binary_search_by(|(other, _)| other[..].cmp(path))
+        {
+            Ok(index) => self.differences[index].1,
+            Err(_) => self.index.find_file(path),
+        }
+    }
+
+    /// Returns the file or symlink that the tree has at `path`.
+    pub(crate) fn find_tree_file(&self, path: &[u8]) -> Option<GitFile> {
+        self.find_tree_entry(path).filter(GitFile::is_blob)
+    }
+
+    /// Returns the file or symlink that the index has in the last stage of `path`.
+    pub(crate) fn find_staged_file(&self, path: &[u8]) -> Option<GitFile> {
+        self.index.find_file(path).filter(GitFile::is_blob)
+    }
+
+    /// Iterates over the paths at which the two have different files or symlinks, with the index's version.
+    pub(crate) fn iterate_staged_changes(&self) -> impl Iterator<Item = (&[u8], Option<GitFile>)> {
+        self.differences.iter().filter_map(|(path, file)| {
+            let staged_file = self.find_staged_file(path);
+            (staged_file != file.filter(GitFile::is_blob)).then_some((&path[..], staged_file))
+        })
+    }
+}
