@@ -3,7 +3,7 @@
 ## Problem
 
 A daemon that is root works on files that a sandbox writes. In 0.5.0 a sandbox on a shared leaf needed the leaf's `.weir`, at the same path and with the same user id. It could read the token and stop the daemon.
-With only the socket bound, it lost the daemon at a restart. About 90 places in five crates open a path below a tree, some inside gitoxide, and git's files name further paths:
+With only the socket bound, it lost the daemon at a restart. Dozens of places open a path below a tree, some inside gitoxide, and git's files name further paths:
 `gitdir`, `commondir`, alternates, includes and ref names.
 
 ## Options
@@ -11,7 +11,7 @@ With only the socket bound, it lost the daemon at a restart. About 90 places in 
 | Option | Verdict |
 |---|---|
 | `openat2` with `RESOLVE_BENEATH` at each place | Every later change must remember it, and gitoxide opens by path |
-| Move the state by a function from a root to its state directory | 35 places, and the daemon would still share one mount with the sandbox, so it could not refuse symlinks |
+| Move the state by a function from a root to its state directory | Many places, and the daemon would still share one mount with the sandbox, so it could not refuse symlinks |
 | Take the sandbox's user id on the thread | Nothing if the owner is the daemon's user, and it would not separate two trees of one owner |
 | `chroot` for each thread | The store, name resolution and `/proc` would all have to be inside |
 | A process for each tree | The only one that also bounds memory and crashes. Each would need the store and the caches through a socket |

@@ -10,12 +10,12 @@ use clap::Args;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
-use weir_node::ClientConfig;
+use weir_node::{ClientConfig, write_private_file};
 
 use super::TreeOptions;
 use super::git_status::read_git_status;
 use super::socket::SocketClient;
-use crate::process::Weir;
+use crate::process::{Weir, get_text};
 use crate::statistics::to_milliseconds;
 
 const STATE_FILE_NAME: &str = "leaves.json";
@@ -29,8 +29,8 @@ pub(crate) struct LeafOptions {
     /// The agents on each machine, each with a working tree
     #[arg(long, default_value_t = 13)]
     pub(super) agents: usize,
-    /// The shared configuration: one leaf for each machine, with mounted trees [default: plain, a leaf and plain files
-    /// for each agent]
+    /// The shared configuration: one leaf for each machine, and mounted trees with their own tokens if the binary
+    /// has those [default: plain, a leaf and plain files for each agent]
     #[arg(long, conflicts_with_all = ["leaves", "mount"])]
     shared: bool,
     /// The leaves that a machine's agents share [default: one for each]
@@ -76,6 +76,8 @@ pub(super) struct Leaves {
     client_config: PathBuf,
     directory: PathBuf,
     hubs: Vec<String>,
+    /// Whether each tree has its own token and socket.
+    has_tree_tokens: bool,
     /// For each agent, how often a new sandbox has replaced its tree.
     generations: Vec<AtomicUsize>,
     pub(super) clone_durations_ms: Vec<f64>,
@@ -92,8 +94,11 @@ impl Leaves {
             "--leaves must be from 1 to --agents"
         );
         fs::create_dir_all(directory)?;
+        let arguments = ["worktree", "add", "--help"];
+        let help = Weir::find()?.run(directory, &arguments)?.to_string();
         Ok(Self {
             options,
+            has_tree_tokens: options.shared && help.contains("--token-file"),
             client_config: client_config.canonicalize()?,
             directory: directory.canonicalize()?,
             hubs: ClientConfig::load(client_config)?
@@ -120,6 +125,9 @@ impl Leaves {
 
     /// Clones the leaves, adds the working trees of shared ones, and leaves the daemons running.
     pub(super) fn create(&mut self) -> Result<()> {
+        if self.has_tree_tokens {
+            (0..self.options.agents).try_for_each(|index| self.create_token(index))?;
+        }
         self.clone_durations_ms = (0..self.options.count_leaves())
             .into_par_iter()
             .map(|index| {
@@ -134,6 +142,35 @@ impl Leaves {
                 .try_for_each(|index| self.add_worktree(index, &self.get_root(index), "main"))?;
         }
         self.sync_file_system()
+    }
+
+    /// Writes the token of an agent's trees. Without the cluster's directory, that is the leaf's own.
+    fn create_token(&self, agent_index: usize) -> Result<()> {
+        let cluster_directory = self.client_config.with_file_name("");
+        let token = if cluster_directory.join("admin.toml").exists() {
+            let name = format!(
+                "{}-{:08x}",
+                self.get_author(agent_index),
+                rand::random::<u32>()
+            );
+            let arguments = ["token", "create", &name, "--directory", "."];
+            let document = Weir::find()?.run(&cluster_directory, &arguments)?;
+            get_text(&document, "token")?.to_owned()
+        } else {
+            ClientConfig::load(&self.client_config)?.token
+        };
+        Ok(write_private_file(
+            &self.get_token_path(agent_index),
+            token.as_bytes(),
+        )?)
+    }
+
+    fn get_token_path(&self, agent_index: usize) -> PathBuf {
+        self.directory.join(format!("agent-{agent_index}.token"))
+    }
+
+    fn get_author(&self, agent_index: usize) -> String {
+        format!("agent-{}-{agent_index}", self.options.machine_index)
     }
 
     /// The load must not compete with the write-back of the set-up.
@@ -186,7 +223,12 @@ impl Leaves {
 
     fn add_worktree(&self, agent_index: usize, root: &Path, revision: &str) -> Result<()> {
         let root = root.to_string_lossy();
+        let token_option = format!(
+            "--token-file={}",
+            self.get_token_path(agent_index).display()
+        );
         let mut arguments = vec!["worktree", "add", &root, revision];
+        arguments.extend(self.has_tree_tokens.then_some(&*token_option));
         arguments.extend(self.options.has_mounted_trees().then_some("--mount"));
         arguments.extend(self.options.no_git.then_some("--no-git"));
         run_weir(&self.get_leaf_root(agent_index), &arguments)
@@ -195,10 +237,20 @@ impl Leaves {
     /// Starts the daemons, and mounts the mounted trees.
     pub(super) fn start_processes(&self) -> Result<()> {
         run_in_each(self.list_leaf_roots(), &["daemon", "start"])?;
+        if self.has_tree_tokens {
+            return Ok(());
+        }
         run_in_each(self.list_mounted_roots(), &["worktree", "mount"])
     }
 
     pub(super) fn stop_processes(&self) -> Result<()> {
+        if self.has_tree_tokens {
+            // A daemon would mount them again, and their agents' views stay until they are detached.
+            run_in_each(self.list_leaf_roots(), &["daemon", "stop"])?;
+            run_in_each(self.list_mounted_roots(), &["worktree", "unmount"])?;
+            let mut roots = (0..self.options.agents).map(|index| self.get_root(index));
+            return Ok(roots.try_for_each(|root| weir_worktree::mount::detach_exports(&root))?);
+        }
         let unmounted = run_in_each(self.list_mounted_roots(), &["worktree", "unmount"]);
         run_in_each(self.list_leaf_roots(), &["daemon", "stop"]).and(unmounted)
     }
@@ -226,14 +278,26 @@ impl Leaves {
     }
 
     pub(super) fn create_client(&self, agent_index: usize) -> SocketClient {
-        SocketClient::new(
-            &self.get_leaf_root(agent_index),
-            self.get_root(agent_index),
-            format!("agent-{}-{agent_index}", self.options.machine_index),
-        )
+        let root = self.get_root(agent_index);
+        let socket_root = if self.has_tree_tokens {
+            root.clone()
+        } else {
+            self.get_leaf_root(agent_index)
+        };
+        SocketClient::new(&socket_root, root, self.get_author(agent_index))
     }
 
+    /// Returns the roots that have the state of a mount.
     pub(super) fn list_mounted_roots(&self) -> Vec<PathBuf> {
+        if self.has_tree_tokens {
+            let directories = self.list_leaf_roots().into_iter();
+            let listings = directories.flat_map(|root| fs::read_dir(root.join(".weir/sandboxes")));
+            let roots = listings
+                .flatten()
+                .flatten()
+                .map(|entry| entry.path().join("tree"));
+            return roots.filter(|root| root.exists()).collect();
+        }
         (0..self.options.agents)
             .filter(|_| self.options.has_mounted_trees())
             .map(|index| self.get_root(index))
@@ -284,6 +348,7 @@ impl Leaves {
             // A running daemon replaces files meanwhile.
             let entries = walkdir::WalkDir::new(root.join(".weir"))
                 .into_iter()
+                .filter_entry(|entry| entry.file_name() != "sandboxes")
                 .flatten();
             let sizes = entries.filter_map(|entry| Some(entry.metadata().ok()?.len()));
             (root, sizes.sum())
