@@ -16,6 +16,7 @@ use weir_sync::{
     StateMachine, SyncError,
 };
 
+use crate::identities::IdentityRouter;
 use crate::machine::start_machine;
 use crate::messages::{find_consensus_kind, format_message};
 use crate::model::Model;
@@ -55,6 +56,8 @@ pub(crate) enum Observation {
         request_id: u64,
         result: Result<Response, SyncError>,
     },
+    /// A leaf pushed this artifact under a token that had not written it.
+    ForeignPush(Id),
     /// A leaf received this batch.
     FeedBatch(Batch),
     /// The process asked to be restarted. It runs until its earlier outputs have been checked.
@@ -80,6 +83,7 @@ pub(crate) struct Cluster {
     pub network: Network,
     pub nodes: Vec<Node>,
     pub model: Model,
+    pub identities: IdentityRouter,
     /// Whether the faults and the load have ended.
     pub are_faults_ended: bool,
     pub statistics: Statistics,
@@ -113,6 +117,7 @@ impl Cluster {
                 .collect(),
             scheduler,
             network: Network::new(scenario.max_network_latency),
+            identities: IdentityRouter::new(scenario.identity_count),
             scenario,
             model: Model::default(),
             are_faults_ended: false,
@@ -159,13 +164,21 @@ impl Cluster {
         let request_id = self.last_request_id;
         let name = &self.nodes[node_index].name;
         self.trace(format_args!("{name} request {request_id}: {label:?}"));
-        self.queue_input(
-            node_index,
-            Input::Request {
-                request_id,
-                request,
-            },
-        );
+        let requests = if self.nodes[node_index].is_hub() {
+            vec![(request_id, request)]
+        } else {
+            self.identities
+                .route_request(node_index, request_id, request)
+        };
+        for (request_id, request) in requests {
+            self.queue_input(
+                node_index,
+                Input::Request {
+                    request_id,
+                    request,
+                },
+            );
+        }
         request_id
     }
 
@@ -255,7 +268,15 @@ impl Cluster {
             writer.store().get_vector()
         ));
         let tuning = self.scenario.tuning.clone();
-        let machine = start_machine(node, writer, &recovery, tuning, seed, unix_time)?;
+        let machine = start_machine(
+            node,
+            writer,
+            &recovery,
+            tuning,
+            seed,
+            unix_time,
+            &self.identities,
+        )?;
         // Every process starts with a cold page cache.
         node.disk.evict_cache();
         self.nodes[node_index].disk_faults.has_evicted_cache = false;
@@ -514,7 +535,9 @@ impl Cluster {
                 self.schedule_process_event(node_index, delay, ProcessEvent::RunJob(Box::new(job)));
             }
             Action::Reply { request_id, result } => {
-                self.push_observation(node_index, Observation::Reply { request_id, result });
+                if let Some(request_id) = self.identities.route_reply(request_id, &result) {
+                    self.push_observation(node_index, Observation::Reply { request_id, result });
+                }
             }
             Action::Visible(ids) => self.push_observation(node_index, Observation::Announced(ids)),
             Action::RecordPosition(bytes) => {
@@ -593,6 +616,15 @@ impl Cluster {
                     }
                     if kind == Some(MessageKind::Snapshot) {
                         self.statistics.count(SNAPSHOT_STATISTIC);
+                    }
+                    if !self.nodes[sender].is_hub()
+                        && let Some(id) = self.identities.find_foreign_artifact(
+                            sender,
+                            direction.connection_number,
+                            &message,
+                        )
+                    {
+                        self.push_observation(sender, Observation::ForeignPush(id));
                     }
                     if !self.nodes[receiver].is_hub()
                         && let Message::Batch(batch) = message

@@ -9,6 +9,7 @@ mod checkers;
 mod cluster;
 mod faults;
 mod group;
+mod identities;
 mod machine;
 mod messages;
 mod model;

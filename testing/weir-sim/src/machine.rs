@@ -7,6 +7,7 @@ use weir_sync::{
     Access, Hub, HubOptions, Leaf, LeafOptions, StateMachine, Time, Token, Tuning, hash_token,
 };
 
+use crate::identities::{IdentityRouter, get_token};
 use crate::node::{Node, Role};
 use crate::operator::ADMIN_KEY;
 use crate::scenario::LeafKind;
@@ -21,23 +22,28 @@ pub(crate) fn start_machine(
     tuning: Tuning,
     seed: u64,
     unix_time: u64,
+    identities: &IdentityRouter,
 ) -> Result<Box<dyn StateMachine>, StoreError> {
     let (repository, name) = (REPOSITORY.to_owned(), node.name.clone());
     let hubs = node.configured_hubs.clone();
     let machine: Box<dyn StateMachine> = match &node.role {
         Role::Hub => {
-            let hash = hash_token(TOKEN);
+            let secrets = identities.iterate_identities().map(get_token);
+            let secrets = secrets.map(|secret| (secret.clone(), secret));
+            let tokens = [("agents".to_owned(), TOKEN.to_owned())]
+                .into_iter()
+                .chain(secrets);
             let options = HubOptions {
                 repository,
                 name,
                 hubs,
-                tokens: vec![Token {
-                    name: "agents".into(),
-                    hash,
+                tokens: Vec::from_iter(tokens.map(|(name, secret)| Token {
+                    name,
+                    hash: hash_token(&secret),
                     access: Access::Write,
                     expiry_time: None,
                     checks: vec!["unit".into()],
-                }],
+                })),
                 admin_public_key: ADMIN_KEY.get_public_key(),
                 recorded_position: node
                     .recorded_position
@@ -68,7 +74,11 @@ pub(crate) fn start_machine(
                 unix_time,
                 tuning,
             };
-            Box::new(Leaf::new(Time::ZERO, options, writer)?)
+            let mut leaf = Leaf::new(Time::ZERO, options, writer)?;
+            for identity in identities.iterate_identities() {
+                leaf.restore_identity(identity, get_token(identity));
+            }
+            Box::new(leaf)
         }
     };
     Ok(machine)

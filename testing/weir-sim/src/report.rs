@@ -28,6 +28,8 @@ pub enum Check {
     Ledger,
     /// A hub's state machine does not wait for its disk.
     I13,
+    /// A write leaves a leaf only under the token that made it.
+    I16,
     /// A working majority elects a leader, and answers every request.
     Liveness,
     /// A pull brings all that the hub had in the leaf's scope.

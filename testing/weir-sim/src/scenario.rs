@@ -54,6 +54,8 @@ pub enum ScenarioProfile {
     Following,
     /// Tags, check results and landings under a policy, among faults of the leader and of disks
     Ledgers,
+    /// Leaves that write and land under three tokens, among the faults of another profile
+    Identities,
     /// Scripted: a paused leader resumes beside a voter that was rolled back into its term
     DeposedLeader,
     /// Scripted: of five voters, one is rolled back after it has acknowledged an entry that commits later
@@ -85,6 +87,8 @@ pub struct Scenario {
     pub crash_point: Option<CrashPoint>,
     pub(crate) hub_count: usize,
     pub(crate) leaves: Vec<LeafKind>,
+    /// The identities over which each leaf spreads its requests, or 0 if it uses its own token.
+    pub(crate) identity_count: u32,
     pub(crate) storm_count: usize,
     /// Single commits by agents, and as many pushes through the hubs' API.
     pub(crate) commit_count: usize,
@@ -155,6 +159,7 @@ impl Scenario {
             crash_point: None,
             hub_count,
             leaves,
+            identity_count: 0,
             storm_count: choose(random, &[1, 1, 2]),
             commit_count,
             query_count: 2 * commit_count,
@@ -234,6 +239,15 @@ impl Scenario {
                         ..scenario.tuning
                     },
                     ..scenario
+                };
+            }
+            ScenarioProfile::Identities => {
+                use ScenarioProfile::{All, DataLoss, Landing, LeafDisks, Scoped};
+                let base_profile = choose(random, &[All, DataLoss, Landing, LeafDisks, Scoped]);
+                return Self {
+                    seed,
+                    identity_count: 3,
+                    ..Self::from_profile_seed(random.random(), base_profile)
                 };
             }
             ScenarioProfile::Ledgers => {

@@ -77,7 +77,11 @@ pub(crate) fn check_convergence(
         let status = process
             .machine
             .get_status(cluster.scheduler.now - process.start_time);
-        let is_idle = status.unacknowledged_count == 0;
+        let identities = cluster.identities.iterate_identities();
+        let mut outboxes = identities
+            .filter_map(|identity| process.machine.shared().get_identity_status(identity));
+        let is_idle = status.unacknowledged_count == 0
+            && outboxes.all(|outbox| outbox.unacknowledged_count == 0);
         require!(
             status.state == NodeState::Serving && is_idle,
             P5,

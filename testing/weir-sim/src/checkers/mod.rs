@@ -30,6 +30,7 @@ pub(crate) use self::tips::{TipChecker, check_confirmed_tips_are_shown};
 use crate::cluster::{Cluster, Observation};
 use crate::node::{Node, NodeIndex};
 use crate::report::{CheckResult, require};
+use crate::{Check, Violation};
 
 /// The checkers that remember what nodes have shown and told their clients.
 #[derive(Default)]
@@ -71,6 +72,13 @@ impl Checkers {
         match observation {
             Observation::Announced(ids) => check_announced(cluster, node_index, ids),
             Observation::WaitedForDisk => check_blocking_read(&cluster.nodes[node_index]),
+            Observation::ForeignPush(id) => Err(Violation {
+                check: Check::I16,
+                message: format!(
+                    "{} pushed {id} under a token that had not written it",
+                    cluster.nodes[node_index].name
+                ),
+            }),
             Observation::FeedBatch(batch) => durability::check_feed_batch(cluster, batch),
             _ => Ok(()),
         }
