@@ -282,10 +282,11 @@ impl<'a> CommitGraph<'a> {
         bases.retain(|base| manifest_ids.insert(base.manifest_id));
     }
 
-    /// Returns `root_ids` and the objects that they reach. An absent object reaches nothing.
+    /// Returns `root_ids` and the objects that they reach, through trees only if `follows_trees`. An absent object reaches nothing.
     pub(crate) fn find_reachable_ids(
         &self,
         root_ids: Vec<ObjectId>,
+        follows_trees: bool,
     ) -> io::Result<HashSet<ObjectId>> {
         let (mut stack, mut reachable_ids, mut buffer) = (root_ids, HashSet::default(), Vec::new());
         while let Some(id) = stack.pop() {
@@ -314,7 +315,8 @@ impl<'a> CommitGraph<'a> {
                 // The iterators stop before the identities, which an imported commit may have malformed.
                 Kind::Commit => {
                     let mut tokens = gix_object::CommitRefIter::from_bytes(object.data, HASH_KIND);
-                    stack.push(tokens.tree_id().map_err(convert_error)?);
+                    let tree_id = tokens.tree_id().map_err(convert_error)?;
+                    stack.extend(follows_trees.then_some(tree_id));
                     stack.extend(tokens.parent_ids());
                 }
                 Kind::Tag => {

@@ -23,6 +23,7 @@ mod links;
 mod migration;
 mod objects;
 mod pack;
+mod pack_set;
 mod plan;
 mod prune;
 mod record;
@@ -50,6 +51,8 @@ use weir_protocol::Tag;
 pub use self::directory::{BranchMove, GitDirectory, HeadChange, PrivateChanges};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
+pub use self::prune::PackMaintenance;
+pub use self::shared::{LinkMethod, NewSharedPack, PackFollower, SharedPacks};
 pub use self::state::{GitState, GitSubmoduleChange, HiddenKind, StateUse};
 pub use self::submodules::SubmoduleChange;
 
@@ -100,8 +103,10 @@ pub struct Target<'a> {
     pub main_tip: Option<Id>,
     /// Returns the tip of `main`, if the leaf follows it or a hub answers.
     pub find_current_main_tip: &'a (dyn Fn() -> Option<Id> + Sync),
-    /// The directory through which the working trees of a leaf share packs. Its parent must exist.
-    pub shared_pack_directory: &'a Path,
+    /// The packs that the working trees of the leaf share.
+    pub shared_packs: &'a std::sync::Arc<SharedPacks>,
+    /// How this tree gets their blobs.
+    pub link_method: LinkMethod,
     /// The root of the working tree.
     pub tree_root: &'a Path,
     /// The working tree's position.

@@ -84,7 +84,7 @@ pub(crate) fn migrate_commits(
     }
     let old_record = record.clone();
     let graph = CommitGraph::open(files, &old_record)?;
-    let mut objects = ObjectCache::open(files, target.shared_pack_directory)?;
+    let mut objects = ObjectCache::open(files, &record.packs, target)?;
     record.commits.clear();
     let mut trees = TreeBuilder::open(files, record, target.history)?;
     let mut writer = CommitWriter {
@@ -129,7 +129,7 @@ pub(crate) fn migrate_commits(
             new_ids.insert(id, new_id);
         }
     }
-    objects.finish()?;
+    record.packs = objects.finish()?;
     // An index from 0.4.0 lacks the SHA-256 submodules, which git would take for staged deletions.
     if record.aliased_submodule_ids.is_none()
         && !trees.aliased_submodule_ids.is_empty()

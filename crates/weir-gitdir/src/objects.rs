@@ -1,7 +1,8 @@
-//! The git objects that weir has written for one git directory.
+//! The git objects that one update reads and writes.
 
+use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
@@ -9,13 +10,17 @@ use gix_object::Kind;
 use parking_lot::Mutex;
 use weir_format::{Id, Reference};
 use weir_history::History;
-use weir_os::threads::{ThreadCount, get_core_count, map_parallel};
+use weir_os::confinement::run_unconfined;
+use weir_os::threads::{ThreadCount, get_core_count};
 
 use crate::error::convert_error;
 use crate::files::Files;
-use crate::pack::{EntryEncoder, PACK_DIRECTORY, Pack, PackWriter};
-use crate::shared::SharedPacks;
-use crate::{HASH_KIND, Result};
+use crate::pack::{
+    PACK_DIRECTORY, Pack, PackIndex, PackWriter, decode_entry, encode_stored_entry, write_contents,
+};
+use crate::pack_set::PackSet;
+use crate::shared::{LinkMethod, MIN_PACK_BLOB_COUNT, SharedPacks, SharedState};
+use crate::{HASH_KIND, Result, Target};
 
 const MAX_THREAD_COUNT: usize = 16;
 
@@ -29,57 +34,56 @@ pub(crate) fn hash_object(kind: Kind, object: &[u8]) -> io::Result<ObjectId> {
     gix_object::compute_hash(HASH_KIND, kind, object).map_err(convert_error)
 }
 
-/// Some of weir's packs, and a new one for the objects that they lack.
+/// A pack that belongs to one git directory. It is read and not mapped, since the tree's user can truncate it.
+struct PrivatePack {
+    pack: Pack,
+    index: PackIndex,
+    file: Option<File>,
+}
+
+/// weir's packs in a git directory, and a new one for the objects that they lack.
 pub(crate) struct ObjectCache<'a> {
     files: &'a Files,
-    shared_directory: &'a Path,
-    packs: Vec<Pack>,
-    /// The git id of each file content in `packs` and `writer`.
+    shared_packs: &'a Arc<SharedPacks>,
+    link_method: LinkMethod,
+    pack_set: PackSet,
+    /// Oldest first.
+    private_packs: Vec<PrivatePack>,
+    /// The git id of each content that [`Self::write_blobs`] has been given.
     blob_ids: HashMap<Id, ObjectId>,
     writer: Option<PackWriter>,
-    encoder: EntryEncoder,
-    shared_packs: Option<SharedPacks>,
 }
 
 impl<'a> ObjectCache<'a> {
-    /// Opens all of weir's packs.
-    pub(crate) fn open(files: &'a Files, shared_directory: &'a Path) -> io::Result<Self> {
+    /// Opens the packs of `pack_set` that still exist.
+    pub(crate) fn open(
+        files: &'a Files,
+        pack_set: &PackSet,
+        target: &Target<'a>,
+    ) -> io::Result<Self> {
         files.create_directory(PACK_DIRECTORY)?;
-        let mut cache = Self::new(files, shared_directory);
-        for path in Pack::list_paths(&files.join(PACK_DIRECTORY))? {
-            if let Some(pack) = Pack::open(path)? {
-                cache.add_pack(pack);
+        let mut pack_set = pack_set.clone();
+        pack_set.remove_lost_packs(files)?;
+        let mut private_packs = Vec::new();
+        for name in &pack_set.private_names {
+            if let Some(pack) = Pack::open(files.join(PACK_DIRECTORY).join(name))? {
+                let index = Pack::read_index(&pack.path)?;
+                private_packs.push(PrivatePack {
+                    pack,
+                    index,
+                    file: None,
+                });
             }
         }
-        Ok(cache)
-    }
-
-    /// Returns a cache without packs.
-    pub(crate) fn new(files: &'a Files, shared_directory: &'a Path) -> Self {
-        Self {
+        Ok(Self {
             files,
-            shared_directory,
-            packs: Vec::new(),
+            shared_packs: target.shared_packs,
+            link_method: target.link_method,
+            pack_set,
+            private_packs,
             blob_ids: HashMap::default(),
             writer: None,
-            encoder: EntryEncoder::new(),
-            shared_packs: None,
-        }
-    }
-
-    pub(crate) fn add_pack(&mut self, pack: Pack) {
-        self.blob_ids.extend(pack.blob_ids.iter().copied());
-        self.packs.push(pack);
-    }
-
-    pub(crate) fn contains(&self, id: ObjectId) -> bool {
-        self.writer
-            .as_ref()
-            .is_some_and(|writer| writer.contains(id))
-            || self
-                .packs
-                .iter()
-                .any(|pack| pack.index.lookup(id).is_some())
+        })
     }
 
     /// Returns the git id of `content`, which [`Self::write_blobs`] has been given.
@@ -87,131 +91,194 @@ impl<'a> ObjectCache<'a> {
         self.blob_ids[&content.id]
     }
 
-    pub(crate) fn get_writer(&mut self) -> io::Result<&mut PackWriter> {
+    fn get_writer(&mut self) -> io::Result<&mut PackWriter> {
         let writer = match self.writer.take() {
             Some(writer) => writer,
-            None => PackWriter::create(self.files)?,
+            None => PackWriter::new(self.files.create_temporary_file("pack")?)?,
         };
         Ok(self.writer.insert(writer))
     }
 
-    /// Writes a tree or a commit, unless it is present.
+    /// Writes an object, unless a private pack has it.
     pub(crate) fn write_object(&mut self, kind: Kind, object: &[u8]) -> io::Result<ObjectId> {
         let id = hash_object(kind, object)?;
-        if !self.contains(id) {
-            let entry = self.encoder.encode_entry(kind, object)?;
-            self.get_writer()?.finish_entry(id, &entry)?;
-        }
-        Ok(id)
+        self.write_hashed_object(kind, id, object).map(|()| id)
     }
 
-    /// Adds a shared pack with many of `missing_ids`, if they outnumber the present blobs.
-    pub(crate) fn link_shared_pack(
+    /// As [`Self::write_object`], for an `object` whose `id` is known.
+    pub(crate) fn write_hashed_object(
         &mut self,
-        missing_ids: impl ExactSizeIterator<Item = Id>,
+        kind: Kind,
+        id: ObjectId,
+        object: &[u8],
     ) -> io::Result<()> {
-        if missing_ids.len() <= self.blob_ids.len() || self.shared_packs.is_some() {
+        if self
+            .private_packs
+            .iter()
+            .any(|pack| pack.index.lookup(id).is_some())
+        {
             return Ok(());
         }
-        let shared_packs = SharedPacks::lock(self.shared_directory)?;
-        match shared_packs.find_pack(&missing_ids.collect())? {
-            Some(mut pack) => {
-                pack.path = pack.link_into(&self.files.join(PACK_DIRECTORY))?;
-                self.add_pack(pack);
-            }
-            None => self.shared_packs = Some(shared_packs),
-        }
-        Ok(())
+        self.get_writer()?
+            .add_entry(id, &encode_stored_entry(kind, object))
     }
 
-    /// Writes those of `contents` that are not present.
+    /// Returns the tree `id`, which an earlier update wrote.
+    #[allow(dead_code)]
+    pub(crate) fn read_tree(&mut self, id: ObjectId) -> io::Result<Vec<u8>> {
+        for PrivatePack { pack, index, file } in self.private_packs.iter_mut().rev() {
+            if let Some(entry_index) = index.lookup(id) {
+                let offset = index
+                    .pack_offset_at_index(entry_index)
+                    .map_err(convert_error)?;
+                let file = match file {
+                    Some(file) => file,
+                    None => file.insert(File::open(pack.path.with_extension("pack"))?),
+                };
+                return decode_entry(file, pack.byte_count, offset);
+            }
+        }
+        Err(io::Error::other(format!("the git tree {id} is missing")))
+    }
+
+    /// Makes `contents` present. It compresses only those that no pack of the tree or the leaf has.
     pub(crate) fn write_blobs(
         &mut self,
         history: &History,
         contents: impl Iterator<Item = Reference>,
     ) -> Result<()> {
-        let mut seen_ids = HashSet::default();
-        let mut missing: Vec<_> = contents
-            .filter(|content| {
-                !self.blob_ids.contains_key(&content.id) && seen_ids.insert(content.id)
-            })
-            .collect();
-        self.link_shared_pack(missing.iter().map(|content| content.id))?;
-        missing.retain(|content| !self.blob_ids.contains_key(&content.id));
+        let mut missing =
+            Vec::from_iter(contents.filter(|content| !self.blob_ids.contains_key(&content.id)));
         if missing.is_empty() {
             return Ok(());
         }
-        let writer = Mutex::new(self.get_writer()?);
-        let rows = map_parallel(
-            &missing,
-            choose_thread_count(),
-            EntryEncoder::new,
-            |encoder, &content| {
-                let git_id = match content.kind {
-                    weir_format::Kind::Blob => {
-                        write_small_blob(history, content.id, encoder, &writer)
-                    }
-                    _ => write_chunked_blob(history, content, encoder, &writer),
-                };
-                git_id.map(|git_id| (content.id, git_id))
-            },
-        )?;
-        writer.into_inner().blob_ids.extend(&rows);
-        self.blob_ids.extend(rows);
+        self.blob_ids.reserve(missing.len());
+        self.take_present_blobs(&mut missing)?;
+        let mut seen_ids = HashSet::default();
+        missing.retain(|content| seen_ids.insert(content.id));
+        let is_first_pack =
+            self.private_packs.is_empty() && self.shared_packs.read_state()?.packs.is_empty();
+        if missing.len() >= MIN_PACK_BLOB_COUNT || is_first_pack && !missing.is_empty() {
+            let (shared, history, contents) =
+                (self.shared_packs.clone(), history.clone(), missing.clone());
+            let add_contents = move || {
+                shared
+                    .add_contents(&history, contents, || Ok(()))
+                    .map_err(io::Error::other)
+            };
+            if let Err(error) = run_unconfined(add_contents) {
+                tracing::info!(%error, "cannot write a shared git pack");
+            }
+            self.take_present_blobs(&mut missing)?;
+        }
+        if !missing.is_empty() {
+            write_contents(
+                history,
+                &missing,
+                &Mutex::new(self.get_writer()?),
+                || Ok(()),
+            )?;
+            let writer = self.writer.as_ref().expect("the contents were written");
+            let rows = missing
+                .iter()
+                .filter_map(|content| Some((content.id, writer.find_git_id(content.id)?)));
+            self.blob_ids.extend(rows);
+        }
         Ok(())
     }
 
-    /// Makes the new objects durable and readable, and returns all packs.
-    pub(crate) fn finish(mut self) -> io::Result<Vec<Pack>> {
-        if let Some(writer) = self.writer {
-            let pack = writer.finish(self.files)?;
-            if let Some(shared_packs) = self.shared_packs {
-                shared_packs.add_pack(&pack)?;
+    /// Removes from `contents` those that the tree has, or gets from the leaf without compressing them.
+    fn take_present_blobs(&mut self, contents: &mut Vec<Reference>) -> io::Result<()> {
+        let shared_packs = self.shared_packs;
+        let mut state = shared_packs.read_state()?;
+        if !self.link_shared_packs(&state) {
+            drop(state);
+            shared_packs.forget_state();
+            state = shared_packs.read_state()?;
+            if !self.link_shared_packs(&state) {
+                self.link_method = LinkMethod::Copy;
             }
-            self.packs.push(pack);
         }
-        Ok(self.packs)
-    }
-}
-
-fn write_small_blob(
-    history: &History,
-    id: Id,
-    encoder: &mut EntryEncoder,
-    writer: &Mutex<&mut PackWriter>,
-) -> Result<ObjectId> {
-    let content = history.read_blob(id)?;
-    let git_id = hash_object(Kind::Blob, &content)?;
-    let entry = encoder.encode_entry(Kind::Blob, &content)?;
-    let mut writer = writer.lock();
-    // A blob and a chunk list, or two chunk lists, can have the same content.
-    if !writer.contains(git_id) {
-        writer.finish_entry(git_id, &entry)?;
-    }
-    Ok(git_id)
-}
-
-/// Uses bounded memory, and so reads `content` three times: for its length, its git id and its entry.
-fn write_chunked_blob(
-    history: &History,
-    content: Reference,
-    encoder: &mut EntryEncoder,
-    writer: &Mutex<&mut PackWriter>,
-) -> Result<ObjectId> {
-    let length = history.compute_content_length(content)?;
-    let mut hasher = gix_hash::io::Write::new(io::sink(), HASH_KIND);
-    hasher
-        .hash
-        .update(&gix_object::encode::loose_header(Kind::Blob, length));
-    history.copy_content(content, &mut hasher)?;
-    let git_id = hasher.hash.try_finalize().map_err(convert_error)?;
-    let mut writer = writer.lock();
-    if !writer.contains(git_id) {
-        encoder.begin_entry(Kind::Blob, length)?;
-        for chunk in history.read_chunks(content)? {
-            writer.append_to_entry(&encoder.compress_chunk(&chunk?)?)?;
+        let is_linked = self.link_method == LinkMethod::HardLink;
+        // For each shared pack, the blobs to copy.
+        let mut copied_ids = vec![HashSet::default(); state.packs.len()];
+        for content in std::mem::take(contents) {
+            let shared_blob = state.find_blob(content.id);
+            let mut private_packs = self.private_packs.iter();
+            let git_id = if let Some((git_id, _)) = shared_blob.filter(|_| is_linked) {
+                git_id
+            } else if let Some(git_id) =
+                private_packs.find_map(|private| private.pack.blobs.find_git_id(content.id))
+            {
+                git_id
+            } else if let Some((git_id, pack_index)) = shared_blob {
+                copied_ids[pack_index].insert(git_id);
+                git_id
+            } else if let Some((git_id, entry)) = state.pending_blobs.get(&content.id) {
+                self.get_writer()?
+                    .add_blob_entry(content.id, *git_id, entry)?;
+                *git_id
+            } else {
+                contents.push(content);
+                continue;
+            };
+            self.blob_ids.insert(content.id, git_id);
         }
-        writer.finish_entry(git_id, &encoder.finish_entry()?)?;
+        for (pack, ids) in state
+            .packs
+            .iter()
+            .zip(copied_ids)
+            .filter(|(_, ids)| !ids.is_empty())
+        {
+            if let Err(error) = self
+                .get_writer()?
+                .copy_entries(pack, |id| ids.contains(&id))
+            {
+                if error.kind() == io::ErrorKind::InvalidData {
+                    Pack::delete(&pack.path)?;
+                }
+                drop(state);
+                shared_packs.forget_state();
+                return Err(error);
+            }
+        }
+        Ok(())
     }
-    Ok(git_id)
+
+    /// Links all packs of `state`, or else stops using links. Returns false if `state` lists a deleted pack.
+    fn link_shared_packs(&mut self, state: &SharedState) -> bool {
+        if self.link_method == LinkMethod::HardLink {
+            let mut new_packs = Vec::from_iter(state.packs.iter().map(|pack| &**pack));
+            new_packs.retain(|pack| {
+                !self
+                    .pack_set
+                    .iterate_names()
+                    .any(|name| name == pack.get_name())
+            });
+            let result = match new_packs[..] {
+                [] => Ok(()),
+                _ => self
+                    .shared_packs
+                    .link_packs(&new_packs, &self.files.join(PACK_DIRECTORY)),
+            };
+            match result {
+                Ok(()) => self.pack_set.replace_links(state),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return false,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot link the shared git packs");
+                    self.link_method = LinkMethod::Copy;
+                }
+            }
+        }
+        true
+    }
+
+    /// Makes the new objects readable, without an fsync, and returns all packs.
+    pub(crate) fn finish(mut self) -> io::Result<PackSet> {
+        if let Some(writer) = self.writer {
+            let pack = writer.finish(&self.files.join(PACK_DIRECTORY))?;
+            self.pack_set.add_private_pack(pack.get_name());
+        }
+        Ok(self.pack_set)
+    }
 }

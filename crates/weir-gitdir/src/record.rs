@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use crate::files::Files;
+use crate::pack_set::PackSet;
 use crate::plan::UnlandedFork;
 use crate::refs::GitHead;
 use crate::{IndexState, Position, RefVersion, TreePath};
@@ -39,9 +40,10 @@ pub(crate) struct Record {
     pub unlanded_fork: Option<UnlandedFork>,
     /// The refs that the last update wrote, by full name.
     pub refs: BTreeMap<String, ObjectId>,
-    /// Parents precede children. Every object that one of them reaches is in `pack_names`.
+    /// Parents precede children. Every object that one of them reaches is in `packs`.
     pub commits: Vec<CommitRecord>,
-    pub pack_names: Vec<String>,
+    #[serde(flatten)]
+    pub packs: PackSet,
     /// The SHA-256 ids of submodules whose aliases were written. `None` if 0.4.0 left such submodules out.
     pub aliased_submodule_ids: Option<BTreeSet<String>>,
     /// What git's index last showed, or what the pending update keeps of that.

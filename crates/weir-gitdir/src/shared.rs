@@ -1,67 +1,218 @@
-//! The large packs that the working trees of a leaf share, as hard links.
+//! The packs of file contents that the working trees of a leaf share, as hard links (journal/design/shared-git-packs.md).
 //!
-//! Unlike alternates, links leave each `.git` whole when it is copied, moved or mounted alone, and let each tree prune
-//! without knowing what the others use.
+//! Unlike alternates, links leave each `.git` whole when it is copied, moved or mounted alone, and let the leaf delete
+//! a pack without knowing what the trees use.
+
+mod follower;
+mod linking;
+#[cfg(test)]
+mod tests;
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use foldhash::HashSet;
-use weir_format::Id;
-use weir_os::files::allow_absence;
+use foldhash::{HashMap, HashSet};
+use gix_hash::ObjectId;
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use weir_format::{Id, Reference};
+use weir_history::History;
 
-use crate::pack::Pack;
+pub use self::follower::PackFollower;
+pub use self::linking::LinkMethod;
+use self::linking::MountClone;
+use crate::Result;
+use crate::files::delete_file;
+use crate::pack::{Pack, PackWriter, encode_blob, write_contents};
 
-/// Exclusive access to the directory of shared packs. It is held while a large pack is written, so that trees which
-/// need the same one write it once.
-pub(crate) struct SharedPacks {
+/// Fewer blobs than this cost too little to get a shared pack at once, unless it is the first.
+pub(crate) const MIN_PACK_BLOB_COUNT: usize = 256;
+
+/// The shared packs of one leaf. Only the process that has locked the leaf may use them.
+pub struct SharedPacks {
     directory: PathBuf,
-    _lock: File,
+    state: RwLock<SharedState>,
+    /// Held while a pack is written, so that trees which need the same blobs compress them once.
+    writer_lock: Mutex<()>,
+    mount_clone: Mutex<Option<MountClone>>,
+    has_added_pack: AtomicBool,
+    is_stopping: AtomicBool,
+}
+
+#[derive(Default)]
+pub(crate) struct SharedState {
+    is_loaded: bool,
+    /// Largest first.
+    pub packs: Vec<Arc<Pack>>,
+    /// The deleted packs all of whose blobs are in `packs`.
+    pub merged_names: HashSet<String>,
+    /// The git id and the entry of each blob that waits for the next pack.
+    pub pending_blobs: HashMap<Id, (ObjectId, Vec<u8>)>,
+}
+
+impl SharedState {
+    /// Returns the git id of the content `id`, and the index of a pack that has it.
+    pub(crate) fn find_blob(&self, id: Id) -> Option<(ObjectId, usize)> {
+        let mut packs = self.packs.iter().enumerate();
+        packs.find_map(|(index, pack)| Some((pack.blobs.find_git_id(id)?, index)))
+    }
+
+    fn contains(&self, id: Id) -> bool {
+        self.pending_blobs.contains_key(&id) || self.find_blob(id).is_some()
+    }
+
+    fn add_pack(&mut self, pack: Pack) {
+        self.pending_blobs
+            .retain(|&id, _| pack.blobs.find_git_id(id).is_none());
+        self.pending_blobs.shrink_to_fit();
+        self.packs.retain(|other| other.path != pack.path);
+        let index = (self.packs).partition_point(|other| other.byte_count >= pack.byte_count);
+        self.packs.insert(index, Arc::new(pack));
+    }
 }
 
 impl SharedPacks {
-    pub(crate) fn lock(directory: &Path) -> io::Result<Self> {
-        match fs::create_dir(directory) {
+    /// Reads nothing yet. The parent of `directory` must exist.
+    pub fn new(directory: PathBuf) -> Self {
+        Self {
+            directory,
+            state: RwLock::default(),
+            writer_lock: Mutex::default(),
+            mount_clone: Mutex::default(),
+            has_added_pack: AtomicBool::new(false),
+            is_stopping: AtomicBool::new(false),
+        }
+    }
+
+    /// No pack is deleted while the result exists.
+    pub(crate) fn read_state(&self) -> io::Result<RwLockReadGuard<'_, SharedState>> {
+        let state = self.state.read();
+        if state.is_loaded {
+            return Ok(state);
+        }
+        drop(state);
+        let mut state = self.state.write();
+        if !state.is_loaded {
+            for name in Pack::list_names(&self.directory)? {
+                let path = self.directory.join(name);
+                if !Pack::delete_if_damaged(&path)?
+                    && let Some(pack) = Pack::open(path)?
+                {
+                    state.add_pack(pack);
+                }
+            }
+            state.is_loaded = true;
+        }
+        Ok(RwLockWriteGuard::downgrade(state))
+    }
+
+    /// Makes the next use list the directory again, since someone else has deleted a pack.
+    pub(crate) fn forget_state(&self) {
+        *self.state.write() = SharedState::default();
+    }
+
+    /// Whether this process has added a pack.
+    pub fn has_added_pack(&self) -> bool {
+        self.has_added_pack.load(Ordering::Relaxed)
+    }
+
+    /// Makes the [`PackFollower`]'s current and later steps fail soon.
+    pub fn stop_follower(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+    }
+
+    fn check_is_running(&self) -> io::Result<()> {
+        match self.is_stopping.load(Ordering::Relaxed) {
+            true => Err(io::Error::other("the leaf is closing")),
+            false => Ok(()),
+        }
+    }
+
+    /// Starts a pack, after any other that is being written.
+    pub fn start_pack(&self) -> io::Result<NewSharedPack<'_>> {
+        let lock = self.writer_lock.lock();
+        drop(self.read_state()?);
+        match fs::create_dir(&self.directory) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
             _ => {}
         }
-        let lock = File::open(directory)?;
-        lock.lock()?;
-        Ok(Self {
-            directory: directory.to_owned(),
-            _lock: lock,
+        let path = self.get_temporary_path();
+        delete_file(&path)?;
+        Ok(NewSharedPack {
+            shared: self,
+            writer: Mutex::new(PackWriter::new((File::create_new(&path)?, path))?),
+            _lock: TemporaryFileGuard(self, lock),
         })
     }
 
-    /// Returns the pack with the most of `needed_ids`, among those in which they are three quarters of the blobs.
-    pub(crate) fn find_pack(&self, needed_ids: &HashSet<Id>) -> io::Result<Option<Pack>> {
-        let (mut best_pack, mut best_count) = (None, 0);
-        for path in Pack::list_paths(&self.directory)? {
-            let Some(pack) = Pack::open(path)? else {
-                continue;
-            };
-            let count = pack
-                .blob_ids
-                .iter()
-                .filter(|(id, _)| needed_ids.contains(id))
-                .count();
-            if count > best_count && count * 4 >= pack.blob_ids.len() * 3 {
-                (best_pack, best_count) = (Some(pack), count);
-            }
-        }
-        Ok(best_pack)
+    fn get_temporary_path(&self) -> PathBuf {
+        self.directory.join("new-pack")
     }
 
-    /// Adds `pack`, and deletes the packs to which no tree has a link.
-    pub(crate) fn add_pack(&self, pack: &Pack) -> io::Result<()> {
-        for path in Pack::list_paths(&self.directory)? {
-            let metadata = allow_absence(path.with_extension("pack").metadata())?;
-            if metadata.is_none_or(|metadata| metadata.nlink() == 1) {
-                Pack::delete(&path)?;
-            }
+    /// Writes a pack of the pending blobs, and of those `contents` that are in none.
+    pub(crate) fn add_contents(
+        &self,
+        history: &History,
+        mut contents: Vec<Reference>,
+        check_progress: impl Fn() -> io::Result<()> + Sync,
+    ) -> Result<()> {
+        let mut pack = self.start_pack()?;
+        let writer = pack.writer.get_mut();
+        let state = self.read_state()?;
+        contents.retain(|content| !state.contains(content.id));
+        for (&id, (git_id, entry)) in &state.pending_blobs {
+            writer.add_blob_entry(id, *git_id, entry)?;
         }
-        pack.link_into(&self.directory).map(drop)
+        drop(state);
+        write_contents(history, &contents, &Mutex::new(writer), check_progress)?;
+        Ok(pack.finish()?)
+    }
+
+    /// Makes the packs durable.
+    fn sync_packs(&self) -> io::Result<()> {
+        let packs = self.read_state()?.packs.clone();
+        Pack::sync_all(&self.directory, packs.iter().map(|pack| pack.get_name()))
+    }
+}
+
+/// Deletes what an unfinished pack has written, and then releases the writer's lock.
+struct TemporaryFileGuard<'a>(&'a SharedPacks, #[expect(dead_code)] MutexGuard<'a, ()>);
+
+impl Drop for TemporaryFileGuard<'_> {
+    fn drop(&mut self) {
+        if let Err(error) = delete_file(&self.0.get_temporary_path()) {
+            tracing::warn!(%error, "cannot delete an unfinished git pack");
+        }
+    }
+}
+
+/// A shared pack that is being written.
+pub struct NewSharedPack<'a> {
+    shared: &'a SharedPacks,
+    writer: Mutex<PackWriter>,
+    _lock: TemporaryFileGuard<'a>,
+}
+
+impl NewSharedPack<'_> {
+    /// Hashes and compresses the blob `id` on the calling thread, unless a pack has it. After an error, drop the pack.
+    pub fn add_blob(&self, id: Id, content: &[u8]) -> io::Result<()> {
+        if self.writer.lock().find_git_id(id).is_some() || self.shared.read_state()?.contains(id) {
+            return Ok(());
+        }
+        let (git_id, entry) = encode_blob(content)?;
+        self.writer.lock().add_blob_entry(id, git_id, &entry)
+    }
+
+    /// Makes the pack available to the trees, without an fsync.
+    pub fn finish(self) -> io::Result<()> {
+        let writer = self.writer.into_inner();
+        if !writer.is_empty() {
+            let pack = writer.finish(&self.shared.directory)?;
+            self.shared.state.write().add_pack(pack);
+            self.shared.has_added_pack.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
 }

@@ -233,7 +233,7 @@ impl TreeStore {
         while let Some(id) = stack.pop() {
             if self.unwritten_ids.remove(&id) {
                 let object = &self.new_trees[&id];
-                objects.write_object(Kind::Tree, object)?;
+                objects.write_hashed_object(Kind::Tree, id, object)?;
                 let directories = parse_tree(object)?
                     .into_iter()
                     .filter(|(_, file)| file.mode == Mode::DIR);

@@ -20,8 +20,7 @@ use crate::index_state::{MERGE_AUTOSTASH_FILE, SEQUENCE_DIRECTORIES};
 use crate::index_update::build_index;
 use crate::links::KnownAncestry;
 use crate::objects::ObjectCache;
-use crate::pack::Pack;
-use crate::prune::{MAX_PACK_COUNT, find_live_ids, prune_packs};
+use crate::prune::find_used_commits;
 use crate::record::{CommitRecord, Record};
 use crate::reflog::read_last_reflog_entry;
 use crate::refs::{
@@ -89,7 +88,7 @@ pub(crate) fn prepare_update(
         barrier.discard_index()?;
     }
 
-    let mut objects = ObjectCache::open(files, target.shared_pack_directory)?;
+    let mut objects = ObjectCache::open(files, &record.packs, target)?;
     let mut trees = TreeBuilder::open(files, record, target.history)?;
     let read_index_inputs = || -> Result<_> {
         let (path, record) = (files.join(DISCARDED_INDEX_FILE), Record::default());
@@ -124,18 +123,18 @@ pub(crate) fn prepare_update(
             &mut objects,
         )?);
     }
-    let mut packs = objects.finish()?;
+    record.packs = objects.finish()?;
 
     let merge_head = encode_id_lines(head.merge_commits.iter().copied());
     files.update_optional_file(MERGE_HEAD_FILE, &merge_head)?;
     if has_moved {
         reset_command_state(files, record, target)?;
     }
-    if let Some((index, _)) = index.as_ref().filter(|_| packs.len() > MAX_PACK_COUNT) {
+    if has_moved && record.packs.needs_pruning() {
         // The replacements are no roots, since they link all commits. An amended commit does not reach its base.
         let base_lines = encode_id_lines(old.base_ids);
         let texts = [head.encode(), refs.apply_changes(&changes)?, base_lines].concat();
-        packs = prune_history(files, record, target, &mut history, packs, (&texts, index))?;
+        prune_history(files, record, target, &mut history, &texts)?;
     }
     changes.extend((history.replacements.into_iter()).map(|(name, id)| (name, Some(id))));
     let content = GuardedContent {
@@ -148,7 +147,6 @@ pub(crate) fn prepare_update(
     record.ref_version = target.ref_version.clone();
     record.lacks_history = history.written.lacks_history || history.ancestry.lacks_history;
     record.refs.extend(history.written.refs);
-    record.pack_names = packs.iter().map(Pack::get_name).collect();
     write_remote_head(files, record)?;
     exclude_metadata_directory(files)?;
     Ok(content)
@@ -370,36 +368,35 @@ fn reset_command_state(files: &Files, record: &mut Record, target: &Target<'_>) 
     Ok(())
 }
 
-/// Drops the commits and objects that neither `root_text`, `index` nor a file of git names, and returns all packs.
+/// Drops the commits that neither `root_text` nor a file of git names. Their objects are deleted later.
 fn prune_history(
     files: &Files,
     record: &mut Record,
     target: &Target<'_>,
     history: &mut LinkedHistory,
-    packs: Vec<Pack>,
-    (root_text, index): (&[u8], &Index),
-) -> Result<Vec<Pack>> {
+    root_text: &[u8],
+) -> Result<()> {
     let bases = record
         .commits
         .iter()
         .filter(|commit| history.ancestry.base_ids.contains(&commit.manifest_id));
     let base_lines = encode_id_lines(bases.map(|commit| commit.git_id));
-    let live_ids = find_live_ids(files, record, [root_text, &base_lines], index)?;
-    let mut objects = ObjectCache::new(files, target.shared_pack_directory);
-    for pack in prune_packs(files, target.shared_pack_directory, packs, &live_ids)? {
-        objects.add_pack(pack);
-    }
-    remove_gap_commits(&mut record.commits, |_| false);
+    let used_ids = find_used_commits(files, record, &[root_text, &base_lines].concat())?;
+    let gaps = remove_gap_commits(&mut record.commits, |_| false);
     record
         .commits
-        .retain(|commit| live_ids.contains(&commit.git_id));
-    // The gap commits are written again, for exactly the commits that remain.
+        .retain(|commit| used_ids.contains(&commit.git_id));
+    // The gap commits are inserted again, for exactly the commits that remain.
+    let mut objects = ObjectCache::open(files, &record.packs, target)?;
     let writers = (
         &mut TreeBuilder::open(files, record, target.history)?,
         &mut objects,
     );
-    history.link_commits(files, record, target, &[], HashMap::default(), writers)?;
-    Ok(objects.finish()?)
+    history.link_commits(files, record, target, &gaps, HashMap::default(), writers)?;
+    record.packs = objects.finish()?;
+    record.packs.has_obsolete_link = false;
+    record.packs.has_unused_objects = true;
+    Ok(())
 }
 
 /// A branch whose name git does not allow gets a detached `HEAD`.

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use weir_gitdir::GitDirectory;
 use weir_worktree::{find_git_directory, protect_metadata_directory};
 
+use super::git_packs::MaintenanceScheduler;
 use super::git_update::convert_git_error;
 use crate::{ApiResult, PathContext};
 
@@ -16,6 +17,7 @@ pub(super) struct GitEntry {
     tree_root: PathBuf,
     /// `None` if it is not open, or if the tree has no `.git` that weir made.
     pub directory: Mutex<Option<GitDirectory>>,
+    pub maintenance: MaintenanceScheduler,
 }
 
 impl GitEntry {
@@ -50,9 +52,20 @@ impl GitDirectories {
             Arc::new(GitEntry {
                 tree_root: tree_root.to_owned(),
                 directory: Mutex::default(),
+                maintenance: MaintenanceScheduler::default(),
             })
         });
         entry.clone()
+    }
+
+    /// Closes each directory, after the maintenance that is due.
+    pub(super) fn close_all(&self) {
+        let entries = std::mem::take(&mut *self.entries.lock());
+        for entry in entries.into_values() {
+            if let Some(mut open) = entry.directory.lock().take() {
+                entry.maintain_packs(&mut open);
+            }
+        }
     }
 
     /// Forgets the unused entries without a directory, and those whose directory has been deleted or moved.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 use weir_format::{Id, Kind, Ledger, escape_path};
-use weir_gitdir::{GitDirectory, Position, RefVersion, Scan, Target};
+use weir_gitdir::{GitDirectory, LinkMethod, Position, RefVersion, Scan, Target};
 use weir_history::{History, SHA256_ID_LENGTH, find_submodules};
 use weir_node::Connectivity;
 use weir_protocol::Tag;
@@ -25,8 +25,6 @@ use crate::tree_state::unlanded::save_git_moves;
 use crate::tree_state::verified_tips::VerifiedTips;
 use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Queries};
 
-/// The directory, in the leaf's, through which its working trees share packs.
-pub(super) const SHARED_PACK_DIRECTORY: &str = "git-packs";
 /// Bounds the fetch of a tag, and that of a task's history.
 pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -101,12 +99,9 @@ impl Session<'_> {
             && !directory.is_replaced()?
         {
             let start_time = Instant::now();
-            *guard = Some(run_update(
-                directory,
-                self.tree_root,
-                self.leaf,
-                fetch_timeout,
-            )?);
+            let directory = run_update(directory, self.tree_root, self.leaf, fetch_timeout)?;
+            let is_daemon = self.leaf.connectivity == Connectivity::Daemon;
+            entry.schedule_maintenance(guard.insert(directory), is_daemon);
             *self.git_duration.lock() += start_time.elapsed();
         }
         Ok(())
@@ -186,7 +181,12 @@ fn run_update(
             Some(id) => Some(vec![id]),
             None => find_merge_bases(heads, deadline, leaf),
         },
-        shared_pack_directory: &leaf.directory.join(SHARED_PACK_DIRECTORY),
+        shared_packs: &leaf.git_packs.shared,
+        link_method: if leaf.is_sandboxed() {
+            LinkMethod::Copy
+        } else {
+            LinkMethod::HardLink
+        },
         tree_root,
         is_detached: Detachment::load(tree_root)?.contains(&position),
         position,

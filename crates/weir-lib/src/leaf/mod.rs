@@ -4,6 +4,7 @@
 pub(crate) mod commit_marker;
 mod git_directories;
 mod git_head;
+mod git_packs;
 mod git_sync;
 mod git_update;
 mod link_location;
@@ -27,6 +28,7 @@ use weir_protocol::{BranchRecord, BranchRule, find_depth};
 use weir_sync::{Identity, Request};
 
 use self::git_directories::GitDirectories;
+use self::git_packs::GitPacks;
 pub(crate) use self::git_sync::{
     TreeAccess, create_git_directory, finish_command, list_git_fork_points,
     require_no_private_commits, stage_git_directory,
@@ -58,6 +60,8 @@ pub struct Leaf {
     pub git_directories: GitDirectories,
     /// The trees that have their own tokens. They are in neither of the two fields above.
     pub sandboxes: SandboxedTrees,
+    /// The git packs that all trees share.
+    pub(crate) git_packs: Arc<GitPacks>,
     /// The queries of the local store.
     pub queries: LocalQueries,
     /// The store, as the git bridge reads it.
@@ -126,13 +130,15 @@ impl Leaf {
             is_read_only: write_access.is_err(),
         };
         let trees = TreeCache::new(options, &directory, history.clone())?;
+        let queries = LocalQueries::new(node.store().clone(), history, node.shared().clone());
         let leaf = Leaf {
+            git_packs: Arc::new(GitPacks::open(&directory, &queries, connectivity)),
             git_directories: GitDirectories::default(),
             write_access,
             directory,
             connectivity,
             trees,
-            queries: LocalQueries::new(node.store().clone(), history, node.shared().clone()),
+            queries,
             catalog: StoreCatalog(node.store().clone()),
             node,
             stored_token,
@@ -152,6 +158,7 @@ impl Leaf {
             connectivity: self.connectivity,
             trees: self.trees.create_view(),
             git_directories: GitDirectories::default(),
+            git_packs: self.git_packs.clone(),
             sandboxes: SandboxedTrees::default(),
             queries: self.queries.clone(),
             catalog: StoreCatalog(node.store().clone()),
@@ -221,6 +228,7 @@ impl Leaf {
     }
 
     fn close_trees(&self) {
+        self.git_directories.close_all();
         self.restore_token_file();
         self.trees.release_all();
     }
@@ -230,6 +238,7 @@ impl Leaf {
     pub fn close(&self) {
         self.sandboxes.close_all();
         self.close_trees();
+        self.git_packs.close();
         if let Err(error) = self.wait_until_durable(self.node.begin_request(Request::Flush)) {
             tracing::warn!(%error, "cannot flush the store before closing it");
         }

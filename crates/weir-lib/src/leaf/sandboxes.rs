@@ -30,7 +30,7 @@ use weir_worktree::mount::{
 };
 
 use super::Leaf;
-use super::git_update::SHARED_PACK_DIRECTORY;
+use super::git_packs::SHARED_PACK_DIRECTORY;
 use crate::background::start_mount_server;
 use crate::{ApiError, ApiResult, DEFAULT_TIMEOUT, ErrorCode, LocalPath, PathContext};
 
@@ -89,6 +89,8 @@ impl SandboxedTree {
 
     /// Confines this thread to the tree for the rest of its life.
     pub fn confine_thread(&self) -> ApiResult<ConfinedThread> {
+        // The thread could not read that directory if it were created later.
+        let _ = fs::create_dir(&self.shared_pack_directory);
         (self.owner.map_or(Ok(()), set_file_owner))
             .and_then(|()| confine_thread(&self.home, &self.shared_pack_directory))
             .with_path(&self.directory)?;

@@ -1,22 +1,65 @@
 //! The packs that weir writes: shared, pruned and rebuilt.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
-use super::{GitUser, land_task, list_changed_paths, start_project};
-use crate::support::Agent;
+use super::{GitUser, land_task, list_changed_paths, start_project, start_task};
+use crate::support::{Agent, can_mount_trees, wait_until};
+
+const TREE_PACKS: &str = ".git/objects/pack";
+const SHARED_PACKS: &str = ".weir/git-packs";
+
+fn list_packs(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    paths
+        .filter(|path| path.extension() == Some("pack".as_ref()))
+        .collect()
+}
+
+/// Leaves out a pack that is deleted meanwhile.
+fn list_inodes(directory: &Path) -> Vec<u64> {
+    let paths = list_packs(directory).into_iter();
+    paths
+        .filter_map(|path| Some(path.metadata().ok()?.ino()))
+        .collect()
+}
 
 fn list_pack_inodes(agent: &Agent) -> Vec<u64> {
-    let entries = fs::read_dir(agent.directory.join(".git/objects/pack"))
-        .unwrap()
-        .map(Result::unwrap);
-    let packs = entries.filter(|entry| {
-        entry
-            .path()
-            .extension()
-            .is_some_and(|extension| extension == "pack")
-    });
-    packs.map(|entry| entry.metadata().unwrap().ino()).collect()
+    list_inodes(&agent.directory.join(TREE_PACKS))
+}
+
+/// Makes it an hour ago that git last reused an object of a pack.
+fn backdate_packs(agent: &Agent) {
+    for file in list_packs(&agent.directory.join(TREE_PACKS))
+        .iter()
+        .flat_map(File::open)
+    {
+        (file.set_modified(SystemTime::now() - Duration::from_secs(3600))).unwrap();
+    }
+}
+
+/// Lands new content of 300 files, with 1 MB that does not compress well.
+fn land_many_files(agent: &Agent, round: usize) {
+    start_task(agent, &format!("many-{round}"));
+    for index in 0..300 {
+        let ids = (0..100).map(|line| {
+            weir_format::Id::compute(
+                weir_format::Kind::Blob,
+                format!("{round} {index} {line}").as_bytes(),
+            )
+            .to_string()
+        });
+        agent.write_file(format!("many/{index}"), String::from_iter(ids));
+    }
+    agent.run_json(&["commit", "-m", "Many", "--land"]);
+}
+
+fn is_present(agent: &Agent, git_id: &str) -> bool {
+    agent.try_git(&format!("cat-file -e {git_id}")).exit_status != Some(1)
 }
 
 #[test]
@@ -28,14 +71,15 @@ fn trees_of_a_leaf_share_a_pack_and_deleted_packs_are_rebuilt() {
         alice.run_git("rev-parse HEAD^{tree}"),
         bob.run_git("rev-parse HEAD^{tree}")
     );
-    // The second tree has a pack of its own only for its commit.
+    // The second tree has a pack of its own only for its trees and its commit.
     let mut inodes = list_pack_inodes(&bob);
     assert_eq!(inodes.len(), 2);
     inodes.retain(|inode| list_pack_inodes(&alice).contains(inode));
-    assert_eq!(inodes, list_pack_inodes(&alice));
+    assert_eq!(inodes.len(), 1);
+    assert_eq!(inodes, list_inodes(&alice.directory.join(SHARED_PACKS)));
 
     alice.run_json(&["daemon", "stop"]);
-    for path in [".git/objects/pack", ".weir/git-packs"] {
+    for path in [TREE_PACKS, SHARED_PACKS] {
         fs::remove_dir_all(alice.directory.join(path)).unwrap();
     }
     bob.run_git("fsck --strict");
@@ -50,6 +94,10 @@ fn pruning_drops_old_checkouts_and_keeps_what_private_work_needs() {
     for round in 0..20 {
         land_task(&alice, &format!("task-{round}"), &["library.txt"]);
         blob_ids.push(alice.run_git("rev-parse HEAD:library.txt"));
+        // One of the packs is git's own.
+        wait_until("the packs are pruned", || {
+            list_pack_inodes(&alice).len() <= 17
+        });
         pack_counts.push(list_pack_inodes(&alice).len());
         match round {
             1 | 2 => {
@@ -61,25 +109,104 @@ fn pruning_drops_old_checkouts_and_keeps_what_private_work_needs() {
             5 => drop(alice.run_git("gc --prune=now")),
             _ => {}
         }
+        backdate_packs(&alice);
     }
-    // One of the packs is git's own.
-    assert!(
-        pack_counts.iter().all(|&count| count <= 17),
-        "{pack_counts:?}"
-    );
     assert!(
         pack_counts[10..].iter().any(|&count| count < 10),
         "{pack_counts:?}"
     );
-    // A pack that is mostly in use is kept whole, with the checkout at the time of its pruning.
-    let is_present =
-        |id: &&String| alice.try_git(&format!("cat-file -e {id}")).exit_status != Some(1);
-    assert!(blob_ids[6..12].iter().filter(is_present).count() <= 1);
+    wait_until("old blobs are deleted", || {
+        !blob_ids[6..12].iter().any(|id| is_present(&alice, id))
+    });
     assert_eq!(
         alice.run_git("show stash@{1}:library.txt worktrees/linked/HEAD:library.txt private:library.txt HEAD:library.txt"),
         "task-1 task-3 task-4 task-19"
     );
     alice.run_git("fsck --strict");
+}
+
+#[test]
+fn pruning_keeps_an_unnamed_object_that_git_has_just_reused() {
+    let (_cluster, alice) = start_project();
+    let mut blob_ids = Vec::new();
+    for round in 0..10 {
+        land_task(&alice, &format!("task-{round}"), &["library.txt"]);
+        blob_ids.push(alice.run_git("rev-parse HEAD:library.txt"));
+        if round == 3 {
+            alice.write_file("copy.log", "task-2\n");
+            assert_eq!(alice.run_git("hash-object -w copy.log"), blob_ids[2]);
+        }
+    }
+    wait_until("an old blob is deleted", || {
+        !is_present(&alice, &blob_ids[1])
+    });
+    assert_eq!(alice.run_git(&format!("show {}", blob_ids[2])), "task-2");
+}
+
+#[test]
+fn stash_survives_rebuilds_of_the_shared_packs_whether_plain_or_mounted() {
+    let (cluster, alice) = start_project();
+    let leaf = cluster.clone_agent("leaf", &[]);
+    land_many_files(&alice, 0);
+    start_task(&leaf, "first");
+    leaf.run_git("status");
+    let shared_directory = leaf.directory.join(SHARED_PACKS);
+    let options = [&[][..], &["--mount"]]
+        .into_iter()
+        .take(1 + usize::from(can_mount_trees()));
+    let trees = Vec::from_iter(options.enumerate().map(|(index, options)| {
+        let name = format!("tree-{index}");
+        leaf.run_json(&[&["worktree", "add", &format!("../{name}")], options].concat());
+        let tree = Agent::new(cluster.get_root().join(name), "tree");
+        tree.write_file("library.txt", "stashed");
+        tree.run_git("stash");
+        tree
+    }));
+    let first_inodes = list_inodes(&shared_directory);
+    for tree in &trees {
+        let inodes = list_pack_inodes(tree);
+        assert!(first_inodes.iter().all(|inode| inodes.contains(inode)));
+        backdate_packs(tree);
+    }
+    let mut blob_ids = Vec::new();
+    for round in 1..6 {
+        // The leaf packs the landing although none of its trees has checked it out.
+        let old_paths = list_packs(&shared_directory);
+        land_many_files(&alice, round);
+        wait_until("the leaf has a new pack", || {
+            list_packs(&shared_directory)
+                .iter()
+                .any(|path| !old_paths.contains(path))
+        });
+        for (index, tree) in trees.iter().enumerate() {
+            start_task(tree, &format!("task-{round}-{index}"));
+            tree.run_git("fsck --strict");
+        }
+        blob_ids.push(trees[0].run_git("rev-parse HEAD:many/0"));
+    }
+    for tree in &trees {
+        wait_until("an old blob is deleted", || !is_present(tree, &blob_ids[0]));
+        tree.run_git("fsck --strict");
+        assert_eq!(tree.run_git("show stash:many/0").len(), 6400);
+        tree.run_git("stash pop");
+        assert_eq!(tree.run_git("status --short"), "M library.txt");
+    }
+}
+
+#[test]
+fn unsynced_pack_that_a_power_loss_has_damaged_is_rebuilt() {
+    let (_cluster, alice) = start_project();
+    alice.run_git("status");
+    alice.run_json(&["daemon", "stop"]);
+    for path in list_packs(&alice.directory.join(TREE_PACKS)) {
+        let metadata = path.metadata().unwrap();
+        assert!(metadata.permissions().readonly(), "{path:?} is not synced");
+        fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+        fs::write(path, vec![0; metadata.len() as usize]).unwrap();
+    }
+    alice.run_json(&["status"]);
+    alice.run_git("fsck --strict");
+    assert_eq!(alice.run_git("show HEAD:library.txt"), "old");
 }
 
 fn delete_packs(agent: &Agent) {

@@ -1,0 +1,104 @@
+//! Which of weir's packs a git directory has.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use crate::files::Files;
+use crate::pack::{PACK_DIRECTORY, Pack};
+use crate::shared::SharedState;
+
+/// An update that leaves more private packs than this has them pruned.
+pub(crate) const MAX_PRIVATE_PACK_COUNT: usize = 15;
+
+/// A part of the record. The packs hold every object that the record's commits reach.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct PackSet {
+    /// The packs with all trees and commits, oldest first, and the links that the leaf no longer has.
+    #[serde(rename = "pack_names")]
+    pub private_names: Vec<String>,
+    /// The links to the leaf's shared packs, as those were at the last update that needed a blob.
+    #[serde(rename = "linked_pack_names")]
+    pub linked_names: Vec<String>,
+    /// Earlier links, all of whose blobs are in `linked_names`. They may have been deleted.
+    #[serde(rename = "merged_pack_names")]
+    pub merged_names: Vec<String>,
+    /// Whether a link has become private since the record's commits were last pruned.
+    pub has_obsolete_link: bool,
+    /// Whether commits have been pruned, and their objects have not.
+    pub has_unused_objects: bool,
+}
+
+impl PackSet {
+    /// Iterates over the packs that the directory needs.
+    pub(crate) fn iterate_names(&self) -> impl Iterator<Item = &str> {
+        self.private_names
+            .iter()
+            .chain(&self.linked_names)
+            .map(String::as_str)
+    }
+
+    /// A pack may have been deleted, or missed by a copy of the directory during an update.
+    pub(crate) fn has_lost_pack(&self, files: &Files) -> io::Result<bool> {
+        let present_names = Pack::list_names(&files.join(PACK_DIRECTORY))?;
+        Ok((self.iterate_names()).any(|name| !present_names.iter().any(|present| present == name)))
+    }
+
+    pub(crate) fn remove_lost_packs(&mut self, files: &Files) -> io::Result<()> {
+        let present_names = Pack::list_names(&files.join(PACK_DIRECTORY))?;
+        for names in [
+            &mut self.private_names,
+            &mut self.linked_names,
+            &mut self.merged_names,
+        ] {
+            names.retain(|name| present_names.contains(name));
+        }
+        Ok(())
+    }
+
+    /// Deletes the packs that a power loss has damaged.
+    pub(crate) fn delete_damaged_packs(&self, files: &Files) -> io::Result<()> {
+        let directory = files.join(PACK_DIRECTORY);
+        for name in Pack::list_names(&directory)? {
+            let path = directory.join(&name);
+            // The record may be older than the pack. Any other kept pack is the user's.
+            if self.iterate_names().any(|own| own == name) || Pack::open(path.clone())?.is_some() {
+                Pack::delete_if_damaged(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn add_private_pack(&mut self, name: &str) {
+        self.merged_names.retain(|merged| merged != name);
+        if !self.iterate_names().any(|own| own == name) {
+            self.private_names.push(name.to_owned());
+        }
+    }
+
+    /// Records that the directory has all packs of `state`.
+    pub(crate) fn replace_links(&mut self, state: &SharedState) {
+        let mut new_names =
+            Vec::from_iter(state.packs.iter().map(|pack| pack.get_name().to_owned()));
+        // A shared pack of 0.5.0 also has the trees of the directory that wrote it.
+        new_names.retain(|name| !self.private_names.contains(name));
+        self.merged_names.retain(|name| !new_names.contains(name));
+        for name in std::mem::replace(&mut self.linked_names, new_names) {
+            if self.linked_names.contains(&name) {
+                continue;
+            }
+            if state.merged_names.contains(&name) {
+                self.merged_names.push(name);
+            } else {
+                self.private_names.insert(0, name);
+                self.has_obsolete_link = true;
+            }
+        }
+    }
+
+    /// Whether the record's unused commits should be dropped, so that their objects can be.
+    pub(crate) fn needs_pruning(&self) -> bool {
+        self.has_obsolete_link || self.private_names.len() > MAX_PRIVATE_PACK_COUNT
+    }
+}

@@ -1,0 +1,113 @@
+//! Hard links to shared packs, also in a directory that another mount shows.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, fstat, linkat, openat};
+use rustix::io::Errno;
+use rustix::mount::{OpenTreeFlags, open_tree};
+
+use super::SharedPacks;
+use crate::pack::{EXTENSIONS, Pack};
+
+/// How a git directory gets the blobs of the shared packs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LinkMethod {
+    /// As hard links, or as for `Copy` where there can be none. The tree's user could change the packs through them.
+    HardLink,
+    /// It copies the entries that it needs.
+    Copy,
+}
+
+/// A detached copy of the mount at `path`, without the mounts below it.
+pub(super) struct MountClone {
+    path: PathBuf,
+    root: OwnedFd,
+}
+
+impl MountClone {
+    /// Opens the directory `path` through this mount. Fails unless that is the `expected` one.
+    fn open_directory(&self, path: &Path, expected: &OwnedFd) -> io::Result<OwnedFd> {
+        let relative_path = path.strip_prefix(&self.path).map_err(|_| Errno::XDEV)?;
+        let directory = openat(
+            &self.root,
+            relative_path,
+            OFlags::PATH | OFlags::CLOEXEC,
+            Mode::empty(),
+        )?;
+        let (stat, expected) = (fstat(&directory)?, fstat(expected)?);
+        match (stat.st_dev, stat.st_ino) == (expected.st_dev, expected.st_ino) {
+            true => Ok(directory),
+            false => Err(Errno::XDEV.into()),
+        }
+    }
+}
+
+impl SharedPacks {
+    /// Links each of `packs` into `directory`, without an fsync.
+    pub(crate) fn link_packs(&self, packs: &[&Pack], directory: &Path) -> io::Result<()> {
+        let paths = [&self.directory, directory];
+        let directories = [File::open(paths[0])?.into(), File::open(paths[1])?.into()];
+        match link_files(packs, &directories) {
+            // In a mounted tree `.weir` is a bind mount, and a link cannot leave a mount.
+            Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+                let directories = self.open_beneath_mounts(paths, &directories);
+                link_files(packs, &directories.map_err(|_| error)?)
+            }
+            result => result,
+        }
+    }
+
+    /// Opens `directories`, which are at `paths`, on one mount. That needs `CAP_SYS_ADMIN`, as mounting a tree does.
+    fn open_beneath_mounts(
+        &self,
+        paths: [&Path; 2],
+        directories: &[OwnedFd; 2],
+    ) -> io::Result<[OwnedFd; 2]> {
+        if fstat(&directories[0])?.st_dev != fstat(&directories[1])?.st_dev {
+            return Err(Errno::XDEV.into());
+        }
+        let paths = [paths[0].canonicalize()?, paths[1].canonicalize()?];
+        let open_both = |clone: &MountClone| -> io::Result<_> {
+            Ok([
+                clone.open_directory(&paths[0], &directories[0])?,
+                clone.open_directory(&paths[1], &directories[1])?,
+            ])
+        };
+        // Closing a mount waits for an RCU grace period, so it is kept.
+        let mut mount_clone = self.mount_clone.lock();
+        if let Some(Ok(directories)) = mount_clone.as_ref().map(open_both) {
+            return Ok(directories);
+        }
+        let path = (paths[0].ancestors()).find(|path| paths[1].starts_with(path));
+        // The common ancestor may be the root of the leaf's own mounted tree.
+        let path = path.and_then(|path| {
+            path.ancestors()
+                .find(|path| is_on_device_of(path, &directories[0]))
+        });
+        let path = path.ok_or(Errno::XDEV)?.to_owned();
+        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+        let root = open_tree(CWD, &path, flags)?;
+        open_both(mount_clone.insert(MountClone { path, root }))
+    }
+}
+
+fn is_on_device_of(path: &Path, directory: &OwnedFd) -> bool {
+    matches!((rustix::fs::stat(path), fstat(directory)), (Ok(left), Ok(right)) if left.st_dev == right.st_dev)
+}
+
+fn link_files(packs: &[&Pack], [source, destination]: &[OwnedFd; 2]) -> io::Result<()> {
+    for pack in packs {
+        for extension in EXTENSIONS {
+            let name = format!("{}.{extension}", pack.get_name());
+            // A pack is named by its content.
+            match linkat(source, &name, destination, &name, AtFlags::empty()) {
+                Err(Errno::EXIST) => {}
+                result => result?,
+            }
+        }
+    }
+    Ok(())
+}
