@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rand::Rng;
 use weir_format::{Artifact, Kind, Record};
 use weir_os::threads::map_on_threads;
 
@@ -87,7 +86,6 @@ pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> R
         &builds[0],
         &benchmark.root,
         &benchmark.tree,
-        options.file_count,
         options.changed_file_count,
         options.checkout_count,
         seed,
@@ -109,7 +107,6 @@ pub(super) fn create_commits(
     weir: &Weir,
     root: &Path,
     tree: &SourceTree,
-    file_count: usize,
     changed_file_count: usize,
     commit_count: usize,
     seed: u64,
@@ -119,31 +116,43 @@ pub(super) fn create_commits(
     let mut overlay = BTreeMap::new();
     tree.write_files(root)?;
     for index in 0..=commit_count {
-        let mut change = Change::default();
-        while index > 0 && change.0.len() < changed_file_count {
-            let key = random.random_range(0..file_count as u64);
-            let new_key = random.random_range(1 << 32..1 << 44);
-            let content = overlay
-                .get(&key)
-                .cloned()
-                .unwrap_or_else(|| Some(tree.generate_content(key)));
-            match (random.random_range(0..20), content) {
-                (_, None) => continue,
-                (0, _) => change.0.insert(key, None),
-                (1, _) => change
-                    .0
-                    .insert(new_key, Some(tree.generate_content(new_key))),
-                (_, Some(content)) => change
-                    .0
-                    .insert(key, Some(tree.text.edit_text(&mut random, &content))),
-            };
-        }
+        let count = if index == 0 { 0 } else { changed_file_count };
+        let change = generate_uniform_change(tree, &overlay, count, &mut random);
         change.apply(tree, root)?;
         overlay.extend(change.0);
         let reply = weir.run(root, &["commit", "-m", "Edit", "--branch", "task"])?;
         commits.push((get_text(&reply, "id")?.to_owned(), overlay.clone()));
     }
     Ok(commits)
+}
+
+/// Returns a change of `count` files of `tree` with `overlay`: 90% modifications, 5% additions and 5% deletions.
+pub(super) fn generate_uniform_change(
+    tree: &SourceTree,
+    overlay: &Overlay,
+    count: usize,
+    random: &mut impl rand::Rng,
+) -> Change {
+    let mut change = Change::default();
+    while change.0.len() < count {
+        let key = random.random_range(0..tree.get_file_count() as u64);
+        let new_key = random.random_range(1 << 32..1 << 44);
+        let content = overlay
+            .get(&key)
+            .cloned()
+            .unwrap_or_else(|| Some(tree.generate_content(key)));
+        match (random.random_range(0..20), content) {
+            (_, None) => continue,
+            (0, _) => change.0.insert(key, None),
+            (1, _) => change
+                .0
+                .insert(new_key, Some(tree.generate_content(new_key))),
+            (_, Some(content)) => change
+                .0
+                .insert(key, Some(tree.text.edit_text(random, &content))),
+        };
+    }
+    change
 }
 
 impl Benchmark<'_> {

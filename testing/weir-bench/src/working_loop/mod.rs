@@ -4,6 +4,7 @@
 mod checkout;
 mod commands;
 mod detection;
+mod git_directory;
 mod mount;
 mod report;
 mod tools;
@@ -35,6 +36,8 @@ enum Benchmark {
     Commands(commands::Options),
     /// Times `status` in the library with the watcher, with the parallel scan, and from a cold handle.
     Detection(detection::Options),
+    /// Times what `.git` adds to a checkout, a commit and a new tree. It needs permission to mount.
+    GitDirectory(git_directory::Options),
     /// Compares plain files with a mounted tree. It needs permission to mount.
     Mount(mount::Options),
     /// Times the ways to replace a file's content, and to make many files durable.
@@ -54,6 +57,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Checkout(options) => checkout::run_benchmark(&options, &directory, seed),
         Benchmark::Commands(options) => commands::run_benchmark(&options, &directory, seed),
         Benchmark::Detection(options) => detection::run_benchmark(&options, &directory, seed),
+        Benchmark::GitDirectory(options) => {
+            git_directory::run_benchmark(&options, &directory, seed)
+        }
         Benchmark::Mount(options) => mount::run_benchmark(&options, &directory, seed),
         Benchmark::Writes(options) => writes::run_benchmark(&options, &directory, seed),
     }?;

@@ -65,7 +65,6 @@ pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> R
         &weir,
         &leaf,
         &tree,
-        options.file_count,
         options.changed_file_count,
         2 * options.round_count,
         seed,
