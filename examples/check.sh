@@ -24,7 +24,9 @@ trap '"$weir" cluster down --directory "$directory" >/dev/null || true; rm -rf "
 config=$directory/client.toml
 
 # The system interpreter has none of the packages above, so this also checks the client's imports.
-WEIR_BINARY=$weir WEIR_CLIENT_CONFIG=$config timeout 120 python3 -m unittest
+WEIR_BINARY=$weir WEIR_CLIENT_CONFIG=$config timeout 240 python3 -m unittest
+timeout 400 python3 time_repairs.py "$weir" --seconds 15 --test-seconds 0.5 2>/dev/null
+timeout 120 python3 time_tasks.py "$weir" --tasks 20
 timeout 60 python3 weir_client.py "$config" push -m "Add the client" weir_client.py | grep '"visible"'
 timeout 60 python3 weir_client.py "$config" follow --from-start --count 1 | grep '"parents"'
 

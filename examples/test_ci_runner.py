@@ -32,9 +32,10 @@ class RunnerTest(unittest.TestCase):
         self.run_weir("-C", "agent", "checkout", manifest_id)
         return self.run_weir("-C", "agent", "land")
 
-    def start_runner(self) -> None:
+    def start_runner(self, *arguments: str) -> None:
         script = Path(__file__).with_name("ci_runner.py").resolve()
-        command = [sys.executable, str(script), "cluster/ci.toml", "runner", "--", *COMMAND]
+        command = [sys.executable, str(script), "cluster/ci.toml", "runner"]
+        command += arguments or ["--", *COMMAND]
         self.runner = self.enterContext(
             subprocess.Popen(command, cwd=self.root, stdout=subprocess.PIPE, text=True)
         )
@@ -94,6 +95,43 @@ class RunnerTest(unittest.TestCase):
         (self.root / "agent/other").write_text("other")
         result = self.run_weir("-C", "agent", "commit", "-m", "Still fail", "--push")
         self.wait_for_line(f"reverted {result['landing_id']}")
+
+    def test_runner_reverts_two_culprits_at_once_and_ends_its_own_pause(self) -> None:
+        self.run_weir("branch", "protect", "main", "--tip-check=ci", "--directory", "cluster")
+        self.run_weir("-C", "runner", "check", "set", self.root_id, "ci", "passed")
+        names = ["left", *"abcdefghij", "right", *"klm", "bad", *"nop"]
+        landing_ids = {name: self.land_commit(self.push_task(name))["id"] for name in names}
+        self.run_weir("-C", "runner", "branch", "pause", "main")
+        self.start_runner()
+        self.wait_for_line(f"reverted {landing_ids['bad']}")
+        self.assertEqual(
+            {line for line in self.lines if line.startswith("reverted")},
+            {f"reverted {landing_ids[name]}" for name in ["right", "bad"]},
+        )
+
+        tip_id = self.land_commit(self.push_task("later"))["id"]
+        self.wait_for_line(f"tip {tip_id} passed")
+        self.run_weir("-C", "agent", "pull")
+        files = self.run_weir("-C", "agent", "files", "main@passed")["files"]
+        expected_paths = {"README", "later", *names} - {"right", "bad"}
+        self.assertEqual({file["path"] for file in files}, expected_paths)
+        heads = self.run_weir("-C", "agent", "heads", "--open")["leaves"]
+        self.assertEqual([head for head in heads if head["branch"].startswith("revert/")], [])
+        checks = self.run_weir("-C", "agent", "check", "list", landing_ids["right"])["checks"]
+        self.assertEqual([check["message"] for check in checks], ["exit status 1"])
+
+    def test_runner_reverts_nothing_for_a_failure_that_does_not_repeat(self) -> None:
+        self.run_weir("branch", "protect", "main", "--tip-check=ci", "--directory", "cluster")
+        self.start_runner("--tips-only", "--", "sh", "-c", f"! rm {self.root}/fail-once")
+        self.wait_for_line("following main")
+        (self.root / "fail-once").touch()
+        tip_id = self.land_commit(self.push_task("task"))["id"]
+        self.wait_for_line(f"tip {tip_id} failed")
+        self.wait_for_line(f"tip {tip_id} passed")
+        self.wait_for_line(f"tip {self.land_commit(self.push_task('later'))['id']} passed")
+        self.assertEqual(
+            [line for line in self.lines if not line.startswith("tip")], ["following main"]
+        )
 
     def test_runner_gives_a_result_to_heads_that_are_hard_to_extract(self) -> None:
         client = Client.load(self.root / "cluster/client.toml")

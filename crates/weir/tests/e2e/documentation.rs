@@ -61,7 +61,11 @@ fn run_agent_guide(clone_options: &[&str]) {
     let [colleague, agent] =
         ["colleague", "agent"].map(|name| cluster.clone_agent(name, clone_options));
     colleague.write_file("README", "hello\n");
-    agent.run_json(&["wait", &colleague.commit_and_push("Start")]);
+    let root_id = colleague.commit_and_push("Start");
+    agent.run_json(&["wait", &root_id]);
+    cluster.run_admin_command(&["branch", "protect", "main", "--tip-check", "unit"]).expect_success();
+    let runner = cluster.clone_with_token("runner", &["--check", "unit"]);
+    runner.run_json(&["check", "set", &root_id, "unit", "passed"]);
     colleague.run_json(&["checkout", "--new-branch", "handoff"]);
     colleague.write_file("handoff.txt", "for you\n");
     let handoff_id = colleague.commit_and_push("Hand off");
