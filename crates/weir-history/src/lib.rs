@@ -22,6 +22,7 @@
 
 mod baseline;
 mod blame;
+mod changed_paths;
 mod content;
 mod credentials;
 mod error;
@@ -43,6 +44,7 @@ mod weighted_cache;
 
 pub use baseline::{ATTRIBUTES_EXTENSION, MERGED_POINTERS_VALUE};
 pub use blame::BlamedLine;
+pub use changed_paths::ChangedPathCache;
 pub use content::{ContentChunks, hash_file};
 pub use credentials::{
     CredentialCheckingReader, CredentialScanner, Credentials, check_header_credentials,

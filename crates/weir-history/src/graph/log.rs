@@ -170,15 +170,6 @@ impl History {
         ))
     }
 
-    /// Returns whether the trees of `old` and `new` differ in one of `paths`. `None` is the empty tree.
-    pub fn differ_in_paths(&self, old: Option<Id>, new: Id, paths: &[Vec<u8>]) -> Result<bool> {
-        Ok(has_changes(
-            &self.load_tree(old)?,
-            &self.load_tree(new)?,
-            paths,
-        ))
-    }
-
     fn find_path_effect(&self, manifest: &Manifest, paths: &[Vec<u8>]) -> Result<PathEffect> {
         if paths.is_empty() {
             return Ok(PathEffect::Changed);

@@ -44,6 +44,7 @@ pub struct LocalQueries {
     shared_state: SharedState,
     suspended_logs: std::sync::Arc<log::SuspendedLogs>,
     landed_commits: std::sync::Arc<tasks::LandedCommitCache>,
+    changed_paths: std::sync::Arc<weir_history::ChangedPathCache>,
 }
 
 impl LocalQueries {
@@ -55,6 +56,7 @@ impl LocalQueries {
             shared_state,
             suspended_logs: Default::default(),
             landed_commits: Default::default(),
+            changed_paths: Default::default(),
         }
     }
 

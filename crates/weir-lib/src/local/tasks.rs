@@ -203,12 +203,13 @@ impl LocalQueries {
         }
     }
 
-    fn retain_changing_heads(&self, heads: &mut Vec<HeadRecord>, path: &Vec<u8>) -> ApiResult<()> {
+    fn retain_changing_heads(&self, heads: &mut Vec<HeadRecord>, path: &[u8]) -> ApiResult<()> {
         let ids = Vec::from_iter(heads.iter().map(|head| head.id));
         let tasks = Vec::from_iter(self.list_tasks(&ids)?.into_iter().zip(ids));
-        let paths = std::slice::from_ref(path);
         let selection = map_heads(&tasks, |(task, id)| {
-            Ok(self.history.differ_in_paths(task.base, *id, paths)?)
+            Ok(self
+                .changed_paths
+                .has_change(&self.history, task.base, *id, path)?)
         })?;
         let mut selection = selection.into_iter();
         heads.retain(|_| selection.next() == Some(true));

@@ -63,7 +63,9 @@ fn run_agent_guide(clone_options: &[&str]) {
     colleague.write_file("README", "hello\n");
     let root_id = colleague.commit_and_push("Start");
     agent.run_json(&["wait", &root_id]);
-    cluster.run_admin_command(&["branch", "protect", "main", "--tip-check", "unit"]).expect_success();
+    cluster
+        .run_admin_command(&["branch", "protect", "main", "--tip-check", "unit"])
+        .expect_success();
     let runner = cluster.clone_with_token("runner", &["--check", "unit"]);
     runner.run_json(&["check", "set", &root_id, "unit", "passed"]);
     colleague.run_json(&["checkout", "--new-branch", "handoff"]);
