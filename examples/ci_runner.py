@@ -1,4 +1,4 @@
-"""A small CI runner for weir, which uses only the Python standard library (3.11.4 or later).
+"""A small CI runner for weir, which uses only tar and the Python standard library (3.11 or later).
 
 It runs COMMAND on each open head, and records the result as the check NAME. It does the same for
 the newest tips of the branch, because commits that pass separately can fail together. That moves
@@ -12,7 +12,6 @@ CLIENT_TOML has a token from `weir token create --check NAME`. TREE is a clone o
 """
 
 import argparse
-import sys
 import threading
 import time
 from collections import deque
@@ -26,9 +25,6 @@ from queue import SimpleQueue
 from ci_repair import REVERT_PREFIX, Branch, Repair
 from ci_tester import POLL_INTERVAL_SECONDS, Tester, print_event
 from weir_client import Client, parse_events
-
-# Extraction recurses for each directory of a path, and a valid path has up to 2,047.
-RECURSION_LIMIT = 5000
 
 
 @dataclass
@@ -124,7 +120,6 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.jobs < 1:
         parser.error(f"--jobs is {arguments.jobs}, and must be at least 1")
-    sys.setrecursionlimit(RECURSION_LIMIT)
     errors: SimpleQueue[Exception] = SimpleQueue()
 
     def start_thread(work: Callable[[], None]) -> None:

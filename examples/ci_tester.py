@@ -1,12 +1,10 @@
 """The part of ci_runner.py that runs the command on a commit, and records the result."""
 
-import io
 import json
 import os
 import signal
 import subprocess
 import sys
-import tarfile
 import tempfile
 import threading
 import time
@@ -53,16 +51,18 @@ class Tester:
         """Runs the command in a fresh copy of the manifest's files. Says why it fails, if so."""
         target = f"/v1/manifests/{manifest_id}/archive?wait_seconds=10"
         try:
-            archive = io.BytesIO(self.client.request_bytes("GET", target))
+            archive = self.client.request_bytes("GET", target)
         except WeirError as error:
             if error.code != "invalid_path":
                 raise
             return f"cannot extract the files: {error}"[:MAX_OUTPUT_BYTES]
-        with create_directory() as directory, tarfile.open(fileobj=archive) as files:
+        with create_directory() as directory:
             try:
-                files.extractall(directory, filter="tar")
+                # Threads that extract with `tarfile` would take turns, and delay every result.
+                command = ["tar", "--extract", "--no-same-owner", "--file=-"]
+                subprocess.run(command, cwd=directory, input=archive, check=True)
                 return self.run_command(directory, cancel or threading.Event())
-            except (OSError, tarfile.TarError) as error:
+            except (OSError, subprocess.CalledProcessError) as error:
                 return f"cannot run the command: {error}"[:MAX_OUTPUT_BYTES]
 
     def run_command(self, directory: str, cancel: threading.Event) -> str | None:
