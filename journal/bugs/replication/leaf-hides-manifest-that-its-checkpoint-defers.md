@@ -20,3 +20,5 @@ The test is `leaf_damage::a_leaf_that_lost_the_frame_of_a_manifest_that_its_chec
 | 501329, 502417 | Failed with `DamagedWrite`, on a leaf that did not count as damaged, so that `reclone` would fail too | The frame was before the checkpoint, and only the scrub recorded such a loss. The read of the outbox now does |
 | 501394 | The same, on a damaged leaf | The simulator's agents did not expect this documented error |
 | 500282 | Succeeded, on a damaged leaf. The write was in the last frame, and left no gap in the outbox | No command gives that answer: such a leaf refuses `push`, and `reclone` waits only for the writes that survive. The agents now expect exactly those |
+
+The next 3,000 had one more of the last kind: a damaged leaf, which refuses `pull`, had lost a widening of its scope with the frame (600833).

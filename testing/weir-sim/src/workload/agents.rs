@@ -53,8 +53,8 @@ fn find_fork_point(cluster: &Cluster, store: &Store, head: Id) -> Id {
     }
 }
 
-/// Whether the leaf has lost a frame, and says so. It then refuses `weir push`, and only `weir reclone` waits for the
-/// acknowledgement of the writes that survive.
+/// Whether the leaf has lost a frame, and says so. It then refuses `weir push` and `weir pull`, and only `weir reclone`
+/// waits for the acknowledgement of the writes that survive.
 fn reports_lost_frame(node: &Node) -> bool {
     node.disk_faults.has_lost_frame && node.get_state() == Some(NodeState::Recovering)
 }
@@ -174,12 +174,18 @@ impl Agents {
                             &[scope],
                         )?;
                     }
-                    (PendingRequest::Pull(scopes, expectation), Ok(_)) => expectation.check_leaf(
-                        cluster,
-                        &checkers.visibility,
-                        node_index,
-                        &scopes,
-                    )?,
+                    (PendingRequest::Pull(mut scopes, expectation), Ok(_)) => {
+                        // The frame may have held a widening.
+                        if reports_lost_frame(&cluster.nodes[node_index]) {
+                            scopes.truncate(1);
+                        }
+                        expectation.check_leaf(
+                            cluster,
+                            &checkers.visibility,
+                            node_index,
+                            &scopes,
+                        )?
+                    }
                     (PendingRequest::Wait(id), Ok(_)) => {
                         check_announced(cluster, node_index, &[id])?
                     }
