@@ -100,6 +100,11 @@ pub struct Tuning {
     /// A leaf that follows a branch has each of its baselines of more entries than this. So a hub sends one that is
     /// older than what the leaf shows only on request.
     pub max_skipped_baseline_entry_count: usize,
+    /// The fewest files in a request for which a hub reads no content: it derives their deltas from what it caches for
+    /// clones (journal/design/stale-leaves.md).
+    pub min_jump_file_count: usize,
+    /// How many of its manifests a hub must have shown since the newest that a leaf has, to take its fetch for a jump.
+    pub min_jump_manifest_count: u64,
     /// The unconfirmed bytes that may be in flight on one connection.
     pub window_bytes: PerLane<usize>,
     /// A push of more than this travels in the bulk lane, and so does the rest of a burst of large writes on a leaf.
@@ -145,6 +150,8 @@ impl Default for Tuning {
             leaf_idle_timeout: Duration::from_secs(300),
             min_patched_bytes: 16 << 10,
             max_skipped_baseline_entry_count: 256,
+            min_jump_file_count: 128,
+            min_jump_manifest_count: 8192,
             window_bytes: [4 << 20, 24 << 20],
             bulk_threshold_bytes: 1 << 20,
             min_bulk_rate: 8e6,

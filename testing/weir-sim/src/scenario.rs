@@ -227,6 +227,7 @@ impl Scenario {
                 let base_profile = choose(random, &[Landing, LeafDisks, Scoped]);
                 let scenario = Self::from_profile_seed(random.random(), base_profile);
                 let idle_milliseconds = choose(random, &[0, 500, 300_000, 300_000]);
+                let is_jumping = seed.is_multiple_of(2);
                 return Self {
                     seed,
                     leaves: [vec![LeafKind::Full], vec![make_main_leaf(); 6]].concat(),
@@ -235,6 +236,8 @@ impl Scenario {
                     tuning: Tuning {
                         leaf_idle_timeout: Duration::from_millis(idle_milliseconds),
                         min_patched_bytes: 0,
+                        min_jump_file_count: if is_jumping { 0 } else { usize::from(u16::MAX) },
+                        min_jump_manifest_count: 8,
                         max_skipped_baseline_entry_count: choose(random, &[2, 256]),
                         ..scenario.tuning
                     },

@@ -41,6 +41,26 @@ fn compose_chain(deltas: &[Record], base: &Record) -> Option<Record> {
     })
 }
 
+/// Returns the records from `id` to a whole one, or to a delta on `end_id`.
+fn load_chain(
+    id: Id,
+    end_id: Option<Id>,
+    mut load_record: impl FnMut(Reference) -> Result<Option<Record>, StoreError>,
+) -> Result<Option<Vec<Record>>, StoreError> {
+    let (mut chain, mut reference) = (Vec::new(), Reference::blob(id));
+    while chain.len() < MAX_CHAIN_LENGTH
+        && let Some(record) = load_record(reference)?
+    {
+        let base_id = record.base();
+        chain.push(record);
+        match base_id {
+            Some(base_id) if Some(base_id) != end_id => reference = Reference::blob(base_id),
+            _ => return Ok(Some(chain)),
+        }
+    }
+    Ok(None)
+}
+
 impl BlobEncoder<'_> {
     /// Returns a delta on the leaf's `base_id` or, without one, the blob's stored root and a delta on that.
     pub(super) fn encode_blob(
@@ -54,7 +74,22 @@ impl BlobEncoder<'_> {
         {
             return Ok(vec![delta]);
         }
-        let Some(mut chain) = skip_damage(self.load_stored_chain(id, None))? else {
+        self.encode_with_root(id)
+    }
+
+    /// Returns the whole record at which the blob's chain starts, and then the deltas that lead to the blob, which are
+    /// nearly always composed into one. It is empty if the blob is not found.
+    pub(super) fn encode_with_root(&self, id: Id) -> Result<Vec<Record>, StoreError> {
+        let cache = &self.caches.cloned_blobs;
+        let mut is_cached = true;
+        let load_record = |reference: Reference| match cache.get(reference.id) {
+            Some(record) => Ok(Some(record)),
+            None => {
+                is_cached = false;
+                self.load_intact_record(reference)
+            }
+        };
+        let Some(mut chain) = skip_damage(load_chain(id, None, load_record))? else {
             return Ok(Vec::from_iter(skip_damage(
                 self.store.read_whole_record(Reference::blob(id)),
             )?));
@@ -66,31 +101,19 @@ impl BlobEncoder<'_> {
             chain = vec![delta, root.clone()];
         }
         chain.reverse();
-        for record in &chain {
-            self.caches.cloned_blobs.insert(record.clone());
+        if !is_cached {
+            for record in &chain {
+                cache.insert(record.clone());
+            }
         }
         Ok(chain)
     }
 
-    /// Returns the stored records from `id` to a whole one, or to a delta on `end_id`.
-    fn load_stored_chain(
-        &self,
-        id: Id,
-        end_id: Option<Id>,
-    ) -> Result<Option<Vec<Record>>, StoreError> {
-        let (mut chain, mut reference) = (Vec::new(), Reference::blob(id));
-        while chain.len() < MAX_CHAIN_LENGTH
-            && !self.store.is_damaged(reference)
-            && let Some(record) = self.store.load_record(reference)?
-        {
-            let base_id = record.base();
-            chain.push(record);
-            match base_id {
-                Some(base_id) if Some(base_id) != end_id => reference = Reference::blob(base_id),
-                _ => return Ok(Some(chain)),
-            }
+    fn load_intact_record(&self, reference: Reference) -> Result<Option<Record>, StoreError> {
+        if self.store.is_damaged(reference) {
+            return Ok(None);
         }
-        Ok(None)
+        self.store.load_record(reference)
     }
 
     fn encode_delta(&self, id: Id, base_id: Id) -> Result<Option<Record>, StoreError> {
@@ -117,9 +140,8 @@ impl BlobEncoder<'_> {
 
     /// Returns the stored delta on `base_id`, or the composition of the stored deltas that lead to it.
     fn find_stored_delta(&self, id: Id, base_id: Id) -> Result<Option<Record>, StoreError> {
-        let chain = self
-            .load_stored_chain(id, Some(base_id))?
-            .unwrap_or_default();
+        let load_record = |reference| self.load_intact_record(reference);
+        let chain = load_chain(id, Some(base_id), load_record)?.unwrap_or_default();
         Ok(match &chain[..] {
             [delta] if delta.base() == Some(base_id) => Some(delta.clone()),
             [.., last] if last.base() == Some(base_id) => self

@@ -74,6 +74,10 @@ impl CloneCache {
         use_records(with_roots.collect())
     }
 
+    pub(super) fn get(&self, id: Id) -> Option<Record> {
+        self.contents.read().0.get(&id).cloned()
+    }
+
     pub(super) fn insert(&self, record: Record) {
         let size_bytes = record.payload.len() + ENTRY_OVERHEAD_BYTES;
         let (records, total_bytes) = &mut *self.contents.write();

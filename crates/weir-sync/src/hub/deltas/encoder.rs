@@ -8,12 +8,16 @@ use weir_store::{Store, StoreError};
 
 use super::blobs::{BlobEncoder, skip_damage};
 use super::cache::Caches;
+use super::jumps::JumpEncoder;
 use super::known::{KnownManifests, VisibleManifest};
 use crate::Tuning;
 
 /// The content that the records of one reply may decode to, which bounds the leaf's time to verify it.
 const MAX_CONTENT_BYTES: usize = 16 << 20;
 const _: () = assert!(MAX_CONTENT_BYTES <= MAX_DECODED_BATCH_BYTES);
+
+/// The manifests of a jump have this many times [`Tuning::min_jump_file_count`] entries.
+const MIN_JUMP_REQUEST_COUNT: usize = 16;
 
 /// The reply to one fetch.
 pub(super) struct ReplyEncoder<'a> {
@@ -135,6 +139,16 @@ impl<'a> ReplyEncoder<'a> {
         true
     }
 
+    /// Whether the leaf is far behind the manifest whose absent `links` these are. A follower lacks as many entries
+    /// after a collapse, and a leaf of a quiet branch is as many ordinals behind.
+    fn is_jump(&self, links: &[VisibleManifest]) -> bool {
+        let entry_count: usize = links.iter().map(|link| link.manifest.entry_count()).sum();
+        entry_count >= MIN_JUMP_REQUEST_COUNT * self.tuning.min_jump_file_count
+            && (links.first().zip(self.known.find_last_ordinal())).is_some_and(
+                |(target, ordinal)| target.ordinal >= ordinal + self.tuning.min_jump_manifest_count,
+            )
+    }
+
     /// Adds the manifest `id`, and what fits of the baselines and blobs that the known manifests lack.
     pub(super) fn add_closure(&mut self, id: Id) -> Result<(), StoreError> {
         let nearest_links = self.known.get_nearest_links();
@@ -144,12 +158,13 @@ impl<'a> ReplyEncoder<'a> {
                 || Some(link.ordinal) > known_ordinal
                 || link.manifest.entry_count() <= self.tuning.max_skipped_baseline_entry_count
         })?;
-        // Manifests come first: with them, the leaf can request all the rest at once.
-        let chain = Vec::from_iter(links.into_iter().take_while(|link| self.add_link(link)));
-        // A clone requests its files itself, with the versions of each together.
-        if known_ordinal.is_none() {
+        // Such a leaf requests its files itself, with the versions of each together, and no other could use its patches.
+        if known_ordinal.is_none() || self.is_jump(&links) {
+            links.iter().all(|link| self.add_manifest_record(link));
             return Ok(());
         }
+        // Manifests come first: with them, the leaf can request all the rest at once.
+        let chain = Vec::from_iter(links.into_iter().take_while(|link| self.add_link(link)));
         for (id, path) in self.known.list_absent_blobs(&chain) {
             if !self.add_file(Reference::blob(id), path)? {
                 break;
@@ -163,6 +178,11 @@ impl<'a> ReplyEncoder<'a> {
         &mut self,
         files: &[(Reference, Vec<u8>)],
     ) -> Result<usize, StoreError> {
+        if files.len() >= self.tuning.min_jump_file_count
+            && !self.known.get_nearest_links().is_empty()
+        {
+            return self.add_jump_files(files);
+        }
         let mut count = 0;
         loop {
             if self.known.get_nearest_links().is_empty() {
@@ -173,6 +193,26 @@ impl<'a> ReplyEncoder<'a> {
                 _ => return Ok(count),
             }
         }
+    }
+
+    /// As [`Self::add_files`], without reading the content of any blob.
+    fn add_jump_files(&mut self, files: &[(Reference, Vec<u8>)]) -> Result<usize, StoreError> {
+        let bases = (self.known).find_bases(files.iter().map(|(_, path)| &path[..]));
+        let mut encoder = JumpEncoder::new(BlobEncoder {
+            store: self.store,
+            caches: self.caches,
+        });
+        for (count, (reference, path)) in files.iter().enumerate() {
+            let is_added = if reference.kind == Kind::Blob {
+                self.add_records(&encoder.encode_blob(reference.id, bases[&path[..]])?)
+            } else {
+                self.add_file(*reference, path)?
+            };
+            if !is_added {
+                return Ok(count);
+            }
+        }
+        Ok(files.len())
     }
 
     /// Adds the first of `files` for as long as they are blobs that an earlier clone got, and returns their count.

@@ -1,7 +1,8 @@
 //! What a leaf has, as far as its request tells.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
+use foldhash::{HashMap, HashSet};
 use weir_format::limits::MAX_BASELINE_CHAIN_LENGTH;
 use weir_format::{Entry, Id, Kind, Manifest, Record, Reference};
 use weir_protocol::{DeltaFetch, DeltaTarget};
@@ -129,6 +130,38 @@ impl<'a> KnownManifests<'a> {
     /// Returns the nearest blob that the leaf has at `path`.
     pub(super) fn find_base(&self, path: &[u8]) -> Option<Id> {
         (self.links.iter()).find_map(|link| get_blob_id(link.manifest.find_entry(path)?))
+    }
+
+    /// As [`Self::find_base`] for each of `paths`. If they are adjacent in the tree, it reads few entries of each manifest.
+    pub(super) fn find_bases<'b>(
+        &self,
+        paths: impl Iterator<Item = &'b [u8]>,
+    ) -> HashMap<&'b [u8], Option<Id>> {
+        let mut bases = HashMap::from_iter(paths.map(|path| (path, None)));
+        let (Some(&first), Some(&last)) = (bases.keys().min(), bases.keys().max()) else {
+            return bases;
+        };
+        for VisibleManifest { manifest, .. } in &self.links {
+            let start = manifest.find_lower_bound(first);
+            let entry_count = manifest.find_lower_bound(last) + 1 - start;
+            if entry_count <= SCANNED_ENTRIES_PER_SEARCH * bases.len() {
+                for entry in manifest.iterate_entries_from(start).take(entry_count) {
+                    if let Some(base @ None) = bases.get_mut(entry.path) {
+                        *base = get_blob_id(entry);
+                    }
+                }
+            } else {
+                for (path, base) in bases.iter_mut().filter(|(_, base)| base.is_none()) {
+                    *base = manifest.find_entry(path).and_then(get_blob_id);
+                }
+            }
+        }
+        bases
+    }
+
+    /// Returns the ordinal of the newest manifest that the leaf is known to have.
+    pub(super) fn find_last_ordinal(&self) -> Option<u64> {
+        self.links.iter().map(|link| link.ordinal).max()
     }
 
     /// Returns the blobs of `chain`, each with its path, without those that a known manifest has at that path.

@@ -3,6 +3,7 @@
 mod blobs;
 mod cache;
 mod encoder;
+mod jumps;
 mod known;
 
 use std::collections::BTreeMap;

@@ -30,8 +30,13 @@ pub(super) struct Demand {
     pub query_miss_count: Option<u32>,
 }
 
+/// A leaf that is this many changes of tips behind expects a large fetch: two minutes of a busy branch.
+const MIN_JUMP_TIP_COUNT: u64 = 1000;
+
 pub(super) struct Fetcher {
     pub closure: Closure,
+    /// The most changes of tips between the one that the leaf shows of a branch and its newest.
+    pub skipped_tip_count: u64,
     hedging: Hedging,
     inventory: Inventory,
 }
@@ -41,6 +46,7 @@ impl Fetcher {
     pub(super) fn new(now: Time) -> Self {
         Self {
             closure: Closure::new(),
+            skipped_tip_count: 0,
             hedging: Hedging::new(now),
             inventory: Inventory::default(),
         }
@@ -50,6 +56,7 @@ impl Fetcher {
     pub(super) fn load(replica: &Replica) -> Result<Self, StoreError> {
         Ok(Self {
             closure: Closure::load(replica),
+            skipped_tip_count: 0,
             hedging: Hedging::new(replica.now),
             inventory: Inventory::load(&replica.store)?,
         })
@@ -104,6 +111,7 @@ impl Fetcher {
             is_awaited: demand.is_awaited || replica.list_awaited_manifests().len() > 0,
             is_in_flight: self.closure.has_fetch_in_flight(),
             is_large: self.inventory.is_empty()
+                || self.skipped_tip_count >= MIN_JUMP_TIP_COUNT
                 || self.closure.count_requested() > requests::FETCH_SIZE,
             miss_count: self
                 .closure

@@ -1,8 +1,9 @@
 //! The artifacts that a leaf is requesting, and the form of each fetch.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use weir_format::{Kind, Lane, PerLane, Reference};
 use weir_protocol::{DeltaFetch, DeltaTarget};
 
@@ -15,7 +16,7 @@ pub(super) const FETCH_SIZE: usize = 256;
 const MAX_FETCH_COUNT: usize = 12;
 /// Up to this many manifests are each fetched with their blobs. More would repeat the blobs that they share.
 const MAX_CLOSURE_FETCH_COUNT: usize = 3;
-/// The most files for which a clone postpones its requests while manifests are arriving.
+/// The most files for which a leaf postpones its requests while manifests are arriving.
 const MAX_HELD_FILE_COUNT: usize = 1 << 18;
 /// How long whole artifacts are fetched after deltas have failed.
 const WHOLE_FETCH_DURATION: Duration = Duration::from_secs(5);
@@ -62,17 +63,23 @@ impl Requests {
         }
     }
 
-    /// Queues the files that were added. A leaf that `is_cloning` first gets the whole chain of baselines, and then
-    /// requests in path order: the versions of a file share a stored root, which each reply sends once.
+    /// Queues the files that were added. A leaf that `is_cloning`, or that lacks many, first gets the whole chain of
+    /// baselines, and then requests in path order: the versions of a file share a root, which is then sent and
+    /// decompressed once.
     pub(super) fn release_files(&mut self, is_cloning: bool) {
-        if is_cloning {
-            if self.has_manifests() && self.held_files.len() < MAX_HELD_FILE_COUNT {
-                return;
-            }
+        let is_bulk = self.held_files.len() > FETCH_SIZE;
+        // A chain arrives a few manifests at a time. More are history, which the files must not wait for.
+        let is_chain_arriving = is_bulk && self.manifest_count <= MAX_CLOSURE_FETCH_COUNT;
+        if (is_cloning || is_chain_arriving)
+            && self.has_manifests()
+            && self.held_files.len() < MAX_HELD_FILE_COUNT
+        {
+            return;
+        }
+        if is_cloning || is_bulk {
             let paths = &self.paths;
             (self.held_files).sort_by_cached_key(|(_, reference)| &paths[reference]);
         }
-        let is_bulk = is_cloning && self.held_files.len() > FETCH_SIZE;
         for (lane, reference) in std::mem::take(&mut self.held_files) {
             self.unsent[if is_bulk { Lane::Bulk } else { lane }].push_back(reference);
         }
@@ -156,7 +163,7 @@ impl Requests {
         }
         if self.paths.is_empty() {
             // A clone leaves megabytes of capacity.
-            self.paths = HashMap::new();
+            self.paths = HashMap::default();
             self.unsent = Default::default();
         }
         references

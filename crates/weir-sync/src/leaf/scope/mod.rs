@@ -443,6 +443,12 @@ impl ScopedSync {
             .list_unshown()
             .filter(|record| self.is_followed(&record.branch))
             .collect();
+        let count_skipped_tips = |record: &&BranchRecord| {
+            let shown = branches.tips().get_durable(&record.branch)?;
+            record.position.index.checked_sub(shown.position.index)
+        };
+        let skipped_tip_counts = unshown.iter().filter_map(count_skipped_tips);
+        self.fetcher.skipped_tip_count = skipped_tip_counts.max().unwrap_or(0);
         if let Some(position) = unshown.iter().map(|record| record.position).max() {
             if position > self.newest_tip_position {
                 self.newest_tip_position = position;
