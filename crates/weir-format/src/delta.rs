@@ -93,6 +93,69 @@ pub fn compose_deltas<'a>(
     Some(base.encode())
 }
 
+/// The ranges of a root that another version of its file has too. They turn a delta on the root into one on that
+/// version, without the content of either.
+pub struct SharedRanges {
+    root_length: usize,
+    /// Each range of the root, with its offset in the version. Their starts and their ends ascend.
+    ranges: Vec<(Range<usize>, usize)>,
+}
+
+impl SharedRanges {
+    /// Collects what `delta`, which yields `version_length` bytes, copies from a root of `root_length` bytes. Returns
+    /// `None` if it is invalid.
+    pub fn from_delta(root_length: usize, delta: &[u8], version_length: usize) -> Option<Self> {
+        let (mut ranges, mut version_offset) = (Vec::new(), 0);
+        visit_pieces(delta, root_length, version_length, |piece| {
+            if let Piece::Copy { offset, length } = piece {
+                ranges.push((offset..offset + length, version_offset));
+            }
+            version_offset += piece.get_length();
+        })
+        .ok()?;
+        ranges.sort_by_key(|(range, _)| range.start);
+        ranges.dedup_by(|(later, _), (earlier, _)| later.end <= earlier.end);
+        Some(Self {
+            root_length,
+            ranges,
+        })
+    }
+
+    /// Returns a delta on the version that yields the same `target_length` bytes as `delta` does on the root. Returns
+    /// `None` if `delta` is invalid, or copies a byte that the version lacks.
+    pub fn rebase_delta(&self, delta: &[u8], target_length: usize) -> Option<Vec<u8>> {
+        let (mut rebased, mut is_shared) = (Vec::with_capacity(delta.len() + 16), true);
+        let add_piece = |piece| match piece {
+            Piece::Literal(bytes) => write_insert(&mut rebased, bytes),
+            Piece::Copy { offset, length } => {
+                is_shared = is_shared && self.write_copies(&mut rebased, offset..offset + length)
+            }
+        };
+        visit_pieces(delta, self.root_length, target_length, add_piece).ok()?;
+        is_shared.then_some(rebased)
+    }
+
+    /// Appends the instructions that copy `range` of the root from the version. Returns false if that lacks a part.
+    fn write_copies(&self, delta: &mut Vec<u8>, mut range: Range<usize>) -> bool {
+        while !range.is_empty() {
+            let count = (self.ranges).partition_point(|(shared, _)| shared.start <= range.start);
+            let Some((shared, version_offset)) =
+                (self.ranges[..count].last()).filter(|(shared, _)| shared.end > range.start)
+            else {
+                return false;
+            };
+            let end = range.end.min(shared.end);
+            write_copy(
+                delta,
+                version_offset + range.start - shared.start,
+                end - range.start,
+            );
+            range.start = end;
+        }
+        true
+    }
+}
+
 /// The bytes that one instruction yields.
 #[derive(Clone, Copy)]
 enum Piece<'a> {

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use weir_format::codec::{Reader, get_varint_length, write_varint};
-use weir_format::delta::{apply_delta, compose_deltas, encode_delta};
+use weir_format::delta::{SharedRanges, apply_delta, compose_deltas, encode_delta};
 use weir_format::limits::MAX_BLOB_BYTES;
 use weir_format::{
     Artifact, Encoding, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode,
@@ -210,6 +210,55 @@ fn a_composed_delta_yields_what_its_deltas_yield_in_turn() {
     assert!(
         composed_count > 2_000 && invalid_count > 200,
         "{composed_count} composed, {invalid_count} invalid"
+    );
+}
+
+#[test]
+fn a_rebased_delta_yields_the_same_content_from_another_version() {
+    let mut random = ChaCha8Rng::seed_from_u64(6);
+    let mut rebased_counts = [0, 0];
+    for round in 0..3_000 {
+        let root = generate_bytes(&mut random, b"abcdefghijklmnop", 4_000);
+        let mut edit_content = |content: &[u8]| {
+            let mut edited = content.to_vec();
+            for _ in 0..3 {
+                let start = random.random_range(0..=edited.len());
+                let end = edited.len().min(start + random.random_range(0..40));
+                let copied_start = random.random_range(0..=edited.len());
+                let insertion = match random.random_range(0..3) {
+                    0 => edited[copied_start..].iter().take(500).copied().collect(),
+                    _ => generate_bytes(&mut random, b"xyz", 40),
+                };
+                edited.splice(start..end, insertion);
+            }
+            edited
+        };
+        let version = edit_content(&root);
+        let version_delta = encode_delta(&root, &version);
+        let ranges = SharedRanges::from_delta(root.len(), &version_delta, version.len()).unwrap();
+
+        let (descendant, sibling) = (edit_content(&version), edit_content(&root));
+        let descendant_delta = encode_delta(&version, &descendant);
+        let chain = [
+            (&version_delta[..], version.len()),
+            (&descendant_delta[..], descendant.len()),
+        ];
+        if let Some(delta) = compose_deltas(root.len(), chain) {
+            let rebased = ranges.rebase_delta(&delta, descendant.len()).unwrap();
+            let actual = apply_delta(&version, &rebased, descendant.len());
+            assert_eq!(actual.as_ref(), Ok(&descendant), "round {round}");
+            assert_eq!(ranges.rebase_delta(&delta, descendant.len() + 1), None);
+            rebased_counts[0] += 1;
+        }
+        if let Some(rebased) = ranges.rebase_delta(&encode_delta(&root, &sibling), sibling.len()) {
+            let actual = apply_delta(&version, &rebased, sibling.len());
+            assert_eq!(actual, Ok(sibling), "round {round}");
+            rebased_counts[1] += 1;
+        }
+    }
+    assert!(
+        rebased_counts[0] > 2_000 && (100..2_000).contains(&rebased_counts[1]),
+        "{rebased_counts:?}"
     );
 }
 

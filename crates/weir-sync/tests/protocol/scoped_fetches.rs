@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_format::{Artifact, Entry, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Record};
 use weir_store::disk::Disk;
-use weir_sync::{Request, Response, Scope};
+use weir_sync::{Request, Response, Scope, Tuning};
 
 use crate::support::*;
 
@@ -66,7 +66,11 @@ impl Tree {
 
 /// Starts the leaf `scoped` on `hub-a`, with a tree of `file_count` files.
 fn start_with_tree(hub_count: u8, file_count: usize) -> (Cluster, Tree) {
-    let mut cluster = Cluster::start(hub_count);
+    start_tuned_with_tree(hub_count, file_count, Tuning::default())
+}
+
+fn start_tuned_with_tree(hub_count: u8, file_count: usize, tuning: Tuning) -> (Cluster, Tree) {
+    let mut cluster = Cluster::start_with(hub_count, tuning);
     let contents = (0..file_count as u64)
         .map(|seed| make_blob(seed, FILE_BYTES).payload.to_vec())
         .collect();
@@ -137,6 +141,30 @@ fn the_files_that_exceed_one_reply_also_arrive_as_deltas() {
     wait_for_manifest(&mut cluster, id);
     assert!(count_requested(&cluster) > requested_count + 256);
     assert!(cluster.count_traffic("hub", "scoped") < 200 * file_count);
+}
+
+#[test]
+fn a_jump_gets_small_deltas_on_versions_that_the_chains_of_its_hub_have_skipped() {
+    let file_count = 600;
+    let tuning = Tuning {
+        min_jump_manifest_count: 4,
+        ..Tuning::default()
+    };
+    let (mut cluster, mut tree) = start_tuned_with_tree(2, file_count, tuning);
+    for _ in 0..8 {
+        tree.push_edit(&mut cluster, "hub-b", "task", 0..file_count);
+    }
+    let requested_count = count_requested(&cluster);
+    wait_for_manifest(&mut cluster, tree.head.unwrap());
+
+    let blob_count = 8 * file_count;
+    assert!(count_requested(&cluster) >= requested_count + blob_count as u64);
+    assert!(cluster.count_traffic("hub", "scoped") < 250 * blob_count);
+    let store = cluster.get_store("scoped");
+    for content in &tree.contents {
+        let actual = store.read_blob(Id::compute(Kind::Blob, content));
+        assert_eq!(actual, Ok(Some(content.clone().into())));
+    }
 }
 
 #[test]
