@@ -63,6 +63,14 @@ impl BaseCache {
             .filter(|artifact| artifact.reference().id == record.id)
     }
 
+    /// Adds the `content` of the whole `record`, on which a delta is about to be applied.
+    pub(crate) fn insert(&self, record: &Record, content: Bytes) {
+        if record.encoding == Encoding::Zstd {
+            let key = compute_cache_key(record);
+            self.0.lock().insert(key, content);
+        }
+    }
+
     pub(crate) fn decompress(&self, record: &Record) -> Result<Bytes, FormatError> {
         let key = compute_cache_key(record);
         if let Some(content) = self.0.lock().contents.get(&key) {

@@ -53,6 +53,8 @@ pub use types::{
     Head, HeadQuery, LogPosition, ManifestInfo, Presence, Published, RecoveryReport, ScopeRecord,
     StoreStatus,
 };
-pub use verify::{UnresolvedEntries, UnverifiedRecords, VerifiedRecords};
+pub use verify::{
+    BlobContents, BlobSubscription, UnresolvedEntries, UnverifiedRecords, VerifiedRecords,
+};
 pub use verify_log::{VerifyReport, verify_log};
 pub use writer::{BackgroundJob, DurableFrame, JobResult, StoreWriter, request_scrub_pass};

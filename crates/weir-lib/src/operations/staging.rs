@@ -1,11 +1,12 @@
 //! Writes the files of a scoped clone during its download. A scoped leaf gets a manifest before its blobs.
 
+use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use weir_format::{Artifact, Id, Kind, Reference};
 use weir_history::{GraphNode, History, HistoryError, Repository};
-use weir_store::Store;
+use weir_store::{BlobContents, Store};
 use weir_worktree::StagedCheckout;
 
 use crate::ApiResult;
@@ -37,7 +38,7 @@ pub(crate) fn stage_during_download(
         let id = repository.wait_for_manifest(expected)?;
         let history = History::new(repository.clone());
         let context = weir_worktree::TreeContext::new(&history, sink);
-        StagedCheckout::write(root, context, id)
+        StagedCheckout::write(root, context, id, |ids| repository.receive_blobs(ids))
             .inspect_err(|error| tracing::info!(%error, "cannot stage the checkout"))
             .ok()
     };
@@ -69,6 +70,21 @@ struct IncomingRepository {
 }
 
 impl IncomingRepository {
+    /// Returns those of the blobs `ids` that the rest of the download decodes, in groups.
+    fn receive_blobs(&self, ids: HashSet<Id>) -> impl Iterator<Item = BlobContents> {
+        let subscription = self.store.subscribe_to_blobs(ids);
+        std::iter::from_fn(move || {
+            loop {
+                let was_downloaded = self.was_downloaded.get().copied();
+                let timeout = was_downloaded.map_or(POLL_INTERVAL, |_| Duration::ZERO);
+                let blobs = subscription.receive_blobs(timeout);
+                if blobs.is_some() || was_downloaded.is_some() {
+                    return blobs;
+                }
+            }
+        })
+    }
+
     /// Returns the first deferred manifest that fits `expected`: heads arrive before their ancestors. Returns `None`
     /// if the download ends first.
     fn wait_for_manifest(&self, expected: ExpectedManifest<'_>) -> Option<Id> {

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -33,6 +33,7 @@ use crate::checkpoint::{CHECKPOINT_NAME, CheckpointState};
 use crate::gate::Gate;
 use crate::index::{Layers, Memtable, Table};
 use crate::log::Segments;
+use crate::verify::BlobSender;
 use crate::{StoreError, StoreOptions, StoreStatus};
 
 /// A cloneable handle that reads a store from any thread.
@@ -57,6 +58,7 @@ pub(crate) struct Shared {
     pub staged_batches: RwLock<StagedBatches>,
     pub base_cache: BaseCache,
     pub loss: Mutex<Loss>,
+    pub blob_sender: Mutex<Weak<BlobSender>>,
     pub is_disk_full: AtomicBool,
     failure: OnceLock<String>,
 }
@@ -85,6 +87,7 @@ impl Store {
             staged_batches: RwLock::default(),
             base_cache: BaseCache::new(options.base_cache_bytes),
             loss: Mutex::default(),
+            blob_sender: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
             failure: OnceLock::new(),
             options,

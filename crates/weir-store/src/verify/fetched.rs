@@ -41,8 +41,17 @@ impl Store {
         manifests: Vec<Manifest>,
     ) -> Result<VerifiedRecords, StoreError> {
         let bodies = vec![UnverifiedRecords::parse(body)];
-        let mut verified = (self.verify_with_policy(bodies, CopyPolicy::Replace).pop())
+        let blob_sender = self.get_blob_sender();
+        let mut verified = self
+            .verify_with_policy(bodies, CopyPolicy::Replace, blob_sender.as_deref())
+            .pop()
             .expect("each body has a result")?;
+        if let Some(blob_sender) = blob_sender
+            && !verified.subscribed_blobs.is_empty()
+        {
+            // An error means that the subscription has ended.
+            let _ = (blob_sender.sender).send(std::mem::take(&mut verified.subscribed_blobs));
+        }
         let copies = std::mem::take(&mut verified.local_copies);
         let mut copies: HashMap<_, _> = copies
             .into_iter()

@@ -3,6 +3,7 @@
 mod fetched;
 mod record;
 mod schedule;
+mod subscription;
 
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -14,6 +15,8 @@ use weir_format::{
 pub use self::fetched::UnresolvedEntries;
 use self::record::{CopyPolicy, VerifiedRecord};
 use self::schedule::Outcome;
+pub(crate) use self::subscription::BlobSender;
+pub use self::subscription::{BlobContents, BlobSubscription};
 use crate::{Store, StoreError};
 
 /// The records of a body, parsed and not yet verified.
@@ -56,6 +59,8 @@ pub struct VerifiedRecords {
     /// Whether [`VerifiedRecords::retain`] has removed a record, which may be a base.
     pub(crate) has_removed_records: bool,
     pub(crate) unresolved_entries: UnresolvedEntries,
+    /// The blobs that a [`BlobSubscription`] is to get.
+    pub(crate) subscribed_blobs: BlobContents,
 }
 
 impl VerifiedRecords {
@@ -198,16 +203,17 @@ impl Store {
         &self,
         bodies: Vec<UnverifiedRecords>,
     ) -> Vec<Result<VerifiedRecords, StoreError>> {
-        self.verify_with_policy(bodies, CopyPolicy::Add)
+        self.verify_with_policy(bodies, CopyPolicy::Add, None)
     }
 
     fn verify_with_policy(
         &self,
         bodies: Vec<UnverifiedRecords>,
         policy: CopyPolicy,
+        blob_sender: Option<&BlobSender>,
     ) -> Vec<Result<VerifiedRecords, StoreError>> {
         let records: Vec<_> = bodies.iter().map(UnverifiedRecords::records).collect();
-        let mut outcomes = schedule::verify_all(self, &records, policy)
+        let mut outcomes = schedule::verify_all(self, &records, policy, blob_sender)
             .into_iter()
             .peekable();
         let collect_body = |(body_index, UnverifiedRecords { body, records })| {
@@ -226,7 +232,12 @@ impl Store {
                         local_copy,
                         has_cross_batch_base,
                     }) => {
-                        verified.artifacts.extend(artifact);
+                        match artifact {
+                            Some(Artifact::Blob { id, content }) => {
+                                verified.subscribed_blobs.push((id, content))
+                            }
+                            artifact => verified.artifacts.extend(artifact),
+                        }
                         verified.local_copies.extend(local_copy);
                         if has_cross_batch_base {
                             let base = verified.records[address.1].base();

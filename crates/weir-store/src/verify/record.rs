@@ -6,6 +6,7 @@ use foldhash::{HashMap, HashSet};
 use weir_format::limits::MAX_DELTA_CHAIN_LENGTH;
 use weir_format::{Artifact, Encoding, Id, Kind, Record, Reference};
 
+use super::BlobSender;
 use crate::chain::{Reconstruction, compose_chain, reconstruct_artifact};
 use crate::{Presence, Store, StoreError};
 
@@ -53,7 +54,7 @@ fn compose_newest_links(links: &[Record]) -> Option<Record> {
 /// What the verification of a record adds to [`super::VerifiedRecords`].
 #[derive(Default)]
 pub(super) struct VerifiedRecord {
-    /// The decoded artifact, unless it is a blob.
+    /// The decoded artifact, unless it is a blob that has no subscriber.
     pub artifact: Option<Artifact>,
     pub local_copy: Option<Record>,
     /// Whether the base came from an earlier body, which may never be appended.
@@ -65,16 +66,26 @@ pub(super) struct RecordVerifier<'a> {
     store: &'a Store,
     base_ids: &'a HashSet<Id>,
     policy: CopyPolicy,
+    blob_sender: Option<&'a BlobSender>,
+    /// The bases of the last delta. The next is often another version of the same file.
+    last_bases: Vec<Record>,
     /// The verified records of `base_ids` that the index will use, each with the index of its body.
     earlier_records: HashMap<Id, (Record, usize)>,
 }
 
 impl<'a> RecordVerifier<'a> {
-    pub(super) fn new(store: &'a Store, base_ids: &'a HashSet<Id>, policy: CopyPolicy) -> Self {
+    pub(super) fn new(
+        store: &'a Store,
+        base_ids: &'a HashSet<Id>,
+        policy: CopyPolicy,
+        blob_sender: Option<&'a BlobSender>,
+    ) -> Self {
         Self {
             store,
             base_ids,
             policy,
+            blob_sender,
+            last_bases: Vec::new(),
             earlier_records: HashMap::default(),
         }
     }
@@ -92,14 +103,14 @@ impl<'a> RecordVerifier<'a> {
                 && record.encoding == Encoding::Zstd
                 && self.is_stored(record, self.store.get_presence(record.reference())?);
             let artifact = (!is_skipped).then(|| record.decode(&[])).transpose()?;
+            if let Some(Artifact::Blob { id, content }) = &artifact
+                && self.base_ids.contains(id)
+            {
+                self.store.shared.base_cache.insert(record, content.clone());
+            }
             self.add_earlier_record(record, body_index);
-            let artifact = if record.kind == Kind::Blob {
-                None
-            } else {
-                artifact
-            };
             return Ok(VerifiedRecord {
-                artifact,
+                artifact: artifact.filter(|artifact| self.is_needed(artifact)),
                 ..Default::default()
             });
         };
@@ -118,6 +129,11 @@ impl<'a> RecordVerifier<'a> {
             Err(StoreError::Damaged(_)) => return Err(self.explain_failure(record, base_id)),
             result => result?,
         };
+        self.last_bases.clear();
+        self.last_bases
+            .extend_from_slice(&reconstruction.links[1..]);
+        let artifact =
+            (self.is_needed(&reconstruction.artifact)).then(|| reconstruction.artifact.clone());
         // The index ignores a delta for an artifact that it has.
         let is_new = presence == Presence::Absent && !self.earlier_records.contains_key(&record.id);
         let needs_copy = presence == Presence::Damaged
@@ -132,10 +148,20 @@ impl<'a> RecordVerifier<'a> {
             self.add_earlier_record(record, body_index);
         }
         Ok(VerifiedRecord {
-            artifact: None,
+            artifact,
             local_copy,
             has_cross_batch_base,
         })
+    }
+
+    /// Whether the decoded `artifact` is kept after its verification.
+    fn is_needed(&self, artifact: &Artifact) -> bool {
+        match artifact {
+            Artifact::Blob { id, .. } => self
+                .blob_sender
+                .is_some_and(|sender| sender.ids.contains(id)),
+            _ => true,
+        }
     }
 
     /// Whether the store holds these very bytes, which it has therefore verified. Any other record of a stored blob is
@@ -180,8 +206,12 @@ impl<'a> RecordVerifier<'a> {
     }
 
     fn load_record(&self, reference: Reference) -> Result<Option<Record>, StoreError> {
-        match self.earlier_records.get(&reference.id) {
-            Some((record, _)) => Ok(Some(record.clone())),
+        let earlier = self
+            .earlier_records
+            .get(&reference.id)
+            .map(|(record, _)| record);
+        match earlier.or_else(|| self.last_bases.iter().find(|base| base.id == reference.id)) {
+            Some(record) => Ok(Some(record.clone())),
             None => self.store.load_record(reference),
         }
     }

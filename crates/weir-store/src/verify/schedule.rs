@@ -11,6 +11,7 @@ use foldhash::{HashMap, HashSet};
 use weir_format::{Id, Kind, Record};
 use weir_os::threads::map_on_threads;
 
+use super::BlobSender;
 use super::record::{CopyPolicy, RecordVerifier, VerifiedRecord};
 use crate::{Store, StoreError};
 
@@ -24,12 +25,18 @@ pub(super) struct Outcome {
 pub(super) type RecordAddress = (usize, usize);
 
 /// Returns, in order, an outcome for each record of `bodies` up to at least the first failure of its body.
-pub(super) fn verify_all(store: &Store, bodies: &[&[Record]], policy: CopyPolicy) -> Vec<Outcome> {
+pub(super) fn verify_all(
+    store: &Store,
+    bodies: &[&[Record]],
+    policy: CopyPolicy,
+    blob_sender: Option<&BlobSender>,
+) -> Vec<Outcome> {
     let records = || bodies.iter().copied().flatten();
     let run = Run {
         store,
         bodies,
         policy,
+        blob_sender,
         base_ids: records().filter_map(Record::base).collect(),
         states: bodies
             .iter()
@@ -63,6 +70,7 @@ struct Run<'a> {
     store: &'a Store,
     bodies: &'a [&'a [Record]],
     policy: CopyPolicy,
+    blob_sender: Option<&'a BlobSender>,
     base_ids: HashSet<Id>,
     states: Vec<BodyState>,
 }
@@ -92,7 +100,8 @@ impl Run<'_> {
         addresses: impl Iterator<Item = RecordAddress>,
         outcomes: &mut Vec<Outcome>,
     ) {
-        let mut verifier = RecordVerifier::new(self.store, &self.base_ids, self.policy);
+        let mut verifier =
+            RecordVerifier::new(self.store, &self.base_ids, self.policy, self.blob_sender);
         for address @ (body_index, index) in addresses {
             let BodyState {
                 failed_index,
@@ -112,7 +121,8 @@ impl Run<'_> {
         }
     }
 
-    /// Puts each record in the task of the last earlier record of its base, if there is one. The longest task is first.
+    /// Puts each record in the task of the last earlier record that is its base or has its base, if there is one. The
+    /// longest task is first.
     fn divide_into_tasks(&self) -> Vec<Task> {
         let mut tasks: Vec<Task> = Vec::new();
         let mut task_indexes = HashMap::default();
@@ -127,6 +137,7 @@ impl Run<'_> {
                 });
             tasks[task_index].addresses.push(address);
             tasks[task_index].decoded_bytes += record.content_length as usize;
+            task_indexes.extend(record.base().map(|base| (base, task_index)));
             if record.kind == Kind::Blob && self.base_ids.contains(&record.id) {
                 task_indexes.insert(record.id, task_index);
             }

@@ -1,6 +1,7 @@
 //! The forms in which a scoped leaf stores what it fetches.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -192,4 +193,35 @@ fn each_edit_of_a_file_is_stored_a_few_times_in_chains_of_bounded_length() {
             assert!(content == version.content() && depth <= MAX_DELTA_CHAIN_LENGTH);
         }
     }
+}
+
+#[test]
+fn a_subscriber_gets_only_its_verified_blobs_and_its_end_releases_the_fetches() {
+    let writer = open_leaf(&MemoryDisk::new(0));
+    let store = writer.store();
+    let content = Vec::from_iter((0..200).flat_map(|line| format!("line {line}\n").into_bytes()));
+    let [root, superseded, latest] =
+        ["", "a", "b"].map(|suffix| make_blob([&content, suffix.as_bytes()].concat()));
+    let records = [
+        Record::from_artifact(&root),
+        make_delta(&superseded, &root),
+        make_delta(&latest, &root),
+    ];
+    let expected = [&root, &latest].map(|blob| (blob.reference().id, blob.content().clone()));
+    let subscription = store.subscribe_to_blobs(expected.iter().map(|blob| blob.0).collect());
+
+    let mut wrong_records = records.clone();
+    wrong_records[2].payload = wrong_records[1].payload.clone();
+    let result = store.verify_fetched(encode_records(&wrong_records), Vec::new());
+    assert!(result.is_err());
+    assert_eq!(subscription.receive_blobs(Duration::ZERO), None);
+    assert_eq!(verify_fetched(store, &records).artifacts(), []);
+    let blobs = subscription.receive_blobs(Duration::ZERO);
+    assert_eq!(blobs, Some(expected.to_vec()));
+
+    std::thread::scope(|scope| {
+        scope.spawn(|| (0..100).for_each(|_| drop(verify_fetched(store, &records))));
+        subscription.receive_blobs(Duration::MAX).unwrap();
+        drop(subscription);
+    });
 }

@@ -4,7 +4,8 @@ use std::fs;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use weir_format::{Id, Mode};
+use weir_format::limits::MAX_BLOB_BYTES;
+use weir_format::{Id, Kind, Mode};
 use weir_history::MemoryRepository;
 
 use super::faults::{Fault, SimulatedSystem};
@@ -27,7 +28,8 @@ fn make_tree_files() -> Files {
 
 fn stage(fixture: &mut Fixture, id: Id) -> Result<StagedCheckout> {
     fixture.run(|tree, context| {
-        StagedCheckout::write_on_system(&SimulatedSystem, &tree.disk.root_path, context, id)
+        let root = &tree.disk.root_path;
+        StagedCheckout::write_on_system(&SimulatedSystem, root, context, id, |_| std::iter::empty())
     })
 }
 
@@ -61,6 +63,38 @@ fn staged_files_appear_only_when_they_are_adopted() {
         (fixture.get_state().id, fixture.get_status_lines()),
         (Some(id), vec!["modified a/c/d".into()])
     );
+}
+
+#[test]
+fn blobs_that_arrive_in_groups_are_not_read_and_the_others_are() {
+    let (mut fixture, mut files) = (Fixture::new(true), make_tree_files());
+    files.extend(make_files(&[("copy/b", "one")]));
+    let chunked_content = vec![b'x'; MAX_BLOB_BYTES + 1];
+    files.insert(b"chunked".into(), (Mode::File, chunked_content));
+    let id = fixture.store_files(None, &files);
+    // Each has other content than the repository's blob, which shows where a file came from.
+    let make_blob = |text: &str| {
+        let id = Id::compute(Kind::Blob, text.as_bytes());
+        (id, text.to_uppercase().into())
+    };
+    let groups = [
+        vec![make_blob("two"), make_blob("unrelated"), make_blob("one")],
+        vec![make_blob("one")],
+    ];
+    let staged = fixture.run(|tree, context| {
+        StagedCheckout::write(&tree.disk.root_path, context, id, |ids| {
+            assert_eq!(ids.len(), 6);
+            groups.into_iter()
+        })
+    });
+    let file_count = adopt(&mut fixture, staged.unwrap()).unwrap();
+    assert_eq!(file_count, Some(files.len()));
+    files.extend(make_files(&[
+        ("a/b", "ONE"),
+        ("copy/b", "ONE"),
+        ("a/c/d", "TWO"),
+    ]));
+    assert_same_files(&fixture.read_disk(), &files, "adopted");
 }
 
 #[test]

@@ -3,13 +3,17 @@
 //! The files go into a directory inside the state directory, where nothing takes them for a checkout. Once the
 //! manifest is visible, an ordinary journaled update moves that directory's entries into the root.
 
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
+use std::thread::Builder;
 
-use weir_format::Id;
+use bytes::Bytes;
 use weir_format::path::is_reserved;
+use weir_format::{Id, Kind, Reference};
 use weir_history::{Change, HistoryError};
 
 use super::plan::{Action, PathState, Plan};
@@ -22,7 +26,7 @@ use crate::journal::{Phase, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
 use crate::state_directory::UpdateTag;
 use crate::system::{Linux, System};
-use crate::{Result, TreeContext};
+use crate::{Error, Result, TreeContext};
 
 const STAGING_DIRECTORY: &str = ".weir/worktree/staging";
 
@@ -37,34 +41,30 @@ pub struct StagedCheckout {
 }
 
 impl StagedCheckout {
-    /// Writes the files of `id` for the working tree at `root`, about in path order. No presence check comes first,
-    /// so the repository of `context` may block until an artifact arrives.
-    pub fn write(root: &Path, context: TreeContext<'_>, id: Id) -> Result<Self> {
-        Self::write_on_system(&Linux, root, context, id)
+    /// Writes the files of `id` for the working tree at `root`. `subscribe` gets the ids of its blobs, and returns groups
+    /// of them as they arrive. The other files are read from the repository of `context`, with no presence check, so
+    /// that may block until an artifact arrives.
+    pub fn write<Groups: Iterator<Item = Vec<(Id, Bytes)>>>(
+        root: &Path,
+        context: TreeContext<'_>,
+        id: Id,
+        subscribe: impl FnOnce(HashSet<Id>) -> Groups,
+    ) -> Result<Self> {
+        Self::write_on_system(&Linux, root, context, id, subscribe)
     }
 
-    pub(crate) fn write_on_system(
+    pub(crate) fn write_on_system<Groups: Iterator<Item = Vec<(Id, Bytes)>>>(
         system: &'static dyn System,
         root: &Path,
         context: TreeContext<'_>,
         id: Id,
+        subscribe: impl FnOnce(HashSet<Id>) -> Groups,
     ) -> Result<Self> {
         let directory = StagingDirectory::create(root)?;
         let branch = context.history.read_manifest(id)?.header().branch.clone();
         let changes = context.history.diff(None, Some(id))?;
-        let actions = changes.iter().map(|change| Action {
-            path: (&change.path).into(),
-            found: PathState::Absent,
-            old: None,
-            new: change.new,
-        });
         let disk = Disk::open(&directory.path, system)?;
-        let outcomes = Writer::new(context, &disk).execute_plan(
-            &Plan {
-                actions: actions.collect(),
-            },
-            &[],
-        )?;
+        let outcomes = write_changes(&Writer::new(context, &disk), &changes, subscribe)?;
         let entries = changes
             .iter()
             .zip(&outcomes)
@@ -86,6 +86,67 @@ impl StagedCheckout {
             outcomes,
         })
     }
+}
+
+/// Creates the file of each of `changes`, and returns their outcomes.
+fn write_changes<Groups: Iterator<Item = Vec<(Id, Bytes)>>>(
+    writer: &Writer<'_>,
+    changes: &[Change],
+    subscribe: impl FnOnce(HashSet<Id>) -> Groups,
+) -> Result<Vec<Outcome>> {
+    let write_files = |indexes: Vec<usize>, contents: &[Option<Bytes>]| {
+        let actions = indexes.iter().map(|&index| Action {
+            path: (&changes[index].path).into(),
+            found: PathState::Absent,
+            old: None,
+            new: changes[index].new,
+        });
+        let actions = actions.collect();
+        let outcomes = writer.execute_plan(&Plan { actions }, contents)?;
+        Ok::<_, Error>(Vec::from_iter(indexes.into_iter().zip(outcomes)))
+    };
+    let (mut unwritten, mut chunked_indexes) = (HashMap::<Id, Vec<usize>>::new(), Vec::new());
+    for (index, change) in changes.iter().enumerate() {
+        match change.new.map(|file| file.content) {
+            Some(Reference {
+                id,
+                kind: Kind::Blob,
+            }) => unwritten.entry(id).or_default().push(index),
+            _ => chunked_indexes.push(index),
+        }
+    }
+    let write_blobs = || {
+        let mut outcomes = Vec::with_capacity(changes.len());
+        for blobs in subscribe(unwritten.keys().copied().collect()) {
+            let mut files = Vec::new();
+            for (id, content) in blobs {
+                let indexes = unwritten.remove(&id).into_iter().flatten();
+                files.extend(indexes.map(|index| (index, Some(content.clone()))));
+            }
+            files.sort_unstable_by_key(|&(index, _)| index);
+            let (indexes, contents): (Vec<_>, Vec<_>) = files.into_iter().unzip();
+            outcomes.extend(write_files(indexes, &contents)?);
+        }
+        let mut indexes = Vec::from_iter(unwritten.into_values().flatten());
+        indexes.sort_unstable();
+        outcomes.extend(write_files(indexes, &[])?);
+        Ok::<_, Error>(outcomes)
+    };
+    // A chunked file waits for the download, and the download waits until its groups are taken.
+    let mut outcomes = std::thread::scope(|scope| {
+        let chunked_files = (!chunked_indexes.is_empty())
+            .then(|| Builder::new().spawn_scoped(scope, || write_files(chunked_indexes, &[])))
+            .transpose()
+            .in_operation("start a thread for", STAGING_DIRECTORY.as_bytes())?;
+        let mut outcomes = write_blobs()?;
+        if let Some(thread) = chunked_files {
+            let result = thread.join().unwrap_or_else(|panic| resume_unwind(panic));
+            outcomes.extend(result?);
+        }
+        Ok::<_, Error>(outcomes)
+    })?;
+    outcomes.sort_unstable_by_key(|&(index, _)| index);
+    Ok(outcomes.into_iter().map(|(_, outcome)| outcome).collect())
 }
 
 /// It is locked for as long as it is in use.
