@@ -5,6 +5,7 @@
 mod catch_up;
 mod cgroup;
 mod cold_disks;
+mod cold_receivers;
 mod command_line;
 mod connection;
 mod deferred_designs;
@@ -87,6 +88,8 @@ enum Benchmark {
     /// Time pushes to hubs whose data is far larger than their memory
     #[command(subcommand)]
     ColdDisks(cold_disks::Command),
+    /// Time a clone, and a handoff to a leaf that is far behind, until git status returns
+    ColdReceivers(cold_receivers::Arguments),
     /// Time whole weir processes, and measure an idle leaf
     CommandLine(command_line::Arguments),
     /// Compare designs for the deferred set, in memory
@@ -153,6 +156,7 @@ fn main() -> Result<()> {
         Benchmark::Replay(arguments) => replay::run(arguments),
         Benchmark::CatchUp(arguments) => catch_up::run(arguments),
         Benchmark::ColdDisks(command) => cold_disks::run(command),
+        Benchmark::ColdReceivers(arguments) => cold_receivers::run(arguments),
         Benchmark::CommandLine(arguments) => command_line::run(arguments),
         Benchmark::DeferredDesigns(arguments) => deferred_designs::run(arguments),
         Benchmark::DeferredHub(arguments) => deferred_hub::run(arguments),

@@ -119,6 +119,19 @@ impl Benchmark {
     }
 }
 
+#[test]
+fn cold_receivers_are_timed_and_a_wrong_file_fails_the_run() {
+    let arguments = ["cold-receivers --files 600 --landings 60 --receivers 1 --seed 1"];
+    let benchmark = Benchmark::new();
+    let (report, _) = benchmark.read_report(&mut benchmark.build_command(&arguments));
+    assert_eq!(report["kind"], "stale");
+
+    let script = r#"if [ "$1" = ls-files ]; then echo wrong >"$(git ls-files | tail -1)"; fi
+        exec git "$@""#;
+    benchmark.plant_wrapper("git", script);
+    benchmark.assert_failure(&mut benchmark.build_command(&arguments), "is wrong");
+}
+
 /// Returns false if the test must be skipped. In CI it fails instead.
 fn has_privileges() -> bool {
     let is_permitted = rustix::process::geteuid().is_root()
