@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use weir_format::{Id, Kind, Manifest, Reference};
 
 pub use self::deferred::{Arrival, Deferred};
@@ -35,6 +36,8 @@ pub const WATCH_WINDOW_SIZE: usize = 64;
 pub const CLOSURE_WORK: usize = 48;
 /// The most references (33 bytes each) that queued scans keep in memory. Other scans load theirs again.
 const MAX_RETAINED_REFERENCE_COUNT: usize = 1 << 19;
+/// The most blobs whose arrival the gate remembers, at 32 bytes each.
+const MAX_ARRIVED_BLOB_COUNT: usize = 1 << 18;
 
 /// What the gate reads from the store.
 pub trait Lookup {
@@ -100,6 +103,8 @@ pub struct Gate {
     unreadable_sequences: BTreeSet<u64>,
     /// Its members watch nothing, so a restored snapshot scans them again.
     scan_queue: ScanQueue,
+    /// Blobs that have become durable while much was missing. The scans that end a download then read no index page.
+    arrived_blob_ids: HashSet<Id>,
 }
 
 /// The state of one call of [`Gate::promote`].
@@ -116,6 +121,11 @@ impl Gate {
 
     /// Records that the blob `id` has become durable. Takes constant time.
     pub fn add_blob(&mut self, id: Id) {
+        if self.watchers.count_references() >= WATCH_WINDOW_SIZE
+            && self.arrived_blob_ids.len() < MAX_ARRIVED_BLOB_COUNT
+        {
+            self.arrived_blob_ids.insert(id);
+        }
         self.queue_notification(Reference::blob(id));
     }
 
@@ -242,6 +252,9 @@ impl Gate {
                 }
             }
             step.work_budget = step.work_budget.saturating_sub(1);
+        }
+        if self.deferred.is_empty() && !self.arrived_blob_ids.is_empty() {
+            self.arrived_blob_ids = HashSet::default();
         }
         step.closed
     }
@@ -375,7 +388,10 @@ impl Gate {
                 return;
             };
             self.unreadable_sequences.remove(&sequence);
-            let is_complete = |reference| is_closed(&self.sequences, lookup, reference);
+            let is_complete = |reference: Reference| {
+                (reference.kind == Kind::Blob && self.arrived_blob_ids.contains(&reference.id))
+                    || is_closed(&self.sequences, lookup, reference)
+            };
             let old_watched_count = deferred.watched.len();
             // A scan is suspended only if it can keep its references, or each step would load them.
             let can_suspend = self.retained_reference_count < MAX_RETAINED_REFERENCE_COUNT;

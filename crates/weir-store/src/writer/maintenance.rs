@@ -35,6 +35,8 @@ pub(super) struct Maintenance {
     /// The summary bytes before the last checkpoint.
     checkpoint_summary_bytes: u64,
     is_checkpoint_requested: bool,
+    /// The budget of the steps that the promotion in progress has used up.
+    promotion_work: usize,
     /// The least number of damaged artifacts since the last checkpoint.
     checkpoint_damage_count: usize,
     /// While a checkpoint runs: the replaced runs that it does not refer to.
@@ -71,6 +73,7 @@ impl Maintenance {
             first_unsynced_segment: state.checkpoint_state.cursor.segment,
             checkpoint_summary_bytes: state.checkpoint_state.summary_bytes,
             is_checkpoint_requested: false,
+            promotion_work: 0,
             running_checkpoint: None,
             running_merges: Vec::new(),
             replaced_runs: Vec::new(),
@@ -121,6 +124,16 @@ impl Maintenance {
             self.is_checkpoint_requested = true;
         }
         Some(result)
+    }
+
+    /// Makes a checkpoint due at the end of a long promotion, as after a clone. Each start would repeat it otherwise.
+    pub(super) fn count_promotion_step(&mut self, store: &Store) {
+        let options = &store.shared.options;
+        if store.shared.gate.lock().has_work() {
+            self.promotion_work += options.promotion_step_size;
+        } else if std::mem::take(&mut self.promotion_work) >= options.checkpoint_entry_count {
+            self.is_checkpoint_requested = true;
+        }
     }
 
     /// `tail` is `None` during recovery, which pre-writes nothing.

@@ -353,6 +353,7 @@ impl StoreWriter {
             visible.extend(visibility::promote_scanned(&self.store, 1, result)?);
         }
         visible.extend(visibility::promote(&self.store, step_size, &[])?);
+        self.maintenance.count_promotion_step(&self.store);
         let durable_position = self
             .store
             .shared

@@ -225,3 +225,36 @@ fn a_subscriber_gets_only_its_verified_blobs_and_its_end_releases_the_fetches() 
         drop(subscription);
     });
 }
+
+#[test]
+fn a_start_after_a_clone_does_not_repeat_its_promotion() {
+    let disk = MemoryDisk::new(0);
+    let options = StoreOptions {
+        checkpoint_entry_count: 256,
+        promotion_step_size: 16,
+        ..StoreOptions::for_leaf()
+    };
+    let (mut writer, _) = StoreWriter::open(Arc::new(disk.clone()), options).unwrap();
+    let (blobs, manifest) = make_commit(2000);
+    fetch_records(&mut writer, std::slice::from_ref(&manifest));
+    // A checkpoint begins as soon as these are published, before most of them are scanned.
+    let records = verify_fetched(writer.store(), &blobs);
+    writer
+        .append(Origin::LOCAL, 0, records, Arrival::default())
+        .unwrap();
+    let job = writer.begin_flush().unwrap();
+    writer.finish_flush(job.run()).unwrap();
+    loop {
+        while let Some(job) = writer.poll_job() {
+            writer.finish_job(job.run()).unwrap();
+        }
+        if !writer.has_promotion_work() {
+            break;
+        }
+        writer.promote().unwrap();
+    }
+    assert_eq!(writer.store().is_visible(manifest.id), Ok(true));
+    let checkpoint = disk.read_file("checkpoint").unwrap();
+    let is_deferred = checkpoint.windows(32).any(|window| window == manifest.id.0);
+    assert!(!is_deferred);
+}

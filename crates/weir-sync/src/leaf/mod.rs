@@ -591,7 +591,11 @@ impl Leaf {
                     }
                 }
             }
-            self.replication.missing_artifacts.is_suspended = scope.is_fetching();
+            // A search before the last replies are promoted would look up every reference, and find none absent.
+            let storage = &self.replica.storage;
+            let is_suspended = &mut self.replication.missing_artifacts.is_suspended;
+            *is_suspended = scope.is_fetching()
+                || (*is_suspended && (storage.get_staged_bytes() > 0 || !storage.is_gate_idle()));
         } else {
             let connection = self.hubs.get_fetch_connection();
             self.overdue
