@@ -117,6 +117,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [small-push-throughput](design/small-push-throughput.md) | The throughput of small pushes |
 | [soak](design/soak.md) | What a day's pushes showed |
 | [socket-api](design/socket-api.md) | A library of operations, and a daemon that does no more than its caller could |
+| [stale-leaves](design/stale-leaves.md) | A leaf that is far behind, and a clone that decodes once |
 | [stalls](design/stalls.md) | One stalled party must delay no other |
 | [store-index](design/store-index.md) | The index: checksummed sorted runs |
 | [synchronized-maintenance](design/synchronized-maintenance.md) | Every node doing its maintenance at once |
