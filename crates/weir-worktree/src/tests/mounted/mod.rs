@@ -5,6 +5,7 @@ pub(crate) mod delayed_replies;
 mod differential;
 mod foreign_mounts;
 mod recovery;
+mod shared_content;
 mod updates;
 
 use std::cell::Cell;
