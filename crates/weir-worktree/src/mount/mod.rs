@@ -11,6 +11,7 @@ mod export;
 mod files;
 mod listener;
 mod lost_stores;
+mod objects;
 mod protocol;
 mod server;
 

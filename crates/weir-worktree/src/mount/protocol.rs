@@ -4,11 +4,17 @@
 //! change nothing else.
 
 use std::collections::BTreeSet;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
 use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
 use rustix::time::{ClockId, clock_gettime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -110,8 +116,13 @@ pub(super) enum ContentRequest {
     Lengths(Vec<Id>),
     /// Is answered with the hash-checked bytes of a blob or a chunk list.
     Artifact(Reference),
-    /// Is answered with the length of each of these blobs, and with its bytes if it is small and intact.
+    /// Is answered with the length of each of these blobs, and with its bytes if it is small and intact. Only a server
+    /// of 0.5.0 sends it.
     SmallBlobs(Vec<Id>),
+    /// Is answered with the descriptors of the [objects](super::objects). A process without any closes the connection.
+    OpenObjects,
+    /// As `Lengths`, and makes an object of each small and intact blob. It needs a process that has objects.
+    DecodeSmallBlobs(Vec<Id>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -143,6 +154,30 @@ impl Channel {
         let body = postcard::to_vec(message).map_err(io::Error::other)?;
         let length = (body.len() as u64).to_le_bytes();
         self.stream().write_all(&[&length, &*body].concat())
+    }
+
+    pub(super) fn send_descriptors(&self, descriptors: &[BorrowedFd<'_>; 2]) -> io::Result<()> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(descriptors));
+        let data = [IoSlice::new(&[0])];
+        sendmsg(self.stream(), &data, &mut control, SendFlags::NOSIGNAL)?;
+        Ok(())
+    }
+
+    pub(super) fn receive_descriptors(&self) -> io::Result<[OwnedFd; 2]> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let mut byte = [0];
+        let data = &mut [IoSliceMut::new(&mut byte)];
+        recvmsg(self.stream(), data, &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        let descriptors = match control.drain().next() {
+            Some(RecvAncillaryMessage::ScmRights(descriptors)) => Vec::from_iter(descriptors),
+            _ => Vec::new(),
+        };
+        Ok(descriptors
+            .try_into()
+            .map_err(|_| io::ErrorKind::Unsupported)?)
     }
 
     pub(super) fn receive_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {

@@ -315,7 +315,7 @@ impl System for SimulatedSystem {
 
 /// Says that the test is skipped for `reason`. In CI it fails instead.
 #[track_caller]
-pub(super) fn report_skip(reason: &str) {
+pub(crate) fn report_skip(reason: &str) {
     assert!(
         std::env::var_os("CI").is_none(),
         "CI must run this test: {reason}"

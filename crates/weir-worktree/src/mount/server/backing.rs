@@ -7,9 +7,10 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rustix::fs::{AtFlags, Gid, OFlags, Stat, Timespec, Timestamps, Uid};
+use rustix::fs::{AtFlags, Gid, OFlags, Stat, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, Uid};
 use weir_format::{FileState, Mode};
 use weir_history::hash_file;
+use weir_os::lease::has_writer;
 
 use super::nodes::{Attributes, BackingId};
 use crate::disk::FileStat;
@@ -68,6 +69,29 @@ impl BackingFiles {
             id.to_string(),
             AtFlags::SYMLINK_NOFOLLOW,
         )?)
+    }
+
+    /// Whether any process is known to have the file open for writing. The state must be locked: meanwhile
+    /// [`Self::open_file`] fails for writing.
+    pub(super) fn has_writer(&self, id: BackingId) -> bool {
+        let is_regular = |stat: Stat| stat.st_mode & libc::S_IFMT == libc::S_IFREG;
+        self.stat_file(id).is_ok_and(is_regular)
+            && self
+                .open_file(id, OFlags::RDONLY)
+                .is_ok_and(|file| has_writer(file.as_fd()).unwrap_or(false))
+    }
+
+    /// Sets the ctime to the present.
+    pub(super) fn update_change_time(&self, id: BackingId) -> io::Result<()> {
+        let [last_access, last_modification] =
+            [UTIME_NOW, UTIME_OMIT].map(|tv_nsec| Timespec { tv_sec: 0, tv_nsec });
+        self.set_times(
+            id,
+            &Timestamps {
+                last_access,
+                last_modification,
+            },
+        )
     }
 
     /// Returns the state that a commit would give the file, unless it is a special one.

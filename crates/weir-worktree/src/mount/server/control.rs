@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -13,13 +14,18 @@ use weir_os::threads::run_concurrently;
 use super::Shared;
 use super::invalidation::StaleCaches;
 use super::nodes::{Content, Operation, compute_offset};
+use super::state::State;
 use super::update::{UpdateError, apply_changes, write_inline_files};
 use super::volume::{Volume, to_file_mode};
-use super::writeback::collect_dirty_pages;
+use super::writeback::{collect_dirty_pages, expose_unobserved_writes};
 use crate::mount::protocol::{
     Channel, ControlReply, ControlRequest, Listing, Marker, PROTOCOL_VERSION, UpdateRequest,
 };
 use crate::scan::Scope;
+
+/// How long a commit waits for the release of its files, which the kernel sends after `close` has returned. A file that
+/// is still open stays an edit.
+const MAX_RELEASE_DELAY: Duration = Duration::from_millis(50);
 
 pub(super) fn answer_request(shared: &Shared, channel: &mut Channel) -> io::Result<()> {
     let volume = &shared.volume;
@@ -81,6 +87,7 @@ fn list_files(
     opaque_paths: &BTreeSet<Bytes>,
 ) -> io::Result<Listing> {
     collect_dirty_pages(shared)?;
+    expose_unobserved_writes(shared)?;
     let mut state = shared.volume.state.lock();
     let changed_paths = state.take_changed_paths();
     let mut scope = Scope::default();
@@ -166,17 +173,36 @@ fn release_edits(
 ) -> io::Result<Vec<Bytes>> {
     let mut kept_paths = BTreeSet::new();
     let mut hashed_files = Vec::new();
+    let deadline = Instant::now() + MAX_RELEASE_DELAY;
     for (path, file) in files {
-        let state = volume.state.lock();
+        let mut state = volume.state.lock();
         let (id, is_found) = state.table.resolve_path(&path);
-        let node = state.table.get(id)?;
+        // Its descriptions would go on using the backing file. A process of an earlier mount may do so too.
+        let is_passthrough = |state: &mut State| {
+            state
+                .table
+                .get(id)
+                .is_ok_and(|node| node.io_mode.is_passthrough())
+        };
+        volume
+            .passthrough_ended
+            .wait_while_until(&mut state, is_passthrough, deadline);
+        let Ok(node) = state.table.get(id) else {
+            kept_paths.insert(path);
+            continue;
+        };
         let (content, version) = (node.content, node.version);
+        let is_in_use = node.io_mode.is_passthrough()
+            || state.unobserved_ids.contains(&id)
+                && content
+                    .get_backing_id()
+                    .is_some_and(|id| volume.files.has_writer(id));
         drop(state);
         if is_found && matches!(content, Content::Stored(..)) {
             continue;
         }
         kept_paths.insert(path.clone());
-        if let (true, Content::Edited(backing_id)) = (is_found, content)
+        if let (true, Content::Edited(backing_id)) = (is_found && !is_in_use, content)
             && allow_absence(volume.files.hash_file(backing_id))? == Some(Some(file))
         {
             hashed_files.push((path, id, version, file));
@@ -193,7 +219,8 @@ fn release_edits(
             let node = transaction.table.get_mut(id)?;
             let has_mode = file.mode == Mode::Symlink
                 || file.mode == to_file_mode(stat.attributes.permissions);
-            if node.version == version && node.link_count == 1 && has_mode {
+            let is_unchanged = node.version == version && !node.io_mode.is_passthrough();
+            if is_unchanged && node.link_count == 1 && has_mode {
                 // The node may have had a later name in another directory.
                 (node.parent, node.offset) = (parent, compute_offset(name));
                 transaction.set_content(id, Content::Stored(file, stat.attributes))?;

@@ -3,6 +3,7 @@
 //! Directories are opened without a request, and every answer is cached until an update invalidates it.
 
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
@@ -11,21 +12,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use fuser::{
-    Errno, FallocateFlags, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags, KernelConfig,
-    LockOwner, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
-    SecurityContext, SetAttr, WriteFlags,
+    Errno, FallocateFlags, FileHandle, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
+    ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite,
+    Request, SecurityContext, SetAttr, WriteFlags,
 };
 use rustix::fs::FileType;
 
 use super::Shared;
 use super::access::{Access, begin_access, end_access};
 use super::entries::{self, NewNode, NewNodeKind};
+use super::handles::{OpenedFile, PASSTHROUGH_HANDLE, open_node, release_node, wait_for_fills};
 use super::lookup::{list_directory, look_up_entry};
 use super::mounting::is_isolated_thread;
 use super::replies::{
-    reply_with_attributes, reply_with_data, reply_with_entry, reply_with_status, to_errno,
-    to_nanoseconds,
+    TIME_TO_LIVE, reply_with_attributes, reply_with_data, reply_with_entry, reply_with_status,
+    to_errno, to_file_attributes, to_nanoseconds,
 };
 use super::requester::Requester;
 use super::volume::AttributeChange;
@@ -78,6 +80,13 @@ impl RequestHandler {
 
 impl Filesystem for RequestHandler {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let has_passthrough = config.add_capabilities(InitFlags::FUSE_PASSTHROUGH).is_ok()
+            && config.set_max_stack_depth(1).is_ok();
+        #[cfg(test)]
+        let has_passthrough = has_passthrough && crate::tests::mounted::USES_PASSTHROUGH.get();
+        self.shared
+            .has_passthrough
+            .store(has_passthrough, Ordering::Relaxed);
         let required = InitFlags::FUSE_DO_READDIRPLUS
             | InitFlags::FUSE_PARALLEL_DIROPS
             | InitFlags::FUSE_CACHE_SYMLINKS
@@ -101,7 +110,7 @@ impl Filesystem for RequestHandler {
             crate::tests::mounted::delayed_replies::delay_reply(requester.0);
             #[cfg(test)]
             if crate::tests::mounted::delayed_replies::take_reply_expiry(requester.0) {
-                let attributes = super::replies::to_file_attributes(result.unwrap());
+                let attributes = to_file_attributes(result.unwrap());
                 return reply.entry(&Default::default(), &attributes, fuser::Generation(0));
             }
             reply_with_entry(reply, result)
@@ -109,14 +118,7 @@ impl Filesystem for RequestHandler {
     }
 
     fn forget(&self, _: &Request, INodeNo(id): INodeNo, count: u64) {
-        let mut state = self.shared.volume.state.lock();
-        if let Ok(node) = state.table.get_mut(id) {
-            node.lookup_count = node.lookup_count.saturating_sub(count);
-            if node.lookup_count == 0 {
-                state.unsettled_directories.remove_directory(id);
-                state.release_node(id);
-            }
-        }
+        self.shared.volume.state.lock().forget_node(id, count);
     }
 
     fn getattr(&self, request: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
@@ -149,11 +151,15 @@ impl Filesystem for RequestHandler {
             size: changes.size,
             modified: changes.mtime.map(to_nanoseconds),
         };
-        self.run_job(request, move |Shared { volume, .. }, requester| {
+        self.run_job(request, move |shared, requester| {
+            let volume = &shared.volume;
             if let Some(access) = access
                 && let Err(error) = begin_access(&mut volume.state.lock(), requester, id.0, access)
             {
                 return reply.error(to_errno(error));
+            }
+            if access == Some(Access::Write) {
+                wait_for_fills(shared);
             }
             let result = volume.change_attributes(requester, id.0, change);
             if let Some(access) = access {
@@ -295,37 +301,77 @@ impl Filesystem for RequestHandler {
     fn open(&self, request: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         #[cfg(test)]
         crate::tests::mounted::delayed_replies::delay_edit(request.pid());
-        let (state, access) = (&self.shared.volume.state, to_access(flags));
-        if let Err(error) = begin_access(&mut state.lock(), Requester(request.pid()), id.0, access)
-        {
-            return reply.error(to_errno(error));
-        }
-        if flags.acc_mode() == OpenAccMode::O_RDWR
-            && let Err(error) = self.shared.mappable_files.record_open(id.0)
-        {
-            end_access(&mut state.lock(), id.0, access);
-            return reply.error(to_errno(error));
-        }
-        reply.opened(
-            FileHandle(0),
-            FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
-        );
+        self.run_job(request, move |shared, requester| {
+            let register = |file: &File| reply.open_backing(file);
+            match open_node(shared, requester, id.0, flags.acc_mode(), register) {
+                Ok(OpenedFile::Cached(handle, flags)) => reply.opened(handle, flags),
+                Ok(OpenedFile::Passthrough(registration)) => reply.opened_passthrough(
+                    PASSTHROUGH_HANDLE,
+                    FopenFlags::FOPEN_NOFLUSH,
+                    &registration,
+                ),
+                Err(error) => reply.error(to_errno(error)),
+            }
+        });
+    }
+
+    fn create(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        flags: OpenFlags,
+        _: bool,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        let name = name.as_bytes().to_vec();
+        let new = describe_node(NewNodeKind::File(FileType::RegularFile), mode, owner);
+        self.run_job(request, move |shared, requester| {
+            let stat = match entries::create_node(&shared.volume, parent.0, &name, new) {
+                Ok(stat) => stat,
+                // An update has added the file since the kernel's lookup, which it now repeats.
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                    return reply.error(Errno::ESTALE);
+                }
+                Err(error) => return reply.error(to_errno(error)),
+            };
+            let (attributes, generation) = (to_file_attributes(stat), Generation(0));
+            let register = |file: &File| reply.open_backing(file);
+            match open_node(shared, requester, stat.id, flags.acc_mode(), register) {
+                Ok(OpenedFile::Cached(handle, flags)) => {
+                    reply.created(&TIME_TO_LIVE, &attributes, generation, handle, flags)
+                }
+                Ok(OpenedFile::Passthrough(registration)) => reply.created_passthrough(
+                    &TIME_TO_LIVE,
+                    &attributes,
+                    generation,
+                    PASSTHROUGH_HANDLE,
+                    FopenFlags::FOPEN_NOFLUSH,
+                    &registration,
+                ),
+                Err(error) => {
+                    shared.volume.state.lock().forget_node(stat.id, 1);
+                    reply.error(to_errno(error))
+                }
+            }
+        });
     }
 
     fn release(
         &self,
         _: &Request,
         id: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         flags: OpenFlags,
         _: Option<LockOwner>,
         _: bool,
         reply: ReplyEmpty,
     ) {
-        if flags.acc_mode() == OpenAccMode::O_RDWR {
-            self.shared.mappable_files.record_release(id.0);
-        }
-        end_access(&mut self.shared.volume.state.lock(), id.0, to_access(flags));
+        release_node(&self.shared, id.0, flags.acc_mode(), handle);
         reply.ok();
     }
 
@@ -457,13 +503,6 @@ impl Filesystem for RequestHandler {
             ),
             Err(error) => reply.error(to_errno(error.into())),
         }
-    }
-}
-
-fn to_access(flags: OpenFlags) -> Access {
-    match flags.acc_mode() {
-        OpenAccMode::O_RDONLY => Access::Read,
-        _ => Access::Write,
     }
 }
 

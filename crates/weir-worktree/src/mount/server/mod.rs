@@ -16,6 +16,7 @@ mod backing;
 mod control;
 mod entries;
 mod fuse;
+mod handles;
 mod invalidation;
 mod log;
 mod lookup;
@@ -35,6 +36,7 @@ mod writeback;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -75,6 +77,10 @@ struct Shared {
     notifier: OnceLock<Notifier>,
     /// Is held while a request reads or changes the marker.
     update_lock: parking_lot::Mutex<()>,
+    /// Is shared by each thread that gives the kernel the pages of a stored file.
+    fill_lock: parking_lot::RwLock<()>,
+    /// Whether the kernel has agreed to passthrough.
+    has_passthrough: AtomicBool,
     stop_sender: Sender<()>,
     /// The locked `.weir/mount`, opened beneath the mount.
     directory: File,
@@ -87,6 +93,10 @@ impl Shared {
         path.pop();
         path.pop();
         Ok(path)
+    }
+
+    fn is_passthrough_enabled(&self) -> bool {
+        self.has_passthrough.load(Ordering::Relaxed)
     }
 
     fn request_stop(&self) {
@@ -136,6 +146,8 @@ impl MountServer {
             mappable_files,
             notifier: OnceLock::new(),
             update_lock: Default::default(),
+            fill_lock: Default::default(),
+            has_passthrough: AtomicBool::new(false),
             stop_sender,
             directory,
         });
@@ -193,6 +205,7 @@ impl MountServer {
         while stop_receiver.recv_timeout(MAINTENANCE_INTERVAL).is_err()
             && !volume.state.lock().log.is_deleted()
         {
+            volume.store.release_resources();
             handle_tick();
             // The kernel discards the dirty pages of a killed server.
             if let Err(error) = collect_dirty_pages(&shared) {

@@ -9,6 +9,7 @@ use weir_format::FileState;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::access::Users;
+use super::handles::IoMode;
 use crate::mount::protocol::Marker;
 
 /// An inode number. A file that an update replaces gets a new one, so whoever has it open keeps its content.
@@ -80,7 +81,7 @@ pub(super) struct Node {
     pub lookup_count: u64,
     /// The length of stored content, once it has been read.
     pub size: Option<u64>,
-    /// Advances with each change of the backing file.
+    /// Advances with each change of the backing file, or each `open` for writing that is passed through.
     pub version: u32,
     /// Whether the kernel may have cached that a name is absent in this directory.
     pub has_cached_absence: bool,
@@ -88,6 +89,7 @@ pub(super) struct Node {
     /// Whether an update has removed the last entry of this file.
     pub was_replaced: bool,
     pub users: Users,
+    pub io_mode: IoMode,
     /// By offset in a listing, which is a hash of the name and so survives other entries' removal.
     entries: BTreeMap<(u64, Box<[u8]>), NodeId>,
 }
@@ -212,6 +214,7 @@ impl NodeTable {
                     was_listed: false,
                     was_replaced: false,
                     users: Users::default(),
+                    io_mode: IoMode::default(),
                     entries: BTreeMap::new(),
                 };
                 self.nodes.insert(id, Box::new(node));
@@ -252,7 +255,7 @@ impl NodeTable {
     /// Removes the node if neither an entry nor the kernel refers to it, and then returns its content.
     pub(super) fn remove_if_unused(&mut self, id: NodeId) -> Option<Content> {
         let node = self.nodes.get(&id)?;
-        if node.link_count > 0 || node.lookup_count > 0 {
+        if node.link_count > 0 || node.lookup_count > 0 || node.users.count > 0 {
             return None;
         }
         Some(self.nodes.remove(&id)?.content)

@@ -1,4 +1,4 @@
-//! Fetches the files of a directory in one request, ahead of a process that searches the tree.
+//! Decodes the files of a directory in one request, ahead of a process that searches the tree.
 //!
 //! A first read waits for the server, and the server for the daemon. Those wakeups cost more than the decoding.
 
@@ -21,35 +21,42 @@ const MAX_FILES_PER_BATCH: usize = 64;
 pub(super) struct ReadAhead(Mutex<(usize, Option<Instant>)>);
 
 impl ReadAhead {
-    /// Notes that `requester` is about to read the start of the file `id`. In a search, it fetches the next files too.
+    /// Notes that `requester` is about to read the start of the file `id`. In a search, it decodes the next files too.
     pub(super) fn handle_read(&self, volume: &Volume, requester: Requester, id: NodeId) {
         let blob_ids = self.select_blobs(volume, &volume.state.lock().table, id);
         if let Some(blob_ids) = blob_ids {
             // If this fails, each read reports its own error.
-            let _ = volume.store.prefetch_blobs(requester, &blob_ids);
+            let _ = volume.store.decode_small_blobs(requester, &blob_ids);
         }
     }
 
     fn select_blobs(&self, volume: &Volume, table: &NodeTable, id: NodeId) -> Option<Vec<Id>> {
         let node = table.get(id).ok()?;
         let directory = table.get(node.parent).ok()?;
-        let Content::Stored(read_file, read_attributes) = node.content else {
+        let Content::Stored(read_file, _) = node.content else {
             return None;
         };
         if !directory.was_listed
             || self.count_read() < MIN_SEARCH_READ_COUNT
-            || volume.store.is_prefetched(read_file.content.id)
+            || volume
+                .store
+                .get_objects()?
+                .find_length(read_file.content.id)
+                .is_some()
         {
             return None;
         }
         let mut blob_ids = Vec::new();
-        let entries = directory.iterate_entries_after(node.offset - 1);
+        // A search may visit a directory in either order.
+        let earlier_entries = directory
+            .iterate_entries()
+            .take_while(|entry| entry.offset < node.offset);
+        let entries = directory
+            .iterate_entries_after(node.offset - 1)
+            .chain(earlier_entries);
         for entry in entries.take(MAX_FILES_PER_BATCH) {
-            // The kernel is likely to have cached an older file in the last search.
-            if let Content::Stored(file, attributes) = table.get(entry.node).ok()?.content
+            if let Content::Stored(file, _) = table.get(entry.node).ok()?.content
                 && file.content.kind == Kind::Blob
-                && attributes.changed >= read_attributes.changed
-                && !volume.store.is_prefetched(file.content.id)
             {
                 blob_ids.push(file.content.id);
             }

@@ -29,6 +29,9 @@ pub(super) struct State {
     pub unused_backing_ids: Vec<BackingId>,
     pub unsettled_directories: UnsettledDirectories,
     pub rejected_requests: RejectedRequests,
+    /// The edits that a process may have changed since the last listing without the kernel's noticing: through a
+    /// mapping that is passed through, or through a descriptor of an earlier mount.
+    pub unobserved_ids: HashSet<NodeId>,
     unreported_paths: Scope,
     unreported_change_count: usize,
 }
@@ -70,7 +73,16 @@ impl State {
                 }
             }
         }
+        let has_writer = |content: Content| {
+            content
+                .get_backing_id()
+                .is_some_and(|id| files.has_writer(id))
+        };
+        let written_nodes = table
+            .iterate_contents()
+            .filter(|&(_, content)| has_writer(content));
         let mut state = Self {
+            unobserved_ids: written_nodes.map(|(id, _)| id).collect(),
             table,
             log,
             unused_backing_ids: Vec::new(),
@@ -127,6 +139,18 @@ impl State {
                 }
                 Operation::SetEntry { node: Some(id), .. } => self.release_node(id),
                 _ => {}
+            }
+        }
+    }
+
+    /// Drops `count` of the kernel's references to the node `id`.
+    pub(super) fn forget_node(&mut self, id: NodeId, count: u64) {
+        if let Ok(node) = self.table.get_mut(id) {
+            node.lookup_count = node.lookup_count.saturating_sub(count);
+            if node.lookup_count == 0 {
+                node.io_mode.is_cached = false;
+                self.unsettled_directories.remove_directory(id);
+                self.release_node(id);
             }
         }
     }

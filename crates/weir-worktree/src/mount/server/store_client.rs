@@ -19,6 +19,7 @@ use weir_os::unix_socket::connect_unix_socket;
 use super::backing::get_descriptor_path;
 use super::requester::Requester;
 use crate::mount::CONTENT_SOCKET;
+use crate::mount::objects::SharedObjects;
 use crate::mount::protocol::{Channel, ContentError, ContentRequest};
 
 /// A read fails with `EIO` after this long without an answer.
@@ -27,11 +28,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A daemon is started only after this long, so that `daemon stop` sees the leaf's lock free.
 const DAEMON_START_DELAY: Duration = Duration::from_millis(100);
 const DAEMON_START_INTERVAL: Duration = Duration::from_secs(1);
-/// The kernel reads a large blob in several requests.
+/// Without objects: the kernel reads a large blob in several requests.
 const CACHED_BLOB_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
-const PREFETCHED_BLOB_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 const CACHED_LAYOUT_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
-const MAX_LENGTHS_PER_REQUEST: usize = 256;
+const MAX_LENGTHS_PER_REQUEST: usize = 4096;
+/// For more lengths than this, one request is quicker than a `stat` of each object.
+const MAX_EXAMINED_OBJECT_COUNT: usize = 64;
 
 /// The blobs of a file, each with the offset at which it ends.
 type Layout = Arc<[(Id, u64)]>;
@@ -42,7 +44,8 @@ pub(super) struct StoreClient {
     last_daemon_start_time: Mutex<Option<Instant>>,
     idle_channels: Mutex<Vec<Channel>>,
     blobs: Mutex<LruCache<Id, Bytes>>,
-    prefetched_blobs: Mutex<LruCache<Id, Bytes>>,
+    /// Those of the last process that answered, if it has any.
+    objects: Mutex<Option<Arc<SharedObjects>>>,
     layouts: Mutex<LruCache<Id, Layout>>,
 }
 
@@ -55,7 +58,7 @@ impl StoreClient {
             last_daemon_start_time: Mutex::default(),
             idle_channels: Mutex::default(),
             blobs: Mutex::new(LruCache::new(CACHED_BLOB_COUNT)),
-            prefetched_blobs: Mutex::new(LruCache::new(PREFETCHED_BLOB_COUNT)),
+            objects: Mutex::default(),
             layouts: Mutex::new(LruCache::new(CACHED_LAYOUT_COUNT)),
         }
     }
@@ -66,24 +69,9 @@ impl StoreClient {
         requester: Requester,
         contents: &[Reference],
     ) -> io::Result<Vec<u64>> {
-        // A file that is looked up on its own is usually read next.
-        if let [
-            Reference {
-                id,
-                kind: Kind::Blob,
-            },
-        ] = contents
-        {
-            return self.prefetch_blobs(requester, &[*id]);
-        }
         let blobs = contents.iter().filter(|content| content.kind == Kind::Blob);
         let ids: Vec<Id> = blobs.map(|content| content.id).collect();
-        let mut lengths = Vec::new();
-        for ids in ids.chunks(MAX_LENGTHS_PER_REQUEST) {
-            let request = ContentRequest::Lengths(ids.to_vec());
-            lengths.extend(self.send_request::<Vec<u64>>(requester, &request)?);
-        }
-        let mut lengths = lengths.into_iter();
+        let mut lengths = self.read_lengths(requester, &ids)?.into_iter();
         let mut sizes = Vec::new();
         for &content in contents {
             let size = match content.kind {
@@ -98,13 +86,49 @@ impl StoreClient {
         Ok(sizes)
     }
 
-    /// Returns the bytes of `content`, which has `size` of them, from `offset` to the end of the blob there.
+    fn read_lengths(&self, requester: Requester, ids: &[Id]) -> io::Result<Vec<u64>> {
+        if let Some(objects) = self.get_objects() {
+            if ids.len() <= MAX_EXAMINED_OBJECT_COUNT
+                && let Some(lengths) = ids.iter().map(|&id| objects.find_length(id)).collect()
+            {
+                return Ok(lengths);
+            }
+            // A file that is looked up on its own is usually read next.
+            if ids.len() == 1
+                && let Ok(lengths) = self.decode_small_blobs(requester, ids)
+            {
+                return Ok(lengths);
+            }
+        }
+        let mut lengths = Vec::new();
+        for ids in ids.chunks(MAX_LENGTHS_PER_REQUEST) {
+            let request = ContentRequest::Lengths(ids.to_vec());
+            lengths.extend(self.send_request::<Vec<u64>>(requester, &request)?);
+        }
+        Ok(lengths)
+    }
+
+    pub(super) fn get_objects(&self) -> Option<Arc<SharedObjects>> {
+        self.objects.lock().clone()
+    }
+
+    /// Frees the memory of this process and the threads of the daemon that only running reads need.
+    pub(super) fn release_resources(&self) {
+        self.objects
+            .lock()
+            .take_if(|objects| objects.is_abandoned());
+        self.idle_channels.lock().clear();
+        self.blobs.lock().clear();
+    }
+
+    /// Returns up to `max_length` bytes of `content`, which has `size` of them, from `offset` to the end of the blob there.
     pub(super) fn read_from(
         &self,
         requester: Requester,
         content: Reference,
         size: u64,
         offset: u64,
+        max_length: usize,
     ) -> io::Result<Bytes> {
         if offset >= size {
             return Ok(Bytes::new());
@@ -116,8 +140,13 @@ impl StoreClient {
         let index = layout.partition_point(|&(_, end)| end <= offset);
         let start = layout[..index].last().map_or(0, |&(_, end)| end);
         let &(id, end) = layout.get(index).ok_or(Errno::IO)?;
+        if let Some(objects) = self.get_objects()
+            && let Some(bytes) = objects.read_object(id, end - start, offset - start, max_length)
+        {
+            return Ok(bytes);
+        }
         let cached_blob = self.blobs.lock().get(&id).cloned();
-        let blob: Bytes = match cached_blob.or_else(|| self.prefetched_blobs.lock().pop(&id)) {
+        let mut blob: Bytes = match cached_blob {
             Some(blob) => blob,
             None => self.send_request(requester, &ContentRequest::Artifact(Reference::blob(id)))?,
         };
@@ -129,25 +158,22 @@ impl StoreClient {
             )));
         }
         self.blobs.lock().put(id, blob.clone());
-        Ok(blob.slice((offset - start) as usize..))
+        let mut bytes = blob.split_off((offset - start) as usize);
+        bytes.truncate(max_length);
+        Ok(bytes)
     }
 
-    /// Returns the lengths of the blobs `ids`, and keeps the small ones for their next read.
-    pub(super) fn prefetch_blobs(&self, requester: Requester, ids: &[Id]) -> io::Result<Vec<u64>> {
-        let request = ContentRequest::SmallBlobs(ids.to_vec());
-        let replies: Vec<(u64, Option<Bytes>)> = self.send_request(requester, &request)?;
-        let mut lengths = Vec::new();
-        for (&id, (length, blob)) in ids.iter().zip(replies) {
-            lengths.push(length);
-            if let Some(blob) = blob {
-                self.prefetched_blobs.lock().put(id, blob);
-            }
-        }
-        Ok(lengths)
-    }
-
-    pub(super) fn is_prefetched(&self, id: Id) -> bool {
-        self.prefetched_blobs.lock().contains(&id)
+    /// Returns the lengths of the blobs `ids`, and makes objects of the small ones. It asks once, and starts no daemon.
+    pub(super) fn decode_small_blobs(
+        &self,
+        requester: Requester,
+        ids: &[Id],
+    ) -> io::Result<Vec<u64>> {
+        let deadline = Instant::now() + DAEMON_START_INTERVAL;
+        let should_stop = || Instant::now() > deadline || requester.is_being_killed();
+        let request = ContentRequest::DecodeSmallBlobs(ids.to_vec());
+        let reply: Result<_, ContentError> = self.exchange_messages(&request, should_stop)?;
+        reply.map_err(|error| io::Error::other(error.message))
     }
 
     fn read_layout(&self, requester: Requester, content: Reference) -> io::Result<Layout> {
@@ -207,11 +233,19 @@ impl StoreClient {
         let mut channel = match idle_channel {
             Some(channel) if channel.send_message(request).is_ok() => channel,
             _ => {
-                let path = get_descriptor_path(&self.leaf_directory).join(CONTENT_SOCKET);
-                let channel = Channel::new(connect_unix_socket(&path)?);
-                channel
-                    .stream()
-                    .set_read_timeout(Some(DAEMON_START_INTERVAL))?;
+                if self
+                    .get_objects()
+                    .is_none_or(|objects| objects.is_abandoned())
+                {
+                    let channel = self.connect()?;
+                    channel.send_message(&ContentRequest::OpenObjects)?;
+                    let descriptors = match channel.receive_descriptors() {
+                        Err(error) if error.kind() == ErrorKind::Unsupported => None,
+                        result => Some(result?),
+                    };
+                    *self.objects.lock() = descriptors.map(SharedObjects::new).map(Arc::new);
+                }
+                let channel = self.connect()?;
                 channel.send_message(request)?;
                 channel
             }
@@ -229,6 +263,13 @@ impl StoreClient {
         let reply = channel.receive_message()?;
         self.idle_channels.lock().push(channel);
         Ok(reply)
+    }
+
+    fn connect(&self) -> io::Result<Channel> {
+        let path = get_descriptor_path(&self.leaf_directory).join(CONTENT_SOCKET);
+        let stream = connect_unix_socket(&path)?;
+        stream.set_read_timeout(Some(DAEMON_START_INTERVAL))?;
+        Ok(Channel::new(stream))
     }
 
     fn request_daemon(&self) {

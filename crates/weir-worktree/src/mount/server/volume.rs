@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, symlink};
 
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{FileType, OFlags, Timespec, Timestamps, UTIME_OMIT};
 use rustix::io::Errno;
 use weir_format::{FileState, Mode};
@@ -27,6 +27,8 @@ pub(super) struct Volume {
     pub state: Mutex<State>,
     pub files: BackingFiles,
     pub store: StoreClient,
+    /// Is notified when the last description of a node that is passed through has been released.
+    pub passthrough_ended: Condvar,
     /// Is held during each sync of the log.
     sync_lock: Mutex<()>,
 }
@@ -57,6 +59,7 @@ impl Volume {
             state: Mutex::new(state),
             files,
             store,
+            passthrough_ended: Condvar::new(),
             sync_lock: Mutex::new(()),
         }
     }
@@ -150,8 +153,9 @@ impl Volume {
                 let mut bytes = Vec::new();
                 while bytes.len() < length {
                     let position = offset + bytes.len() as u64;
-                    let mut part = self.read_stored_part(requester, &stat, file, position)?;
-                    part.truncate(length - bytes.len());
+                    let max_length = length - bytes.len();
+                    let part =
+                        self.read_stored_part(requester, &stat, file, position, max_length)?;
                     if part.len() == length {
                         return Ok(part);
                     }
@@ -180,10 +184,11 @@ impl Volume {
         stat: &NodeStat,
         file: FileState,
         offset: u64,
+        max_length: usize,
     ) -> io::Result<Bytes> {
         let result = self
             .store
-            .read_from(requester, file.content, stat.size, offset);
+            .read_from(requester, file.content, stat.size, offset, max_length);
         // The size may have come from a damaged record.
         if result.is_err()
             && let Ok(node) = self.state.lock().table.get_mut(stat.id)
@@ -241,7 +246,7 @@ impl Volume {
         backing_id: BackingId,
     ) -> io::Result<()> {
         if file.mode == Mode::Symlink {
-            let target = self.read_stored_part(requester, stat, file, 0)?;
+            let target = self.read_stored_part(requester, stat, file, 0, usize::MAX)?;
             symlink(
                 std::ffi::OsStr::from_bytes(&target),
                 self.files.get_path(backing_id),
@@ -253,7 +258,7 @@ impl Volume {
             .open_file(backing_id, OFlags::WRONLY | OFlags::CREATE)?;
         let mut length = 0;
         while length < stat.size.min(kept_length) {
-            let part = self.read_stored_part(requester, stat, file, length)?;
+            let part = self.read_stored_part(requester, stat, file, length, usize::MAX)?;
             copy.write_all_at(&part, length)?;
             length += part.len() as u64;
         }

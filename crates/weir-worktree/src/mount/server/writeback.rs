@@ -17,8 +17,11 @@ use super::nodes::NodeId;
 pub(super) fn collect_dirty_pages(shared: &Shared) -> io::Result<()> {
     let ids = shared.mappable_files.list_ids();
     let state = shared.volume.state.lock();
-    let is_linked = |&id: &NodeId| state.table.get(id).is_ok_and(|node| node.link_count > 0);
-    let ids = ids.into_iter().filter(is_linked);
+    let has_pages = |&id: &NodeId| {
+        let node = state.table.get(id);
+        node.is_ok_and(|node| node.link_count > 0 && !node.io_mode.is_passthrough())
+    };
+    let ids = ids.into_iter().filter(has_pages);
     let mut files = Vec::from_iter(ids.map(|id| (id, state.table.find_path(id))));
     drop(state);
     if files.is_empty() {
@@ -38,6 +41,30 @@ pub(super) fn collect_dirty_pages(shared: &Shared) -> io::Result<()> {
         shared.notifier.wait().inval_inode(INodeNo(id), 0, 0)?;
     }
     Ok(())
+}
+
+/// Gives each [unobserved](super::state::State::unobserved_ids) edit a new ctime, so that no fingerprint from before
+/// this call matches it. A store into a page that is dirty changes no timestamp.
+pub(super) fn expose_unobserved_writes(shared: &Shared) -> io::Result<()> {
+    let (files, mut state) = (&shared.volume.files, shared.volume.state.lock());
+    let mut changed_ids = Vec::new();
+    for id in Vec::from_iter(state.unobserved_ids.iter().copied()) {
+        let mut may_be_written = false;
+        if let Ok(node) = state.table.get(id)
+            && let Some(backing_id) = node.content.get_backing_id()
+        {
+            files.update_change_time(backing_id)?;
+            changed_ids.push(id);
+            may_be_written = node.users.writer_count > 0 || files.has_writer(backing_id);
+        }
+        if !may_be_written {
+            state.unobserved_ids.remove(&id);
+        }
+    }
+    drop(state);
+    let notifier = shared.notifier.wait();
+    let mut changed_ids = changed_ids.into_iter();
+    changed_ids.try_for_each(|id| notifier.inval_inode(INodeNo(id), -1, 0))
 }
 
 /// Fails if `path` no longer leads to the node `id`.

@@ -29,25 +29,32 @@ pub(super) static DESCRIPTOR_COPY_LOCK: RwLock<()> = RwLock::new(());
 
 thread_local! {
     static MOUNTS_TREES: Cell<bool> = const { Cell::new(false) };
+    /// Whether a server that this thread starts passes edits through. In a user namespace it cannot.
+    pub(crate) static USES_PASSTHROUGH: Cell<bool> = const { Cell::new(true) };
 }
 
-/// Runs `test` with fixtures whose trees are mounted.
-fn run_mounted(test: impl FnOnce() + Send) {
+/// Runs `test` with fixtures whose trees are mounted, with and without passthrough.
+fn run_mounted(test: impl Fn() + Sync) {
     if let Err(error) = check_mounting_is_permitted() {
         return report_skip(&error.to_string());
     }
-    let run_test = || {
+    let run_test = |uses_passthrough| {
         // The server copies its descriptor table often, and the kernel grants no lease on a file that a copy has open.
         let guard = DESCRIPTOR_COPY_LOCK.write();
         // SAFETY: this new thread holds no descriptor.
         unsafe { unshare_descriptors() }.unwrap();
         drop(guard);
         MOUNTS_TREES.set(true);
+        USES_PASSTHROUGH.set(uses_passthrough);
         test();
     };
     // With one test thread, the harness would run `test` on the main thread.
-    if let Err(panic) = std::thread::scope(|scope| scope.spawn(run_test).join()) {
-        std::panic::resume_unwind(panic);
+    for uses_passthrough in [true, false] {
+        let result = std::thread::scope(|scope| scope.spawn(|| run_test(uses_passthrough)).join());
+        if let Err(panic) = result {
+            eprintln!("uses_passthrough: {uses_passthrough}");
+            std::panic::resume_unwind(panic);
+        }
     }
 }
 

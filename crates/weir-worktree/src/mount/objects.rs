@@ -1,0 +1,203 @@
+//! The decoded blobs that a leaf's mounted trees share, as files on a tmpfs that has no mount point.
+//!
+//! Only the process that owns the leaf writes them, from verified content. Servers get a descriptor of the directory,
+//! and the kernel frees it with the last one. So it needs no fsync, recovery or cleanup.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount,
+    fsopen,
+};
+use weir_format::Id;
+
+/// An estimate of the kernel's inode and directory entry for one object.
+const OBJECT_OVERHEAD_BYTES: u64 = 1024;
+const PAGE_BYTES: u64 = 4096;
+
+pub(super) struct ObjectDirectory {
+    directory: OwnedFd,
+    /// Its reader reports a hangup once this process has ended.
+    pipe: (io::PipeReader, io::PipeWriter),
+    capacity_bytes: u64,
+    contents: Mutex<Contents>,
+    temporary_count: AtomicU64,
+}
+
+#[derive(Default)]
+struct Contents {
+    /// The memory that each object takes.
+    charges: HashMap<Id, u64>,
+    total_bytes: u64,
+}
+
+impl ObjectDirectory {
+    pub(super) fn create(capacity_bytes: u64) -> io::Result<Self> {
+        let context = fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        fsconfig_set_string(&context, "mode", "700")?;
+        fsconfig_create(&context)?;
+        // The access times tell which objects the servers read.
+        let attributes = MountAttrFlags::MOUNT_ATTR_STRICTATIME;
+        Ok(Self {
+            directory: fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?,
+            pipe: io::pipe()?,
+            capacity_bytes,
+            contents: Mutex::default(),
+            temporary_count: AtomicU64::new(0),
+        })
+    }
+
+    /// Returns what [`SharedObjects::new`] needs.
+    pub(super) fn get_descriptors(&self) -> [BorrowedFd<'_>; 2] {
+        [self.directory.as_fd(), self.pipe.0.as_fd()]
+    }
+
+    pub(super) fn contains(&self, id: Id) -> bool {
+        self.contents.lock().charges.contains_key(&id)
+    }
+
+    /// Adds the blob `id`, whose verified bytes are `content`. If that exceeds the capacity, the objects that were read
+    /// least recently are deleted.
+    pub(super) fn insert(&self, id: Id, content: &[u8]) -> io::Result<()> {
+        let name = self.temporary_count.fetch_add(1, Ordering::Relaxed);
+        let name = name.to_string();
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let file = rustix::fs::openat(&self.directory, &name, flags, Mode::RUSR)?;
+        let publish = || -> io::Result<()> {
+            File::from(file).write_all(content)?;
+            let mut contents = self.contents.lock();
+            let charge =
+                (content.len() as u64).next_multiple_of(PAGE_BYTES) + OBJECT_OVERHEAD_BYTES;
+            if contents.total_bytes + charge > self.capacity_bytes {
+                // Each eviction examines every object, so it frees a quarter.
+                let kept_bytes = (self.capacity_bytes / 4 * 3).saturating_sub(charge);
+                self.evict(&mut contents, kept_bytes, 0);
+            }
+            rustix::fs::renameat(&self.directory, &name, &self.directory, id.to_string())?;
+            if contents.charges.insert(id, charge).is_none() {
+                contents.total_bytes += charge;
+            }
+            Ok(())
+        };
+        publish()
+            .inspect_err(|_| _ = rustix::fs::unlinkat(&self.directory, &name, AtFlags::empty()))
+    }
+
+    /// Deletes the objects that were neither read nor added within `max_age`.
+    pub(super) fn evict_unread(&self, max_age: Duration) {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH);
+        let min_time = now.unwrap_or_default().saturating_sub(max_age).as_nanos();
+        self.evict(&mut self.contents.lock(), u64::MAX, min_time);
+    }
+
+    /// Keeps at most `kept_bytes` of the objects that were read at `min_time`, in nanoseconds, or later.
+    fn evict(&self, contents: &mut Contents, kept_bytes: u64, min_time: u128) {
+        let read_time = |id: &Id| {
+            let stat = rustix::fs::statat(&self.directory, id.to_string(), AtFlags::empty());
+            stat.map_or(0, |stat| {
+                stat.st_atime as u128 * 1_000_000_000 + stat.st_atime_nsec as u128
+            })
+        };
+        let mut objects = Vec::from_iter(contents.charges.keys().map(|id| (read_time(id), *id)));
+        objects.sort_unstable();
+        for (time, id) in objects {
+            if contents.total_bytes <= kept_bytes && time >= min_time {
+                break;
+            }
+            // A server that has it open reads it to the end.
+            let _ = rustix::fs::unlinkat(&self.directory, id.to_string(), AtFlags::empty());
+            contents.total_bytes -= contents.charges.remove(&id).unwrap_or(0);
+        }
+    }
+}
+
+/// A server's view of an [`ObjectDirectory`].
+pub(super) struct SharedObjects {
+    directory: OwnedFd,
+    pipe: OwnedFd,
+}
+
+impl SharedObjects {
+    pub(super) fn new([directory, pipe]: [OwnedFd; 2]) -> Self {
+        Self { directory, pipe }
+    }
+
+    /// Whether the directory's owner has ended. Its objects stay valid, and nothing adds or evicts any.
+    pub(super) fn is_abandoned(&self) -> bool {
+        let mut descriptors = [PollFd::new(&self.pipe, PollFlags::IN)];
+        poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
+    }
+
+    pub(super) fn open_object(&self, id: Id) -> Option<File> {
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+        let file = rustix::fs::openat(&self.directory, id.to_string(), flags, Mode::empty());
+        Some(file.ok()?.into())
+    }
+
+    pub(super) fn find_length(&self, id: Id) -> Option<u64> {
+        let stat = rustix::fs::statat(&self.directory, id.to_string(), AtFlags::empty());
+        Some(stat.ok()?.st_size as u64)
+    }
+
+    /// Returns up to `max_length` bytes from `offset` of the blob `id`, if it is here and has `length` bytes.
+    pub(super) fn read_object(
+        &self,
+        id: Id,
+        length: u64,
+        offset: u64,
+        max_length: usize,
+    ) -> Option<Bytes> {
+        let expected_length = length.checked_sub(offset)?.min(max_length as u64) as usize;
+        let is_last = offset + expected_length as u64 == length;
+        // The extra byte finds an object that is longer.
+        let mut bytes = vec![0; expected_length + usize::from(is_last)];
+        let actual_length = self.open_object(id)?.read_at(&mut bytes, offset).ok()?;
+        bytes.truncate(actual_length);
+        (actual_length == expected_length).then(|| bytes.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_format::Kind;
+
+    use super::*;
+    use crate::tests::faults::report_skip;
+
+    #[test]
+    fn least_recently_read_objects_are_evicted_at_the_capacity_and_unread_ones_with_age() {
+        let charge = PAGE_BYTES + OBJECT_OVERHEAD_BYTES;
+        let directory = match ObjectDirectory::create(8 * charge) {
+            Ok(directory) => directory,
+            Err(error) => return report_skip(&error.to_string()),
+        };
+        let descriptors = directory.get_descriptors();
+        let objects = SharedObjects::new(descriptors.map(|fd| fd.try_clone_to_owned().unwrap()));
+        let ids = Vec::from_iter((0..40).map(|byte| Id::compute(Kind::Blob, &[byte])));
+        let list_present = || Vec::from_iter(ids.iter().filter_map(|&id| objects.find_length(id)));
+        for (byte, &id) in ids.iter().enumerate() {
+            directory.insert(id, &[byte as u8]).unwrap();
+            // Access times have the granularity of the kernel's tick.
+            std::thread::sleep(Duration::from_millis(11));
+            assert_eq!(objects.read_object(ids[0], 1, 0, 9).unwrap(), [0][..]);
+            assert!(list_present().len() <= 8 && directory.contains(id));
+        }
+        for wrong_length in [0, 2] {
+            assert_eq!(objects.read_object(ids[0], wrong_length, 0, 9), None);
+        }
+        directory.evict_unread(Duration::from_secs(3600));
+        assert!(list_present().len() >= 6);
+        directory.evict_unread(Duration::ZERO);
+        assert_eq!(list_present(), []);
+    }
+}
