@@ -114,11 +114,11 @@ impl Contents {
                 let objects = self.objects.as_ref().ok_or(io::ErrorKind::Unsupported)?;
                 channel.send_descriptors(&objects.get_descriptors())
             }
-            ContentRequest::DecodeSmallBlobs(ids) => {
-                let lengths = ids.into_iter().map(|id| {
+            ContentRequest::DecodeBlobs(ids) => {
+                let lengths = ids.iter().map(|&id| {
                     let length = self.read_length(id)?;
                     let is_absent = |objects: &ObjectDirectory| !objects.contains(id);
-                    if length <= MAX_SMALL_BLOB_BYTES
+                    if (length <= MAX_SMALL_BLOB_BYTES || id == ids[0])
                         && self.objects.as_ref().is_some_and(is_absent)
                     {
                         // The read of a damaged blob reports its own error.

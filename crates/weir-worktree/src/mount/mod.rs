@@ -27,6 +27,8 @@ pub use self::export::{
 pub(crate) use self::files::MountedFiles;
 use self::protocol::ControlRequest;
 pub(crate) use self::protocol::read_monotonic_time;
+#[cfg(test)]
+pub(crate) use self::server::MIN_SEARCH_OPEN_COUNT;
 pub use self::server::{MountServer, check_mounting_is_permitted, find_dead_mount};
 use crate::Result;
 use crate::error::IoContext;

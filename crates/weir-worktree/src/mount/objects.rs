@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -16,13 +16,15 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, Mode, OFlags};
 use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount,
-    fsopen,
+    FsMountFlags, FsOpenFlags, MountAttrFlags, OpenTreeFlags, fsconfig_create, fsconfig_set_string,
+    fsmount, fsopen, open_tree,
 };
+use rustix::time::{ClockId, clock_gettime};
 use weir_format::Id;
 
 /// An estimate of the kernel's inode and directory entry for one object.
 const OBJECT_OVERHEAD_BYTES: u64 = 1024;
+const ACCESS_TIME_RESOLUTION_SECONDS: i64 = 30;
 const PAGE_BYTES: u64 = 4096;
 
 pub(super) struct ObjectDirectory {
@@ -124,12 +126,18 @@ impl ObjectDirectory {
 /// A server's view of an [`ObjectDirectory`].
 pub(super) struct SharedObjects {
     directory: OwnedFd,
+    /// The same on a read-only mount. Linux can make that since 6.15.
+    read_only_directory: Option<OwnedFd>,
     pipe: OwnedFd,
 }
 
 impl SharedObjects {
     pub(super) fn new([directory, pipe]: [OwnedFd; 2]) -> Self {
-        Self { directory, pipe }
+        Self {
+            read_only_directory: clone_read_only(directory.as_fd()).ok(),
+            directory,
+            pipe,
+        }
     }
 
     /// Whether the directory's owner has ended. Its objects stay valid, and nothing adds or evicts any.
@@ -138,10 +146,17 @@ impl SharedObjects {
         poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
     }
 
-    pub(super) fn open_object(&self, id: Id) -> Option<File> {
-        let flags = OFlags::RDONLY | OFlags::CLOEXEC;
-        let file = rustix::fs::openat(&self.directory, id.to_string(), flags, Mode::empty());
-        Some(file.ok()?.into())
+    /// Opens the blob `id`, if it is here and has `length` bytes. The kernel opens a backing file again with the flags
+    /// of each process, so this one is on a mount on which that fails for writing, also for root.
+    pub(super) fn open_for_passthrough(&self, id: Id, length: u64) -> Option<File> {
+        let file = open_object(self.read_only_directory.as_ref()?, id)?;
+        let stat = rustix::fs::fstat(&file).ok()?;
+        // Reads on that mount leave the access time.
+        if clock_gettime(ClockId::Realtime).tv_sec - stat.st_atime > ACCESS_TIME_RESOLUTION_SECONDS
+        {
+            let _ = self.read_object(id, length, 0, 1);
+        }
+        (stat.st_size as u64 == length).then_some(file)
     }
 
     pub(super) fn find_length(&self, id: Id) -> Option<u64> {
@@ -161,10 +176,47 @@ impl SharedObjects {
         let is_last = offset + expected_length as u64 == length;
         // The extra byte finds an object that is longer.
         let mut bytes = vec![0; expected_length + usize::from(is_last)];
-        let actual_length = self.open_object(id)?.read_at(&mut bytes, offset).ok()?;
+        let actual_length = open_object(&self.directory, id)?
+            .read_at(&mut bytes, offset)
+            .ok()?;
         bytes.truncate(actual_length);
         (actual_length == expected_length).then(|| bytes.into())
     }
+}
+
+/// Returns a read-only mount of `directory` that has no mount point.
+fn clone_read_only(directory: BorrowedFd<'_>) -> io::Result<OwnedFd> {
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE
+        | OpenTreeFlags::OPEN_TREE_CLOEXEC
+        | OpenTreeFlags::AT_EMPTY_PATH;
+    let mount = open_tree(directory, "", flags)?;
+    let attributes = libc::mount_attr {
+        attr_set: libc::MOUNT_ATTR_RDONLY,
+        attr_clr: 0,
+        propagation: 0,
+        userns_fd: 0,
+    };
+    // SAFETY: the path is a C string, and the size is that of `attributes`.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_mount_setattr,
+            mount.as_raw_fd(),
+            c"".as_ptr(),
+            libc::AT_EMPTY_PATH,
+            &raw const attributes,
+            size_of_val(&attributes),
+        )
+    };
+    if result != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(mount)
+}
+
+fn open_object(directory: &OwnedFd, id: Id) -> Option<File> {
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+    let file = rustix::fs::openat(directory, id.to_string(), flags, Mode::empty());
+    Some(file.ok()?.into())
 }
 
 #[cfg(test)]
@@ -192,12 +244,20 @@ mod tests {
             assert_eq!(objects.read_object(ids[0], 1, 0, 9).unwrap(), [0][..]);
             assert!(list_present().len() <= 8 && directory.contains(id));
         }
+        let object = objects.open_for_passthrough(ids[0], 1).unwrap();
+        let descriptor = object.as_raw_fd();
+        let result = std::fs::write(format!("/proc/thread-self/fd/{descriptor}"), "edit");
+        assert_eq!(
+            result.unwrap_err().kind(),
+            io::ErrorKind::ReadOnlyFilesystem
+        );
         for wrong_length in [0, 2] {
+            assert!(objects.open_for_passthrough(ids[0], wrong_length).is_none());
             assert_eq!(objects.read_object(ids[0], wrong_length, 0, 9), None);
         }
         directory.evict_unread(Duration::from_secs(3600));
         assert!(list_present().len() >= 6);
         directory.evict_unread(Duration::ZERO);
-        assert_eq!(list_present(), []);
+        assert!(list_present().is_empty());
     }
 }

@@ -121,8 +121,8 @@ pub(super) enum ContentRequest {
     SmallBlobs(Vec<Id>),
     /// Is answered with the descriptors of the [objects](super::objects). A process without any closes the connection.
     OpenObjects,
-    /// As `Lengths`, and makes an object of each small and intact blob. It needs a process that has objects.
-    DecodeSmallBlobs(Vec<Id>),
+    /// As `Lengths`, and makes an object of the first blob and of each small one, if they are intact.
+    DecodeBlobs(Vec<Id>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -100,4 +100,6 @@ pub(super) fn end_access(state: &mut State, id: NodeId, access: Access) {
         node.users.count -= 1;
         node.users.writer_count -= u32::from(access != Access::Read);
     }
+    // The kernel may have forgotten the node already.
+    state.release_node(id);
 }

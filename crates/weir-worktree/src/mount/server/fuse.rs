@@ -13,16 +13,17 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use fuser::{
     Errno, FallocateFlags, FileHandle, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
+    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
     ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite,
-    Request, SecurityContext, SetAttr, WriteFlags,
+    Request, RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use rustix::fs::FileType;
 
 use super::Shared;
 use super::access::{Access, begin_access, end_access};
 use super::entries::{self, NewNode, NewNodeKind};
-use super::handles::{OpenedFile, PASSTHROUGH_HANDLE, open_node, release_node, wait_for_fills};
+use super::handles::{OpenedFile, begin_write, get_lock_id, open_node, release_node};
+use super::locks::LockRequest;
 use super::lookup::{list_directory, look_up_entry};
 use super::mounting::is_isolated_thread;
 use super::replies::{
@@ -80,7 +81,9 @@ impl RequestHandler {
 
 impl Filesystem for RequestHandler {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let has_passthrough = config.add_capabilities(InitFlags::FUSE_PASSTHROUGH).is_ok()
+        let has_passthrough = config
+            .add_capabilities(InitFlags::FUSE_PASSTHROUGH | InitFlags::FUSE_FLOCK_LOCKS)
+            .is_ok()
             && config.set_max_stack_depth(1).is_ok();
         #[cfg(test)]
         let has_passthrough = has_passthrough && crate::tests::mounted::USES_PASSTHROUGH.get();
@@ -153,13 +156,15 @@ impl Filesystem for RequestHandler {
         };
         self.run_job(request, move |shared, requester| {
             let volume = &shared.volume;
-            if let Some(access) = access
-                && let Err(error) = begin_access(&mut volume.state.lock(), requester, id.0, access)
-            {
+            let begun = match access {
+                Some(Access::Write) => {
+                    begin_write(shared, &mut volume.state.lock(), requester, id.0)
+                }
+                Some(access) => begin_access(&mut volume.state.lock(), requester, id.0, access),
+                None => Ok(()),
+            };
+            if let Err(error) = begun {
                 return reply.error(to_errno(error));
-            }
-            if access == Some(Access::Write) {
-                wait_for_fills(shared);
             }
             let result = volume.change_attributes(requester, id.0, change);
             if let Some(access) = access {
@@ -293,7 +298,13 @@ impl Filesystem for RequestHandler {
     ) {
         let name = name.as_bytes().to_vec();
         self.run_job(request, move |shared, requester| {
-            let result = entries::link_node(&shared.volume, requester, id.0, parent.0, &name);
+            // A stored file becomes an edit.
+            let volume = &shared.volume;
+            if let Err(error) = begin_write(shared, &mut volume.state.lock(), requester, id.0) {
+                return reply.error(to_errno(error));
+            }
+            let result = entries::link_node(volume, requester, id.0, parent.0, &name);
+            end_access(&mut volume.state.lock(), id.0, Access::Write);
             reply_with_entry(reply, result);
         });
     }
@@ -304,9 +315,9 @@ impl Filesystem for RequestHandler {
         self.run_job(request, move |shared, requester| {
             let register = |file: &File| reply.open_backing(file);
             match open_node(shared, requester, id.0, flags.acc_mode(), register) {
-                Ok(OpenedFile::Cached(handle, flags)) => reply.opened(handle, flags),
+                Ok(OpenedFile::Cached(flags)) => reply.opened(FileHandle(0), flags),
                 Ok(OpenedFile::Passthrough(registration)) => reply.opened_passthrough(
-                    PASSTHROUGH_HANDLE,
+                    FileHandle(0),
                     FopenFlags::FOPEN_NOFLUSH,
                     &registration,
                 ),
@@ -342,14 +353,14 @@ impl Filesystem for RequestHandler {
             let (attributes, generation) = (to_file_attributes(stat), Generation(0));
             let register = |file: &File| reply.open_backing(file);
             match open_node(shared, requester, stat.id, flags.acc_mode(), register) {
-                Ok(OpenedFile::Cached(handle, flags)) => {
-                    reply.created(&TIME_TO_LIVE, &attributes, generation, handle, flags)
+                Ok(OpenedFile::Cached(flags)) => {
+                    reply.created(&TIME_TO_LIVE, &attributes, generation, FileHandle(0), flags)
                 }
                 Ok(OpenedFile::Passthrough(registration)) => reply.created_passthrough(
                     &TIME_TO_LIVE,
                     &attributes,
                     generation,
-                    PASSTHROUGH_HANDLE,
+                    FileHandle(0),
                     FopenFlags::FOPEN_NOFLUSH,
                     &registration,
                 ),
@@ -365,14 +376,50 @@ impl Filesystem for RequestHandler {
         &self,
         _: &Request,
         id: INodeNo,
-        handle: FileHandle,
+        _: FileHandle,
         flags: OpenFlags,
-        _: Option<LockOwner>,
+        lock_owner: Option<LockOwner>,
         _: bool,
         reply: ReplyEmpty,
     ) {
-        release_node(&self.shared, id.0, flags.acc_mode(), handle);
-        reply.ok();
+        let result = release_node(&self.shared, id.0, flags.acc_mode(), lock_owner);
+        reply_with_status(reply, result);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        id: INodeNo,
+        _: FileHandle,
+        owner: LockOwner,
+        lock_type: LockType,
+        _: u32,
+        is_blocking: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = LockRequest {
+            file_id: get_lock_id(&self.shared.volume.state.lock(), id.0),
+            owner,
+            lock_type,
+        };
+        if self.shared.locks.try_lock(lock) {
+            return reply.ok();
+        }
+        let (shared, request_id) = (Arc::clone(&self.shared), request.request_id());
+        shared.locks.begin_wait(request_id);
+        let wait = move || {
+            let result = shared.locks.wait_for_lock(request_id, lock, is_blocking);
+            reply_with_status(reply, result.map_err(Into::into));
+        };
+        if std::thread::Builder::new().spawn(wait).is_err() {
+            self.shared.locks.end_wait(request_id);
+        }
+    }
+
+    /// Only the wait for a lock ends early.
+    fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
+        self.shared.locks.end_wait(request_id);
+        Ok(())
     }
 
     /// After this error, the kernel opens directories without asking.
@@ -392,11 +439,6 @@ impl Filesystem for RequestHandler {
         reply: ReplyData,
     ) {
         self.run_job(request, move |shared, requester| {
-            if offset == 0 {
-                shared
-                    .read_ahead
-                    .handle_read(&shared.volume, requester, id.0);
-            }
             reply_with_data(
                 reply,
                 shared

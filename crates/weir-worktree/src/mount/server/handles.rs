@@ -1,38 +1,47 @@
-//! Opens and releases files.
+//! Opens and releases files (journal/design/shared-content.md).
 //!
-//! The kernel serves all descriptions of an inode either from its page cache, or by passthrough from one backing file.
-//! An edit is passed through where that is permitted. A stored file is cached, so that a reader sees a later writer's
-//! bytes and shares its locks. The first `open` fills its pages, which saves the `read` request.
+//! The kernel serves all descriptions of an inode either from its page cache, or by passthrough from one file.
+//!
+//! | The first description is of | It is served |
+//! |---|---|
+//! | An edit | From the backing file |
+//! | A stored file, for a [search](super::searches) | From the leaf's object, so that no tree caches a copy |
+//! | Any other stored file, or where passthrough is not permitted | From the page cache. The first write makes it an edit |
 
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use fuser::{BackingId as Registration, FileHandle, FopenFlags, INodeNo, OpenAccMode};
+use fuser::{BackingId as Registration, FopenFlags, INodeNo, LockOwner, LockType, OpenAccMode};
+use parking_lot::MutexGuard;
 use rustix::fs::OFlags;
-use weir_format::Kind;
+use rustix::io::Errno;
+use weir_format::{Id, Kind};
 
 use super::Shared;
 use super::access::{Access, begin_access, end_access};
-use super::nodes::{Content, NodeId};
+use super::locks::LockRequest;
+use super::nodes::{Content, NodeId, Operation};
 use super::requester::Requester;
+use super::searches::list_next_blobs;
 use super::state::State;
 
-const CACHED_HANDLE: FileHandle = FileHandle(0);
-pub(super) const PASSTHROUGH_HANDLE: FileHandle = FileHandle(1);
-/// A process may read only the start of a larger file.
-const MAX_FILLED_BYTES: u64 = 256 << 10;
+/// How long an edit waits for a search to close its file.
+const MAX_SEARCH_READ_DURATION: Duration = Duration::from_millis(100);
 
 /// How the kernel serves the open descriptions of a node.
 #[derive(Default)]
 pub(super) struct IoMode {
     description_count: u32,
-    /// Is set while they are passed through.
+    /// Is set while they are passed through: to the backing file of an edit, or to the object of a stored file.
     registration: Option<Arc<Registration>>,
     /// Whether the kernel may have pages from before a write that was passed through.
     has_stale_pages: bool,
     /// Whether the kernel may have its pages.
     pub is_cached: bool,
+    /// The first node of a file that has been split. The kernel's entry may still lead to an earlier node than this.
+    pub first_id: Option<NodeId>,
 }
 
 impl IoMode {
@@ -42,136 +51,205 @@ impl IoMode {
 }
 
 pub(super) enum OpenedFile {
-    Cached(FileHandle, FopenFlags),
+    Cached(FopenFlags),
     Passthrough(Arc<Registration>),
 }
 
-static VARIANT: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("WEIR_STORED_FILES").unwrap_or_default());
-
-/// Opens the node `id`. `register` makes a backing file known to the kernel.
+/// Opens the node `id`. `register` makes a file known to the kernel, which opens it again with the caller's flags.
+/// That fails in a user namespace, and for a file on an overlay.
 pub(super) fn open_node(
     shared: &Shared,
     requester: Requester,
     id: NodeId,
     mode: OpenAccMode,
-    register: impl FnOnce(&File) -> io::Result<Registration>,
+    register: impl Fn(&File) -> io::Result<Registration>,
 ) -> io::Result<OpenedFile> {
     let mut state = shared.volume.state.lock();
-    begin_access(&mut state, requester, id, to_access(mode))?;
+    if mode == OpenAccMode::O_RDONLY {
+        begin_access(&mut state, requester, id, Access::Read)?;
+    } else {
+        begin_write(shared, &mut state, requester, id)?;
+    }
     if mode == OpenAccMode::O_RDWR
         && let Err(error) = shared.mappable_files.record_open(id)
     {
-        end_access(&mut state, id, to_access(mode));
+        end_access(&mut state, id, Access::Write);
         return Err(error);
     }
+    let registration = register_file(shared, &mut state, requester, id, register);
     let node = state.table.get_mut(id)?;
-    node.io_mode.description_count += 1;
-    if let (Content::Stored(file, _), true) = (node.content, *VARIANT == "passthrough") {
-        // Only for measuring searches: this variant has no copy for a writer.
-        if node.io_mode.description_count == 1 && mode == OpenAccMode::O_RDONLY {
-            let file = parking_lot::MutexGuard::unlocked(&mut state, || {
-                let objects = shared.volume.store.get_objects()?;
-                register(&objects.open_object(file.content.id)?).ok()
-            });
-            state.table.get_mut(id)?.io_mode.registration = file.map(Arc::new);
-        }
-    } else if let (Content::Edited(backing_id), 1) = (node.content, node.io_mode.description_count)
-        && shared.is_passthrough_enabled()
-    {
-        // The kernel opens it again with the caller's flags. It refuses in a user namespace, or for a file on an overlay.
-        let file = shared.volume.files.open_file(backing_id, OFlags::RDONLY);
-        node.io_mode.registration = file.and_then(|file| register(&file)).ok().map(Arc::new);
+    let io_mode = &mut node.io_mode;
+    io_mode.description_count += 1;
+    if io_mode.description_count == 1 {
+        io_mode.registration = registration.map(Arc::new);
     }
-    let node = state.table.get_mut(id)?;
-    if let Some(registration) = node.io_mode.registration.clone() {
-        node.io_mode.has_stale_pages = true;
-        if mode != OpenAccMode::O_RDONLY {
-            node.version = node.version.wrapping_add(1);
-        }
-        if mode == OpenAccMode::O_RDWR {
-            state.unobserved_ids.insert(id);
-        }
-        return Ok(OpenedFile::Passthrough(registration));
-    }
-    let mut flags = FopenFlags::FOPEN_NOFLUSH;
-    flags.set(FopenFlags::FOPEN_KEEP_CACHE, !node.io_mode.has_stale_pages);
-    let was_cached = std::mem::replace(&mut node.io_mode.is_cached, true);
-    let should_fill = !was_cached && !node.io_mode.has_stale_pages && *VARIANT != "read";
-    drop(state);
-    if mode != OpenAccMode::O_RDONLY {
-        wait_for_fills(shared);
-    } else if should_fill {
-        fill_pages(shared, id);
-    }
-    Ok(OpenedFile::Cached(CACHED_HANDLE, flags))
-}
-
-/// Must follow [`begin_access`] and precede the edit, which a running fill would overwrite in the page cache.
-pub(super) fn wait_for_fills(shared: &Shared) {
-    drop(shared.fill_lock.write());
-}
-
-/// Gives the kernel the pages of the small stored file `id`, if it is an object and the caller is its only user.
-fn fill_pages(shared: &Shared, id: NodeId) -> Option<()> {
-    let objects = shared.volume.store.get_objects()?;
-    let _guard = shared.fill_lock.read();
-    let state = shared.volume.state.lock();
-    let node = state.table.get(id).ok()?;
-    // Another user's `read` may hold a page, for as long as it waits for the daemon.
-    let (Content::Stored(file, _), Some(size @ 1..=MAX_FILLED_BYTES), 1) =
-        (node.content, node.size, node.users.count)
-    else {
-        return None;
+    let Some(registration) = io_mode.registration.clone() else {
+        io_mode.is_cached = true;
+        let mut flags = FopenFlags::FOPEN_NOFLUSH;
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, !io_mode.has_stale_pages);
+        return Ok(OpenedFile::Cached(flags));
     };
-    drop(state);
-    let content = Some(file.content).filter(|content| content.kind == Kind::Blob)?;
-    let bytes = objects.read_object(content.id, size, 0, usize::MAX)?;
-    shared.notifier.wait().store(INodeNo(id), 0, &bytes).ok()
+    if mode != OpenAccMode::O_RDONLY {
+        io_mode.has_stale_pages = true;
+        node.version = node.version.wrapping_add(1);
+    }
+    if mode == OpenAccMode::O_RDWR {
+        state.unobserved_ids.insert(id);
+    }
+    Ok(OpenedFile::Passthrough(registration))
 }
 
-pub(super) fn release_node(shared: &Shared, id: NodeId, mode: OpenAccMode, handle: FileHandle) {
-    if mode == OpenAccMode::O_RDWR {
-        shared.mappable_files.record_release(id);
-        if handle == PASSTHROUGH_HANDLE {
-            // A store through a mapping has changed the times of the backing file only.
-            let _ = shared.notifier.wait().inval_inode(INodeNo(id), -1, 0);
+/// Returns the file to which the first description of the node `id` is passed through, if any.
+fn register_file(
+    shared: &Shared,
+    state: &mut MutexGuard<'_, State>,
+    requester: Requester,
+    id: NodeId,
+    register: impl Fn(&File) -> io::Result<Registration>,
+) -> Option<Registration> {
+    let node = state.table.get(id).ok()?;
+    if node.io_mode.description_count > 0 {
+        return None;
+    }
+    let (content, size) = (node.content, node.size);
+    let file = match content {
+        Content::Edited(backing_id) if shared.is_passthrough_enabled() => {
+            let file = shared.volume.files.open_file(backing_id, OFlags::RDONLY);
+            return register(&file.ok()?).ok();
         }
-    }
-    let mut state = shared.volume.state.lock();
-    end_access(&mut state, id, to_access(mode));
-    let registration = close_description(&mut state, id);
-    if *VARIANT == "evict"
-        && let Ok(node) = state.table.get_mut(id)
+        Content::Stored(file, _) if file.content.kind == Kind::Blob => file,
+        _ => return None,
+    };
+    if node.io_mode.is_cached
+        || node.users.writer_count > 0
+        || !state.searches.record_read(requester)
     {
-        node.io_mode.is_cached = false;
-        drop(state);
-        let _ = shared.notifier.wait().inval_inode(INodeNo(id), 0, 0);
-        return;
+        return None;
     }
-    // The kernel may have forgotten the node already.
-    state.release_node(id);
+    let registration = MutexGuard::unlocked(state, || {
+        let object = open_object(shared, requester, id, file.content.id, size?)?;
+        register(&object)
+            .ok()
+            .filter(|_| shared.is_passthrough_enabled())
+    });
+    let node = state.table.get(id).ok()?;
+    registration.filter(|_| node.content == content && node.users.writer_count == 0)
+}
+
+/// Opens the object `blob_id` of the node `id`. If it is absent, it is decoded with those of the next files.
+fn open_object(
+    shared: &Shared,
+    requester: Requester,
+    id: NodeId,
+    blob_id: Id,
+    size: u64,
+) -> Option<File> {
+    let store = &shared.volume.store;
+    let objects = store.get_objects()?;
+    objects.open_for_passthrough(blob_id, size).or_else(|| {
+        if objects.find_length(blob_id).is_some() {
+            return None;
+        }
+        let next_ids = list_next_blobs(&shared.volume.state.lock().table, id);
+        let ids = [vec![blob_id], next_ids.unwrap_or_default()].concat();
+        // If this fails, the read reports its own error.
+        store.decode_blobs(requester, &ids).ok()?;
+        objects.open_for_passthrough(blob_id, size)
+    })
+}
+
+/// As [`begin_access`] for [`Access::Write`]. Afterwards no description of the node is passed through to an object.
+pub(super) fn begin_write(
+    shared: &Shared,
+    state: &mut MutexGuard<'_, State>,
+    requester: Requester,
+    id: NodeId,
+) -> io::Result<()> {
+    begin_access(state, requester, id, Access::Write)?;
+    state.searches.record_edit(requester);
+    let uses_object = |state: &mut State| {
+        let node = state.table.get(id);
+        node.is_ok_and(|node| {
+            node.io_mode.is_passthrough() && matches!(node.content, Content::Stored(..))
+        })
+    };
+    let deadline = Instant::now() + MAX_SEARCH_READ_DURATION;
+    let ended = &shared.volume.passthrough_ended;
+    ended.wait_while_until(state, uses_object, deadline);
+    if !uses_object(state) {
+        return Ok(());
+    }
+    end_access(state, id, Access::Write);
+    split_node(state, id)?;
+    Err(Errno::STALE.into())
+}
+
+/// Gives the path of the stored file `id` a new node, since the kernel cannot move its descriptions to a copy.
+/// After `ESTALE`, the kernel finds that node. The two share their locks.
+fn split_node(state: &mut State, id: NodeId) -> io::Result<()> {
+    let node = state.table.get(id)?;
+    let (content, parent) = (node.content, node.parent);
+    let first_id = node.io_mode.first_id.unwrap_or(id);
+    let Some(path) = state.table.find_path(id).filter(|_| node.link_count > 0) else {
+        return Ok(());
+    };
+    let new_id = state.run_transaction(|transaction| {
+        let new_id = transaction.table.allocate_id();
+        transaction.set_content(new_id, content)?;
+        let (name, node) = (weir_format::path::split_path(&path).1.into(), Some(new_id));
+        transaction.apply_operation(Operation::SetEntry { parent, name, node })?;
+        io::Result::Ok(new_id)
+    })?;
+    state.table.get_mut(new_id)?.io_mode.first_id = Some(first_id);
+    state.table.get_mut(id)?.was_replaced = true;
+    Ok(())
+}
+
+/// Returns the id under which the locks of the node `id` are kept.
+pub(super) fn get_lock_id(state: &State, id: NodeId) -> NodeId {
+    let node = state.table.get(id).ok();
+    node.and_then(|node| node.io_mode.first_id).unwrap_or(id)
+}
+
+pub(super) fn release_node(
+    shared: &Shared,
+    id: NodeId,
+    mode: OpenAccMode,
+    lock_owner: Option<LockOwner>,
+) -> io::Result<()> {
+    let mut state = shared.volume.state.lock();
+    if let Some(owner) = lock_owner {
+        shared.locks.try_lock(LockRequest {
+            file_id: get_lock_id(&state, id),
+            owner,
+            lock_type: LockType::Unlock,
+        });
+    }
+    let io_mode = &mut state.table.get_mut(id)?.io_mode;
+    let is_passthrough = io_mode.is_passthrough();
+    io_mode.description_count -= 1;
+    let mut registration = None;
+    if io_mode.description_count == 0 {
+        registration = io_mode.registration.take();
+        // An `open` without `FOPEN_KEEP_CACHE` has dropped the pages.
+        io_mode.has_stale_pages &= is_passthrough;
+        io_mode.is_cached &= !is_passthrough;
+    }
+    let access = match mode {
+        OpenAccMode::O_RDONLY => Access::Read,
+        _ => Access::Write,
+    };
+    end_access(&mut state, id, access);
     drop(state);
     if registration.is_some() {
         shared.volume.passthrough_ended.notify_all();
     }
-}
-
-/// Returns the registration of the node's last description.
-fn close_description(state: &mut State, id: NodeId) -> Option<Arc<Registration>> {
-    let io_mode = &mut state.table.get_mut(id).ok()?.io_mode;
-    io_mode.description_count -= 1;
-    if io_mode.description_count > 0 {
-        return None;
+    if mode == OpenAccMode::O_RDWR {
+        shared.mappable_files.record_release(id);
+        if is_passthrough {
+            // A store through a mapping has changed the times of the backing file only.
+            shared.notifier.wait().inval_inode(INodeNo(id), -1, 0)?;
+        }
     }
-    // An `open` without `FOPEN_KEEP_CACHE` has dropped them.
-    io_mode.has_stale_pages = io_mode.is_passthrough();
-    io_mode.registration.take()
-}
-
-fn to_access(mode: OpenAccMode) -> Access {
-    match mode {
-        OpenAccMode::O_RDONLY => Access::Read,
-        _ => Access::Write,
-    }
+    Ok(())
 }

@@ -63,7 +63,7 @@ impl StaleCaches {
                 .table
                 .get(id)
                 .ok()
-                .filter(|node| node.lookup_count > 0)
+                .filter(|node| node.may_be_cached())
         };
         let mut caches = Self {
             entries: Vec::new(),
@@ -84,9 +84,9 @@ impl StaleCaches {
                     find_cached_node(id).is_some()
                 }) {
                     // A revalidation is a further lookup of a node that the kernel holds.
-                    let may_be_revalidated = node
-                        .and_then(find_cached_node)
-                        .is_some_and(|node| node.lookup_count > 1);
+                    let may_be_revalidated = node.and_then(find_cached_node).is_some_and(|node| {
+                        node.lookup_count > 1 || node.io_mode.first_id.is_some()
+                    });
                     caches
                         .entries
                         .push((*parent, name.clone(), may_be_revalidated));

@@ -18,15 +18,16 @@ mod entries;
 mod fuse;
 mod handles;
 mod invalidation;
+mod locks;
 mod log;
 mod lookup;
 mod mappable;
 mod mounting;
 mod native;
 mod nodes;
-mod read_ahead;
 mod replies;
 mod requester;
+mod searches;
 mod state;
 mod store_client;
 mod update;
@@ -47,13 +48,15 @@ use weir_os::files::sync_directory;
 
 use self::backing::{BACKING_DIRECTORY, get_descriptor_path, to_attributes};
 use self::fuse::{RequestHandler, THREAD_COUNT};
+use self::locks::FileLocks;
 use self::log::NodeLog;
 use self::mappable::MappableFiles;
 use self::mounting::{StagedMount, read_mount_id, run_isolated};
 pub use self::mounting::{check_mounting_is_permitted, find_dead_mount};
 pub(super) use self::mounting::{detach_dead_mount, is_attached, open_path, read_namespace};
 use self::nodes::{Content, METADATA_NODE, Operation, ROOT};
-use self::read_ahead::ReadAhead;
+#[cfg(test)]
+pub(crate) use self::searches::MIN_SEARCH_OPEN_COUNT;
 use self::state::State;
 use self::store_client::StoreClient;
 use self::volume::Volume;
@@ -72,13 +75,11 @@ const MAX_LOCK_ATTEMPT_COUNT: usize = 6000;
 
 struct Shared {
     volume: Volume,
-    read_ahead: ReadAhead,
+    locks: FileLocks,
     mappable_files: MappableFiles,
     notifier: OnceLock<Notifier>,
     /// Is held while a request reads or changes the marker.
     update_lock: parking_lot::Mutex<()>,
-    /// Is shared by each thread that gives the kernel the pages of a stored file.
-    fill_lock: parking_lot::RwLock<()>,
     /// Whether the kernel has agreed to passthrough.
     has_passthrough: AtomicBool,
     stop_sender: Sender<()>,
@@ -142,11 +143,10 @@ impl MountServer {
         let (stop_sender, stop_receiver) = mpsc::channel();
         let shared = Arc::new(Shared {
             volume: Volume::new(state, files, StoreClient::new(leaf_directory, start_daemon)),
-            read_ahead: ReadAhead::default(),
+            locks: FileLocks::default(),
             mappable_files,
             notifier: OnceLock::new(),
             update_lock: Default::default(),
-            fill_lock: Default::default(),
             has_passthrough: AtomicBool::new(false),
             stop_sender,
             directory,
@@ -156,7 +156,8 @@ impl MountServer {
         let (staged, device) = StagedMount::create(&staging_path)?;
         let attach = || -> io::Result<Self> {
             let mut config = fuser::Config::default();
-            config.n_threads = Some(THREAD_COUNT);
+            config.n_threads =
+                Some(std::env::var("THREADS").map_or(THREAD_COUNT, |t| t.parse().unwrap()));
             let handler = RequestHandler::new(Arc::clone(&shared));
             let session = Session::from_fd(handler, device, SessionACL::All, config)?.spawn()?;
             shared.notifier.get_or_init(|| session.notifier());
@@ -206,6 +207,7 @@ impl MountServer {
             && !volume.state.lock().log.is_deleted()
         {
             volume.store.release_resources();
+            volume.state.lock().searches.remove_ended();
             handle_tick();
             // The kernel discards the dirty pages of a killed server.
             if let Err(error) = collect_dirty_pages(&shared) {

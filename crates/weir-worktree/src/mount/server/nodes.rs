@@ -95,6 +95,11 @@ pub(super) struct Node {
 }
 
 impl Node {
+    /// Whether the kernel may have an entry for its name.
+    pub(super) fn may_be_cached(&self) -> bool {
+        self.lookup_count > 0 || self.io_mode.first_id.is_some()
+    }
+
     pub(super) fn find_child(&self, name: &[u8]) -> Option<NodeId> {
         let offset = compute_offset(name);
         self.iterate_entries_after(offset - 1)

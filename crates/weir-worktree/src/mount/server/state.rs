@@ -17,6 +17,7 @@ use super::invalidation::UnsettledDirectories;
 use super::log::NodeLog;
 use super::native::import_native_directories;
 use super::nodes::{Attributes, BackingId, Content, NodeId, NodeTable, Operation};
+use super::searches::Searches;
 use crate::scan::Scope;
 
 /// After this many changes without a listing, the next one has the whole tree.
@@ -29,6 +30,7 @@ pub(super) struct State {
     pub unused_backing_ids: Vec<BackingId>,
     pub unsettled_directories: UnsettledDirectories,
     pub rejected_requests: RejectedRequests,
+    pub searches: Searches,
     /// The edits that a process may have changed since the last listing without the kernel's noticing: through a
     /// mapping that is passed through, or through a descriptor of an earlier mount.
     pub unobserved_ids: HashSet<NodeId>,
@@ -88,6 +90,7 @@ impl State {
             unused_backing_ids: Vec::new(),
             unsettled_directories: UnsettledDirectories::default(),
             rejected_requests: RejectedRequests::default(),
+            searches: Searches::default(),
             unreported_paths: Scope::default(),
             unreported_change_count: 0,
         };

@@ -95,7 +95,7 @@ impl StoreClient {
             }
             // A file that is looked up on its own is usually read next.
             if ids.len() == 1
-                && let Ok(lengths) = self.decode_small_blobs(requester, ids)
+                && let Ok(lengths) = self.decode_blobs(requester, ids)
             {
                 return Ok(lengths);
             }
@@ -163,15 +163,11 @@ impl StoreClient {
         Ok(bytes)
     }
 
-    /// Returns the lengths of the blobs `ids`, and makes objects of the small ones. It asks once, and starts no daemon.
-    pub(super) fn decode_small_blobs(
-        &self,
-        requester: Requester,
-        ids: &[Id],
-    ) -> io::Result<Vec<u64>> {
+    /// Returns the lengths of the blobs `ids`, and makes objects of the first and the small ones. It asks once, and starts no daemon.
+    pub(super) fn decode_blobs(&self, requester: Requester, ids: &[Id]) -> io::Result<Vec<u64>> {
         let deadline = Instant::now() + DAEMON_START_INTERVAL;
         let should_stop = || Instant::now() > deadline || requester.is_being_killed();
-        let request = ContentRequest::DecodeSmallBlobs(ids.to_vec());
+        let request = ContentRequest::DecodeBlobs(ids.to_vec());
         let reply: Result<_, ContentError> = self.exchange_messages(&request, should_stop)?;
         reply.map_err(|error| io::Error::other(error.message))
     }

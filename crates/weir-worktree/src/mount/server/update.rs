@@ -166,7 +166,7 @@ impl<'a> Updater<'a, '_> {
             |content| matches!(content, Content::Stored(file, _) if file.mode != Mode::Symlink);
         let node = self.transaction.table.get(id);
         is_stored_file(content)
-            && node.is_ok_and(|node| node.lookup_count == 0 && is_stored_file(node.content))
+            && node.is_ok_and(|node| !node.may_be_cached() && is_stored_file(node.content))
     }
 
     fn is_expected_file(&self, id: NodeId, expected: ExpectedFile) -> io::Result<bool> {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use weir_format::Mode;
 
-use super::run_mounted;
+use super::{run_mounted, truncate_path};
 use crate::tests::fixture::{Fixture, make_files};
 
 /// A correct checkout waits for the delayed reply, so the delay must end by itself.
@@ -226,11 +226,7 @@ fn late_edit_by_path_reaches_the_new_file_while_the_replaced_one_is_open() {
     };
     let change_mode: Edit =
         |path| fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
-    let truncate: Edit = |path| {
-        let path = std::ffi::CString::new(path.as_os_str().as_encoded_bytes()).unwrap();
-        // SAFETY: `path` is a C string.
-        assert_eq!(unsafe { libc::truncate(path.as_ptr(), 1) }, 0);
-    };
+    let truncate: Edit = |path| truncate_path(path, 1);
     let cases = [
         (append, Mode::File, "new edit"),
         (change_mode, Mode::Executable, "new"),

@@ -58,6 +58,13 @@ fn run_mounted(test: impl Fn() + Sync) {
     }
 }
 
+/// Unlike [`std::fs::File::set_len`], this does not open the file.
+fn truncate_path(path: &Path, length: libc::off_t) {
+    let path = std::ffi::CString::new(path.as_os_str().as_encoded_bytes()).unwrap();
+    // SAFETY: `path` is a C string.
+    assert_eq!(unsafe { libc::truncate(path.as_ptr(), length) }, 0);
+}
+
 /// The server of a fixture's tree, on threads of this process.
 pub(crate) struct TestMount {
     root: PathBuf,

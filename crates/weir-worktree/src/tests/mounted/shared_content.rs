@@ -3,11 +3,13 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 
 use memmap2::Mmap;
 
-use super::run_mounted;
-use crate::tests::fixture::Fixture;
+use super::{USES_PASSTHROUGH, run_mounted, truncate_path};
+use crate::mount::MIN_SEARCH_OPEN_COUNT;
+use crate::tests::fixture::{Fixture, make_files};
 use crate::tests::silent_writes::map_file;
 
 #[test]
@@ -89,5 +91,100 @@ fn each_store_through_a_mapping_of_a_new_file_is_found() {
         assert_eq!(fixture.get_status_lines(), ["modified file"]);
         fixture.commit(&[]).unwrap();
         assert_eq!(fs::read(fixture.get_path("file")).unwrap(), b"end");
+    });
+}
+
+/// Returns a tree with `file`, and that as a search has opened it.
+fn open_during_search() -> (Fixture, File) {
+    let paths = Vec::from_iter((0..=MIN_SEARCH_OPEN_COUNT).map(|index| format!("d/{index}")));
+    let mut files = Vec::from_iter(paths.iter().map(|path| (&**path, "old")));
+    files.push(("file", "old"));
+    let fixture = Fixture::with_files(false, &files);
+    for path in &paths {
+        assert_eq!(fs::read(fixture.get_path(path)).unwrap(), b"old");
+    }
+    let file = File::open(fixture.get_path("file")).unwrap();
+    (fixture, file)
+}
+
+#[test]
+fn edit_of_a_file_that_a_search_has_open_changes_no_object_and_shares_its_locks() {
+    type Edit = fn(&Path);
+    let edits: [(Edit, &str); 3] = [
+        (|path| fs::write(path, "new").unwrap(), "new"),
+        (|path| truncate_path(path, 1), "o"),
+        (
+            |path| {
+                fs::hard_link(path, path.with_extension("link")).unwrap();
+                fs::write(path.with_extension("link"), "linked").unwrap();
+            },
+            "linked",
+        ),
+    ];
+    run_mounted(|| {
+        for (edit, expected) in edits {
+            let (mut fixture, reader) = open_during_search();
+            let path = fixture.get_path("file");
+            reader.lock().unwrap();
+            edit(&path);
+            assert_eq!(fs::read_to_string(&path).unwrap(), expected);
+            assert_eq!(fixture.get_status_lines()[0], "modified file");
+            let expected = if USES_PASSTHROUGH.get() {
+                "old"
+            } else {
+                expected
+            };
+            assert_eq!(std::io::read_to_string(&reader).unwrap(), expected);
+
+            let other = File::open(&path).unwrap();
+            assert!(other.try_lock_shared().is_err());
+            drop(reader);
+            other.lock().unwrap();
+            let unedited = File::open(fixture.get_path("d/0")).unwrap();
+            rustix::fs::fadvise(&unedited, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+            assert_eq!(std::io::read_to_string(unedited).unwrap(), "old");
+        }
+    });
+}
+
+#[test]
+fn checkout_replaces_a_file_whose_split_the_kernel_has_not_looked_up() {
+    run_mounted(|| {
+        let (mut fixture, reader) = open_during_search();
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&reader);
+        let path = format!("/proc/thread-self/fd/{descriptor}");
+        let result = File::options().write(true).open(path).map(drop);
+        assert_eq!(result.is_err(), USES_PASSTHROUGH.get());
+        let id = fixture.store_files(None, &make_files(&[("file", "new")]));
+        fixture.checkout(id).unwrap();
+        assert_eq!(fs::read(fixture.get_path("file")).unwrap(), b"new");
+    });
+}
+
+#[test]
+fn locks_are_shared_converted_awaited_and_interrupted() {
+    run_mounted(|| {
+        let fixture = Fixture::with_files(false, &[("file", "")]);
+        let path = fixture.get_path("file");
+        let [first, second] = [(); 2].map(|()| File::open(&path).unwrap());
+        first.try_lock_shared().unwrap();
+        second.try_lock_shared().unwrap();
+        assert!(first.try_lock().is_err());
+        // The failed conversion has released the first lock.
+        second.try_lock().unwrap();
+        let mut command = std::process::Command::new("flock");
+        let status = command
+            .args(["--timeout", "0.1"])
+            .arg(&path)
+            .arg("true")
+            .status();
+        assert_eq!(status.unwrap().code(), Some(1));
+        std::thread::scope(|scope| {
+            let waiter = scope.spawn(|| first.lock().unwrap());
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            assert!(!waiter.is_finished());
+            second.unlock().unwrap();
+        });
+        assert!(second.try_lock_shared().is_err());
     });
 }
