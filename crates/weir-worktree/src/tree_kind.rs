@@ -6,6 +6,7 @@ use weir_format::{Id, Manifest, Reference};
 use weir_history::Change;
 
 use crate::disk::{Fingerprint, Timestamp};
+use crate::mount::MountedStat;
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
 use crate::update::{self, PlannedUpdate};
@@ -52,6 +53,15 @@ pub(crate) trait TreeKind: Send + Sync {
 
     /// Returns the paths outside which the files are known to equal the index.
     fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope>;
+
+    /// See [`crate::WorkingTree::read_mounted_stats`].
+    fn read_mounted_stats(
+        &self,
+        _tree: &OpenTree,
+        _paths: &[&[u8]],
+    ) -> Result<Option<Vec<Option<MountedStat>>>> {
+        Ok(None)
+    }
 
     /// Carries out `update` whole, or leaves the tree as it was.
     fn execute_update(

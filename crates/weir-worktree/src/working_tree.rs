@@ -377,6 +377,16 @@ impl WorkingTree {
         self.run_command(context, |tree| tree.kind.list_referenced_contents(tree))
     }
 
+    /// Returns the attributes of each of `paths` that is an unedited file, in one request to the mount's server.
+    /// Returns `None` for a tree of plain files, or a server of 0.5.0.
+    pub fn read_mounted_stats(
+        &self,
+        context: TreeContext<'_>,
+        paths: &[&[u8]],
+    ) -> Result<Option<Vec<Option<crate::mount::MountedStat>>>> {
+        self.run_command(context, |tree| tree.kind.read_mounted_stats(tree, paths))
+    }
+
     /// Whether this is a mounted tree whose server has ended. While a command runs, it is not known to be.
     pub fn is_disconnected(&self) -> bool {
         self.shared

@@ -142,7 +142,12 @@ fn bind_directory(source: &Path, target: &Path, attributes: u64) -> io::Result<(
 }
 
 /// Calls mount_setattr(2), which rustix lacks.
-fn set_attributes(mount: &OwnedFd, set: u64, cleared: u64, propagation: u64) -> io::Result<()> {
+pub(super) fn set_attributes(
+    mount: &OwnedFd,
+    set: u64,
+    cleared: u64,
+    propagation: u64,
+) -> io::Result<()> {
     let attributes = libc::mount_attr {
         attr_set: set,
         attr_clr: cleared,

@@ -15,6 +15,7 @@ use weir_os::threads::run_concurrently;
 use super::connection::ServerConnection;
 use super::lost_stores::mark_reported_files;
 use super::protocol::{ControlRequest, ExpectedFile, FileChange, Marker, NewFile, UpdateRequest};
+use super::stats::{MountedStat, read_stats};
 use crate::disk::{CacheIdentity, CacheState, Disk, Timestamp, hash_path};
 use crate::flush::{FlushPriority, InodeChange, SyncOutcome, UnsyncedFile, sync_files};
 use crate::index::Index;
@@ -81,6 +82,14 @@ impl TreeKind for MountedFiles {
     fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope> {
         self.connection
             .list_dirty_paths(&tree.disk, tree.cache.index())
+    }
+
+    fn read_mounted_stats(
+        &self,
+        tree: &OpenTree,
+        paths: &[&[u8]],
+    ) -> Result<Option<Vec<Option<MountedStat>>>> {
+        read_stats(&self.connection, &tree.disk, paths)
     }
 
     fn execute_update(

@@ -14,6 +14,7 @@ mod lost_stores;
 mod objects;
 mod protocol;
 mod server;
+mod stats;
 
 use std::fs::File;
 use std::path::Path;
@@ -30,6 +31,7 @@ pub(crate) use self::protocol::read_monotonic_time;
 #[cfg(test)]
 pub(crate) use self::server::MIN_SEARCH_OPEN_COUNT;
 pub use self::server::{MountServer, check_mounting_is_permitted, find_dead_mount};
+pub use self::stats::MountedStat;
 use crate::Result;
 use crate::error::IoContext;
 

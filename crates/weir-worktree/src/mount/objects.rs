@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -21,6 +21,8 @@ use rustix::mount::{
 };
 use rustix::time::{ClockId, clock_gettime};
 use weir_format::Id;
+
+use super::export::set_attributes;
 
 /// An estimate of the kernel's inode and directory entry for one object.
 const OBJECT_OVERHEAD_BYTES: u64 = 1024;
@@ -190,26 +192,7 @@ fn clone_read_only(directory: BorrowedFd<'_>) -> io::Result<OwnedFd> {
         | OpenTreeFlags::OPEN_TREE_CLOEXEC
         | OpenTreeFlags::AT_EMPTY_PATH;
     let mount = open_tree(directory, "", flags)?;
-    let attributes = libc::mount_attr {
-        attr_set: libc::MOUNT_ATTR_RDONLY,
-        attr_clr: 0,
-        propagation: 0,
-        userns_fd: 0,
-    };
-    // SAFETY: the path is a C string, and the size is that of `attributes`.
-    let result = unsafe {
-        libc::syscall(
-            libc::SYS_mount_setattr,
-            mount.as_raw_fd(),
-            c"".as_ptr(),
-            libc::AT_EMPTY_PATH,
-            &raw const attributes,
-            size_of_val(&attributes),
-        )
-    };
-    if result != 0 {
-        return Err(io::Error::last_os_error());
-    }
+    set_attributes(&mount, libc::MOUNT_ATTR_RDONLY, 0, 0)?;
     Ok(mount)
 }
 
@@ -221,6 +204,8 @@ fn open_object(directory: &OwnedFd, id: Id) -> Option<File> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsRawFd;
+
     use weir_format::Kind;
 
     use super::*;

@@ -55,6 +55,22 @@ pub(super) enum ControlRequest {
     /// As `Update`, for a command that began at this [`read_monotonic_time`]. A file that was opened for writing since
     /// then, and still is, is not as expected.
     UpdateSince(u64, UpdateRequest),
+    /// Is answered with the [`StoredStat`] of each of these paths that is a stored file.
+    ReadStats(Vec<Bytes>),
+}
+
+/// The state, inode number, size and attributes of a stored file.
+pub(super) type StoredStat = (FileState, u64, u64, Attributes);
+
+/// Those of a node without a backing file.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Attributes {
+    pub permissions: u16,
+    pub user_id: u32,
+    pub group_id: u32,
+    /// In nanoseconds since the Unix epoch.
+    pub modified: i64,
+    pub changed: i64,
 }
 
 /// Returns nanoseconds on a clock that all processes share.

@@ -26,9 +26,8 @@ pub(super) struct Users {
 }
 
 impl Users {
-    /// Whether an edit that began at or after `time` may still be running.
-    pub(super) fn has_writer_since(&self, time: u64) -> bool {
-        self.writer_count > 0 && self.last_write_start_time >= time
+    pub(super) fn has_begun_edit_since(&self, time: u64) -> bool {
+        self.last_write_start_time >= time
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rustix::fs::{AtFlags, Gid, OFlags, Stat, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, Uid};
 use weir_format::{FileState, Mode};
 use weir_history::hash_file;
-use weir_os::lease::has_writer;
+use weir_os::lease::{has_writer, try_take_write_lease};
 
 use super::nodes::{Attributes, BackingId};
 use crate::disk::FileStat;
@@ -71,14 +71,23 @@ impl BackingFiles {
         )?)
     }
 
-    /// Whether any process is known to have the file open for writing. The state must be locked: meanwhile
-    /// [`Self::open_file`] fails for writing.
+    /// Whether any process is known to have the file open or mapped for writing.
     pub(super) fn has_writer(&self, id: BackingId) -> bool {
+        self.probe_lease(id, has_writer)
+    }
+
+    /// Whether any process is known to have the file open or mapped.
+    pub(super) fn has_user(&self, id: BackingId) -> bool {
+        self.probe_lease(id, |file| Ok(!try_take_write_lease(file)?))
+    }
+
+    /// The state must be locked, since [`Self::open_file`] fails meanwhile.
+    fn probe_lease(&self, id: BackingId, probe: fn(BorrowedFd<'_>) -> io::Result<bool>) -> bool {
         let is_regular = |stat: Stat| stat.st_mode & libc::S_IFMT == libc::S_IFREG;
         self.stat_file(id).is_ok_and(is_regular)
             && self
                 .open_file(id, OFlags::RDONLY)
-                .is_ok_and(|file| has_writer(file.as_fd()).unwrap_or(false))
+                .is_ok_and(|file| probe(file.as_fd()).unwrap_or(false))
     }
 
     /// Sets the ctime to the present.

@@ -13,13 +13,15 @@ use weir_os::threads::run_concurrently;
 
 use super::Shared;
 use super::invalidation::StaleCaches;
-use super::nodes::{Content, Operation, compute_offset};
+use super::nodes::{Content, NodeId, NodeTable, Operation, ROOT, compute_offset};
+use super::requester::Requester;
 use super::state::State;
 use super::update::{UpdateError, apply_changes, write_inline_files};
 use super::volume::{Volume, to_file_mode};
 use super::writeback::{collect_dirty_pages, expose_unobserved_writes};
 use crate::mount::protocol::{
-    Channel, ControlReply, ControlRequest, Listing, Marker, PROTOCOL_VERSION, UpdateRequest,
+    Channel, ControlReply, ControlRequest, Listing, Marker, PROTOCOL_VERSION, StoredStat,
+    UpdateRequest,
 };
 use crate::scan::Scope;
 
@@ -46,6 +48,7 @@ pub(super) fn answer_request(shared: &Shared, channel: &mut Channel) -> io::Resu
         ControlRequest::UpdateSince(start_time, request) => {
             answer_update(shared, channel, &request, start_time)
         }
+        ControlRequest::ReadStats(paths) => send_result(channel, Ok(read_stats(volume, &paths))),
         ControlRequest::GetVersion => send_result(channel, Ok(PROTOCOL_VERSION)),
         ControlRequest::ReleaseEdits(marker, files) => {
             let _guard = shared.update_lock.lock();
@@ -128,6 +131,42 @@ fn list_files(
     Ok(listing)
 }
 
+fn read_stats(volume: &Volume, paths: &[Bytes]) -> Vec<Option<StoredStat>> {
+    let resolve_paths = |table: &NodeTable| {
+        let mut last_directory = (&b""[..], (ROOT, true));
+        Vec::from_iter(paths.iter().map(|path| {
+            let (prefix, name) = split_path(path);
+            if prefix != last_directory.0 {
+                last_directory = (prefix, table.resolve_path(prefix));
+            }
+            let (parent, is_found) = last_directory.1;
+            table.find_child(parent, name).filter(|_| is_found)
+        }))
+    };
+    let ids = resolve_paths(&volume.state.lock().table);
+    let is_linked = |table: &NodeTable, id| table.get(id).is_ok_and(|node| node.link_count > 0);
+    let list_ids = |table: &NodeTable| {
+        Vec::from_iter(
+            ids.iter()
+                .flatten()
+                .copied()
+                .filter(|&id| is_linked(table, id)),
+        )
+    };
+    // A file that is renamed meanwhile keeps these attributes, as after an `lstat`. A damaged one has none.
+    let state = volume
+        .lock_with_sizes(Requester(0), list_ids)
+        .unwrap_or_else(|_| volume.state.lock());
+    let read_stat = |id: NodeId| {
+        let node = state.table.get(id).ok()?;
+        match node.content {
+            Content::Stored(file, attributes) => Some((file, id, node.size?, attributes)),
+            _ => None,
+        }
+    };
+    ids.iter().map(|&id| read_stat(id?)).collect()
+}
+
 /// Returns the path that was not as expected, if there is one.
 fn run_update(
     shared: &Shared,
@@ -177,7 +216,7 @@ fn release_edits(
     for (path, file) in files {
         let mut state = volume.state.lock();
         let (id, is_found) = state.table.resolve_path(&path);
-        // Its descriptions would go on using the backing file. A process of an earlier mount may do so too.
+        // Its descriptions would go on using the backing file. So would a mapping, or a process of an earlier mount.
         let is_passthrough = |state: &mut State| {
             state
                 .table
@@ -193,10 +232,9 @@ fn release_edits(
         };
         let (content, version) = (node.content, node.version);
         let is_in_use = node.io_mode.is_passthrough()
-            || state.unobserved_ids.contains(&id)
-                && content
-                    .get_backing_id()
-                    .is_some_and(|id| volume.files.has_writer(id));
+            || content
+                .get_backing_id()
+                .is_some_and(|id| volume.files.has_user(id));
         drop(state);
         if is_found && matches!(content, Content::Stored(..)) {
             continue;

@@ -7,6 +7,8 @@
 //! | An edit | From the backing file |
 //! | A stored file, for a [search](super::searches) | From the leaf's object, so that no tree caches a copy |
 //! | Any other stored file, or where passthrough is not permitted | From the page cache. The first write makes it an edit |
+//!
+//! A mapping that is passed through outlasts its description's release. Only a lease on the backing file reveals it.
 
 use std::fs::File;
 use std::io;
@@ -70,13 +72,16 @@ pub(super) fn open_node(
     } else {
         begin_write(shared, &mut state, requester, id)?;
     }
+    let registration = register_file(shared, &mut state, requester, id, register);
+    // The pages of a mapping that is passed through belong to the backing file, and outlast the server.
     if mode == OpenAccMode::O_RDWR
+        && registration.is_none()
+        && !state.table.get(id)?.io_mode.is_passthrough()
         && let Err(error) = shared.mappable_files.record_open(id)
     {
         end_access(&mut state, id, Access::Write);
         return Err(error);
     }
-    let registration = register_file(shared, &mut state, requester, id, register);
     let node = state.table.get_mut(id)?;
     let io_mode = &mut node.io_mode;
     io_mode.description_count += 1;
@@ -228,9 +233,8 @@ pub(super) fn release_node(
     let io_mode = &mut state.table.get_mut(id)?.io_mode;
     let is_passthrough = io_mode.is_passthrough();
     io_mode.description_count -= 1;
-    let mut registration = None;
     if io_mode.description_count == 0 {
-        registration = io_mode.registration.take();
+        io_mode.registration = None;
         // An `open` without `FOPEN_KEEP_CACHE` has dropped the pages.
         io_mode.has_stale_pages &= is_passthrough;
         io_mode.is_cached &= !is_passthrough;
@@ -241,15 +245,14 @@ pub(super) fn release_node(
     };
     end_access(&mut state, id, access);
     drop(state);
-    if registration.is_some() {
+    if is_passthrough {
         shared.volume.passthrough_ended.notify_all();
     }
-    if mode == OpenAccMode::O_RDWR {
-        shared.mappable_files.record_release(id);
-        if is_passthrough {
-            // A store through a mapping has changed the times of the backing file only.
-            shared.notifier.wait().inval_inode(INodeNo(id), -1, 0)?;
-        }
+    match (mode, is_passthrough) {
+        // A store through a mapping has changed the times of the backing file only.
+        (OpenAccMode::O_RDWR, true) => shared.notifier.wait().inval_inode(INodeNo(id), -1, 0)?,
+        (OpenAccMode::O_RDWR, false) => shared.mappable_files.record_release(id),
+        _ => {}
     }
     Ok(())
 }

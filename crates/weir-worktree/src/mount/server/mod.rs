@@ -156,8 +156,7 @@ impl MountServer {
         let (staged, device) = StagedMount::create(&staging_path)?;
         let attach = || -> io::Result<Self> {
             let mut config = fuser::Config::default();
-            config.n_threads =
-                Some(std::env::var("THREADS").map_or(THREAD_COUNT, |t| t.parse().unwrap()));
+            config.n_threads = Some(THREAD_COUNT);
             let handler = RequestHandler::new(Arc::clone(&shared));
             let session = Session::from_fd(handler, device, SessionACL::All, config)?.spawn()?;
             shared.notifier.get_or_init(|| session.notifier());

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::access::Users;
 use super::handles::IoMode;
+pub(super) use crate::mount::protocol::Attributes;
 use crate::mount::protocol::Marker;
 
 /// An inode number. A file that an update replaces gets a new one, so whoever has it open keeps its content.
@@ -22,17 +23,6 @@ pub(super) const ROOT: NodeId = 1;
 pub(super) const METADATA_NODE: NodeId = 2;
 /// The offsets of `.` and `..` in a listing are below that of any entry.
 const FIRST_ENTRY_OFFSET: u64 = 3;
-
-/// Those of a node without a backing file.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Attributes {
-    pub permissions: u16,
-    pub user_id: u32,
-    pub group_id: u32,
-    /// In nanoseconds since the Unix epoch.
-    pub modified: i64,
-    pub changed: i64,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Content {

@@ -9,6 +9,7 @@ use rustix::io::Errno;
 use weir_format::Mode;
 use weir_format::path::{iterate_ancestors, split_path, to_path};
 
+use super::backing::NANOSECONDS_PER_SECOND;
 use super::nodes::{Attributes, BackingId, Content, NodeId, Operation, ROOT};
 use super::state::Transaction;
 use super::volume::Volume;
@@ -148,6 +149,8 @@ impl<'a> Updater<'a, '_> {
             Some(NewFile::Stored(file)) => {
                 let attributes = Attributes {
                     permissions: get_permissions(file.mode, self.request.umask),
+                    // git compares whole seconds, and then sees every edit.
+                    changed: self.transaction.time - NANOSECONDS_PER_SECOND,
                     ..self.directory_attributes
                 };
                 Content::Stored(file, attributes)
@@ -171,7 +174,11 @@ impl<'a> Updater<'a, '_> {
 
     fn is_expected_file(&self, id: NodeId, expected: ExpectedFile) -> io::Result<bool> {
         let node = self.transaction.table.get(id)?;
-        if node.users.has_writer_since(self.start_time) {
+        let has_writer = |backing_id| self.volume.files.has_writer(backing_id);
+        if node.users.has_begun_edit_since(self.start_time)
+            && (node.users.writer_count > 0
+                || node.content.get_backing_id().is_some_and(has_writer))
+        {
             return Ok(false);
         }
         let file = match node.content {

@@ -144,6 +144,46 @@ fn only_a_changed_file_gets_a_new_inode_and_mtime() {
 }
 
 #[test]
+fn the_stats_of_unedited_files_equal_those_of_lstat() {
+    run_mounted(|| {
+        let paths = ["d/edited", "d/unedited", "d", "absent/unedited", "other"];
+        let files = [("d/edited", "old"), ("d/unedited", "text"), ("other", "")];
+        let mut fixture = Fixture::with_files(false, &files);
+        fixture.write("d/edited", "new");
+        let stats = fixture.run(|tree, _| {
+            tree.kind
+                .read_mounted_stats(tree, &paths.map(str::as_bytes))
+        });
+        let stats = stats.unwrap().unwrap();
+        assert_eq!(
+            Vec::from_iter(stats.iter().map(Option::is_some)),
+            [false, true, false, false, true]
+        );
+        for (path, stat) in paths.iter().zip(stats) {
+            let Some(stat) = stat else { continue };
+            let expected = fixture.read_stat(path.as_bytes()).unwrap();
+            assert_eq!(
+                (
+                    stat.device,
+                    stat.inode,
+                    stat.size,
+                    stat.modified.into(),
+                    stat.changed.into()
+                ),
+                (
+                    expected.device,
+                    expected.inode,
+                    expected.size,
+                    expected.modified,
+                    expected.changed
+                )
+            );
+            assert_eq!(stat.modified - stat.changed, 1_000_000_000);
+        }
+    });
+}
+
+#[test]
 fn each_store_through_a_mapping_is_found_by_the_next_command() {
     run_mounted(|| {
         let mut fixture = Fixture::with_files(false, &[("a", "old")]);

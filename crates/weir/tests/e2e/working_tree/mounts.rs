@@ -458,10 +458,12 @@ fn mark_of_a_mapped_file_follows_a_rename_and_spares_closed_and_ignored_files() 
     }
     let cluster = Cluster::start(2);
     let (_leaf, agent) = add_mounted_tree(&cluster);
-    run_script(
-        &agent,
-        "echo ignored >.gitignore; for name in closed ignored new; do printf old >$name; done",
-    );
+    agent.write_file(".gitignore", "ignored\n");
+    // Only the mapping of an unedited file is not passed through.
+    for name in ["closed", "ignored", "new"] {
+        run_script(&agent, &format!("mv file {name}"));
+        agent.run_json(&["restore", "file"]);
+    }
     // A mark also covers equal content, so this differs from the others.
     drop(store_through_mapping(&agent, "closed", "own"));
     let _mappings = ["ignored", "new"].map(|path| store_through_mapping(&agent, path, "new"));
@@ -484,6 +486,30 @@ fn mark_of_a_mapped_file_follows_a_rename_and_spares_closed_and_ignored_files() 
     agent.run_json(&["worktree", "unmount"]);
     assert_eq!(list_damaged_paths(&agent), [""; 0]);
     assert_eq!(agent.read_file("moved"), "end");
+}
+
+#[test]
+fn stores_through_a_mapping_of_an_edit_outlast_a_killed_server() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (_leaf, agent) = add_mounted_tree(&cluster);
+    agent.write_file("edit", "000");
+    let mut mapping = store_through_mapping(&agent, "edit", "001");
+    if fs::read(agent.directory.join(".weir/mount/mappable")).is_ok() {
+        return eprintln!("skipped: FUSE passthrough is not permitted");
+    }
+    kill_server(&agent);
+    assert_eq!(list_damaged_paths(&agent), [""; 0]);
+    for (expected, next) in [("001", "002"), ("002", "003"), ("003", "004")] {
+        agent.run_json(&["commit", "-m", expected]);
+        assert_eq!(
+            agent.run_json(&["cat", "HEAD", "edit"])["content"],
+            expected
+        );
+        mapping.copy_from_slice(next.as_bytes());
+    }
 }
 
 #[test]
