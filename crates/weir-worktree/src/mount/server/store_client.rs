@@ -87,18 +87,11 @@ impl StoreClient {
     }
 
     fn read_lengths(&self, requester: Requester, ids: &[Id]) -> io::Result<Vec<u64>> {
-        if let Some(objects) = self.get_objects() {
-            if ids.len() <= MAX_EXAMINED_OBJECT_COUNT
-                && let Some(lengths) = ids.iter().map(|&id| objects.find_length(id)).collect()
-            {
-                return Ok(lengths);
-            }
-            // A file that is looked up on its own is usually read next.
-            if ids.len() == 1
-                && let Ok(lengths) = self.decode_blobs(requester, ids)
-            {
-                return Ok(lengths);
-            }
+        if ids.len() <= MAX_EXAMINED_OBJECT_COUNT
+            && let Some(objects) = self.get_objects()
+            && let Some(lengths) = ids.iter().map(|&id| objects.find_length(id)).collect()
+        {
+            return Ok(lengths);
         }
         let mut lengths = Vec::new();
         for ids in ids.chunks(MAX_LENGTHS_PER_REQUEST) {
