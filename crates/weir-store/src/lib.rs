@@ -46,7 +46,10 @@ pub use disk::read_policy::{count_blocking_reads, try_without_waiting};
 pub use error::StoreError;
 pub use format_file::{INCOMPLETE_RESTORE_NAME, check_restore_finished, require_store};
 pub use gate::Arrival;
-pub use log::{END_MARKER_NAME, FlushJob, FlushResult, IntactFrames, read_unless_damaged};
+pub use log::{
+    END_MARKER_NAME, FlushJob, FlushResult, FlushWitness, FrameCopy, IntactFrames,
+    read_unless_damaged,
+};
 pub use options::StoreOptions;
 pub use store::Store;
 pub use types::{

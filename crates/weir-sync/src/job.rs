@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use weir_format::{Batch, Lane};
-use weir_store::{FlushResult, JobResult, LogPosition, StoreError, VerifiedRecords};
+use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
 
 use crate::hub::{BranchJobOutput, HubOutput};
 
@@ -33,21 +33,6 @@ pub enum JobKind {
 /// The result of a [`Job`].
 #[derive(Debug)]
 pub struct JobOutput(pub(crate) Output);
-
-impl JobOutput {
-    /// Returns the output of a flush that stops the store with `reason`.
-    pub fn from_flush_failure(reason: String) -> Self {
-        Self(Output::Flushed(FlushResult::from_failure(reason)))
-    }
-
-    /// Returns the position up to which the job has made the store's log durable, if it was a successful flush.
-    pub fn get_flushed_position(&self) -> Option<LogPosition> {
-        match &self.0 {
-            Output::Flushed(result) => result.get_durable_position(),
-            _ => None,
-        }
-    }
-}
 
 #[derive(Debug)]
 pub(crate) enum Output {

@@ -9,7 +9,6 @@ use weir_sync::{Input, Job, JobKind};
 use super::{DriverHandle, Event, StopReason};
 use crate::error::{IoContext, NodeError};
 use crate::fairness::Client;
-use crate::hub::position::PositionFile;
 use crate::metrics::Stage;
 
 /// Runs each kind of flush on a thread of its own, so that none queues behind another job, and the other jobs on
@@ -23,22 +22,17 @@ pub(super) struct JobRunner {
 }
 
 impl JobRunner {
-    /// Only a hub has a `position_file`.
-    pub(crate) fn start(
-        handle: DriverHandle,
-        position_file: Option<Arc<PositionFile>>,
-    ) -> Result<Self, NodeError> {
-        let is_hub = position_file.is_some();
+    pub(crate) fn start(handle: DriverHandle, is_hub: bool) -> Result<Self, NodeError> {
         let store_flushes =
             start_flush_thread("weir-flush", handle.clone(), move |handle, job| {
                 handle.flush_timer().begin_step(Instant::now());
-                run_job(handle, job, Stage::Flush, position_file.as_deref());
+                run_job(handle, job, Stage::Flush);
                 handle.flush_timer().end_step();
             })?;
         let tip_log_flushes = if is_hub {
             let run = |handle: &DriverHandle, job| {
                 handle.tip_log_timer().begin_step(Instant::now());
-                run_job(handle, job, Stage::TipLogFlush, None);
+                run_job(handle, job, Stage::TipLogFlush);
                 handle.tip_log_timer().end_step();
             };
             Some(start_flush_thread("weir-tip-log", handle.clone(), run)?)
@@ -61,7 +55,7 @@ impl JobRunner {
             JobKind::TipLogFlush => self.tip_log_flushes.as_ref().expect("the node is a hub"),
             JobKind::Background => {
                 let handle = self.handle.clone();
-                let run = move || run_job(&handle, job, Stage::BackgroundJob, None);
+                let run = move || run_job(&handle, job, Stage::BackgroundJob);
                 match client {
                     None => drop(tokio::task::spawn_blocking(run)),
                     Some(client) => client.spawn_job(run),
@@ -100,18 +94,10 @@ fn start_flush_thread(
     Ok(sender)
 }
 
-/// `position_file` learns of a flush before the state machine does.
-fn run_job(handle: &DriverHandle, job: Job, stage: Stage, position_file: Option<&PositionFile>) {
+fn run_job(handle: &DriverHandle, job: Job, stage: Stage) {
     let start_time = Instant::now();
     match catch_unwind(AssertUnwindSafe(|| job.run())) {
-        Ok(mut output) => {
-            if let Some((file, log_position)) = position_file.zip(output.get_flushed_position())
-                && let Err(error) = file.record_log_position(log_position)
-            {
-                output = weir_sync::JobOutput::from_flush_failure(error.to_string());
-            }
-            handle.send_input(Input::JobFinished(output));
-        }
+        Ok(output) => handle.send_input(Input::JobFinished(output)),
         Err(_) => handle.send_event(Event::Stop(StopReason::Panicked)),
     }
     handle.metrics().observe(stage, start_time);

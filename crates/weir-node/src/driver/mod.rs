@@ -99,10 +99,7 @@ pub(crate) fn start_driver(
         start_time,
         unix_time: 0,
         durable_position: 0,
-        jobs: JobRunner::start(
-            handle.clone(),
-            position_sink.as_ref().map(|sink| sink.file.clone()),
-        )?,
+        jobs: JobRunner::start(handle.clone(), position_sink.is_some())?,
         handle: handle.clone(),
         dialer: Arc::new(dialer),
         position_sink,
@@ -364,7 +361,7 @@ impl<M: StateMachine> Driver<M> {
             }
             Action::RecordPosition(position) => {
                 if let Some(sink) = &self.position_sink {
-                    sink.sender.send_replace(position);
+                    sink.send_replace(position);
                 }
             }
             Action::HubsChanged(hubs) => self.handle.set_learned_hubs(hubs),

@@ -27,7 +27,7 @@ use weir_sync::{
 pub use deferred_landings::{DeferredLandings, select_landing_sources};
 pub use recent::RecentRequests;
 
-use self::position::{PositionFile, PositionSink};
+use self::position::PositionFile;
 use crate::config::HubConfig;
 use crate::driver::{Dialer, DriverHandle, StopReason, get_unix_time, start_driver};
 use crate::error::{IoContext, NodeError};
@@ -130,15 +130,11 @@ impl RunningHub {
         // The port opens only after recovery, so that clients fail over at once instead of timing out.
         let listener = listener::bind_listener(config.listen).await?;
         let (sender, positions) = watch::channel(Default::default());
-        let position_sink = PositionSink {
-            file: position_file.clone(),
-            sender,
-        };
         let dialer = Dialer {
             tls_config,
             relay_socket: None,
         };
-        let driver = start_driver(machine, start_time, dialer, Some(position_sink))?;
+        let driver = start_driver(machine, start_time, dialer, Some(sender))?;
         let handle = HubHandle {
             driver,
             name: config.name.as_str().into(),
@@ -157,7 +153,10 @@ impl RunningHub {
                     () = hub.history.record_samples(&hub.driver) => {}
                 }
             };
-            tokio::join!(serve, position::write_positions(position_file, positions));
+            tokio::join!(
+                serve,
+                position::write_positions(position_file, positions, hub.driver.shared())
+            );
             drop(lock);
         });
         Ok(Self { handle, task })
@@ -175,20 +174,20 @@ impl RunningHub {
 
 fn recover_state_machine(
     config: HubConfig,
-    report_progress: impl FnMut(u64, u64),
+    mut report_progress: impl FnMut(u64, u64),
 ) -> Result<(std::fs::File, Hub, Arc<PositionFile>), NodeError> {
     let lock = lock_directory(&config.data_directory, RELEASE_TIMEOUT)?;
     let directory = config.data_directory.join(TIP_LOG_DIRECTORY);
-    let (position_file, recorded_position) =
-        PositionFile::open(&config.position_file, directory.exists())?;
-    let (writer, recovery) = open_store(
-        &config.data_directory,
-        &config.repository,
-        StoreOptions::for_hub(),
-        report_progress,
-    )?;
-    // The previous process may have ended between a flush and its record.
-    position_file.record_start_position(writer.store().get_durable_position())?;
+    let (position_file, writer, recovery, recorded_position) =
+        PositionFile::open_with_store(&config.position_file, directory.exists(), || {
+            let options = StoreOptions::for_hub();
+            open_store(
+                &config.data_directory,
+                &config.repository,
+                options,
+                &mut report_progress,
+            )
+        })?;
     let options = HubOptions {
         repository: config.repository,
         name: config.name,
@@ -209,7 +208,7 @@ fn recover_state_machine(
         &recovery,
         Arc::new(tip_log_disk),
     )?;
-    Ok((lock, hub, Arc::new(position_file)))
+    Ok((lock, hub, position_file))
 }
 
 /// A cloneable handle to a running hub.

@@ -8,7 +8,7 @@ use weir_format::FormatError;
 use weir_format::codec::{Reader, write_varint};
 
 use super::entry::{parse_summary, summarize_payload};
-use super::{BatchSummary, Entry, Extent, Segments};
+use super::{BatchSummary, Entry, Extent, FrameCopy, Segments};
 use crate::disk::DiskFile;
 use crate::{LogPosition, StoreError};
 
@@ -170,18 +170,36 @@ impl Frame {
         for entry in entries {
             entry.write_to(&mut bytes);
         }
+        Self::seal(start, entries.len() as u32, bytes).expect("staged records were verified")
+    }
+
+    /// As [`Self::build`], with the entries of `copy`.
+    pub(super) fn relocate(
+        start: LogCursor,
+        copy: &FrameCopy,
+    ) -> Result<(Self, Vec<u8>), StoreError> {
+        let entry_count = (copy.positions.end - copy.positions.start) as u32;
+        Self::seal(start, entry_count, copy.bytes.to_vec()).map_err(make_format_error)
+    }
+
+    /// Writes the header over the start of `bytes`, whose rest is the payload.
+    fn seal(
+        start: LogCursor,
+        entry_count: u32,
+        bytes: Vec<u8>,
+    ) -> Result<(Self, Vec<u8>), FormatError> {
         let bytes = Bytes::from(bytes);
-        let summary = summarize(start, &bytes).expect("staged records were verified");
+        let summary = summarize(start, &bytes)?;
         let payloads = [&bytes[HEADER_BYTES..], &summary];
         let header = FrameHeader {
             start,
-            entry_count: entries.len() as u32,
+            entry_count,
             lengths: payloads.map(|payload| payload.len() as u32),
             checksums: payloads.map(crc32fast::hash),
         };
         let mut bytes = Vec::from(bytes);
         bytes[..HEADER_BYTES].copy_from_slice(&header.encode());
-        (Self::from_summary_payload(header, &summary), bytes)
+        Ok((Self::from_summary_payload(header, &summary), bytes))
     }
 
     /// Derives the summary again from `log_bytes`, which match `header`.

@@ -12,6 +12,7 @@ mod reservation;
 mod scanner;
 mod segments;
 mod tail;
+mod witness;
 
 pub use self::end_marker::END_MARKER_NAME;
 pub(crate) use self::end_marker::EndMarker;
@@ -23,6 +24,7 @@ pub use self::segments::read_unless_damaged;
 pub(crate) use self::segments::{Segments, is_absence, is_media_error, sync_summary_file};
 pub use self::tail::{FlushJob, FlushResult};
 pub(crate) use self::tail::{PrewriteJob, Tail};
+pub use self::witness::{FlushWitness, FrameCopy};
 
 /// The address of bytes in a segment file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::end_marker::EndMarker;
 use super::reservation::SummaryReservation;
 use super::segments::{PAGE_BYTES, make_failure, make_write_error, sync_summary_file};
-use super::{Entry, Frame, LogCursor, Part, Segments, TailCondition};
+use super::{Entry, FlushWitness, Frame, FrameCopy, LogCursor, Part, Segments, TailCondition};
 use crate::{StoreError, StoreOptions};
 
 /// The mean frame size above which the transfer, not the journal, dominates a flush.
@@ -45,6 +45,7 @@ pub(crate) struct Tail {
     buffer: Arc<FrameBuffer>,
     reservation: Arc<Mutex<SummaryReservation>>,
     end_marker: Arc<EndMarker>,
+    pub(crate) witness: Option<Arc<dyn FlushWitness>>,
 }
 
 impl Tail {
@@ -98,6 +99,7 @@ impl Tail {
         Ok(Self {
             reservation: Arc::new(Mutex::new(reservation)),
             end_marker,
+            witness: None,
             cursor,
             is_created,
             prewritten_bytes: segments.get_size(cursor.segment, Part::Log)? as u32,
@@ -151,7 +153,15 @@ impl Tail {
             buffer: self.buffer.clone(),
             reservation: self.reservation.clone(),
             end_marker: self.end_marker.clone(),
+            witness: self.witness.clone(),
         }
+    }
+
+    /// Durably writes the entries of `copy` at the cursor.
+    pub(crate) fn write_frame_copy(&self, copy: &FrameCopy) -> Result<(), StoreError> {
+        let (frame, log_bytes) = Frame::relocate(self.cursor, copy)?;
+        self.create_flush_job(Vec::new())
+            .write_frame(&frame, &log_bytes)
     }
 
     /// Moves past a durable frame.
@@ -208,42 +218,29 @@ pub struct FlushJob {
     buffer: Arc<FrameBuffer>,
     reservation: Arc<Mutex<SummaryReservation>>,
     end_marker: Arc<EndMarker>,
+    witness: Option<Arc<dyn FlushWitness>>,
 }
 
 /// The input of [`crate::StoreWriter::finish_flush`].
 #[derive(Debug)]
 pub struct FlushResult(pub(crate) Result<(Frame, Vec<Entry<super::BatchSummary>>), StoreError>);
 
-impl FlushResult {
-    /// Returns the result of a flush that stops the store with `reason`.
-    pub fn from_failure(reason: String) -> Self {
-        Self(Err(StoreError::Failed { reason }))
-    }
-
-    /// Returns the position of the frame's last entry, unless the flush failed.
-    pub fn get_durable_position(&self) -> Option<crate::LogPosition> {
-        let (frame, _) = self.0.as_ref().ok()?;
-        Some(frame.header.get_end().position)
-    }
-}
-
 impl FlushJob {
     /// Writes and fsyncs. It blocks, so an event loop runs it on another thread.
     pub fn run(self) -> FlushResult {
-        FlushResult(
-            self.write_frame()
-                .and_then(|frame| frame.parse_entries().map(|entries| (frame, entries))),
-        )
+        let buffer = std::mem::take(&mut *self.buffer.bytes.lock());
+        let (frame, log_bytes) = Frame::build(self.start, &self.entries, buffer);
+        let result = self.write_frame(&frame, &log_bytes);
+        if log_bytes.capacity() <= self.buffer.max_bytes {
+            *self.buffer.bytes.lock() = log_bytes;
+        }
+        FlushResult(result.and_then(|()| frame.parse_entries().map(|entries| (frame, entries))))
     }
 
-    fn write_frame(&self) -> Result<Frame, StoreError> {
+    fn write_frame(&self, frame: &Frame, log_bytes: &[u8]) -> Result<(), StoreError> {
         let segment = self.start.segment;
         let make_write_error = |error| make_write_error(segment, error);
-        let (frame, log_bytes) = Frame::build(
-            self.start,
-            &self.entries,
-            std::mem::take(&mut self.buffer.bytes.lock()),
-        );
+        let end_position = frame.header.get_end().position;
         let mut reservation = self.reservation.lock();
         reservation.enter_segment(&self.segments, segment, self.prewritten_bytes)?;
         let open_file = |part| {
@@ -259,10 +256,13 @@ impl FlushJob {
         self.end_marker
             .prepare_file(&*self.segments.disk, self.start.position)
             .map_err(make_write_error)?;
-        reservation.reserve_frame(&*summary_file, &frame)?;
+        reservation.reserve_frame(&*summary_file, frame)?;
         log_file
-            .write_all_at(&log_bytes, self.start.get_offset(Part::Log).into())
+            .write_all_at(log_bytes, self.start.get_offset(Part::Log).into())
             .map_err(make_write_error)?;
+        if let Some(witness) = &self.witness {
+            witness.begin_frame(self.start.position..end_position, log_bytes);
+        }
         // The kernel may have dropped the pages of a failed fsync, so even `ENOSPC` is not retried here.
         log_file
             .sync_data()
@@ -278,12 +278,16 @@ impl FlushJob {
         frame
             .write_summary(&self.segments)
             .map_err(make_write_error)?;
-        self.end_marker
-            .record_position(frame.header.get_end().position)?;
-        if log_bytes.capacity() <= self.buffer.max_bytes {
-            *self.buffer.bytes.lock() = log_bytes;
-        }
-        Ok(frame)
+        self.end_marker.record_position(end_position)?;
+        let result = self
+            .witness
+            .as_ref()
+            .map(|witness| witness.finish_frame(end_position));
+        result
+            .unwrap_or(Ok(()))
+            .map_err(|error| StoreError::Failed {
+                reason: error.to_string(),
+            })
     }
 }
 

@@ -15,7 +15,7 @@ use crate::gate::Gate;
 use crate::index::{Layers, Run};
 use crate::log::{EndMarker, Entry, Frame, LogCursor, LogScanner, Part, Segments, Tail};
 use crate::store::State;
-use crate::{RecoveryReport, Store, StoreError, StoreOptions};
+use crate::{FlushWitness, FrameCopy, RecoveryReport, Store, StoreError, StoreOptions};
 
 /// A replay checkpoints only when it is this many times over due, so an ordinary restart writes no run.
 const MAX_REPLAYED_CHECKPOINT_COUNT: usize = 4;
@@ -91,6 +91,17 @@ impl StoreWriter {
                 ..report
             },
         ))
+    }
+
+    /// Makes every later flush wait for `witness`.
+    pub fn set_witness(&mut self, witness: Arc<dyn FlushWitness>) {
+        self.tail.witness = Some(witness);
+    }
+
+    /// Appends `copy`, which must start at the end of the log, and closes the store. The next start replays it.
+    pub fn restore_frame(self, copy: &FrameCopy) -> Result<(), StoreError> {
+        assert_eq!(copy.positions.start, self.last_position);
+        self.tail.write_frame_copy(copy)
     }
 
     fn replay_log(
