@@ -34,6 +34,8 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [failover](design/failover.md) | Leaving a bad hub within a second |
 | [overload](design/overload.md) | A shortage of CPU costs throughput in proportion |
 | [leader-placement](design/leader-placement.md) | The leadership moves to a voter with better links |
+| [concurrent-position](design/concurrent-position.md) | The position file is synced while the log is |
+| [landing-admission](design/landing-admission.md) | A task is admitted before its push |
 | [fairness](design/fairness.md) | Sharing a hub between clients |
 | [fan-out](design/fan-out.md) | Getting every push to 3,000 leaves |
 | [faults-and-final-answers](design/faults-and-final-answers.md) | Final answers under faults |

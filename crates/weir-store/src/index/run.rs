@@ -149,8 +149,11 @@ impl Run {
         Ok(run)
     }
 
-    /// Reads all fences and filters now, so that no lookup waits for one.
+    /// Reads all fences and filters now, so that no lookup waits for one. The cache may then hold a small run whole,
+    /// since landings look up the newest entries many times (journal/design/landing-admission.md).
     pub(crate) fn pin_filters(&mut self) -> Result<(), IndexDamage> {
+        let slot_count = (self.size_bytes as usize / PAGE_BYTES).min(CACHED_PAGE_COUNTS.1);
+        self.cached_pages = (0..slot_count).map(|_| Mutex::default()).collect();
         for section in &self.sections {
             for page_index in section.get_first_fence_page()..section.get_end_page() {
                 self.get_filter_page(page_index)?;

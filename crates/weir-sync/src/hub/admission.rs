@@ -233,7 +233,13 @@ impl Hub {
             push.body.len(),
         );
         let is_query = |prepared| self.is_visibility_query(prepared);
-        if access == Access::Write || result.as_ref().is_ok_and(is_query) {
+        // A push with nothing new only asks for an acknowledgement.
+        let has_new_records = |prepared: &PreparedPush| !prepared.new_records.records().is_empty();
+        if result.as_ref().is_ok_and(has_new_records)
+            && let Err(error) = self.branches.check_backlog(&self.replica, id)
+        {
+            admitted.reject(&mut self.replica, error)
+        } else if access == Access::Write || result.as_ref().is_ok_and(is_query) {
             self.finish_push_verification(admitted, push, result)
         } else {
             let error = SyncError::new(ErrorCode::PermissionDenied, "the token is read-only");

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use weir_format::Lane;
 use weir_node::{ClientConfig, WireClient};
-use weir_protocol::{BranchRecord, LandingOutcome};
+use weir_protocol::{BranchRecord, ErrorCode, LandingOutcome, SyncError};
 
 use self::checker::Checker;
 use self::model::Model;
@@ -76,7 +76,9 @@ struct Report {
     /// Successful landings, over the time from the first request to the last answer.
     landed_per_second: f64,
     conflict_count: usize,
-    /// From each request's scheduled start to its answer.
+    /// The tasks whose push a hub refused as overloaded. They are not repeated.
+    refused_count: usize,
+    /// From each request's scheduled start to its answer, without the refused tasks.
     landing_ms: Summary,
     /// Each hub's CPU time for a task, with its push and its closing manifest.
     hub_cpu_microseconds: Vec<u128>,
@@ -131,7 +133,8 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         };
         let run = runtime.spawn(Arc::new(load).run_tasks(rate, arguments.duration));
         let conflict_count = checker.check_answers(answers, &connections[0], runtime.handle())?;
-        let (latencies_ms, elapsed) = runtime.block_on(run)??;
+        let (results, elapsed) = runtime.block_on(run)??;
+        let latencies_ms = Vec::from_iter(results.iter().flatten().copied());
         let cpu_times = read_cpu_times(directory.path(), &config)?;
         runtime.block_on(checker.check_final_tips(&connections[..config.hubs.len()]))?;
         let task_count = latencies_ms.len();
@@ -141,6 +144,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             landed_per_second: ((task_count - conflict_count) as f64 / elapsed.as_secs_f64())
                 .round(),
             conflict_count,
+            refused_count: results.len() - task_count,
             landing_ms: summarize_samples(latencies_ms),
             hub_cpu_microseconds: (cpu_times.into_iter().zip(start_cpu_times))
                 .map(|(end, start)| (end - start).as_micros() / task_count as u128)
@@ -240,12 +244,12 @@ struct Load {
 }
 
 impl Load {
-    /// Returns the latency of each landing, and the time from the first request to the last answer.
+    /// Returns the latency of each task that was not refused, and the time from the first request to the last answer.
     async fn run_tasks(
         self: Arc<Self>,
         rate: f64,
         duration_seconds: f64,
-    ) -> Result<(Vec<f64>, Duration)> {
+    ) -> Result<(Vec<Option<f64>>, Duration)> {
         let arrivals = generate_arrivals(
             &mut make_random(self.seed, u64::MAX),
             rate,
@@ -268,7 +272,7 @@ impl Load {
         Ok((latencies_ms, (start_time + self.task_duration).elapsed()))
     }
 
-    async fn run_task(self: Arc<Self>, index: usize, landing_time: Instant) -> Result<f64> {
+    async fn run_task(self: Arc<Self>, index: usize, landing_time: Instant) -> Result<Option<f64>> {
         let load = self.clone();
         let (task, records) = tokio::task::spawn_blocking(move || {
             load.generator
@@ -276,7 +280,11 @@ impl Load {
         })
         .await??;
         let connection = &self.connections[index % self.connections.len()];
-        connection.push(&records).await?;
+        let is_overloaded = |error: &SyncError| error.code == ErrorCode::Overloaded;
+        match connection.push(&records).await {
+            Err(error) if error.downcast_ref().is_some_and(is_overloaded) => return Ok(None),
+            result => result?,
+        }
         if self.is_check_required {
             connection.pass_check(task.source, CHECK_NAME).await?;
         }
@@ -287,6 +295,6 @@ impl Load {
             self.answers.send((task, outcome)).is_ok(),
             "the checker has failed"
         );
-        Ok(latency_ms)
+        Ok(Some(latency_ms))
     }
 }

@@ -26,6 +26,17 @@ const REDIRECTION_DELAY: Duration = Duration::from_millis(10);
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a request waits for an election among voters that this hub hears.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A connection with this many unanswered landings may push nothing more (journal/design/landing-admission.md).
+const MAX_BACKLOG_COUNT: usize = 16;
+/// That holds for this long after the last outcome of one of them, so landings that are stuck stop no push.
+const BACKLOG_LIFETIME: Duration = Duration::from_millis(250);
+
+/// The unanswered landings of one connection.
+#[derive(Default)]
+struct Backlog {
+    count: usize,
+    last_outcome_time: Option<Time>,
+}
 
 struct PendingRequest {
     caller: Caller,
@@ -43,6 +54,18 @@ impl PendingRequest {
     fn is_for_deferred_write(&self) -> bool {
         matches!((&self.caller, &self.request), (Caller::Local(_), BranchRequest::Land(request))
             if request.kind == LandingKind::Delayed)
+    }
+
+    /// Returns the connection of a client's landing.
+    fn get_landing_connection(&self) -> Option<ConnectionId> {
+        let request = match &self.request {
+            BranchRequest::Fenced(_, request) => request,
+            request => request,
+        };
+        match (self.caller, request) {
+            (Caller::Client(id, _), BranchRequest::Land(_)) => Some(id),
+            _ => None,
+        }
     }
 
     fn estimate_bytes(&self) -> usize {
@@ -69,6 +92,7 @@ pub(super) struct Forwarder {
     /// By number, which is the order of arrival.
     requests: BTreeMap<u64, PendingRequest>,
     pending_bytes: usize,
+    backlogs: BTreeMap<ConnectionId, Backlog>,
     /// It starts at random, so that an answer to an earlier process of this hub matches no request.
     last_number: u64,
     /// The leader, if this hub hears one.
@@ -87,6 +111,7 @@ impl Forwarder {
         Self {
             requests: BTreeMap::new(),
             pending_bytes: 0,
+            backlogs: BTreeMap::new(),
             last_number: replica.random.random::<u64>() >> 1,
             destination: None,
             minority_start_time: None,
@@ -135,12 +160,38 @@ impl Forwarder {
             waiting_start_time: None,
         };
         self.pending_bytes += pending.estimate_bytes();
+        if let Some(id) = pending.get_landing_connection() {
+            self.backlogs.entry(id).or_default().count += 1;
+        }
         self.last_number += 1;
         self.requests.insert(self.last_number, pending);
         self.unsent_numbers.insert(self.last_number);
     }
 
+    /// Fails if the connection `id` requests landings faster than the leader decides them. Refusing its next task before
+    /// the push costs one hub a verification. Afterwards every hub has stored it, and it grows stale in the queue.
+    pub(super) fn check_backlog(
+        &self,
+        replica: &Replica,
+        id: ConnectionId,
+    ) -> Result<(), SyncError> {
+        match self.backlogs.get(&id) {
+            Some(&Backlog {
+                count,
+                last_outcome_time: Some(time),
+            }) if count >= MAX_BACKLOG_COUNT && replica.get_age(time) < BACKLOG_LIFETIME => {
+                let message = format!(
+                    "{} is overloaded: {count} landings of this connection are unanswered",
+                    replica.name
+                );
+                Err(SyncError::new(ErrorCode::Overloaded, message))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn cancel_connection(&mut self, id: ConnectionId) {
+        self.backlogs.remove(&id);
         self.remove_requests(
             |pending| matches!(pending.caller, Caller::Client(other, _) if other == id),
         );
@@ -171,6 +222,9 @@ impl Forwarder {
         if let Ok(BranchResponse::Landing(outcome)) = result {
             let latency = replica.get_age(pending.start_time);
             replica.counters.record_landing(outcome, latency);
+            if let Some(backlog) = self.get_backlog_mut(&pending) {
+                backlog.last_outcome_time = Some(replica.now);
+            }
         }
         Some(pending.caller)
     }
@@ -306,7 +360,14 @@ impl Forwarder {
         let pending = self.requests.remove(&number)?;
         self.pending_bytes -= pending.estimate_bytes();
         self.unsent_numbers.remove(&number);
+        if let Some(backlog) = self.get_backlog_mut(&pending) {
+            backlog.count -= 1;
+        }
         Some(pending)
+    }
+
+    fn get_backlog_mut(&mut self, pending: &PendingRequest) -> Option<&mut Backlog> {
+        self.backlogs.get_mut(&pending.get_landing_connection()?)
     }
 
     fn remove_requests(&mut self, predicate: impl Fn(&PendingRequest) -> bool) {

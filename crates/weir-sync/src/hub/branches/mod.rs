@@ -202,6 +202,15 @@ impl Branches {
             .add_request(replica, Caller::Local(request_id), request);
     }
 
+    /// As [`Forwarder::check_backlog`].
+    pub(super) fn check_backlog(
+        &self,
+        replica: &Replica,
+        id: ConnectionId,
+    ) -> Result<(), SyncError> {
+        self.forwarder.check_backlog(replica, id)
+    }
+
     pub(super) fn cancel_local_request(&mut self, request_id: u64) {
         self.forwarder.cancel_local_request(request_id);
         self.replies.cancel_local_request(request_id);

@@ -1,5 +1,6 @@
 //! Protected branches through hubs (P6, I10 and I11).
 
+mod admission;
 mod disk_faults;
 mod following;
 mod forks;

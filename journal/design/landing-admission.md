@@ -1,0 +1,52 @@
+# A task is admitted before its push
+
+## The problem
+
+0.5.0 landed about 40% fewer tasks than 0.4.0, and fewer still as the load rose. It showed on tmpfs too, so it was not the fsync. Two fixes had caused most of it:
+
+- Index pages are copied and checksummed, and an eighth of each run was cached. Lookups took 520 to 590 µs a task, against 170 to 290.
+- Malloc has one arena for each core, and 32 merge jobs run at once. An overloaded leader spent 320 to 430 µs a task in its locks, against under 30.
+
+Overload amplifies both, since a longer queue means older tasks, more merges and more conflicts.
+
+## Options
+
+Prototypes on eight cores of a busy machine, where the rates of one binary varied by up to 1.8 times. Each alone, at 2,160 offered:
+
+| Option | Landed a second | Verdict |
+|---|---|---|
+| 0.4.0 | 1,115, 1,377, 752 | |
+| 0.5.0 | 754, 807, 697 | |
+| **A hub caches small runs whole** | 939, 986, 1,004 | Chosen. 30 MB more, within the same 8 MiB for each run |
+| No limit on arenas | 997, 866, 895 | 140 MB more, and the limit keeps [the soak's](soak.md) leader small |
+| Four merge jobs | 1,045, 853, 886 | Too few for merges that wait for a cold disk |
+| mimalloc | 942, 913 | |
+| No closing manifests; a base cache of 512 MiB | 871, 709, 855; 979, 704, 912 | Within the noise |
+
+| Admission | 2,000 offered | 4,000 offered | Its p99, s |
+|---|---|---|---|
+| None | 1,476, 1,062, 1,103 | 882, 866, 893 | 8.8 to 9.3 |
+| The leader refuses past 256 | 1,216, 1,100, 1,410 | 524, 376, 520 | 2.0 to 2.3 |
+| The load generator starts no push past a backlog of 256 | 1,359, 1,393, 1,425 | 1,567, 1,350, 1,531 | 1.1 to 1.2 |
+
+Refusing at the leader is worse than nothing, because every hub has already verified and stored the push.
+
+## The rule
+
+A push does not say whether it will be landed, and handoffs must not suffer for the landing queue. So a hub refuses, retryably, only the pushes of a connection that itself has 16 unanswered landings.
+An agent waits for its landing, so it never meets the limit. Only a client that multiplexes many tasks can offer more than the leader decides.
+
+The limit holds only within 250 ms of an outcome on that connection. Without a leader, or while a landing waits for a source that has yet to be pushed, every push goes through.
+
+**Cost.** During a burst of landings, a leaf whose many trees share one token has its pushes delayed. HTTP clients have no such limit.
+
+## Result
+
+On six cores of a busy machine, shared with the load generator, in one run of 8 s at each rate:
+
+| Offered | Before | After |
+|---|---|---|
+| 700 | 439 landed, p99 3.3 s | 533, 1.3 s |
+| 1,400 | Landings failed after 5 s | 454, 2.0 s |
+
+The tasks that were pushed before the backlog showed still arrive, so it swings between none and about twice the limit.
