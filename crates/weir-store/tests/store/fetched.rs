@@ -236,7 +236,9 @@ fn a_start_after_a_clone_does_not_repeat_its_promotion() {
     };
     let (mut writer, _) = StoreWriter::open(Arc::new(disk.clone()), options).unwrap();
     let (blobs, manifest) = make_commit(2000);
-    fetch_records(&mut writer, std::slice::from_ref(&manifest));
+    // The checkpoint has the sum of the visible ids, which would otherwise be the id of `manifest`.
+    let (_, empty_manifest) = make_commit(0);
+    fetch_records(&mut writer, &[empty_manifest, manifest.clone()]);
     // A checkpoint begins as soon as these are published, before most of them are scanned.
     let records = verify_fetched(writer.store(), &blobs);
     writer
