@@ -47,4 +47,7 @@ One table of unacknowledged ids, with their owners, answers all three. It is emp
 ## Removal
 
 A forced removal keeps the identity until its outbox is empty. Dropping it would lose commits whenever the hubs are down, and the leaf would then show manifests that no hub ever gets.
-A refused token's identity therefore stays, and tries again once a minute. `reclone` cannot replace such a store yet, because it moves commits through the hubs.
+A refused token's identity therefore stays, and tries again once a minute.
+
+`reclone` moves the leaf's own commits through the hubs, so at first one revoked token prevented it for good. It now copies the other outboxes. It does so last, offline, and after the
+new store's directory has lost the name under which a later attempt would resume it: a leaf that is online could serve those commits to a hub, and between two attempts a number may pass to another token.

@@ -191,6 +191,14 @@ pub enum Request {
     ListUnresolvableCommits,
     /// Leaf: replies [`Response::Commits`] at once, with the durable ones that the hubs have not acknowledged.
     ListUnacknowledgedCommits,
+    /// Leaf: replies [`Response::Writes`] at once, with those that the hubs have not acknowledged.
+    ListUnacknowledgedWrites,
+    /// Offline leaf: appends `records`, of the store that this one replaces, to the outbox that `identity` will have at
+    /// the next start. Replies [`Response::Done`] once they are durable.
+    InheritWrite {
+        identity: Identity,
+        records: VerifiedRecords,
+    },
     /// Leaf: records the acknowledged commits of the store that this one replaces. After its next start, it pushes
     /// those that it shows again if the hubs lose them. Replies [`Response::Done`] once that is durable.
     InheritCommits { ids: Vec<Id> },
@@ -255,6 +263,8 @@ pub enum Response {
         hubs: Vec<String>,
     },
     Identity(Identity),
+    /// The sequence numbers of writes in an identity's stream, in order.
+    Writes(Vec<u64>),
     /// The answer of the consensus group.
     Branch(BranchResponse),
     /// In order of branch name.

@@ -21,6 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use weir_format::Id;
 use weir_history::History;
 use weir_node::{Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LeafHandle};
 use weir_os::files::allow_absence;
@@ -152,7 +153,7 @@ impl Leaf {
     }
 
     /// Returns the leaf as the sandboxed tree at `root` uses it, with the identity of `node`.
-    fn create_view(&self, node: LeafHandle, root: &Path) -> Self {
+    pub(crate) fn create_view(&self, node: LeafHandle, root: &Path) -> Self {
         Leaf {
             directory: root.join(LEAF_DIRECTORY),
             connectivity: self.connectivity,
@@ -172,6 +173,11 @@ impl Leaf {
     /// Whether this is the leaf as a sandboxed tree uses it.
     pub fn is_sandboxed(&self) -> bool {
         self.node.get_identity() != Identity::LEAF
+    }
+
+    /// Whether the artifact `id` is only in the outboxes of the leaf's other tokens (I16).
+    pub(crate) fn is_withheld(&self, id: Id) -> bool {
+        self.node.shared().is_withheld(id, self.node.get_identity())
     }
 
     /// Connects to the HTTP API of the hub `hub_name`, with the caller's token if it has one.

@@ -26,7 +26,7 @@ use weir_os::files::{
 use weir_sync::{Request, Response};
 use weir_worktree::mount::{
     PUBLIC_DIRECTORY, detach_exports, export_tree, has_server, is_served, is_tree_attached,
-    prepare_private_view, unmount_tree,
+    prepare_private_view, read_device, unmount_tree,
 };
 
 use super::Leaf;
@@ -67,7 +67,8 @@ pub struct SandboxedTree {
 #[derive(Clone, Copy, PartialEq)]
 enum MountState {
     Unknown,
-    Exported,
+    /// With the device of the server's mount.
+    Exported((u32, u32)),
     Removed,
 }
 
@@ -145,7 +146,9 @@ impl SandboxedTree {
     pub fn needs_mounting(&self) -> bool {
         match self.mount_state.try_lock().as_deref() {
             Some(MountState::Unknown) => true,
-            Some(MountState::Exported) => !has_server(&self.root),
+            Some(&MountState::Exported(device)) => {
+                !has_server(&self.root) || read_device(&self.root).ok() != Some(device)
+            }
             Some(MountState::Removed) | None => false,
         }
     }
@@ -157,18 +160,30 @@ impl SandboxedTree {
             return Ok(());
         }
         *state = MountState::Unknown;
-        self.mount_private_view()?;
+        self.start_server()?;
         fs::create_dir_all(&self.directory).or_else(|error| match error.kind() {
             // That is a dead mount.
             io::ErrorKind::AlreadyExists => Ok(()),
             _ => Err(error).with_path(&self.directory),
         })?;
         export_tree(&self.root, &self.directory)?;
-        *state = MountState::Exported;
+        *state = MountState::Exported(read_device(&self.root).with_path(&self.root)?);
         Ok(())
     }
 
+    /// As [`Self::mount`], for only the daemon's view.
     pub(crate) fn mount_private_view(&self) -> ApiResult<()> {
+        match *self.mount_state.lock() {
+            MountState::Removed => {
+                let message = format!("{} has been removed", self.directory.display());
+                Err(ApiError::new(ErrorCode::Unavailable, message)
+                    .with_hint("run the command again"))
+            }
+            _ => self.start_server(),
+        }
+    }
+
+    fn start_server(&self) -> ApiResult<()> {
         // Unmounting a leaf's first tree detaches the mounts in its `.weir`.
         if is_served(&self.root) && !is_tree_attached(&self.root) {
             unmount_tree(&self.root)?;
@@ -203,13 +218,16 @@ impl SandboxedTree {
 
     /// Deletes the tree's mounts and files, and last its record. It waits for none of its commands.
     fn delete(&self) -> ApiResult<()> {
-        *self.mount_state.lock() = MountState::Removed;
+        let state = std::mem::replace(&mut *self.mount_state.lock(), MountState::Removed);
+        let was_mounted = state != MountState::Unknown;
         self.leaf.trees.discard_tree(&self.root);
         unmount_tree(&self.root)?;
         detach_exports(&self.directory)?;
         allow_absence(remove_untrusted_directory(&self.home)).with_path(&self.home)?;
-        // The directory stays if someone has used it while the tree was not mounted.
-        let _ = fs::remove_dir(&self.directory);
+        if was_mounted {
+            // The directory stays if someone has used it while the tree was not mounted.
+            let _ = fs::remove_dir(&self.directory);
+        }
         let path = self.get_record_path();
         allow_absence(fs::remove_file(&path))
             .and_then(|_| sync_directory(path.parent().expect("the file has a directory")))

@@ -274,7 +274,7 @@ impl Leaf {
 
     /// Waits until the visible manifest `id` is not only in the outboxes of the leaf's other tokens (I16).
     pub(crate) fn wait_until_published(&self, id: Id, context: &Context) -> ApiResult<()> {
-        if !self.node.shared().is_withheld(id, self.node.get_identity()) {
+        if !self.is_withheld(id) {
             return Ok(());
         }
         let result = self.run_request(Request::WaitUntilPublished { id }, context);

@@ -6,6 +6,7 @@
 mod damaged_leaf;
 mod lost_manifests;
 mod own_commits;
+mod unpushed_writes;
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
@@ -35,6 +36,7 @@ use self::damaged_leaf::{
 };
 use self::lost_manifests::{create_lag_error, push_lost_manifests};
 use self::own_commits::OwnCommits;
+use self::unpushed_writes::UnpushedWrites;
 use crate::history::fetch::fetch_merge_history;
 use crate::history::hub_queries::{HUB_TIMEOUT, build_leaf_query_config};
 use crate::location::LeafLock;
@@ -109,19 +111,22 @@ impl StagedStore {
     /// Fetches what has changed since the download, and replaces the store of `old_leaf`, which no
     /// operation may be using. Whatever the result, `old_leaf` is closed afterwards.
     pub fn install(mut self, old_leaf: &Leaf, context: &Context) -> ApiResult<RetiredStore> {
-        let result =
-            catch_up(&self.leaf, old_leaf, &mut self.own_commits, context).and_then(|commits| {
+        let result = catch_up(&self.leaf, old_leaf, &mut self.own_commits, context).and_then(
+            |(commits, unpushed)| {
                 cancel_lost_landings(&commits, old_leaf)?;
-                Ok(commits)
-            });
+                Ok((commits, unpushed))
+            },
+        );
         self.leaf.close();
         old_leaf.close();
-        let lost_commits = result?;
+        let (lost_commits, unpushed) = result?;
         save_learned_hubs(old_leaf)?;
         let leaf_directory = &old_leaf.directory;
         let directory = leaf_directory.join(RETIRED_DIRECTORY);
         retire_staging_directory(&self.leaf.directory, &directory)?;
         sync_directory(leaf_directory).with_path(leaf_directory)?;
+        // No later reclone continues with this directory, in which an identity's number might be another token's.
+        unpushed.copy_to_leaf(old_leaf.node.store(), &directory)?;
         let [old_path, new_path] =
             [leaf_directory, &directory].map(|parent| parent.join(LEAF_STORE_DIRECTORY));
         let old_bytes = measure_disk_usage(&old_path).with_path(&old_path)?;
@@ -192,25 +197,19 @@ fn open_new_leaf(old_leaf: &Leaf, lock: &LeafLock, context: &Context) -> ApiResu
 }
 
 /// Returns once `new_leaf` durably holds all that must survive `old_leaf`. Commits pass through the
-/// hubs, so the new outbox starts empty, and gets only their ids. The result lists those that a lost frame has destroyed.
+/// hubs, so the new outbox starts empty, and gets only their ids. The result lists those that a lost frame has destroyed,
+/// and the writes of other tokens that are yet to be copied.
 fn catch_up(
     new_leaf: &Leaf,
     old_leaf: &Leaf,
     own_commits: &mut OwnCommits,
     context: &Context,
-) -> ApiResult<Vec<LostCommit>> {
+) -> ApiResult<(Vec<LostCommit>, UnpushedWrites)> {
     let mut retained = RetainedSet::collect(old_leaf, context)?;
     push_surviving_writes(old_leaf, context).map_err(|error| {
         error.with_context("the old store is kept until its commits are on the hubs")
     })?;
-    for node in old_leaf.node.list_identities() {
-        if node.get_status()?.unacknowledged_count > 0 {
-            node.push(context.get_timeout()).map_err(|error| {
-                ApiError::from(error).with_context("the old store is kept until the commits of every tree's token are on the hubs")
-                    .with_hint("`weir worktree list --json` shows each tree's `unacknowledged_count`")
-            })?;
-        }
-    }
+    let unpushed = UnpushedWrites::collect(old_leaf, context)?;
     let old_store = old_leaf.node.store();
     for rule in list_scope_rules(old_store)?.into_iter().skip(1) {
         repeat_widening(new_leaf, old_store, rule, context)?;
@@ -224,6 +223,12 @@ fn catch_up(
             }
         }
     }
+    for id in unpushed.list_required_manifests(old_store)? {
+        if let Some(info) = old_store.get_manifest_info(id)? {
+            retained.manifests.insert((info.ordinal, id));
+        }
+    }
+    retained.manifests.retain(|&(_, id)| !unpushed.contains(id));
     let mut lost_ids = BTreeSet::new();
     for (_, id) in retained.manifests {
         if old_leaf.has_lost_frame() && is_commit_lost(id, old_leaf, new_leaf, context)? {
@@ -232,16 +237,19 @@ fn catch_up(
             fetch_retained_manifest(new_leaf, old_leaf, id, context)?;
         }
     }
-    retained
-        .merges
-        .retain(|(_, base, parents)| !parents.iter().chain(base).any(|id| lost_ids.contains(id)));
+    retained.merges.retain(|(_, base, parents)| {
+        !parents
+            .iter()
+            .chain(base)
+            .any(|id| lost_ids.contains(id) || unpushed.contains(*id))
+    });
     for (root, base, parents) in retained.merges {
         fetch_merge_history(&parents, base, &Session::new(new_leaf, &root), context)?;
     }
     copy_contents(retained.contents, old_leaf, new_leaf)?;
     let ids = own_commits.select_inherited(new_leaf.node.store())?;
     new_leaf.wait_until_durable(new_leaf.node.begin_request(Request::InheritCommits { ids }))?;
-    Ok(describe_lost_commits(&lost_ids, &retained.uses))
+    Ok((describe_lost_commits(&lost_ids, &retained.uses), unpushed))
 }
 
 /// Stages the contents `references` in `new_leaf`. They bypass its outbox, since its token may be read-only.
@@ -380,13 +388,15 @@ fn fetch_retained_manifest(
         .with_detail("id", id))
 }
 
-/// Whether `new_store` shows every manifest that `old_store` showed up to `last_ordinal`.
-fn has_every_manifest(new_store: &Store, old_store: &Store, last_ordinal: u64) -> ApiResult<bool> {
+/// Whether `new_store` shows every manifest that `old_leaf` showed up to `last_ordinal`, apart from those in other tokens'
+/// outboxes.
+fn has_every_manifest(new_store: &Store, old_leaf: &Leaf, last_ordinal: u64) -> ApiResult<bool> {
+    let old_store = old_leaf.node.store();
     const PAGE_SIZE: usize = 4096;
     let mut end = last_ordinal + 1;
     while end > 1 {
         for info in old_store.list_timeline_before(end, PAGE_SIZE)? {
-            if !new_store.is_visible(info.id)? {
+            if !new_store.is_visible(info.id)? && !old_leaf.is_withheld(info.id) {
                 return Ok(false);
             }
         }
@@ -404,10 +414,10 @@ fn pull_until_current(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> Ap
     let store = new_leaf.node.store();
     // Hubs that were restored from a backup get the later manifests back, but in other batches.
     let mut is_current = store.get_vector().includes(&old_vector)
-        || has_every_manifest(store, old_leaf.node.store(), old_visible_count)?;
+        || has_every_manifest(store, old_leaf, old_visible_count)?;
     if !is_current && !store.is_scoped() {
-        push_lost_manifests(new_leaf, old_leaf.node.store(), old_visible_count, context)?;
-        is_current = has_every_manifest(store, old_leaf.node.store(), old_visible_count)?;
+        push_lost_manifests(new_leaf, old_leaf, old_visible_count, context)?;
+        is_current = has_every_manifest(store, old_leaf, old_visible_count)?;
     }
     // An interrupted reclone may have copied manifests, and not pushed them.
     if !list_unpushed_manifests(new_leaf)?.is_empty() {

@@ -386,6 +386,21 @@ impl Leaf {
                     replica.reply(request_id, Ok(Response::Commits(ids)))
                 });
             }
+            (Request::ListUnacknowledgedWrites, _) => {
+                self.use_outbox(identity, |outbox, replica, _| {
+                    replica.reply(
+                        request_id,
+                        Ok(Response::Writes(outbox.list_unacknowledged())),
+                    )
+                });
+            }
+            (Request::InheritWrite { identity, records }, _) => {
+                let sender = self.replica.name.clone();
+                match self.replica.append(identity.get_origin(), records, sender) {
+                    Ok(_) => self.replica.request_flush(request_id),
+                    Err(error) => self.replica.reply(request_id, Err(error)),
+                }
+            }
             (Request::InheritContents { records }, _) => {
                 let result = self.replica.append(Origin::LOCAL, records, "".into());
                 self.replica

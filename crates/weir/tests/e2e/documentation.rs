@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use crate::support::{
-    Cluster, CommandExt, build_command, can_mount_trees, collect_field, wait_until,
+    Agent, Cluster, CommandExt, build_command, can_mount_trees, collect_field, wait_until,
 };
 
 fn read_document(path: &str) -> String {
@@ -60,6 +60,18 @@ fn run_agent_guide(clone_options: &[&str]) {
     let cluster = Cluster::start(2);
     let [colleague, agent] =
         ["colleague", "agent"].map(|name| cluster.clone_agent(name, clone_options));
+    follow_agent_guide(&cluster, &colleague, &agent);
+}
+
+#[test]
+fn agent_guide_commands_succeed_in_a_tree_with_its_own_token() {
+    if let Some(host) = crate::identities::support::Host::start() {
+        let agent = host.add_sandbox("agent").to_agent();
+        follow_agent_guide(&host.cluster, &host.remote, &agent);
+    }
+}
+
+fn follow_agent_guide(cluster: &Cluster, colleague: &Agent, agent: &Agent) {
     colleague.write_file("README", "hello\n");
     let root_id = colleague.commit_and_push("Start");
     agent.run_json(&["wait", &root_id]);

@@ -201,6 +201,80 @@ fn removal_drains_the_outbox_or_names_what_remains() {
 }
 
 #[test]
+fn reclone_keeps_the_commits_of_a_refused_token_in_its_outbox() {
+    for clone_options in [&[][..], &["--branch=main", "--depth=1"]] {
+        let Some(host) = Host::start_with(clone_options) else {
+            return;
+        };
+        let [revoked, delayed] = [
+            ("revoked", &["--read-only"][..]),
+            ("delayed", &["--read-only"]),
+        ]
+        .map(|(name, options)| host.add_sandbox_with(name, options, None));
+        delayed.run_script("weir checkout main --new-branch delayed; seq 2000 > file; weir commit -m First; seq 2001 > file; seq 3000000 > large");
+        let delayed_id = get_string(&delayed.run_json("commit -m Second"), "id");
+        let revoked_id = revoked.commit_file("file", "revoked", "--branch revoked");
+        host.remove_sandbox(&revoked, &["--force"]).expect_success();
+        host.revoke_token("revoked");
+        for number in 0..3 {
+            host.remote.write_file("README", number.to_string());
+            host.remote.commit_and_push("Move the tip");
+            host.leaf.run_json(&["pull"]);
+            host.leaf.run_json(&["reclone"]);
+        }
+        assert_eq!(
+            host.leaf
+                .run(&["cat", &revoked_id, "file"])
+                .expect_success(),
+            "revoked\n"
+        );
+        let output = delayed.run_script(
+            "cat README; tail -1 file; git status --short; weir diff HEAD~1 -- file | tail -1",
+        );
+        assert_eq!(output, "one\n2001\n+2001\n");
+        for id in [&revoked_id, &delayed_id] {
+            (host.remote.try_json(&["--timeout=0.3", "wait", id])).expect_error(4, "timeout");
+        }
+
+        // The hubs take the writes once the leaf has a token for them that may write.
+        host.leaf.run_json(&["daemon", "stop"]);
+        let stored_path = host.leaf.directory.join(".weir/identities/.git/2");
+        fs::copy(host.create_token("renewed", &[]), stored_path).unwrap();
+        host.leaf.run_json(&["daemon", "start"]);
+        assert_eq!(host.find_pusher(&delayed_id), "renewed");
+    }
+}
+
+#[test]
+fn a_sandbox_outlives_the_mount_of_the_tree_that_holds_its_leaf() {
+    let Some(host) = Host::start_with(&["--mount"]) else {
+        return;
+    };
+    let sandbox = host.add_sandbox("agent");
+    sandbox.run_script("echo 1 > file; sync file");
+    let pid = host
+        .leaf
+        .read_file(".weir/mount/server.pid")
+        .trim()
+        .parse()
+        .unwrap();
+    send_signal(pid, Signal::KILL);
+    wait_until("the server has exited", || !is_process_running(pid));
+    host.leaf.run_json(&["daemon", "start"]);
+    wait_until("the tree is mounted again", || {
+        sandbox.try_json("status").exit_status == Some(0)
+    });
+    let id = get_string(
+        &sandbox.run_json("commit -m File --branch task --push"),
+        "id",
+    );
+    assert_eq!(
+        host.remote.run(&["cat", &id, "file"]).expect_success(),
+        "1\n"
+    );
+}
+
+#[test]
 fn a_bad_token_file_or_directory_leaves_nothing_behind() {
     let Some(host) = Host::start() else { return };
     let sandbox = host.add_sandbox("agent");

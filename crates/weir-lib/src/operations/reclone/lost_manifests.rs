@@ -14,11 +14,11 @@ use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Leaf, Session};
 
 const PAGE_SIZE: usize = 256;
 
-/// Pushes the manifests that `old_store` showed up to `last_ordinal` and that `new_leaf` cannot pull. They pass through
+/// Pushes the manifests that `old_leaf` showed up to `last_ordinal` and that `new_leaf` cannot pull. They pass through
 /// the new outbox, so that a refusal leaves the old store as it was.
 pub(super) fn push_lost_manifests(
     new_leaf: &Leaf,
-    old_store: &Store,
+    old_leaf: &Leaf,
     last_ordinal: u64,
     context: &Context,
 ) -> ApiResult<()> {
@@ -27,11 +27,15 @@ pub(super) fn push_lost_manifests(
     }
     std::thread::sleep(REPEATED_PUSH_DELAY);
     new_leaf.pull(context, || Ok(()))?;
+    let old_store = old_leaf.node.store();
     let session = Session::new(new_leaf, &new_leaf.directory);
     for ordinal in (0..last_ordinal).step_by(PAGE_SIZE) {
         let mut visited = HashSet::new();
         for info in old_store.list_timeline_after(ordinal, PAGE_SIZE)? {
-            if info.ordinal <= last_ordinal && !new_leaf.node.store().is_visible(info.id)? {
+            if info.ordinal <= last_ordinal
+                && !old_leaf.is_withheld(info.id)
+                && !new_leaf.node.store().is_visible(info.id)?
+            {
                 if visited.is_empty() {
                     require_write_token(&session, context)?;
                 }

@@ -282,6 +282,10 @@ impl Outbox {
         self.writes.len()
     }
 
+    pub(super) fn list_unacknowledged(&self) -> Vec<u64> {
+        self.writes.keys().copied().collect()
+    }
+
     /// Whether it needs a hub.
     pub(super) fn has_work(&self) -> bool {
         !self.writes.is_empty()
