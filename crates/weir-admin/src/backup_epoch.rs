@@ -12,7 +12,7 @@ use weir_format::{Origin, VersionVector};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{IoContext, write_private_file};
 use weir_os::files::allow_absence;
-use weir_protocol::{BranchRecord, BranchState};
+use weir_protocol::BranchRecord;
 use weir_store::Store;
 use weir_sync::{Status, list_shown_records, list_tags};
 
@@ -58,7 +58,12 @@ impl Baseline {
         start_vector.merge(&legacy_vector.clone().unwrap_or_default());
         file.start_vector = start_vector.iter().collect();
         if stored_epoch == Some(epoch) {
-            file.branches = records.iter().filter_map(describe_branch).collect();
+            let branches = records
+                .iter()
+                .filter(|record| record.is_branch() && record.is_protected());
+            file.branches = branches
+                .map(|record| describe_branch(store, record))
+                .collect::<ApiResult<_>>()?;
             let tags = list_tags(store)?.into_iter();
             file.tags =
                 Vec::from_iter(tags.map(|tag| json!({ "name": tag.name, "target": tag.target })));
@@ -128,19 +133,23 @@ pub(super) fn get_hub_epoch(status: &Status) -> u64 {
     })
 }
 
-fn describe_branch(record: &BranchRecord) -> Option<Value> {
-    let is_protected = matches!(
-        record.state,
-        BranchState::Tip(_) | BranchState::AwaitingFirstTip
-    );
-    is_protected.then(|| {
-        json!({
-            "name": record.branch,
-            "tip": record.get_tip(),
-            "allowed_tokens": record.policy.allowed_tokens(),
-            "required_checks": record.policy.required_checks(),
-        })
-    })
+fn describe_branch(store: &Store, record: &BranchRecord) -> ApiResult<Value> {
+    let mut branch = json!({
+        "name": record.branch,
+        "tip": record.get_tip(),
+        "allowed_tokens": record.policy.allowed_tokens(),
+        "required_checks": record.policy.required_checks(),
+    });
+    let controls = weir_sync::read_controls(store, &record.branch)?;
+    for (key, names) in [
+        ("required_stack_checks", controls.stack_checks),
+        ("tip_checks", controls.tip_checks),
+    ] {
+        if !names.is_empty() {
+            branch[key] = json!(names);
+        }
+    }
+    Ok(branch)
 }
 
 fn get_epoch_path(directory: &Path, epoch: u64) -> PathBuf {

@@ -197,7 +197,7 @@ impl LandRequest {
             .clone();
         let was_abandoned =
             source_branch != branch && is_abandoned(queries.store(), source, None).unwrap_or(false);
-        let request = LandingRequest {
+        let mut request = LandingRequest {
             source,
             branch: branch.to_owned(),
             message: self.message.clone(),
@@ -205,9 +205,9 @@ impl LandRequest {
             kind: LandingKind::Explicit,
         };
         let landing = if self.wait {
-            land_when_allowed(request, &state.branch, session, context)?
+            land_when_allowed(&mut request, &state.branch, session, context)?
         } else {
-            land_or_merge(request, &state.branch, session, context)?
+            land_or_merge(&mut request, &state.branch, session, context)?
         };
         let landing = landing.ok_or_else(|| {
             ApiError::new(
@@ -315,9 +315,10 @@ impl LandRequest {
 /// Lands the checked-out, pushed commit. If it conflicts, the tip is merged into the working tree, and the
 /// error lists the conflicts. `commit --land` or `--push` then lands the commit that finishes the merge.
 /// A conflict is only an error if the tree has left the commit or `tree_branch`.
-/// Returns `None` if the request is an implied one, and needs no landing.
+/// Returns `None` if the request is an implied one, and needs no landing. If the merge is clean, `request` has it as
+/// its source afterwards.
 pub(super) fn land_or_merge(
-    mut request: LandingRequest,
+    request: &mut LandingRequest,
     tree_branch: &str,
     session: &Session,
     context: &Context,

@@ -19,7 +19,7 @@ const MIN_REQUEST_TIME: Duration = Duration::from_millis(250);
 
 /// As [`land_or_merge`], and repeats a request that a pending check or a pause has refused, until the timeout.
 pub(super) fn land_when_allowed(
-    request: LandingRequest,
+    request: &mut LandingRequest,
     tree_branch: &str,
     session: &Session,
     context: &Context,
@@ -34,7 +34,7 @@ pub(super) fn land_when_allowed(
     let mut reported_code = None;
     loop {
         let controls = read_controls()?;
-        let error = match land_or_merge(request.clone(), tree_branch, session, context) {
+        let error = match land_or_merge(request, tree_branch, session, context) {
             Err(error)
                 if matches!(
                     error.code,

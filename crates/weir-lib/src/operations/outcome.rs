@@ -190,14 +190,15 @@ impl LandingTarget {
                     true => LandingKind::Explicit,
                     false => LandingKind::Implied,
                 };
-                let request = LandingRequest {
+                let mut request = LandingRequest {
                     source: id,
                     branch: branch.clone(),
                     message: None,
                     requested_by: None,
                     kind,
                 };
-                let Some(landing) = land_or_merge(request, &tree_branch, session, context)? else {
+                let Some(landing) = land_or_merge(&mut request, &tree_branch, session, context)?
+                else {
                     forget_commit(id, CommitStatus::Pending, session)?;
                     return Ok(None);
                 };

@@ -7,6 +7,7 @@ use serde_json::json;
 use crate::backups::{create_backup, restore_cluster};
 use crate::http::Api;
 use crate::http::events::EventStream;
+use crate::identities::support::Host;
 use crate::support::socket::SocketClient;
 use crate::support::{Agent, Cluster, CommandExt, get_string, wait_until};
 
@@ -169,6 +170,18 @@ fn the_passed_tip_and_a_pause_survive_the_leader_and_a_restore() {
     cluster.restart();
     cluster.run_cluster_command(&["wait"]).expect_success();
     create_backup(&cluster).expect_success();
+    let epoch = &status["consensus"]["epoch"];
+    let file = std::fs::read(
+        cluster
+            .get_root()
+            .join(format!("backup/epoch-{epoch}.json")),
+    )
+    .unwrap();
+    let expected = json!([{"name": "main", "tip": tips[2], "allowed_tokens": [], "required_checks": [], "tip_checks": ["unit"]}]);
+    assert_eq!(
+        serde_json::from_slice::<serde_json::Value>(&file).unwrap()["branches"],
+        expected
+    );
     runner.run_json(&["check", "set", &tips[2], "unit", "passed"]);
     runner.run_json(&["branch", "resume", "main"]);
     assert_eq!(pull_passed_tip(&agent), tips[2]);
@@ -326,4 +339,39 @@ fn a_waiting_landing_ends_with_the_message_of_a_failed_stack_check_or_lands() {
     set_message(&"x".repeat(4097)).expect_error(1, "limit_exceeded");
     set_message(&format!("used {}", cluster.read_client_setting("token")))
         .expect_error(1, "credentials_found");
+}
+
+#[test]
+fn trees_of_a_shared_leaf_start_at_the_passed_tip_and_pause_under_their_own_tokens() {
+    let Some(host) = Host::start_with(&["--branch=main", "--depth=1", "--mount"]) else {
+        return;
+    };
+    let arguments = ["branch", "protect", "main", "--tip-check", "unit"];
+    host.cluster.run_admin_command(&arguments).expect_json();
+    let author = host.add_sandbox("author");
+    let runner = host.add_sandbox_with("runner", &["--check", "unit"], None);
+    let tips = ["one", "two", "three"].map(|name| land_task(&host.remote, name, "file"));
+    runner.run_json(&format!("check set {} unit passed", tips[1]));
+    author.run_json("checkout main@passed --new-branch task");
+    assert_eq!(author.run_script("cat file; git status --short"), "two");
+    let id = author.commit_file("task", "text", "--push");
+    let heads = runner.run_json("heads --open --long --path task");
+    assert_eq!(
+        (&heads["leaves"][0]["id"], &heads["leaves"][0]["pushed_by"]),
+        (&json!(id), &json!("author"))
+    );
+
+    author
+        .try_json("branch pause main")
+        .expect_error(1, "forbidden");
+    assert_eq!(runner.run_json("branch pause main")["paused_by"], "runner");
+    author.try_json("land").expect_error(4, "branch_paused");
+    thread::scope(|scope| {
+        let landing = scope.spawn(|| author.run_json("land --wait --timeout 120"));
+        runner.run_json(&format!("checkout {} --new-branch undo", tips[2]));
+        runner.run_json(&format!("revert {} {} --land", tips[1], tips[2]));
+        runner.run_json("branch resume main");
+        landing.join().unwrap();
+    });
+    assert_eq!(author.run_script("cat file"), "one");
 }
