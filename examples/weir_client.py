@@ -79,6 +79,8 @@ class Client:
     def run_with_retries(self, operation: Callable[[], Result]) -> Result:
         """Runs `operation`, with retries. Every write is idempotent, so a retry is safe."""
         for _ in range(MAX_ATTEMPT_COUNT - 1):
+            # Threads that fail at one hub together must all move to the same next one.
+            next_index = (self.hub_index + 1) % len(self.addresses)
             try:
                 return operation()
             except WeirError as error:
@@ -86,7 +88,7 @@ class Client:
                     raise
             except (OSError, http.client.HTTPException):
                 pass
-            self.hub_index = (self.hub_index + 1) % len(self.addresses)
+            self.hub_index = next_index
             time.sleep(RETRY_DELAY_SECONDS)
         return operation()
 
