@@ -40,6 +40,13 @@ impl Weir {
         Ok(Self(path))
     }
 
+    /// Returns the text that `--help` prints for `subcommand`.
+    pub(crate) fn read_help(&self, subcommand: &[&str]) -> Result<String> {
+        let mut command = Command::new(&self.0);
+        let output = command.args(subcommand).arg("--help").output()?;
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
     /// Runs a command with `--json` in `directory`, and returns its exit status and output.
     pub(crate) fn run_unchecked(
         &self,

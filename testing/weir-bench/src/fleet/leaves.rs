@@ -94,8 +94,7 @@ impl Leaves {
             "--leaves must be from 1 to --agents"
         );
         fs::create_dir_all(directory)?;
-        let arguments = ["worktree", "add", "--help"];
-        let help = Weir::find()?.run(directory, &arguments)?.to_string();
+        let help = Weir::find()?.read_help(&["worktree", "add"])?;
         Ok(Self {
             options,
             has_tree_tokens: options.shared && help.contains("--token-file"),
