@@ -14,6 +14,8 @@ pub(crate) const PRIVATE_DIRECTORY: &str = "weir";
 #[derive(Clone)]
 pub(crate) struct Files {
     pub path: PathBuf,
+    /// In a sandbox's tree, an object directory that only the daemon can write. It has the links to the shared packs.
+    pub alternate_path: Option<PathBuf>,
     mode: u32,
 }
 
@@ -21,6 +23,7 @@ impl Files {
     pub(crate) fn open(path: &Path) -> io::Result<Self> {
         Ok(Self {
             path: path.to_owned(),
+            alternate_path: None,
             mode: fs::metadata(path)?.mode(),
         })
     }
@@ -35,8 +38,13 @@ impl Files {
 
     /// Creates the directory `name` unless it exists. Its parent must exist.
     pub(crate) fn create_directory(&self, name: &str) -> io::Result<()> {
-        match fs::create_dir(self.join(name)) {
-            Ok(()) => fs::set_permissions(self.join(name), Permissions::from_mode(self.mode)),
+        self.create_directory_at(&self.join(name))
+    }
+
+    /// As [`Self::create_directory`], at any `path`.
+    pub(crate) fn create_directory_at(&self, path: &Path) -> io::Result<()> {
+        match fs::create_dir(path) {
+            Ok(()) => fs::set_permissions(path, Permissions::from_mode(self.mode)),
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
             Err(error) => Err(error),
         }

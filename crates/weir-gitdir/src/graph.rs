@@ -282,15 +282,18 @@ impl<'a> CommitGraph<'a> {
         bases.retain(|base| manifest_ids.insert(base.manifest_id));
     }
 
-    /// Returns `root_ids` and the objects that they reach, through trees only if `follows_trees`. An absent object reaches nothing.
+    /// Returns `root_ids` and the objects that they reach, and apart from those the files of the trees. It reads trees only
+    /// if `follows_trees`. An object that `is_known` is left out, and like an absent one reaches nothing.
     pub(crate) fn find_reachable_ids(
         &self,
         root_ids: Vec<ObjectId>,
         follows_trees: bool,
-    ) -> io::Result<HashSet<ObjectId>> {
+        is_known: impl Fn(ObjectId) -> bool,
+    ) -> io::Result<(HashSet<ObjectId>, HashSet<ObjectId>)> {
         let (mut stack, mut reachable_ids, mut buffer) = (root_ids, HashSet::default(), Vec::new());
+        let mut file_ids = HashSet::default();
         while let Some(id) = stack.pop() {
-            if !reachable_ids.insert(id) {
+            if is_known(id) || !reachable_ids.insert(id) {
                 continue;
             }
             let Some(object) = self
@@ -308,7 +311,7 @@ impl<'a> CommitGraph<'a> {
                         if entry.mode.is_tree() {
                             stack.push(entry.oid.to_owned());
                         } else {
-                            reachable_ids.insert(entry.oid.to_owned());
+                            file_ids.insert(entry.oid.to_owned());
                         }
                     }
                 }
@@ -325,6 +328,6 @@ impl<'a> CommitGraph<'a> {
                 }
             }
         }
-        Ok(reachable_ids)
+        Ok((reachable_ids, file_ids))
     }
 }

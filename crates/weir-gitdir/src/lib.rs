@@ -51,8 +51,9 @@ use weir_protocol::Tag;
 pub use self::directory::{BranchMove, GitDirectory, HeadChange, PrivateChanges};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
+pub use self::plan::{is_fork_point, is_landed};
 pub use self::prune::PackMaintenance;
-pub use self::shared::{LinkMethod, NewSharedPack, PackFollower, SharedPacks};
+pub use self::shared::{NewSharedPack, PackFollower, SharedPacks};
 pub use self::state::{GitState, GitSubmoduleChange, HiddenKind, StateUse};
 pub use self::submodules::SubmoduleChange;
 
@@ -105,8 +106,6 @@ pub struct Target<'a> {
     pub find_current_main_tip: &'a (dyn Fn() -> Option<Id> + Sync),
     /// The packs that the working trees of the leaf share.
     pub shared_packs: &'a std::sync::Arc<SharedPacks>,
-    /// How this tree gets their blobs.
-    pub link_method: LinkMethod,
     /// The root of the working tree.
     pub tree_root: &'a Path,
     /// The working tree's position.

@@ -18,8 +18,8 @@ use crate::files::Files;
 use crate::pack::{
     PACK_DIRECTORY, Pack, PackIndex, PackWriter, decode_entry, encode_stored_entry, write_contents,
 };
-use crate::pack_set::PackSet;
-use crate::shared::{LinkMethod, MIN_PACK_BLOB_COUNT, SharedPacks, SharedState};
+use crate::pack_set::{PackSet, create_pack_directories, list_pack_directories, locate_packs};
+use crate::shared::{MIN_PACK_BLOB_COUNT, SharedPacks, SharedState};
 use crate::{HASH_KIND, Result, Target};
 
 const MAX_THREAD_COUNT: usize = 16;
@@ -45,7 +45,8 @@ struct PrivatePack {
 pub(crate) struct ObjectCache<'a> {
     files: &'a Files,
     shared_packs: &'a Arc<SharedPacks>,
-    link_method: LinkMethod,
+    /// Where there can be no links, the needed entries are copied.
+    can_link: bool,
     pack_set: PackSet,
     /// Oldest first.
     private_packs: Vec<PrivatePack>,
@@ -61,12 +62,13 @@ impl<'a> ObjectCache<'a> {
         pack_set: &PackSet,
         target: &Target<'a>,
     ) -> io::Result<Self> {
-        files.create_directory(PACK_DIRECTORY)?;
+        create_pack_directories(files)?;
         let mut pack_set = pack_set.clone();
-        pack_set.remove_lost_packs(files)?;
+        let paths = locate_packs(files)?;
+        pack_set.remove_lost_packs(&paths);
         let mut private_packs = Vec::new();
         for name in &pack_set.private_names {
-            if let Some(pack) = Pack::open(files.join(PACK_DIRECTORY).join(name))? {
+            if let Some(pack) = Pack::open(paths[name].clone())? {
                 let index = Pack::read_index(&pack.path)?;
                 private_packs.push(PrivatePack {
                     pack,
@@ -78,7 +80,7 @@ impl<'a> ObjectCache<'a> {
         Ok(Self {
             files,
             shared_packs: target.shared_packs,
-            link_method: target.link_method,
+            can_link: true,
             pack_set,
             private_packs,
             blob_ids: HashMap::default(),
@@ -196,10 +198,10 @@ impl<'a> ObjectCache<'a> {
             shared_packs.forget_state();
             state = shared_packs.read_state()?;
             if !self.link_shared_packs(&state) {
-                self.link_method = LinkMethod::Copy;
+                self.can_link = false;
             }
         }
-        let is_linked = self.link_method == LinkMethod::HardLink;
+        let is_linked = self.can_link;
         // For each shared pack, the blobs to copy.
         let mut copied_ids = vec![HashSet::default(); state.packs.len()];
         for content in std::mem::take(contents) {
@@ -247,30 +249,35 @@ impl<'a> ObjectCache<'a> {
 
     /// Links all packs of `state`, or else stops using links. Returns false if `state` lists a deleted pack.
     fn link_shared_packs(&mut self, state: &SharedState) -> bool {
-        if self.link_method == LinkMethod::HardLink {
-            let mut new_packs = Vec::from_iter(state.packs.iter().map(|pack| &**pack));
-            new_packs.retain(|pack| {
-                !self
-                    .pack_set
-                    .iterate_names()
-                    .any(|name| name == pack.get_name())
-            });
-            let result = match new_packs[..] {
-                [] => Ok(()),
-                _ => self
-                    .shared_packs
-                    .link_packs(&new_packs, &self.files.join(PACK_DIRECTORY)),
-            };
-            match result {
+        if self.can_link {
+            let mut names =
+                Vec::from_iter(state.packs.iter().map(|pack| pack.get_name().to_owned()));
+            names.retain(|name| !self.pack_set.iterate_names().any(|own| own == name));
+            match self.link_packs(names) {
                 Ok(()) => self.pack_set.replace_links(state),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => return false,
                 Err(error) => {
                     tracing::debug!(%error, "cannot link the shared git packs");
-                    self.link_method = LinkMethod::Copy;
+                    self.can_link = false;
                 }
             }
         }
         true
+    }
+
+    fn link_packs(&self, names: Vec<String>) -> io::Result<()> {
+        if names.is_empty() {
+            return Ok(());
+        }
+        let path = list_pack_directories(self.files)
+            .pop()
+            .expect("there is a directory");
+        let (directory, shared) = (File::open(&path)?.into(), self.shared_packs.clone());
+        match self.files.alternate_path {
+            // No sandbox can change a part of that path.
+            Some(_) => run_unconfined(move || shared.link_packs(&names, directory, &path)),
+            None => shared.link_packs(&names, directory, &path.canonicalize()?),
+        }
     }
 
     /// Makes the new objects readable, without an fsync, and returns all packs.

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use gix_hash::ObjectId;
-use weir_os::files::{allow_absence, sync_directory};
+use weir_os::files::allow_absence;
 
 pub(crate) use self::blob_map::BlobMap;
 pub(crate) use self::encoding::{decode_entry, encode_blob, encode_stored_entry};
@@ -141,22 +141,16 @@ impl Pack {
             .readonly())
     }
 
-    /// Makes the packs `names`, and their entries in `directory`, durable.
-    pub(crate) fn sync_all<'a>(
-        directory: &Path,
-        names: impl IntoIterator<Item = &'a str>,
-    ) -> io::Result<()> {
-        for path in names.into_iter().map(|name| directory.join(name)) {
-            if Self::is_synced(&path)? {
-                continue;
-            }
+    /// Makes the files of the pack at `path` durable, but not their names.
+    pub(crate) fn sync(path: &Path) -> io::Result<()> {
+        if !Self::is_synced(path)? {
             for extension in ["keep", "idx", "pack"] {
                 let file = File::open(path.with_extension(extension))?;
                 file.sync_data()?;
                 file.set_permissions(Permissions::from_mode(file.metadata()?.mode() & 0o444))?;
             }
         }
-        sync_directory(directory)
+        Ok(())
     }
 
     /// Deletes the pack at `path` if it was never synced, and lacks some of its bytes. Returns whether it did.

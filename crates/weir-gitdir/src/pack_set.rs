@@ -1,6 +1,9 @@
 //! Which of weir's packs a git directory has.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +13,60 @@ use crate::shared::SharedState;
 
 /// An update that leaves more private packs than this has them pruned.
 pub(crate) const MAX_PRIVATE_PACK_COUNT: usize = 15;
+
+/// The name of [`Files::alternate_path`], in the `.weir` that a sandbox sees.
+pub(crate) const ALTERNATE_DIRECTORY: &str = "git-packs";
+const ALTERNATES_FILE: &str = "objects/info/alternates";
+
+/// Returns the directories with the packs of `files`. The last has the links.
+pub(crate) fn list_pack_directories(files: &Files) -> Vec<PathBuf> {
+    let alternate_path = files.alternate_path.as_ref().map(|path| path.join("pack"));
+    Vec::from_iter(
+        [files.join(PACK_DIRECTORY)]
+            .into_iter()
+            .chain(alternate_path),
+    )
+}
+
+/// Returns the path of each kept pack, by name. A name from the record, which the tree's user can write, is never joined to a path.
+pub(crate) fn locate_packs(files: &Files) -> io::Result<BTreeMap<String, PathBuf>> {
+    let mut paths = BTreeMap::new();
+    for directory in list_pack_directories(files) {
+        for name in Pack::list_names(&directory)? {
+            paths.insert(name.clone(), directory.join(name));
+        }
+    }
+    Ok(paths)
+}
+
+/// Creates the directories of [`list_pack_directories`], and makes git read them.
+pub(crate) fn create_pack_directories(files: &Files) -> io::Result<()> {
+    files.create_directory(PACK_DIRECTORY)?;
+    let Some(path) = &files.alternate_path else {
+        return Ok(());
+    };
+    files.create_directory_at(path)?;
+    files.create_directory_at(&path.join("pack"))?;
+    let state_path = files.path.with_file_name(".weir");
+    // The daemon's view has the public directory inside `.weir`.
+    match symlink(
+        path.strip_prefix(&state_path).unwrap_or(path),
+        state_path.join(ALTERNATE_DIRECTORY),
+    ) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+        _ => {}
+    }
+    let line = format!("../../.weir/{ALTERNATE_DIRECTORY}\n");
+    let text = files.read_file(ALTERNATES_FILE)?.unwrap_or_default();
+    if !text
+        .split_inclusive(|&byte| byte == b'\n')
+        .any(|other| other == line.as_bytes())
+    {
+        files.create_directory("objects/info")?;
+        files.replace_file(ALTERNATES_FILE, &[line.as_bytes(), &text].concat())?;
+    }
+    Ok(())
+}
 
 /// A part of the record. The packs hold every object that the record's commits reach.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -41,27 +98,23 @@ impl PackSet {
 
     /// A pack may have been deleted, or missed by a copy of the directory during an update.
     pub(crate) fn has_lost_pack(&self, files: &Files) -> io::Result<bool> {
-        let present_names = Pack::list_names(&files.join(PACK_DIRECTORY))?;
-        Ok((self.iterate_names()).any(|name| !present_names.iter().any(|present| present == name)))
+        let paths = locate_packs(files)?;
+        Ok(self.iterate_names().any(|name| !paths.contains_key(name)))
     }
 
-    pub(crate) fn remove_lost_packs(&mut self, files: &Files) -> io::Result<()> {
-        let present_names = Pack::list_names(&files.join(PACK_DIRECTORY))?;
+    pub(crate) fn remove_lost_packs(&mut self, paths: &BTreeMap<String, PathBuf>) {
         for names in [
             &mut self.private_names,
             &mut self.linked_names,
             &mut self.merged_names,
         ] {
-            names.retain(|name| present_names.contains(name));
+            names.retain(|name| paths.contains_key(name));
         }
-        Ok(())
     }
 
     /// Deletes the packs that a power loss has damaged.
     pub(crate) fn delete_damaged_packs(&self, files: &Files) -> io::Result<()> {
-        let directory = files.join(PACK_DIRECTORY);
-        for name in Pack::list_names(&directory)? {
-            let path = directory.join(&name);
+        for (name, path) in locate_packs(files)? {
             // The record may be older than the pack. Any other kept pack is the user's.
             if self.iterate_names().any(|own| own == name) || Pack::open(path.clone())?.is_some() {
                 Pack::delete_if_damaged(&path)?;

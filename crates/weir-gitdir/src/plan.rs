@@ -45,13 +45,13 @@ pub(crate) enum MainState {
 }
 
 /// Whether `header` is certain to be in the history of a protected branch.
-pub(crate) fn is_landed(header: &ManifestHeader) -> bool {
+pub fn is_landed(header: &ManifestHeader) -> bool {
     header.get_landing_term().is_some()
         || header.branch == MAIN_BRANCH && header.extensions.contains_key(GIT_HEADERS_EXTENSION)
 }
 
 /// Whether a task can have forked from `header`.
-pub(crate) fn is_fork_point(header: &ManifestHeader) -> bool {
+pub fn is_fork_point(header: &ManifestHeader) -> bool {
     header.branch == MAIN_BRANCH || is_landed(header)
 }
 

@@ -1,11 +1,11 @@
 //! Bounds weir's packs to about twice what git can still reach. git's own objects are left to `git gc`.
 //!
-//! An update only drops unused commits from the record. [`PackMaintenance`] then deletes objects, while git may run.
+//! An update only drops unused commits from the record. [`PackMaintenance`] then copies the objects in use, while git may run.
+//! A later command deletes the [`ObsoletePacks`], since `git fsck` and `git gc` fail if a pack disappears while they run.
 
-use std::collections::BTreeSet;
-use std::fs;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use foldhash::HashSet;
@@ -18,7 +18,7 @@ use crate::error::convert_error;
 use crate::files::{Files, PRIVATE_DIRECTORY, delete_file};
 use crate::graph::CommitGraph;
 use crate::pack::{PACK_DIRECTORY, Pack, PackWriter};
-use crate::pack_set::PackSet;
+use crate::pack_set::{PackSet, list_pack_directories, locate_packs};
 use crate::record::Record;
 
 /// A smaller pack is always rewritten.
@@ -55,7 +55,8 @@ pub(crate) fn find_used_commits(
             root_ids.extend(iterate_hexadecimal_ids(&text));
         }
     }
-    CommitGraph::open(files, record)?.find_reachable_ids(root_ids, false)
+    let graph = CommitGraph::open(files, record)?;
+    Ok(graph.find_reachable_ids(root_ids, false, |_| false)?.0)
 }
 
 fn is_index(files: &Files, path: &Path) -> bool {
@@ -90,70 +91,65 @@ fn truncate_reflog(files: &Files, path: &Path, text: Vec<u8>) -> io::Result<Vec<
     Ok(text)
 }
 
-/// What git's files name at one time.
-#[derive(Default, PartialEq)]
+/// What git's files name.
+#[derive(Default)]
 struct Roots {
-    ids: BTreeSet<ObjectId>,
-    /// The path, inode and ctime of each index.
-    indexes: BTreeSet<(PathBuf, u64, i64, i64)>,
+    ids: Vec<ObjectId>,
+    /// The files of the indexes.
+    blob_ids: Vec<ObjectId>,
 }
 
 impl Roots {
-    /// Returns `None` while git is writing an index.
-    fn read(files: &Files) -> io::Result<Option<Self>> {
+    /// `guarded_text` is `HEAD` and `packed-refs` during an update that replaces the index.
+    fn read(files: &Files, record: &Record, guarded_text: Option<&[u8]>) -> io::Result<Self> {
         let mut roots = Self::default();
-        let guarded_paths = ["HEAD", "index", "packed-refs"].map(|name| files.join(name));
-        for path in list_state_files(files)?.into_iter().chain(guarded_paths) {
-            if path.ends_with("index.lock") {
-                return Ok(None);
-            } else if !is_index(files, &path) {
+        let mut paths = list_state_files(files)?;
+        match guarded_text {
+            Some(text) => roots.ids.extend(iterate_hexadecimal_ids(text)),
+            None => paths.extend(["HEAD", "index", "packed-refs"].map(|name| files.join(name))),
+        }
+        roots
+            .ids
+            .extend(record.grafts.iter().map(|&[_, graft_id]| graft_id));
+        roots
+            .blob_ids
+            .extend(record.index.added_files.values().map(|added| added.file.id));
+        for path in paths {
+            if !is_index(files, &path) {
                 let text = allow_absence(fs::read(path))?.unwrap_or_default();
                 roots.ids.extend(iterate_hexadecimal_ids(&text));
-            } else if let Some(metadata) = allow_absence(path.metadata())? {
-                (roots.indexes).insert((
-                    path,
-                    metadata.ino(),
-                    metadata.ctime(),
-                    metadata.ctime_nsec(),
-                ));
+            } else if path.try_exists()? {
+                let index = gix_index::File::at(path, HASH_KIND, true, Default::default())
+                    .map_err(convert_error)?;
+                roots
+                    .blob_ids
+                    .extend(index.entries().iter().map(|entry| entry.id));
+                let mut trees = Vec::from_iter(index.tree());
+                while let Some(tree) = trees.pop() {
+                    roots.ids.extend(tree.num_entries.map(|_| tree.id));
+                    trees.extend(&tree.children);
+                }
             }
         }
-        Ok(Some(roots))
-    }
-
-    fn find_live_ids(&self, files: &Files, record: &Record) -> io::Result<HashSet<ObjectId>> {
-        let mut root_ids = Vec::from_iter(self.ids.iter().copied());
-        root_ids.extend(record.commits.iter().map(|commit| commit.git_id));
-        root_ids.extend(record.grafts.iter().map(|&[_, graft_id]| graft_id));
-        let mut staged_ids = Vec::new();
-        for (path, ..) in &self.indexes {
-            let index = gix_index::File::at(path, HASH_KIND, true, Default::default())
-                .map_err(convert_error)?;
-            staged_ids.extend(index.entries().iter().map(|entry| entry.id));
-            let mut trees = Vec::from_iter(index.tree());
-            while let Some(tree) = trees.pop() {
-                root_ids.extend(tree.num_entries.map(|_| tree.id));
-                trees.extend(&tree.children);
-            }
-        }
-        let mut live_ids = CommitGraph::open(files, record)?.find_reachable_ids(root_ids, true)?;
-        live_ids.extend(staged_ids);
-        Ok(live_ids)
+        Ok(roots)
     }
 }
 
-/// The work on a git directory's packs that follows an update. [`Self::run`] needs no lock, since it deletes nothing.
+/// The work on a git directory's packs that follows an update. [`Self::run`] needs no lock, since it only adds files.
 pub struct PackMaintenance {
     files: Files,
     record: Record,
     pruning: Option<Pruning>,
 }
 
-/// Packs that others replace, as long as the roots and the record stay the same.
+/// Packs whose objects in use have been copied.
 struct Pruning {
-    roots: Roots,
     kept_names: Vec<String>,
     old_names: Vec<String>,
+    /// The commits and trees that were in use. They reach none of `unused_ids`.
+    used_ids: HashSet<ObjectId>,
+    /// The objects that only `old_names` have.
+    unused_ids: HashSet<ObjectId>,
 }
 
 impl PackMaintenance {
@@ -167,47 +163,57 @@ impl PackMaintenance {
 
     /// Makes the packs durable, and copies the objects in use out of those that are due for pruning.
     pub fn run(&mut self) -> io::Result<()> {
-        let directory = self.files.join(PACK_DIRECTORY);
-        Pack::sync_all(&directory, self.record.packs.iterate_names())?;
+        let paths = locate_packs(&self.files)?;
+        for name in self.record.packs.iterate_names() {
+            Pack::sync(paths.get(name).ok_or(io::ErrorKind::NotFound)?)?;
+        }
+        for directory in list_pack_directories(&self.files) {
+            allow_absence(sync_directory(&directory))?;
+        }
         // An older record would name the packs that are about to be deleted.
         sync_directory(&self.files.join(PRIVATE_DIRECTORY))?;
-        if self.record.packs.has_unused_objects
-            && let Some(roots) = Roots::read(&self.files)?
-        {
-            self.pruning = Some(self.copy_live_objects(roots)?);
+        if self.record.packs.has_unused_objects {
+            self.pruning = Some(self.copy_live_objects(&paths)?);
         }
         Ok(())
     }
 
     /// Replaces the private packs that are small or mostly unused with one pack of their objects in use.
-    fn copy_live_objects(&self, roots: Roots) -> io::Result<Pruning> {
+    fn copy_live_objects(&self, paths: &BTreeMap<String, PathBuf>) -> io::Result<Pruning> {
         let (directory, packs) = (self.files.join(PACK_DIRECTORY), &self.record.packs);
+        let mut roots = Roots::read(&self.files, &self.record, None)?;
+        roots
+            .ids
+            .extend(self.record.commits.iter().map(|commit| commit.git_id));
+        let graph = CommitGraph::open(&self.files, &self.record)?;
         // The objects in use that no pack which stays has.
-        let mut needed_ids = roots.find_live_ids(&self.files, &self.record)?;
+        let (used_ids, mut needed_ids) = graph.find_reachable_ids(roots.ids, true, |_| false)?;
+        needed_ids.extend(roots.blob_ids.iter().chain(&used_ids));
+        let mut unused_ids = HashSet::default();
         let list_ids = |name: &str| -> io::Result<_> {
-            let index = Pack::read_index(&directory.join(name))?;
+            let index = Pack::read_index(&paths[name])?;
             Ok(Vec::from_iter(
                 (0..index.num_objects()).map(|number| index.oid_at_index(number).to_owned()),
             ))
         };
-        let mut linked_blob_ids = HashSet::default();
+        let mut kept_ids = HashSet::default();
         for name in &packs.linked_names {
             // An update reads trees only from private packs, and a shared pack of 0.5.0 has some.
-            let pack = Pack::open(directory.join(name))?;
-            linked_blob_ids.extend(
+            let pack = Pack::open(paths[name].clone())?;
+            kept_ids.extend(
                 pack.iter()
                     .flat_map(|pack| pack.blobs.get_rows())
                     .map(|&(_, git_id)| git_id),
             );
         }
-        needed_ids.retain(|id| !linked_blob_ids.contains(id));
+        needed_ids.retain(|id| !kept_ids.contains(id));
         let (needed_count, mut kept_names, mut old_packs) =
             (needed_ids.len(), Vec::new(), Vec::new());
-        for name in Pack::list_names(&directory)? {
+        for name in paths.keys().cloned() {
             if packs.linked_names.contains(&name) {
                 continue;
             }
-            let Some(pack) = Pack::open(directory.join(&name))? else {
+            let Some(pack) = Pack::open(paths[&name].clone())? else {
                 continue;
             };
             let ids = list_ids(&name)?;
@@ -221,38 +227,45 @@ impl PackMaintenance {
                     needed_ids.remove(id);
                 }
                 kept_names.push(name);
+                kept_ids.extend(ids);
             } else {
+                unused_ids.extend(ids);
                 old_packs.push(pack);
             }
         }
+        unused_ids.retain(|id| !needed_ids.contains(id) && !kept_ids.contains(id));
+        unused_ids.shrink_to_fit();
         let (file, temporary_path) = self.files.create_temporary_file("pruned-pack")?;
         let mut writer = PackWriter::new((file, temporary_path.clone()))?;
         for pack in &old_packs {
             writer.copy_entries(pack, |id| needed_ids.contains(&id))?;
         }
         if !writer.is_empty() {
-            kept_names.push(writer.finish(&directory)?.get_name().to_owned());
+            let pack = writer.finish(&directory)?;
+            Pack::sync(&pack.path)?;
+            sync_directory(&directory)?;
+            kept_names.push(pack.get_name().to_owned());
         }
         delete_file(&temporary_path)?;
-        Pack::sync_all(&directory, kept_names.iter().map(String::as_str))?;
         let mut old_names = Vec::from_iter(old_packs.iter().map(|pack| pack.get_name().to_owned()));
         // A pack is named by its content, so a new one can be an old one.
         old_names.retain(|name| !kept_names.contains(name));
         Ok(Pruning {
-            roots,
             kept_names,
             old_names,
+            used_ids,
+            unused_ids,
         })
     }
 
-    /// Deletes what [`Self::run`] has made unnecessary, if `record` is still the one that it read. `save_packs` replaces
-    /// the record's packs. Returns whether no work remains.
+    /// Adds what [`Self::run`] has made unnecessary to `obsolete`, and passes the remaining packs to `save_packs`. Returns
+    /// false if `record` is no longer the one that it read.
     pub(crate) fn finish(
         self,
         record: &Record,
+        obsolete: &mut ObsoletePacks,
         save_packs: impl FnOnce(PackSet) -> io::Result<()>,
     ) -> io::Result<bool> {
-        let (files, directory) = (&self.files, self.files.join(PACK_DIRECTORY));
         let list_commit_ids =
             |record: &Record| Vec::from_iter(record.commits.iter().map(|commit| commit.git_id));
         if record.packs != self.record.packs
@@ -260,34 +273,103 @@ impl PackMaintenance {
         {
             return Ok(false);
         }
-        let mut old_names = record.packs.merged_names.clone();
-        let mut is_finished = !record.packs.has_unused_objects;
+        obsolete.merged_names.clone_from(&record.packs.merged_names);
+        if let Some(pruning) = self.pruning {
+            obsolete.pruning = None;
+            save_packs(PackSet {
+                private_names: pruning.kept_names.clone(),
+                has_unused_objects: false,
+                ..record.packs.clone()
+            })?;
+            sync_directory(&self.files.join(PRIVATE_DIRECTORY))?;
+            obsolete.pruning = Some(pruning);
+        }
+        Ok(true)
+    }
+}
+
+/// The packs that the durable record no longer needs. One that is not deleted is read again by the next pruning.
+#[derive(Default)]
+pub(crate) struct ObsoletePacks {
+    merged_names: Vec<String>,
+    pruning: Option<Pruning>,
+}
+
+impl ObsoletePacks {
+    /// Deletes them, but for those that git has begun to use again. `guarded_text` is as for [`Roots::read`].
+    pub(crate) fn delete_packs(
+        self,
+        files: &Files,
+        record: &Record,
+        guarded_text: Option<&[u8]>,
+    ) -> io::Result<()> {
+        let mut names = self.merged_names;
+        if names.is_empty() && self.pruning.is_none() {
+            return Ok(());
+        }
+        let paths = locate_packs(files)?;
         if let Some(mut pruning) = self.pruning
-            && Roots::read(files)?.as_ref() == Some(&pruning.roots)
+            && !pruning.has_reused_object(files, record, guarded_text)?
         {
             // `git gc` lists commits in these caches, and `git fsck` fails if one of them is gone.
             delete_file(&files.join("objects/info/commit-graph"))?;
             allow_absence(fs::remove_dir_all(files.join("objects/info/commit-graphs")))?;
-            save_packs(PackSet {
-                private_names: pruning.kept_names,
-                has_unused_objects: false,
-                ..record.packs.clone()
-            })?;
-            sync_directory(&files.join(PRIVATE_DIRECTORY))?;
-            // The record does not name such a pack, and the next pruning reads it.
-            pruning
-                .old_names
-                .retain(|name| matches!(Pack::is_being_reused(&directory.join(name)), Ok(false)));
-            old_names.extend(pruning.old_names);
-            is_finished = true;
+            let is_idle = |path: &PathBuf| matches!(Pack::is_being_reused(path), Ok(false));
+            names.extend(
+                pruning
+                    .old_names
+                    .into_iter()
+                    .filter(|name| paths.get(name).is_some_and(is_idle)),
+            );
         }
-        if !old_names.is_empty() {
-            // `git maintenance` lists the old packs in this one.
-            delete_file(&directory.join("multi-pack-index"))?;
+        // `git maintenance` lists the old packs in this one.
+        delete_file(&files.join(PACK_DIRECTORY).join("multi-pack-index"))?;
+        names.retain(|name| !record.packs.iterate_names().any(|own| own == name));
+        let mut open_files = Vec::new();
+        for path in names.iter().filter_map(|name| paths.get(name)) {
+            open_files.extend(File::open(path.with_extension("pack")));
+            Pack::delete(path)?;
         }
-        for name in old_names {
-            Pack::delete(&directory.join(name))?;
+        // The last close frees the file's pages and blocks. Without a thread it happens here.
+        let _ = std::thread::Builder::new().spawn(move || drop(open_files));
+        Ok(())
+    }
+}
+
+impl Pruning {
+    /// Whether git's files now reach one of the unused objects. It visits only the objects that git has added since.
+    fn has_reused_object(
+        &mut self,
+        files: &Files,
+        record: &Record,
+        guarded_text: Option<&[u8]>,
+    ) -> io::Result<bool> {
+        let (roots, graph) = (
+            Roots::read(files, record, guarded_text)?,
+            CommitGraph::open(files, record)?,
+        );
+        // The record's packs have all that its commits reach.
+        for commit in &record.commits {
+            self.used_ids
+                .extend([commit.git_id, graph.find_tree(commit.git_id)?]);
         }
-        Ok(is_finished)
+        let (ids, blob_ids) =
+            graph.find_reachable_ids(roots.ids, true, |id| self.used_ids.contains(&id))?;
+        let mut ids = ids.iter().chain(&blob_ids).chain(&roots.blob_ids);
+        if !ids.clone().any(|id| self.unused_ids.contains(id)) {
+            return Ok(false);
+        }
+        // An update may have written such an object again, as it does a replacement commit.
+        let paths = locate_packs(files)?;
+        let own_paths = record
+            .packs
+            .iterate_names()
+            .filter_map(|name| paths.get(name));
+        let indexes = own_paths
+            .map(|path| Pack::read_index(path))
+            .collect::<io::Result<Vec<_>>>()?;
+        Ok(ids.any(|id| {
+            self.unused_ids.contains(id) && indexes.iter().all(|index| index.lookup(id).is_none())
+        }))
     }
 }

@@ -8,8 +8,9 @@ mod linking;
 #[cfg(test)]
 mod tests;
 
-use std::fs::{self, File};
+use std::fs::{DirBuilder, File, Permissions};
 use std::io;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,12 +20,14 @@ use gix_hash::ObjectId;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use weir_format::{Id, Reference};
 use weir_history::History;
+use weir_os::files::sync_directory;
+use weir_os::threads::map_parallel;
 
 pub use self::follower::PackFollower;
-pub use self::linking::LinkMethod;
 use self::linking::MountClone;
 use crate::Result;
 use crate::files::delete_file;
+use crate::objects::choose_thread_count;
 use crate::pack::{Pack, PackWriter, encode_blob, write_contents};
 
 /// Fewer blobs than this cost too little to get a shared pack at once, unless it is the first.
@@ -134,17 +137,25 @@ impl SharedPacks {
     pub fn start_pack(&self) -> io::Result<NewSharedPack<'_>> {
         let lock = self.writer_lock.lock();
         drop(self.read_state()?);
-        match fs::create_dir(&self.directory) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
-            _ => {}
-        }
+        self.create_directory()?;
         let path = self.get_temporary_path();
         delete_file(&path)?;
+        let file = File::create_new(&path)?;
+        // A sandbox may have another user than the daemon.
+        file.set_permissions(Permissions::from_mode(0o644))?;
         Ok(NewSharedPack {
             shared: self,
-            writer: Mutex::new(PackWriter::new((File::create_new(&path)?, path))?),
+            writer: Mutex::new(PackWriter::new((file, path))?),
             _lock: TemporaryFileGuard(self, lock),
         })
+    }
+
+    /// Creates the directory of the packs, unless it exists. Only its owner can use it, since any user can read a pack.
+    pub fn create_directory(&self) -> io::Result<()> {
+        match DirBuilder::new().mode(0o700).create(&self.directory) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            result => result,
+        }
     }
 
     fn get_temporary_path(&self) -> PathBuf {
@@ -173,7 +184,8 @@ impl SharedPacks {
     /// Makes the packs durable.
     fn sync_packs(&self) -> io::Result<()> {
         let packs = self.read_state()?.packs.clone();
-        Pack::sync_all(&self.directory, packs.iter().map(|pack| pack.get_name()))
+        packs.iter().try_for_each(|pack| Pack::sync(&pack.path))?;
+        sync_directory(&self.directory)
     }
 }
 
@@ -196,8 +208,15 @@ pub struct NewSharedPack<'a> {
 }
 
 impl NewSharedPack<'_> {
-    /// Hashes and compresses the blob `id` on the calling thread, unless a pack has it. After an error, drop the pack.
-    pub fn add_blob(&self, id: Id, content: &[u8]) -> io::Result<()> {
+    /// Hashes and compresses those of `blobs` that no pack has, on all cores. After an error, drop the pack.
+    pub fn add_blobs(&self, blobs: &[(Id, impl AsRef<[u8]> + Sync)]) -> io::Result<()> {
+        let add_blob = |(): &mut (), (id, content): &(Id, _)| {
+            self.add_blob(*id, AsRef::<[u8]>::as_ref(content))
+        };
+        map_parallel(blobs, choose_thread_count(), || (), add_blob).map(drop)
+    }
+
+    fn add_blob(&self, id: Id, content: &[u8]) -> io::Result<()> {
         if self.writer.lock().find_git_id(id).is_some() || self.shared.read_state()?.contains(id) {
             return Ok(());
         }

@@ -228,7 +228,9 @@ impl PackFollower {
         let new_pack = (!writer.is_empty())
             .then(|| writer.finish(&shared.directory))
             .transpose()?;
-        Pack::sync_all(&shared.directory, new_pack.iter().map(Pack::get_name))?;
+        new_pack
+            .iter()
+            .try_for_each(|pack| Pack::sync(&pack.path))?;
         let mut old_packs = old_packs.to_vec();
         old_packs.retain(|pack| new_pack.as_ref().is_none_or(|new| new.path != pack.path));
         let mut state = shared.state.write();

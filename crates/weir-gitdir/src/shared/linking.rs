@@ -10,16 +10,7 @@ use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, open_tree};
 
 use super::SharedPacks;
-use crate::pack::{EXTENSIONS, Pack};
-
-/// How a git directory gets the blobs of the shared packs.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum LinkMethod {
-    /// As hard links, or as for `Copy` where there can be none. The tree's user could change the packs through them.
-    HardLink,
-    /// It copies the entries that it needs.
-    Copy,
-}
+use crate::pack::EXTENSIONS;
 
 /// A detached copy of the mount at `path`, without the mounts below it.
 pub(super) struct MountClone {
@@ -46,15 +37,20 @@ impl MountClone {
 }
 
 impl SharedPacks {
-    /// Links each of `packs` into `directory`, without an fsync.
-    pub(crate) fn link_packs(&self, packs: &[&Pack], directory: &Path) -> io::Result<()> {
-        let paths = [&self.directory, directory];
-        let directories = [File::open(paths[0])?.into(), File::open(paths[1])?.into()];
-        match link_files(packs, &directories) {
+    /// Links the packs `names` into `directory`, whose canonical path is `path`, without an fsync.
+    pub(crate) fn link_packs(
+        &self,
+        names: &[String],
+        directory: OwnedFd,
+        path: &Path,
+    ) -> io::Result<()> {
+        let directories = [File::open(&self.directory)?.into(), directory];
+        match link_files(names, &directories) {
             // In a mounted tree `.weir` is a bind mount, and a link cannot leave a mount.
             Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+                let paths = [&self.directory.canonicalize()?, path];
                 let directories = self.open_beneath_mounts(paths, &directories);
-                link_files(packs, &directories.map_err(|_| error)?)
+                link_files(names, &directories.map_err(|_| error)?)
             }
             result => result,
         }
@@ -69,11 +65,10 @@ impl SharedPacks {
         if fstat(&directories[0])?.st_dev != fstat(&directories[1])?.st_dev {
             return Err(Errno::XDEV.into());
         }
-        let paths = [paths[0].canonicalize()?, paths[1].canonicalize()?];
         let open_both = |clone: &MountClone| -> io::Result<_> {
             Ok([
-                clone.open_directory(&paths[0], &directories[0])?,
-                clone.open_directory(&paths[1], &directories[1])?,
+                clone.open_directory(paths[0], &directories[0])?,
+                clone.open_directory(paths[1], &directories[1])?,
             ])
         };
         // Closing a mount waits for an RCU grace period, so it is kept.
@@ -98,10 +93,10 @@ fn is_on_device_of(path: &Path, directory: &OwnedFd) -> bool {
     matches!((rustix::fs::stat(path), fstat(directory)), (Ok(left), Ok(right)) if left.st_dev == right.st_dev)
 }
 
-fn link_files(packs: &[&Pack], [source, destination]: &[OwnedFd; 2]) -> io::Result<()> {
-    for pack in packs {
+fn link_files(names: &[String], [source, destination]: &[OwnedFd; 2]) -> io::Result<()> {
+    for name in names {
         for extension in EXTENSIONS {
-            let name = format!("{}.{extension}", pack.get_name());
+            let name = format!("{name}.{extension}");
             // A pack is named by its content.
             match linkat(source, &name, destination, &name, AtFlags::empty()) {
                 Err(Errno::EXIST) => {}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use weir_gitdir::GitDirectory;
+use weir_worktree::mount::{PUBLIC_DIRECTORY, is_sandboxed_tree};
 use weir_worktree::{find_git_directory, protect_metadata_directory};
 
 use super::git_packs::MaintenanceScheduler;
@@ -35,6 +36,11 @@ impl GitEntry {
         }
         *directory = GitDirectory::open(&find_git_directory(&self.tree_root)?)
             .map_err(|error| convert_git_error(error, &self.tree_root))?;
+        if let Some(open) = directory
+            && is_sandboxed_tree(&self.tree_root)
+        {
+            open.use_read_only_links(&self.tree_root.join(PUBLIC_DIRECTORY));
+        }
         Ok(())
     }
 }

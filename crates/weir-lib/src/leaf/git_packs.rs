@@ -23,7 +23,7 @@ const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// Maintenance leaves the CPU and the disk to the `git status` that usually follows an update.
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(500);
-/// After this many attempts that git or a command has outdated, maintenance waits for the next update.
+/// After this many attempts that a command has outdated, maintenance waits for the next update.
 const MAX_MAINTENANCE_ATTEMPT_COUNT: u32 = 8;
 
 /// A leaf's shared packs, and in a daemon the thread that keeps them current.
@@ -125,14 +125,19 @@ impl GitEntry {
         }
     }
 
-    /// Runs the maintenance of `directory`, which is this entry's, if it is due.
+    /// Runs the maintenance of `directory`, which is this entry's, if it is due, and deletes the obsolete packs.
     pub(super) fn maintain_packs(&self, directory: &mut GitDirectory) {
         let _lock = self.maintenance.run_lock.lock();
-        if self.maintenance.is_due.swap(false, Ordering::SeqCst)
-            && let Some(mut maintenance) = directory.start_maintenance()
-            && let Err(error) =
-                (maintenance.run()).and_then(|()| directory.finish_maintenance(maintenance))
-        {
+        let mut maintain = || {
+            if self.maintenance.is_due.swap(false, Ordering::SeqCst)
+                && let Some(mut maintenance) = directory.start_maintenance()
+            {
+                maintenance.run()?;
+                directory.finish_maintenance(maintenance)?;
+            }
+            directory.delete_obsolete_packs()
+        };
+        if let Err(error) = maintain() {
             tracing::info!(%error, "cannot maintain the packs of a git directory");
         }
     }

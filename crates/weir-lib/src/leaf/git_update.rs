@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 use weir_format::{Id, Kind, Ledger, escape_path};
-use weir_gitdir::{GitDirectory, LinkMethod, Position, RefVersion, Scan, Target};
+use weir_gitdir::{GitDirectory, Position, RefVersion, Scan, Target};
 use weir_history::{History, SHA256_ID_LENGTH, find_submodules};
 use weir_node::Connectivity;
 use weir_protocol::Tag;
@@ -182,11 +182,6 @@ fn run_update(
             None => find_merge_bases(heads, deadline, leaf),
         },
         shared_packs: &leaf.git_packs.shared,
-        link_method: if leaf.is_sandboxed() {
-            LinkMethod::Copy
-        } else {
-            LinkMethod::HardLink
-        },
         tree_root,
         is_detached: Detachment::load(tree_root)?.contains(&position),
         position,

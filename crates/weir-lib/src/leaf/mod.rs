@@ -5,6 +5,7 @@ pub(crate) mod commit_marker;
 mod git_directories;
 mod git_head;
 mod git_packs;
+mod git_prefetch;
 mod git_sync;
 mod git_update;
 mod link_location;

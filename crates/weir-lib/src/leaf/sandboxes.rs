@@ -91,7 +91,7 @@ impl SandboxedTree {
     /// Confines this thread to the tree for the rest of its life.
     pub fn confine_thread(&self) -> ApiResult<ConfinedThread> {
         // The thread could not read that directory if it were created later.
-        let _ = fs::create_dir(&self.shared_pack_directory);
+        let _ = self.leaf.git_packs.shared.create_directory();
         (self.owner.map_or(Ok(()), set_file_owner))
             .and_then(|()| confine_thread(&self.home, &self.shared_pack_directory))
             .with_path(&self.directory)?;

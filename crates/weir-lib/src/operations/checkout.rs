@@ -92,6 +92,7 @@ impl Operation for CheckoutRequest {
         } else {
             wait_for_revision(revision_text, session, context)?
         };
+        session.prefetch_git_history(revision.id);
         if let Some(branch) = new_branch {
             check_new_branch(branch, Some(revision.id), session, context)?;
         }

@@ -232,7 +232,7 @@ impl PopulateRequest {
                 },
                 ExpectedManifest::Revision,
             );
-            stage_during_download(session, expected, download)?
+            stage_during_download(session, expected, !self.no_git, download)?
         };
         finish_confirmation(confirmation, session, context)?;
         let id = match scope.rev {

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use weir_format::{Artifact, Id, Kind, Reference};
+use weir_gitdir::NewSharedPack;
 use weir_history::{GraphNode, History, HistoryError, Repository};
 use weir_store::{BlobContents, Store};
 use weir_worktree::StagedCheckout;
@@ -22,10 +23,11 @@ pub(crate) enum ExpectedManifest<'a> {
 }
 
 /// Runs `download`, and meanwhile stages the expected manifest. Returns `None` if that did not succeed, which leaves
-/// the work, or the error, to an ordinary checkout.
+/// the work, or the error, to an ordinary checkout. If the tree `has_git`, the decoded blobs also go into a shared pack.
 pub(crate) fn stage_during_download(
     session: &Session,
     expected: ExpectedManifest<'_>,
+    has_git: bool,
     download: impl FnOnce() -> ApiResult<()>,
 ) -> ApiResult<Option<StagedCheckout>> {
     let repository = Arc::new(IncomingRepository {
@@ -33,12 +35,20 @@ pub(crate) fn stage_during_download(
         was_downloaded: OnceLock::new(),
     });
     let root = session.tree_root;
-    let sink = &session.sink;
+    let (sink, shared_packs) = (&session.sink, &session.leaf.git_packs.shared);
     let stage_files = || {
         let id = repository.wait_for_manifest(expected)?;
         let history = History::new(repository.clone());
         let context = weir_worktree::TreeContext::new(&history, sink);
-        StagedCheckout::write(root, context, id, |ids| repository.receive_blobs(ids))
+        let mut pack = has_git.then(|| shared_packs.start_pack().ok()).flatten();
+        // The update of `.git` packs whatever is missing, and reports any error.
+        let add_blobs =
+            |blobs: &BlobContents| drop(pack.take_if(|pack| pack.add_blobs(blobs).is_err()));
+        let result = StagedCheckout::write(root, context, id, |ids| {
+            repository.receive_blobs(ids).inspect(add_blobs)
+        });
+        drop(pack.filter(|_| result.is_ok()).map(NewSharedPack::finish));
+        result
             .inspect_err(|error| tracing::info!(%error, "cannot stage the checkout"))
             .ok()
     };

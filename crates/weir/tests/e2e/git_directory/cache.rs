@@ -58,6 +58,16 @@ fn land_many_files(agent: &Agent, round: usize) {
     agent.run_json(&["commit", "-m", "Many", "--land"]);
 }
 
+/// Only a move deletes packs, after the background work for that.
+fn repeat_checkout_until(agent: &Agent, description: &str, mut condition: impl FnMut() -> bool) {
+    wait_until(description, || {
+        condition() || {
+            agent.run_json(&["checkout", "HEAD", "--force"]);
+            false
+        }
+    });
+}
+
 fn is_present(agent: &Agent, git_id: &str) -> bool {
     agent.try_git(&format!("cat-file -e {git_id}")).exit_status != Some(1)
 }
@@ -95,7 +105,7 @@ fn pruning_drops_old_checkouts_and_keeps_what_private_work_needs() {
         land_task(&alice, &format!("task-{round}"), &["library.txt"]);
         blob_ids.push(alice.run_git("rev-parse HEAD:library.txt"));
         // One of the packs is git's own.
-        wait_until("the packs are pruned", || {
+        repeat_checkout_until(&alice, "the packs are pruned", || {
             list_pack_inodes(&alice).len() <= 17
         });
         pack_counts.push(list_pack_inodes(&alice).len());
@@ -115,7 +125,7 @@ fn pruning_drops_old_checkouts_and_keeps_what_private_work_needs() {
         pack_counts[10..].iter().any(|&count| count < 10),
         "{pack_counts:?}"
     );
-    wait_until("old blobs are deleted", || {
+    repeat_checkout_until(&alice, "old blobs are deleted", || {
         !blob_ids[6..12].iter().any(|id| is_present(&alice, id))
     });
     assert_eq!(
@@ -137,10 +147,39 @@ fn pruning_keeps_an_unnamed_object_that_git_has_just_reused() {
             assert_eq!(alice.run_git("hash-object -w copy.log"), blob_ids[2]);
         }
     }
-    wait_until("an old blob is deleted", || {
+    repeat_checkout_until(&alice, "an old blob is deleted", || {
         !is_present(&alice, &blob_ids[1])
     });
     assert_eq!(alice.run_git(&format!("show {}", blob_ids[2])), "task-2");
+}
+
+#[test]
+fn pruning_keeps_an_old_commit_that_git_names_after_the_marking() {
+    let (_cluster, alice) = start_project();
+    let read_record = || -> serde_json::Value {
+        serde_json::from_str(&alice.read_file(".git/weir/record.json")).unwrap()
+    };
+    land_task(&alice, "first", &["library.txt"]);
+    let old_id = alice.run_git("rev-parse HEAD");
+    for round in 0.. {
+        alice.write_file("library.txt", format!("{round}"));
+        alice.run_json(&["checkout", "--new-branch", &format!("task-{round}")]);
+        alice.run_json(&["commit", "-m", "Task"]);
+        if !read_record()["commits"].to_string().contains(&old_id) {
+            break;
+        }
+        alice.run_json(&["land"]);
+        if !read_record()["commits"].to_string().contains(&old_id) {
+            break;
+        }
+    }
+    wait_until("the objects are marked", || {
+        read_record()["has_unused_objects"] == false
+    });
+    alice.run_git(&format!("tag kept {old_id}"));
+    alice.run_json(&["checkout", "HEAD", "--force"]);
+    assert_eq!(alice.run_git("show kept:library.txt"), "first");
+    alice.run_git("fsck --strict");
 }
 
 #[test]
@@ -185,7 +224,9 @@ fn stash_survives_rebuilds_of_the_shared_packs_whether_plain_or_mounted() {
         blob_ids.push(trees[0].run_git("rev-parse HEAD:many/0"));
     }
     for tree in &trees {
-        wait_until("an old blob is deleted", || !is_present(tree, &blob_ids[0]));
+        repeat_checkout_until(tree, "an old blob is deleted", || {
+            !is_present(tree, &blob_ids[0])
+        });
         tree.run_git("fsck --strict");
         assert_eq!(tree.run_git("show stash:many/0").len(), 6400);
         tree.run_git("stash pop");

@@ -1,5 +1,6 @@
 //! The daemon trusts nothing that a sandbox can write (I17).
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -163,6 +164,32 @@ fn only_the_owner_connects_and_masked_or_read_only_paths_stay_so() {
     read_only
         .try_json("restore src")
         .expect_error(1, "forbidden");
+}
+
+#[test]
+fn a_sandbox_reads_the_shared_git_packs_and_cannot_change_them() {
+    let Some(host) = Host::start() else { return };
+    for (name, owner) in [("first", None), ("second", Some(4321))] {
+        let sandbox = host.add_sandbox_with(name, &[], owner);
+        let list_inodes = |directory: &Path| {
+            let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+            BTreeSet::from_iter(entries.map(|entry| entry.metadata().unwrap().ino()))
+        };
+        let shared_inodes = list_inodes(&host.leaf.directory.join(".weir/git-packs"));
+        assert_eq!(shared_inodes.len(), 3);
+        let [linked_inodes, own_inodes] = [".weir/git-packs/pack", ".git/objects/pack"]
+            .map(|path| list_inodes(&sandbox.directory.join(path)));
+        assert_eq!(linked_inodes, shared_inodes);
+        assert!(own_inodes.is_disjoint(&shared_inodes));
+        let script = "for path in .weir/git-packs/pack/*; do
+              for command in 'chmod u+w' 'truncate -s 0' touch rm 'ln -t .git'; do
+                if $command $path 2> /dev/null; then echo $command $path; fi
+              done
+            done
+            echo two > README; git -c user.name=a -c user.email=a@example.com stash -q; git gc -q; git fsck --strict
+            git show HEAD:README; git stash pop -q; weir commit -m Two > /dev/null; git show HEAD:README";
+        assert_eq!(sandbox.run_script(script), "one\ntwo\n");
+    }
 }
 
 #[test]
