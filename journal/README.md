@@ -48,6 +48,8 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [full-replica-handoff](design/full-replica-handoff.md) | The handoff between 3,000 full replicas |
 | [fuzzing](design/fuzzing.md) | Fuzzing the parsers |
 | [gap-commits](design/gap-commits.md) | Every abridged commit has a gap commit, and git's `main` needs a proof |
+| [shared-git-packs](design/shared-git-packs.md) | A leaf packs each blob once, and its trees link the packs |
+| [git-history-prefetch](design/git-history-prefetch.md) | git's history arrives while a checkout writes its files |
 | [git-bridge](design/git-bridge.md) | The git bridge |
 | [git-directory-migration](design/git-directory-migration.md) | A `.git` of an earlier release is migrated once, with grafts under its private commits |
 | [git-directory](design/git-directory.md) | A `.git` in every working tree |

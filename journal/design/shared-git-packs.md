@@ -1,0 +1,36 @@
+# A leaf packs each blob once, and its trees link the packs
+
+## Problem
+
+In 0.5.0 a checkout hashed and compressed every changed file for its own `.git`: 265 ms of CPU for 4,800 files, in each tree of a machine. Each update also rebuilt a map of all 60,000 blobs, and made four fsyncs for its pack.
+Only a first pack was shared, and a mounted tree copied even that, since `link` gives `EXDEV` through the bind mount of `.weir`: 7 to 24 s and 213 MB for each tree.
+
+## Design
+
+The daemon follows `main` once a second, and keeps the new blobs compressed in memory. They become a pack after 10 s or 2 MB. Four packs of one size class are merged, and all are rebuilt when they have twice the bytes that a
+rebuild would keep: the tip's blobs, and the latest replaced ones up to a quarter of that, for tasks with older fork points. A checkout links the packs that it lacks, copies pending entries, and compresses only the rest.
+The `.keep` file of each pack maps weir's ids to git's, so the directory is the whole persistent state.
+
+| Question | Options | Choice |
+|---|---|---|
+| Sharing | Alternates: a sandbox that mounts only its tree gets `bad tree object HEAD`, and the leaf must know every tree's refs before it deletes. Hard links: 36 in 1 ms | Hard links |
+| A mounted tree | Copies. A descriptor from the mount's server, which needs a message. A detached clone of the mount beneath both directories, from `open_tree` | The clone. It is kept, since closing it waits for an RCU grace period |
+| A sandbox's tree (I15) | A link in `.git` is writable. A read-only view of the leaf's directory as an alternate pins nothing, so a rebuild would break a stash. Links in a directory of the tree that the sandbox sees read-only | The last, as an alternate |
+| Another file system | Copying each shared pack repeats the base after every rebuild | It copies the needed entries, without compressing them |
+| Compression | Stored blobs take 620 MB, and deflated ones 169 | Blobs at level 1. Trees and commits are stored |
+| Sealing every second | About five fsyncs a second for each leaf, beside those of commits | Pending entries in memory |
+| Which link a tree may drop | An epoch in a list file is wrong after the leaf is restored. Comparing indexes needs a durable record before the deletion | The daemon remembers which packs it merged. Any other link becomes a private pack, and is pruned |
+| Which packs to check after a power loss | A list in the record with the boot's id needs one more write. | A pack stays writable until it is synced |
+| SHA-1 | gitoxide's already uses SHA-NI, and its documentation puts the detection of collisions at 16 to 22% | Kept |
+
+A model of 8 hours at 40 blobs a second with 13 trees gave 0.54 MB/s of writes, 11 packs and a peak of 630 MB, without the replaced blobs. The unit test replaces every file 58 times, as a day does, and
+bounds the directory at three times one tree. An idle tree pins its packs until its next two moves.
+
+## Pruning, and a wrong guess
+
+Marking and copying the objects in use takes time for the whole tree, so it left the update, which now only drops commits from the record. The first version also deleted the old packs in the background, if git's refs and index
+had not changed meanwhile. That is what `git gc --auto` does, and ordinary commands find the objects again. But `git fsck` lists the packs first and opens them later, and failed in a test within minutes of landing.
+Merged links disappear after nearly every checkout, so that would have been common.
+
+Now only a command that moves the tree deletes packs, behind its placeholders. git may have named an unused object since the marking, so that command walks the objects that git has added, and keeps the packs if it
+finds one. git also writes no object that a pack has, and only touches that pack. weir therefore dates its packs two minutes back, and keeps one with a recent mtime.
