@@ -103,8 +103,9 @@ pub struct Gate {
     unreadable_sequences: BTreeSet<u64>,
     /// Its members watch nothing, so a restored snapshot scans them again.
     scan_queue: ScanQueue,
-    /// Blobs that have become durable while much was missing. The scans that end a download then read no index page.
-    arrived_blob_ids: HashSet<Id>,
+    /// The blobs that have become durable since a scan filled its window, until nothing is deferred. The scans that end a
+    /// download then read no index page.
+    arrived_blob_ids: Option<HashSet<Id>>,
 }
 
 /// The state of one call of [`Gate::promote`].
@@ -121,10 +122,10 @@ impl Gate {
 
     /// Records that the blob `id` has become durable. Takes constant time.
     pub fn add_blob(&mut self, id: Id) {
-        if self.watchers.count_references() >= WATCH_WINDOW_SIZE
-            && self.arrived_blob_ids.len() < MAX_ARRIVED_BLOB_COUNT
+        if let Some(ids) = &mut self.arrived_blob_ids
+            && ids.len() < MAX_ARRIVED_BLOB_COUNT
         {
-            self.arrived_blob_ids.insert(id);
+            ids.insert(id);
         }
         self.queue_notification(Reference::blob(id));
     }
@@ -253,8 +254,8 @@ impl Gate {
             }
             step.work_budget = step.work_budget.saturating_sub(1);
         }
-        if self.deferred.is_empty() && !self.arrived_blob_ids.is_empty() {
-            self.arrived_blob_ids = HashSet::default();
+        if self.deferred.is_empty() {
+            self.arrived_blob_ids = None;
         }
         step.closed
     }
@@ -389,7 +390,11 @@ impl Gate {
             };
             self.unreadable_sequences.remove(&sequence);
             let is_complete = |reference: Reference| {
-                (reference.kind == Kind::Blob && self.arrived_blob_ids.contains(&reference.id))
+                (reference.kind == Kind::Blob
+                    && self
+                        .arrived_blob_ids
+                        .as_ref()
+                        .is_some_and(|ids| ids.contains(&reference.id)))
                     || is_closed(&self.sequences, lookup, reference)
             };
             let old_watched_count = deferred.watched.len();
@@ -410,6 +415,9 @@ impl Gate {
                 let task = self.make_scan(sequence, Some(references));
                 self.tasks.push(task);
                 return;
+            }
+            if !deferred.is_scan_complete {
+                self.arrived_blob_ids.get_or_insert_default();
             }
         }
         if deferred.watched.is_empty() {

@@ -329,7 +329,9 @@ fn large_manifest_is_loaded_a_few_times_in_any_arrival_order() {
             "{} loads",
             store.load_count.get()
         );
-        assert_eq!(store.lookup_count.get(), blobs.len());
+        // Only the blobs that had not arrived are looked up, and each scan stops at a window of those.
+        assert!(store.lookup_count.get() <= (1 + store.load_count.get()) * WATCH_WINDOW_SIZE);
+        assert_eq!(gate.arrived_blob_ids, None);
     }
 }
 

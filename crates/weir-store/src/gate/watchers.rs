@@ -41,11 +41,6 @@ impl Watchers {
         }
     }
 
-    /// Returns about how many references have a watcher.
-    pub(super) fn count_references(&self) -> usize {
-        self.table.len()
-    }
-
     /// Whether `reference`, or any reference with its hash, has a watcher.
     pub(super) fn contains(&self, reference: Reference) -> bool {
         self.table.contains_key(&self.hasher.hash_one(reference))
