@@ -2,6 +2,7 @@
 
 mod blobs;
 mod cache;
+mod clone_cache;
 mod encoder;
 mod jumps;
 mod known;
