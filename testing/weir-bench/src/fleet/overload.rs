@@ -43,6 +43,9 @@ pub(crate) struct Arguments {
     /// The pushes a minute of the other wire clients; --rate is that of the real agents
     #[arg(long, default_value_t = 5000.0)]
     wire_rate: f64,
+    /// The clones that run at a time in their flood
+    #[arg(long, default_value_t = 8)]
+    concurrent_clones: usize,
     #[command(flatten)]
     options: MixedOptions,
 }
@@ -58,7 +61,7 @@ enum Flood {
     Listings,
     /// HTTP requests for 10,000 records of the timeline, 32 at a time
     Logs,
-    /// `weir clone` of main without a checkout, 8 at a time
+    /// `weir clone` of main without a checkout, --concurrent-clones at a time
     Clones,
     /// Commits that it then lands on main, 512 at a time
     Landings,
@@ -68,6 +71,7 @@ pub(super) fn run(arguments: Arguments) -> Result<()> {
     let Arguments {
         floods,
         wire_rate,
+        concurrent_clones,
         options,
     } = arguments;
     let duration = options.load.clock.duration;
@@ -82,6 +86,7 @@ pub(super) fn run(arguments: Arguments) -> Result<()> {
                 std::thread::sleep(start_time.saturating_duration_since(Instant::now()));
                 let phase = Arc::new(Phase {
                     flood,
+                    concurrent_clones,
                     seed: seed.wrapping_mul(1000).wrapping_add(index.into()),
                     end_time: start_time + phase_duration.mul_f64(1.0 - DRAIN_FRACTION),
                     request_count: AtomicU64::new(0),
@@ -107,6 +112,7 @@ pub(super) fn run(arguments: Arguments) -> Result<()> {
 
 struct Phase {
     flood: Flood,
+    concurrent_clones: usize,
     seed: u64,
     end_time: Instant,
     request_count: AtomicU64,
@@ -136,7 +142,7 @@ impl Phase {
                     .list_manifests(&LogQuery::default(), &page)?;
                 Ok(())
             }),
-            Flood::Clones => self.run_threads(8, |index| {
+            Flood::Clones => self.run_threads(self.concurrent_clones, |index| {
                 clone_leaf(
                     config_path,
                     hub_name,
